@@ -193,7 +193,9 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [An export omitted an added region](bug-export-omits-added-region.md)
 - [Failing callbacks blocked the others](bug-failing-callbacks-starve-others.md)
 - [Failing trainers formed the gradient quorum](bug-failing-trainers-expose-operator.md)
-- [Trainers that started to fail left one gradient in a sum](bug-failing-trainers-leave-lone-gradient.md)
+- [Trainers that start to fail leave one gradient in a sum](bug-failing-trainers-leave-lone-gradient.md)
+- [Correct measurements overcharged a battery under a fast operator clock](bug-fast-operator-clock-overcharges-battery.md)
+- [Adopting a fast operator clock leaves a gap in the setpoints (open)](bug-fast-operator-clock-skips-setpoints.md)
 - [An operator's fast clock stopped load that was still credited](bug-fast-operator-clock-stops-load.md)
 - [An operator's fast clock made its site release the running interval](bug-fast-operator-clock-unbooks-load.md)
 - [A feasible job missed its admission](bug-feasible-job-misses-admission.md)
@@ -224,6 +226,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [An isolated region adopts slow clocks after an outage](bug-isolated-region-adopts-slow-clocks.md)
 - [A killed backup left private keys in a hidden directory](bug-killed-backup-leaves-keys.md)
 - [A daily register, hour 25 and a production column were misread](bug-known-import-misreads.md)
+- [An operator's lead of over 300 s released a running interval](bug-large-operator-lead-unbooks-load.md)
 - [Large plans are slow and approximate](bug-large-plans-are-approximate.md)
 - [A late departure invalidated published models](bug-late-manifest-voids-models.md)
 - [Late samples overwrote their neighbors, or were not stored](bug-late-samples-overwrite-or-vanish.md)
@@ -246,6 +249,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Store a gap where a channel's value is missing](bug-missing-channel-counts-as-zero.md)
 - [Refuse NEM12 files that lack a configured channel](bug-nem12-channel-correction-replaces-sum.md)
 - [A network outage got a correct operator suspended](bug-network-outage-blames-operator.md)
+- [A new site with a failing apply_command kept its whole booking](bug-new-failing-site-keeps-bookings.md)
 - [A new site's first reading got a 500](bug-new-history-is-locked.md)
 - [A new event loop lost the subscriptions](bug-next-event-loop-loses-subscriptions.md)
 - [A NEM12 channel's null first day counted as 0](bug-null-channel-day-counts-as-zero.md)
@@ -384,5 +388,6 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Every region of a route loses the same shift](bug-whole-route-loses-shift.md)
 - [A region stops if its leader fails while a wiped replica refills](bug-wipe-then-leader-loss-stops-region.md)
 - [An ended worker's shift outside the home region was revoked unnoticed](bug-worker-region-has-no-subscriber.md)
+- [A worker's second replacement was refused](bug-worker-second-replacement-refused.md)
 - [With exactly 10 holders, a wrong public-key share stopped training for an epoch](bug-wrong-key-share-with-ten-holders.md)
 - [A site under 8 days old used a degraded model unchecked](bug-young-site-uses-degraded-model.md)
