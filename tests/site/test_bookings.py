@@ -38,7 +38,7 @@ class Harness:
     def __init__(self, cluster, path):
         number = next(_test_numbers_by_cluster[cluster.path])
         self.cluster, self.path = cluster, path
-        # Every test must fit into the booking horizon of 48 hours.
+        assert number < 24, "this test is beyond the 48-hour horizon; move it to another module"
         self.start = (int(time.time()) // 3600 + 2 * number) * 3600
         self.token = issue_test_token(cluster, site_index=number)
         self.clocks = AdjustableClocks()
@@ -439,17 +439,4 @@ async def test_operator_lead_above_300_seconds_keeps_the_running_interval_booked
         harness.set_time(580)
         await harness.post_jobs()
         harness.set_time(901)
-        await harness.wait_for_bookings()
-
-
-@run_in_loop
-async def test_new_site_whose_equipment_never_succeeds_releases_its_shifts(harness):
-    harness.failure_path.touch()
-    async with harness.run_daemon(jobs=[harness.create_job(600, 3600)]):
-        await wait_until_true(lambda: harness.daemon.site.is_equipment_failing)
-        await harness.post_jobs(harness.create_job(600, 1800))
-        assert await harness.list_bookings()
-
-        harness.set_time(-200)
-
         await harness.wait_for_bookings()

@@ -246,3 +246,16 @@ async def test_retry_starts_no_load_under_an_ended_shift(harness, monkeypatch, i
         await wait_until_true(lambda: applied)
 
         assert not any(each.remote_loads for each in applied[0])
+
+
+@run_in_loop
+async def test_new_site_whose_equipment_never_succeeds_releases_its_shifts(harness):
+    harness.failure_path.touch()
+    async with harness.run_daemon(jobs=[harness.create_job(600, 3600)]):
+        await wait_until_true(lambda: harness.daemon.site.is_equipment_failing)
+        await harness.post_jobs(harness.create_job(600, 1800))
+        assert await harness.list_bookings()
+
+        harness.set_time(-200)
+
+        await harness.wait_for_bookings()
