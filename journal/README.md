@@ -320,6 +320,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Calls on a later event loop raised RuntimeError](bug-replacement-event-bound-to-old-loop.md)
 - [Restarted operators accepted an older model as the latest](bug-restart-accepts-older-model.md)
 - [`cluster restart` hung after an address change](bug-restart-hangs-after-address-change.md)
+- [A restarted leader was ready before its first commit](bug-restarted-leader-ready-too-early.md)
 - [A restarted region accepted a revoked token](bug-restarted-region-accepts-revoked-token.md)
 - [Restoring current backups refunded a budget](bug-restored-backups-refund-budget.md)
 - [A restored ledger copy was reported as current](bug-restored-copy-reports-old-epsilon.md)

@@ -577,3 +577,21 @@ def test_planned_stop_awaits_the_fence_of_a_lost_leader(has_newer_log, fault, op
     stopping.restart()
     scenario.run_until(lambda: not stopping.raft.is_recovering, timeout_seconds=10.0)
     scenario.commit_payload(b"resumed")
+
+
+@pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("is_restarted_elected", [False, True])
+def test_member_can_restart_as_soon_as_a_restarted_one_is_ready(seed, is_restarted_elected):
+    scenario = Scenario(seed, options=EAGER_FENCING_OPTIONS)
+    first, second, absent = scenario.list_nodes_leader_first()
+    absent.crash()
+    wait_for_fence(scenario, second, absent)
+    first.restart()
+    permit_campaigns(scenario, first if is_restarted_elected else second)
+    scenario.run_until(lambda: first.raft.is_ready)
+
+    second.restart()
+    permit_campaigns(scenario, first, second)
+    scenario.run_for(2.0)
+
+    assert first.raft.is_ready and second.raft.is_ready

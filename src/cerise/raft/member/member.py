@@ -104,6 +104,15 @@ class RaftMember:
         return self.state.is_recovering
 
     @property
+    def is_ready(self) -> bool:
+        """Whether this member has rejoined and has a leader, so that another one may restart."""
+        state, leader = self.state, self.core.leader
+        # Before its first commit, a restarted leader cannot know that a fence is committed.
+        if leader is not None and state.commit_index < leader.first_index:
+            return False
+        return self.leader_slot is not None and not state.is_recovering
+
+    @property
     def epoch(self) -> int:
         """The group epoch, which a forced recovery raises."""
         return self.state.hard_state.epoch

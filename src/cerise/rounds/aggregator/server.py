@@ -158,9 +158,7 @@ def _expose_status(context: NodeContext, replica: LogReplica, chunks: ChunkServi
         Gauge(f"cerise_{name}", description, registry=context.registry).set_function(get_value)
     # Readiness permits the replacement of the next aggregator, which may have the last other copy.
     raft = replica.raft
-    context.set_readiness(
-        lambda: raft.leader_slot is not None and not raft.is_recovering and chunks.is_restored
-    )
+    context.set_readiness(lambda: raft.is_ready and chunks.is_restored)
     context.set_status(
         lambda: {
             "leader": replica.raft.is_leader,
