@@ -1,8 +1,14 @@
-# One corrupt sum suspended an honest operator
+# A transient fault suspended an honest operator
 
-KT14, found by a review of the journal and documents (a model). After one failed sum, the search named an arbitrary operator and left it out of 12 rounds.
+KT14, found by a review of the journal and documents (a model). After one or two failed sums, the search named an arbitrary operator and left it out of 12 rounds.
 
 - **Cause.** Each later publication counted as evidence against the operators that were left out, although the fault had ended.
-- **Fix.** If only one sum has failed, the last suspect contributes once more, and is named only if that sum fails too. It needs cluster version 5.
-- **Cost and limits.** A steady fault can abort one more round, and is still named by the sixth. A fault that ends after two failures can still name the wrong operator: the outcomes are the same as with a steady fault of that one, and no single contribution can be checked.
-- **Test.** `tests/rounds/simulation/test_faulty_operators.py::test_single_failure_blames_no_operator`. `test_two_failures_blame_no_other_operator` is an expected failure.
+- **Fix.** The last suspect keeps contributing until three sums have failed, and a publication clears it. It needs cluster version 5.
+- **Cost.** A steady fault can abort two more rounds, and is still named by the sixth.
+- **Test.** `tests/rounds/simulation/test_faulty_operators.py`: `test_single_failure_blames_no_operator`, `test_two_failures_blame_no_other_operator` and `test_second_failure_in_any_round_blames_no_operator`.
+
+## Given up: a fault that ends after three failures
+
+No single contribution can be checked, so the search sees only which sums fail. Any operator that was in every failed sum could have caused the same outcomes. A certain verdict therefore needs each of the 13 others to be left out of a failed sum. A sum leaves out at most 4, so that takes four failures after the first. Only six sequences of outcomes in rounds two to six have four failures, and they cannot identify 14 operators. A search that names every steady fault by the sixth round, as promised, must be wrong for some intermittent one.
+
+The operator misses 12 rounds, and never when a round needs it to reach ten. Expected failure: `test_three_failures_blame_no_other_operator`.

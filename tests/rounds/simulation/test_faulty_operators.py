@@ -155,11 +155,32 @@ def test_single_failure_blames_no_operator(operator_count: int) -> None:
     assert not search.select_exclusions(9, operators)
 
 
-@pytest.mark.xfail(reason="the search assumes a steady fault", raises=AssertionError, strict=True)
 def test_two_failures_blame_no_other_operator() -> None:
     search, operators = FaultSearch(), set(range(14))
     search.record_failure(0, operators)
     faulty_index = search.suspects[-1]
     search.record_failure(1, operators - search.select_exclusions(1, operators).keys())
+
+    assert list_blamed_indexes(search, operators) <= {None, faulty_index}
+
+
+@pytest.mark.parametrize("operator_count", range(10, 19))
+def test_second_failure_in_any_round_blames_no_operator(operator_count: int) -> None:
+    for failed_round in range(1, 10):
+        search, operators = FaultSearch(), set(range(operator_count))
+        for number in range(20):
+            record = search.record_failure if number in (0, failed_round) else search.record_success
+            contributors = operators - search.select_exclusions(number, operators).keys()
+            assert record(number, contributors) is None
+        assert not search.select_exclusions(20, operators)
+
+
+@pytest.mark.xfail(reason="the search assumes a steady fault", raises=AssertionError, strict=True)
+def test_three_failures_blame_no_other_operator() -> None:
+    search, operators = FaultSearch(), set(range(14))
+    for number in range(-1, 2):
+        contributors = operators - search.select_exclusions(number, operators).keys()
+        search.record_failure(number, contributors)
+    faulty_index = search.suspects[-1]
 
     assert list_blamed_indexes(search, operators) <= {None, faulty_index}

@@ -13,6 +13,8 @@ from cerise.rounds.signing import MAX_DISHONEST_COUNT, THRESHOLD
 
 _FIRST_SUSPENSION_ROUND_COUNT = 12
 _MAX_SUSPENSION_ROUND_COUNT = 288
+# The highest count with which a steady fault among 14 operators is identified within six rounds.
+_MIN_FAILURE_COUNT = 3
 
 
 class Suspension(msgspec.Struct, frozen=True):
@@ -30,8 +32,8 @@ class FaultSearch(msgspec.Struct):
     isolated: list[int] = []
     # An entry remains after its end, until a sum with that operator is published.
     suspensions: dict[int, Suspension] = {}
-    # From cluster version 5: only one sum has failed, so the fault may have been transient.
-    is_unconfirmed: bool = False
+    # From cluster version 5: how many more sums must fail before an operator is identified.
+    missing_failure_count: int = 0
 
     def select_exclusions(self, round_number: int, contributors: Collection[int]) -> dict[int, str]:
         """Return the contributors to leave out, with the reasons. At least 10 remain."""
@@ -54,7 +56,7 @@ class FaultSearch(msgspec.Struct):
     ) -> int | None:
         """Narrow or start a search after a failure. Return an operator that it identifies."""
         self.suspects = [index for index in self.suspects if index in contributors]
-        self.is_unconfirmed = False
+        self.missing_failure_count = max(self.missing_failure_count - 1, 0)
         if not self.suspects:
             self.isolated = []
             # Each search has another order, so that several faulty operators come into one group.
@@ -63,7 +65,8 @@ class FaultSearch(msgspec.Struct):
             )
             suspended = [index for index in ordered if index in self.suspensions]
             self.suspects = suspended or ordered
-            self.is_unconfirmed = needs_confirmation and not suspended
+            is_unconfirmed = needs_confirmation and not suspended
+            self.missing_failure_count = _MIN_FAILURE_COUNT - 1 if is_unconfirmed else 0
         return self._suspend_last_suspect(round_number)
 
     def record_success(self, round_number: int, contributors: Collection[int]) -> int | None:
@@ -79,7 +82,7 @@ class FaultSearch(msgspec.Struct):
         return self._suspend_last_suspect(round_number)
 
     def _suspend_last_suspect(self, round_number: int) -> int | None:
-        if len(self.suspects) != 1 or not self.isolated or self.is_unconfirmed:
+        if len(self.suspects) != 1 or not self.isolated or self.missing_failure_count:
             return None
         (index,), self.suspects, self.isolated = self.suspects, [], []
         round_count = _FIRST_SUSPENSION_ROUND_COUNT
