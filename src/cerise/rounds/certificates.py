@@ -1,6 +1,8 @@
 """Model certificates: what 10 operators sign about a model, and how anybody checks a file."""
 
-from collections.abc import Iterator
+import contextlib
+from collections import Counter
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -9,8 +11,10 @@ from blake3 import blake3
 
 from cerise.errors import StorageError
 from cerise.rounds.signing import (
+    MAX_DISHONEST_COUNT,
     Certificate,
     Roster,
+    Signed,
     Statement,
     VerificationError,
     decode_statement,
@@ -80,11 +84,42 @@ class ModelStatement(Statement, frozen=True, kw_only=True):
         return self.training_file if kind == "training" else self.inference_file
 
 
+class MemberList(Statement, frozen=True, kw_only=True):
+    """The members in a holder's alliance manifest when it signed the model of `round_number`.
+
+    It is separate from ModelStatement, because sites of release 0.3.0 refuse a new field there.
+    """
+
+    round_number: Count
+    member_indexes: Annotated[tuple[Count, ...], msgspec.Meta(max_length=64)]
+
+
+def select_member_lists(
+    certificate: Certificate, roster: Roster, round_number: int
+) -> tuple[Signed, ...]:
+    """Return the valid MemberLists of `round_number`, at most one for each member of that round."""
+    signed_by_operator = {}
+    for signed in certificate.member_lists:
+        with contextlib.suppress(VerificationError):
+            if roster.verify_signed(signed, MemberList, round_number).round_number == round_number:
+                signed_by_operator[signed.operator_index] = signed
+    return tuple(signed_by_operator.values())
+
+
+def count_memberships(member_lists: Iterable[Signed]) -> Counter[int]:
+    """Return how many of `member_lists` contain each operator index."""
+    statements = (decode_statement(signed.payload, MemberList) for signed in member_lists)
+    return Counter(index for each in statements for index in set(each.member_indexes))
+
+
 def verify_model_certificate(certificate: Certificate, roster: Roster) -> ModelStatement:
     """Return the certified statement, or raise VerificationError."""
     statement = decode_statement(certificate.payload, ModelStatement)
+    counts = count_memberships(select_member_lists(certificate, roster, statement.round_number))
+    participant_indexes = {index for index, count in counts.items() if count > MAX_DISHONEST_COUNT}
+    participant_indexes.update(statement.contributor_indexes)
     roster.verify_certificate(
-        certificate, ModelStatement, statement.round_number, statement.contributor_indexes
+        certificate, ModelStatement, statement.round_number, participant_indexes
     )
     return statement
 

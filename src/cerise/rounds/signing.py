@@ -41,11 +41,13 @@ class Signed(msgspec.Struct, frozen=True):
     signature: bytes
 
 
-class Certificate(msgspec.Struct, frozen=True):
+class Certificate(msgspec.Struct, frozen=True, omit_defaults=True):
     """A MessagePack-encoded statement with signatures by operator index."""
 
     payload: bytes
     signatures: dict[int, bytes]
+    # From cluster version 5: the signers' MemberLists, if a model's signer did not contribute.
+    member_lists: tuple[Signed, ...] = ()
 
 
 def encode_statement(statement: Statement) -> bytes:
@@ -120,8 +122,8 @@ class Roster:
         """Raise VerificationError unless THRESHOLD operators of `round_number` signed it.
 
         An operator takes part until its departure reaches the nodes, which can be any time after
-        its departure round. Its signature then counts only if the statement names it, in
-        `participant_indexes`, which no honest operator signs once it knows of the departure. More
+        its departure round. Its signature then counts only if it is in `participant_indexes`, for
+        which an honest operator must have signed before it knew of the departure. More
         than MAX_DISHONEST_COUNT signers must not have left, so that one of those is honest.
         """
         valid_count = member_count = 0

@@ -12,7 +12,6 @@ from cerise.rounds.certificates import verify_model_certificate
 from cerise.rounds.operator import certifier, contributor
 from cerise.rounds.operator.checkpoints import CheckpointStore, Vote
 from cerise.rounds.roster import create_roster
-from cerise.rounds.signing import VerificationError
 from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
 from tests.rounds.simulation.manifests import ManifestUpdates
 from tests.rounds.simulation.scenario import wait_for_model, wait_for_progress
@@ -190,12 +189,6 @@ def test_restarted_operators_refuse_an_older_model(monkeypatch):
             assert status["model_round"] == newest.round_number
 
 
-@pytest.mark.xfail(
-    reason="The signature of a holder that sent no update is dropped if its departure was in "
-    "transit, which can leave a published model with nine.",
-    raises=AssertionError,
-    strict=True,
-)
 def test_late_departure_of_a_signer_without_an_update_keeps_the_model_valid(monkeypatch):
     create_upload, certify_model = contributor.create_upload, certifier.certify_model
 
@@ -210,11 +203,13 @@ def test_late_departure_of_a_signer_without_an_update_keeps_the_model_valid(monk
     monkeypatch.setattr(certifier, "certify_model", certify_unless_last)
     updates = ManifestUpdates(monkeypatch)
     with simulate_alliance(0, 3, 11) as alliance:
+        alliance.manifest = replace(alliance.manifest, active_version=5)
         model = alliance.checker.model_by_round[wait_for_model(alliance)]
 
         set_members(alliance, updates, range(1, 11), {0: -2})
 
-        try:
-            verify_model_certificate(model.certificate, create_roster(alliance.manifest))
-        except VerificationError as error:
-            raise AssertionError(error) from None
+        assert verify_model_certificate(model.certificate, create_roster(alliance.manifest))
+        monkeypatch.setattr(certifier, "certify_model", certify_model)
+        alliance.operators[1].restore_disk({})
+        alliance.operators[1].start()
+        assert wait_for_publication(alliance).contributor_indexes == tuple(range(1, 11))

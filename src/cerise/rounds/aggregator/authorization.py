@@ -6,9 +6,9 @@ from cerise.config.alliance import Role
 from cerise.errors import AuthorizationError, UnavailableError
 from cerise.identity.tls import PeerIdentity
 from cerise.rounds import protocol
-from cerise.rounds.certificates import ModelStatement
+from cerise.rounds.certificates import MemberList, ModelStatement
 from cerise.rounds.log import commands
-from cerise.rounds.signing import Roster, Statement
+from cerise.rounds.signing import Roster, Statement, VerificationError, decode_statement
 from cerise.rounds.statements import (
     Attestation,
     Endorsement,
@@ -62,6 +62,11 @@ def verify_command_signature(command: commands.ClientCommand, roster: Roster) ->
     """Raise VerificationError if the command carries a statement that its author did not sign."""
     if isinstance(command, commands.SignedCommand):
         roster.verify_signed(command.signed, _STATEMENT_TYPE_BY_COMMAND[type(command)])
+    if isinstance(command, commands.AddCertification) and (signed := command.member_list):
+        round_number = decode_statement(command.signed.payload, ModelStatement).round_number
+        actual = (signed.operator_index, roster.verify_signed(signed, MemberList).round_number)
+        if actual != (command.signed.operator_index, round_number):
+            raise VerificationError(f"member_list is not the signer's for round {round_number}")
 
 
 def _get_permitted_roles(call: protocol.Call) -> frozenset[Role]:

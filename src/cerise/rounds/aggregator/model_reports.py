@@ -3,7 +3,7 @@
 from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.errors import UnavailableError
 from cerise.rounds.aggregator.replica import LogReplica
-from cerise.rounds.certificates import verify_model_certificate
+from cerise.rounds.certificates import select_member_lists, verify_model_certificate
 from cerise.rounds.log.commands import RestoreModel
 from cerise.rounds.signing import MAX_DISHONEST_COUNT, Certificate
 
@@ -39,6 +39,6 @@ class ModelReports:
             for index, signature in certificate.signatures.items()
             if roster.is_signature_valid(index, payload, signature)
         }
-        await replica.commit_command(
-            RestoreModel(Certificate(payload, signatures), alliance.topology.training.layout)
-        )
+        member_lists = select_member_lists(certificate, roster, round_number)
+        verified = Certificate(payload, signatures, member_lists)
+        await replica.commit_command(RestoreModel(verified, alliance.topology.training.layout))

@@ -77,12 +77,14 @@ class AddModelEndorsement(_Command, frozen=True):
     signed: Signed
 
 
-class AddCertification(_Command, frozen=True):
+class AddCertification(_Command, frozen=True, omit_defaults=True):
     """Record a signed ModelStatement with the holder's measurements of the sum."""
 
     signed: Signed
     precision_margin_bits: Annotated[float, msgspec.Meta(ge=-MAX_MARGIN_BITS, le=MAX_MARGIN_BITS)]
     saturated_count: Count
+    # From cluster version 5: the holder's signed MemberList.
+    member_list: Signed | None = None
 
 
 class AddOpeningFailure(_Command, frozen=True):

@@ -4,6 +4,7 @@ from collections import Counter
 
 import msgspec
 
+from cerise.rounds.certificates import count_memberships
 from cerise.rounds.log.fault_search import FaultSearch
 from cerise.rounds.records import KeySummary, RoundReport, RoundSummary
 from cerise.rounds.signing import THRESHOLD, Certificate, Signed
@@ -39,21 +40,32 @@ class ActiveRound(msgspec.Struct):
     collection_retried_ms: int | None = None
     # From cluster version 5, in an epoch whose endorsement quorum is above 10.
     model_endorsements: dict[int, Signed] = {}
+    # From cluster version 5: the MemberList that came with each certification.
+    member_lists: dict[int, Signed] = {}
 
     def find_certificate(self) -> Certificate | None:
         """Return the certificate of the model that at least 10 holders signed, if there is one."""
         counts = Counter(signed.payload for signed in self.certifications.values())
         for payload, count in counts.items():
             if count >= THRESHOLD:
-                return Certificate(
-                    payload,
-                    {
-                        operator_index: signed.signature
-                        for operator_index, signed in sorted(self.certifications.items())
-                        if signed.payload == payload
-                    },
-                )
+                return self._create_certificate(payload)
         return None
+
+    def _create_certificate(self, payload: bytes) -> Certificate | None:
+        """Return None unless 10 signatures stay valid after the late departure of any 5 signers."""
+        signatures = {
+            operator_index: signed.signature
+            for operator_index, signed in sorted(self.certifications.items())
+            if signed.payload == payload
+        }
+        if len(signatures.keys() & self.headers.keys()) >= THRESHOLD:
+            return Certificate(payload, signatures)
+        member_lists = tuple(self.member_lists[i] for i in signatures if i in self.member_lists)
+        counts = count_memberships(member_lists)
+        # A signer without cluster version 5 sends no list, and must not prevent a publication.
+        required_count = THRESHOLD - (len(signatures) - len(member_lists))
+        valid_count = sum(i in self.headers or counts[i] >= required_count for i in signatures)
+        return Certificate(payload, signatures, member_lists) if valid_count >= THRESHOLD else None
 
 
 class StoredEpoch(msgspec.Struct, frozen=True):

@@ -286,6 +286,8 @@ def _add_certification(state: LogState, command: commands.AddCertification) -> N
     if signed.operator_index in active.certifications:
         return
     active.certifications[signed.operator_index] = signed
+    if command.member_list is not None and state.entry_version >= CLUSTER_VERSION_5:
+        active.member_lists[signed.operator_index] = command.member_list
     margin_bits = command.precision_margin_bits
     if active.summary.precision_margin_bits is not None:
         margin_bits = min(margin_bits, active.summary.precision_margin_bits)

@@ -13,7 +13,7 @@ from cerise.crypto import DecryptionError, OpenedSum
 from cerise.errors import CeriseError, UnavailableError
 from cerise.learning.training.bounds import find_oversized_network
 from cerise.rounds import protocol
-from cerise.rounds.certificates import ModelStatement, compute_digest
+from cerise.rounds.certificates import MemberList, ModelStatement, compute_digest
 from cerise.rounds.chunk_client import (
     WINDOW_CHUNK_COUNT,
     fetch_chunk,
@@ -218,11 +218,18 @@ async def certify_model(
     quorum = session.cipher.public_key.endorsement_quorum
     if quorum > THRESHOLD and services.active_version >= CLUSTER_VERSION_5:
         await _agree_on_model(session, manifest, digest)
+    member_list = None
+    if services.active_version >= CLUSTER_VERSION_5:
+        member_indexes = services.mirror.roster.active_indexes
+        member_list = services.signer.sign_statement(
+            MemberList(round_number=session.round_number, member_indexes=member_indexes)
+        )
     await services.links.submit_command(
         AddCertification(
             services.signer.sign_statement(statement),
             min(candidate.precision_margin_bits, MAX_MARGIN_BITS),
             candidate.saturated_count,
+            member_list,
         )
     )
 
