@@ -21,7 +21,7 @@ from cerise.learning.privacy.eligibility import PrivacySchedule
 from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.trainer import SITE_WINDOW_COUNT, compute_gradient, compute_gradient_sum
 from cerise.learning.training.gradient import CLIP_NORM
-from cerise.learning.training.gradient_quorum import is_gradient_withheld
+from cerise.learning.training.gradient_quorum import is_gradient_withheld, is_sum_decryptable
 from cerise.learning.training.optimizer import create_initial_state
 
 LAYOUT = ModelLayout(64)
@@ -72,9 +72,11 @@ def main() -> None:
             if has_eligible_sites(members[0], number):
                 updates = [*filter(None, (each.compute_update(state, number) for each in members))]
                 activities = {index: update.activity for index, update in enumerate(updates)}
+                counts = [update.sample_count for update in updates]
                 for member in members:
-                    member.quorum.record_activities(number, activities)
-                if not has_eligible_sites(members[1], number):
+                    member.quorum.record_activities(number, activities, counts)
+                is_decrypted = is_sum_decryptable(list(activities.values()), counts)
+                if is_decrypted and not has_eligible_sites(members[1], number):
                     update_sum = np.sum([update.values for update in updates], axis=0)
                     total += update_sum
                     if not is_gradient_withheld(updates[0].activity):

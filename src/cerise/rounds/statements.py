@@ -5,6 +5,7 @@ from typing import Annotated
 
 import msgspec
 
+from cerise.learning.training.sample_counts import SampleCount
 from cerise.learning.training.step_size import Activity
 from cerise.rounds.certificates import ChunkDigests, Count, Digest, compute_digest
 from cerise.rounds.signing import Roster, Signed, Statement, encode_statement
@@ -29,6 +30,8 @@ class Header(Statement, frozen=True, kw_only=True, omit_defaults=True):
     ledger_signature: Signature = b""
     # The training file of the checkpoint that this operator votes to continue from, if any.
     restore_digest: Annotated[bytes, msgspec.Meta(max_length=32)] = b""
+    # None before cluster version 5, and for an update without noise.
+    sample_count: SampleCount | None = None
 
 
 class LedgerRound(Statement, frozen=True, kw_only=True):

@@ -178,9 +178,6 @@ def test_failing_trainers_do_not_form_the_quorum(gradient_count_by_round, monkey
         assert max(gradient_count_by_round.values()) < 0.8
 
 
-@pytest.mark.xfail(
-    reason="Trainers that start to fail count in one more sum.", raises=AssertionError, strict=True
-)
 @pytest.mark.parametrize("fails_for_every_input", [True, False])
 def test_trainers_that_start_to_fail_leave_no_single_gradient(
     gradient_count_by_round, monkeypatch, fails_for_every_input
@@ -205,6 +202,18 @@ def test_trainers_that_start_to_fail_leave_no_single_gradient(
         run_rounds(alliance, 3)
 
         assert max(gradient_count_by_round.values()) < 0.5
+
+
+@pytest.mark.parametrize("active_version", [4, 5])
+def test_headers_have_sample_counts_from_version_5(
+    gradient_count_by_round, monkeypatch, active_version
+):
+    counts = []
+    monkeypatch.setattr(GradientQuorum, "record_activities", lambda *each: counts.extend(each[-1]))
+    with start_alliance(1, active_version) as alliance:
+        run_rounds(alliance, 2)
+
+    assert {count is not None for count in counts} == {active_version == 5}
 
 
 def test_operators_that_missed_a_round_do_not_abort_the_next(gradient_count_by_round, monkeypatch):

@@ -1,6 +1,7 @@
 """One operator's update from its sampled units: clipped, noised and bounded. No I/O."""
 
 import math
+import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -10,6 +11,7 @@ import structlog
 
 from cerise.config.privacy import PrivacySettings
 from cerise.errors import CeriseError
+from cerise.learning.custom_trainer import CheckedTrainer
 from cerise.learning.model.layout import FloatArray
 from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.series import HourlySeries
@@ -22,6 +24,7 @@ from cerise.learning.trainer import (
 from cerise.learning.training import bounds
 from cerise.learning.training.gradient_quorum import encode_withheld_activity
 from cerise.learning.training.optimizer import ModelState
+from cerise.learning.training.sample_counts import SampleCount, create_sample_count
 from cerise.learning.training.step_size import update_activity
 from cerise.learning.training.timed_runner import TimedRunner
 
@@ -30,6 +33,8 @@ from cerise.learning.training.timed_runner import TimedRunner
 COUNT_WEIGHT = 0.3
 CLIP_NORM = math.sqrt(1 - COUNT_WEIGHT**2)
 _WINDOW_COUNT_BY_UNIT = {"site": SITE_WINDOW_COUNT, "block": 1, "none": 4}
+# After a timeout, the default trainer gets this fraction of the timeout in addition.
+_FALLBACK_TIME_FRACTION = 1 / 6
 _logger = structlog.get_logger(__name__)
 
 
@@ -39,6 +44,7 @@ class Update:
 
     values: FloatArray
     activity: float = 1.0
+    sample_count: SampleCount | None = None
 
 
 class UpdateMechanism:
@@ -47,8 +53,14 @@ class UpdateMechanism:
     def __init__(self, settings: PrivacySettings, trainer: Trainer = compute_gradient_sum) -> None:
         self._settings = settings
         self._trainer = trainer
+        if isinstance(trainer, CheckedTrainer) and settings.unit != "none":
+            self._trainer = partial(trainer, is_finite_required=True)
+        # Key holders cannot always detect a failure, so the update must hide the other operators'
+        # gradients even then. The units that this mechanism computes are not counted.
+        self._fallback = None if trainer is compute_gradient_sum else UpdateMechanism(settings)
         self._runner = TimedRunner()
         self._activity_by_round_kind: dict[int, float] = {}
+        self._count_by_round_kind: dict[int, float] = {}
 
     def compute_update(
         self,
@@ -64,24 +76,28 @@ class UpdateMechanism:
         An update of zeros would count toward the quorum, and leave fewer updates in the sum.
         The activity is smoothed over the rounds of one `round_kind`. Without
         `is_gradient_permitted` a noised update is only noise. The trainer still runs, so that its
-        failures are logged before the alliance learns. After `timeout_seconds` it is the update
-        of an empty sample.
+        failures are logged before the alliance learns. After `timeout_seconds` no unit is
+        counted. The default trainer computes the gradients that a custom one did not return.
         """
         if self._settings.unit == "none":
             return _normalize_gradient(self._compute_gradient(state, units, random), state)
         # A call that outlasts its timeout must not share the stream of the noise.
         window_random = random if timeout_seconds is None else SecureRandom()
+        start_seconds = time.monotonic()
         result = self._runner.run_call(
             partial(self._sum_gradients, state, units, window_random), timeout_seconds
         )
         if result is None:
             _logger.error(
-                "the trainer has not returned in time, so the update is only noise",
+                "the trainer has not returned in time, so the update counts no site",
                 timeout_seconds=timeout_seconds,
                 correction="give the operator more processor time, or restart a hung trainer",
             )
         # Counting a unit without a gradient would add this operator to the gradient quorum.
         gradient, unit_count = result or (None, 0)
+        if gradient is None and is_gradient_permitted and self._fallback and timeout_seconds:
+            deadline_seconds = start_seconds + (1 + _FALLBACK_TIME_FRACTION) * timeout_seconds
+            gradient = self._fallback._sum_until_deadline(state, units, deadline_seconds)
         if gradient is None or not is_gradient_permitted:
             gradient = np.zeros_like(state.parameters)
         norm = math.sqrt(gradient @ gradient)
@@ -91,13 +107,25 @@ class UpdateMechanism:
             gradient *= np.float32(max_norm / norm)
         noised = np.append(gradient, np.float32(COUNT_WEIGHT * unit_count))
         random.add_gaussian_noise(noised, deviation)
-        activity = self._activity_by_round_kind[round_kind] = update_activity(
-            self._activity_by_round_kind.get(round_kind, 0.0), float(noised[-1]) / deviation
-        )
+        count = float(noised[-1]) / deviation
+        activity = self._activity_by_round_kind.get(round_kind, 0.0)
+        previous_count = self._count_by_round_kind.get(round_kind, 0.0)
+        sample_count = create_sample_count(count, previous_count, activity)
+        self._count_by_round_kind[round_kind] = count
+        activity = self._activity_by_round_kind[round_kind] = update_activity(activity, count)
         noised *= np.float32(bounds.get_noise_scale(state.layout) / deviation)
         if not is_gradient_permitted:
             activity = encode_withheld_activity(activity)
-        return Update(noised[:-1], activity)
+        return Update(noised[:-1], activity, sample_count)
+
+    def _sum_until_deadline(
+        self, state: ModelState, units: Sequence[HourlySeries], deadline_seconds: float
+    ) -> FloatArray | None:
+        result = self._runner.run_call(
+            partial(self._sum_gradients, state, units, SecureRandom()),
+            max(deadline_seconds - time.monotonic(), 0),
+        )
+        return None if result is None else result[0]
 
     def _sum_gradients(
         self, state: ModelState, units: Sequence[HourlySeries], random: SecureRandom
@@ -111,6 +139,8 @@ class UpdateMechanism:
             if (term := self._try_gradient(state, [unit], random)) is not None:
                 gradient += term
                 unit_count += 1
+            elif self._fallback is not None:
+                gradient += self._fallback._sum_gradients(state, [unit], random)[0]
         return gradient, unit_count
 
     def _try_gradient(

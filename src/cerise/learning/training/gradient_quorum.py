@@ -10,6 +10,7 @@ from collections.abc import Mapping, Sequence
 
 from cerise.config.training import THRESHOLD
 from cerise.learning.privacy.eligibility import PrivacySchedule
+from cerise.learning.training.sample_counts import SampleCount, have_counts_collapsed
 
 # About 110 sites by default, and two standard deviations of the activity of an empty operator.
 _QUORUM_ACTIVITY = 0.1
@@ -40,8 +41,17 @@ def decode_activity(reported_activity: float) -> float:
     return reported_activity / _WITHHELD_SCALE if is_withheld else reported_activity
 
 
-def is_sum_decryptable(reported_activities: Sequence[float]) -> bool:
+def is_sum_decryptable(
+    reported_activities: Sequence[float], sample_counts: Sequence[SampleCount | None] = ()
+) -> bool:
     """Return whether the sum has no gradient, or those of MIN_GRADIENT_COUNT active operators."""
+    # Activities are smoothed, so only the counts show a failure that starts in this round.
+    if have_counts_collapsed(
+        count
+        for count, activity in zip(sample_counts, reported_activities, strict=False)
+        if not is_gradient_withheld(activity)
+    ):
+        return False
     active_count = sum(activity > _SUM_ACTIVITY for activity in reported_activities)
     return active_count >= MIN_GRADIENT_COUNT or all(map(is_gradient_withheld, reported_activities))
 
@@ -60,7 +70,10 @@ class GradientQuorum:
         self._latest_by_round_kind: dict[int, tuple[int, dict[int, float]]] = {}
 
     def record_activities(
-        self, round_number: int, reported_activities: Mapping[int, float]
+        self,
+        round_number: int,
+        reported_activities: Mapping[int, float],
+        sample_counts: Sequence[SampleCount | None] = (),
     ) -> None:
         """Record the activities, by operator index, in the verified manifest of `round_number`."""
         kind = self._schedule.get_round_kind(round_number)
@@ -76,6 +89,8 @@ class GradientQuorum:
             if activity > _QUORUM_ACTIVITY and index in current
         ]
         has_stopped = bool(ratios) and statistics.median(ratios) < _MIN_ACTIVITY_RATIO
+        # Holders would refuse every sum with gradients for as long as the counts stay this low.
+        has_stopped |= have_counts_collapsed(sample_counts)
         count = sum(activity > _QUORUM_ACTIVITY for activity in current.values())
         self._active_count_by_round_kind[kind] = 0 if has_stopped else count
 

@@ -21,9 +21,9 @@ TRAINED_SOLO_ALLOWANCE = 0.5
 _ALLOWANCE_CHANGE_PER_STEP = 0.03
 
 # The count of a full batch, in standard deviations of its noise: about 1,070 sites by default.
-_FULL_COUNT = 4.8
+FULL_COUNT = 4.8
 _SMOOTHING_RATE = 0.1
-_ACTIVITY_DEVIATION = math.sqrt(_SMOOTHING_RATE / (2 - _SMOOTHING_RATE)) / _FULL_COUNT
+_ACTIVITY_DEVIATION = math.sqrt(_SMOOTHING_RATE / (2 - _SMOOTHING_RATE)) / FULL_COUNT
 _THRESHOLD_DEVIATION_COUNT = 4.0
 _DROP_DEVIATION_COUNT = 3.0
 
@@ -37,9 +37,9 @@ class StepSize(NamedTuple):
 
 def update_activity(activity: float, noised_count: float) -> float:
     """Return the next activity. `noised_count` is in standard deviations of its noise."""
-    smoothed = activity + _SMOOTHING_RATE * (noised_count / _FULL_COUNT - activity)
+    smoothed = activity + _SMOOTHING_RATE * (noised_count / FULL_COUNT - activity)
     # Without this limit, steps on pure noise would follow the retirement of the last units.
-    limit = (noised_count + _DROP_DEVIATION_COUNT) / _FULL_COUNT
+    limit = (noised_count + _DROP_DEVIATION_COUNT) / FULL_COUNT
     return max(MIN_ACTIVITY, min(smoothed, limit, MAX_ACTIVITY))
 
 

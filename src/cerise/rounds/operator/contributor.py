@@ -129,6 +129,7 @@ def create_upload(session: RoundSession) -> Upload | None:
         activity=update.activity,
         ledger_signature=ledger_signature,
         restore_digest=_prepare_vote(session),
+        sample_count=update.sample_count if services.active_version >= CLUSTER_VERSION_5 else None,
     )
     upload = Upload(services.signer.sign_statement(header), chunks, ledger=ledger)
     # The signing record is durable, so a power loss costs only this round's contribution.

@@ -89,7 +89,8 @@ async def check_manifest(
     )
     if (quorum := session.services.gradient_quorum) is not None:
         activities = {header.operator_index: header.activity for header in headers}
-        quorum.record_activities(session.round_number, activities)
+        counts = [header.sample_count for header in headers]
+        quorum.record_activities(session.round_number, activities, counts)
 
     async def add_chunks(chunk_index: int) -> bytes:
         async def get_chunk(header: Header) -> bytes:
@@ -119,8 +120,9 @@ async def endorse_manifest(session: RoundSession, manifest: VerifiedManifest) ->
     """Record the manifest as this round's only one, then sign it."""
     services = session.services
     activities = [header.activity for header in manifest.headers]
+    counts = [header.sample_count for header in manifest.headers]
     # An operator of release 0.3.0 never withholds its gradient, and would abort every round.
-    if services.active_version >= CLUSTER_VERSION_5 and not is_sum_decryptable(activities):
+    if services.active_version >= CLUSTER_VERSION_5 and not is_sum_decryptable(activities, counts):
         raise VerificationError(
             f"the manifest of round {session.round_number} has gradients, but those of fewer than "
             f"{MIN_GRADIENT_COUNT} active operators; its sum must not be decrypted"

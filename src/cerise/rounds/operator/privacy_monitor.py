@@ -41,7 +41,7 @@ class MonitoredTrainer:
             self._epsilon.set(math.nan)
         self._withheld = create_gauge(
             "cerise_gradient_withheld",
-            "Whether the latest round with eligible sites lacked the quorum or a working trainer.",
+            "Whether the latest round with eligible sites lacked the gradient quorum.",
         )
         self._is_withheld = False
         self._budget = math.inf if settings.unit == "none" else settings.epsilon
@@ -66,9 +66,7 @@ class MonitoredTrainer:
     def _report_quorum(self, producer: UpdateProducer, round_number: int, update: Update) -> None:
         was_withheld, self._is_withheld = self._is_withheld, is_gradient_withheld(update.activity)
         self._withheld.set(self._is_withheld)
-        # A failed probe of the trainer has its own log entry.
-        has_quorum = producer.quorum.is_gradient_permitted(round_number)
-        if self._is_withheld and not was_withheld and not has_quorum:
+        if self._is_withheld and not was_withheld:
             _logger.warning(
                 "too few operators train, so the update is only noise",
                 round=round_number,
