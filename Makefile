@@ -19,7 +19,8 @@ demo: $(INSTALLED)
 
 test: $(INSTALLED)-dev
 	$(MAKE) --no-print-directory --jobs reservations-kernels reservations.store-kernels gateway-kernels crypto-kernels lint
-	$(BIN)/pytest --numprocesses $(TEST_PROCESS_COUNT) --dist loadfile --durations 15
+	$(BIN)/pytest --numprocesses $(TEST_PROCESS_COUNT) --dist loadfile --durations 15 -m "not exclusive"
+	$(BIN)/pytest -m exclusive
 
 # The tests with the lowest version of each dependency that pyproject.toml admits. It needs uv.
 test-lowest:
@@ -27,7 +28,8 @@ test-lowest:
 	uv pip compile pyproject.toml --quiet --python build/lowest --resolution lowest-direct \
 		--output-file build/lowest/requirements.txt
 	uv pip install --quiet --python build/lowest -r build/lowest/requirements.txt -e '.[dev]'
-	build/lowest/bin/pytest --numprocesses $(TEST_PROCESS_COUNT) --dist loadfile
+	build/lowest/bin/pytest --numprocesses $(TEST_PROCESS_COUNT) --dist loadfile -m "not exclusive"
+	build/lowest/bin/pytest -m exclusive
 
 lint: $(INSTALLED)-dev
 	$(BIN)/ruff check

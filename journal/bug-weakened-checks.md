@@ -49,3 +49,14 @@ A second reviewer (a model) compared the changed tests with their earlier versio
 The planted recovery bugs last until their timeout has passed, so 20 s finds them as 3 s did.
 The script reaches an accepted and ended hold that still awaits a vote. After a recovery that vote is always yes, so the script
 still passes without the `was_accepted` condition in `stop_counting_votes`.
+
+## The default timers
+
+| Gap | Repair |
+| --- | --- |
+| The README's example ran with a deadline of 10 s | `test_readme_example_runs_unmodified` |
+| No test on real processes timed a refusal | `tests/gateway/test_deadline.py` times 60 refusals each for a full line, a paused region and a killed one. It fails with `prepare_timeout_ms = 300` |
+| `tests/cluster/shifts.py` repeated every `timeout`, `region_unreachable` and `contended` for 60 s | `request_shift` sends one request. Three calls that follow an injected outage repeat the first two reasons for 5 s |
+
+Eight workers' clusters saturate the machine, so the tests that need timely answers run alone, after the others. That adds
+about 70 s. The deadline test subtracts the time for which a probe's synced writes stalled, since a shared host causes such stalls.

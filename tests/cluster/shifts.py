@@ -1,5 +1,6 @@
 """Requests that show whether a cluster serves."""
 
+import time
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -7,9 +8,9 @@ from cerise.client import Client, Shift, ShiftRequest
 from cerise.config.alliance import load_alliance
 from cerise.identity.credentials import load_default_token
 from cerise.identity.principal import TokenRole
-from tests.support.clusters import wait_until
 
 TWO_REGIONS = ("north", "south")
+_RECONNECTION_SECONDS = 5.0
 
 
 def create_client(directory: Path) -> Client:
@@ -25,20 +26,23 @@ def request_shift(
     power_kw: int = 1000,
     start_delay: timedelta = timedelta(hours=1),
 ) -> Shift:
-    """Return the first decision that does not depend on how fast this machine is."""
+    """Send one request for an hour, and return its decision."""
+    start = datetime.now(UTC) + start_delay
+    request = ShiftRequest(
+        source=source,
+        destination=destination,
+        power_kw=power_kw,
+        start=start,
+        end=start + timedelta(hours=1),
+    )
+    return client.request_shift(request)
 
-    def request_once() -> Shift | None:
-        start = datetime.now(UTC) + start_delay
-        request = ShiftRequest(
-            source=source,
-            destination=destination,
-            power_kw=power_kw,
-            start=start,
-            end=start + timedelta(hours=1),
-        )
-        shift = client.request_shift(request)
-        return None if shift.reason in ("timeout", "region_unreachable", "contended") else shift
 
-    shift = wait_until(request_once)
-    assert shift is not None
+def request_shift_after_outage(client: Client) -> Shift:
+    """Return the first decision once the regions' streams have reconnected."""
+    shift = request_shift(client)
+    deadline = time.monotonic() + _RECONNECTION_SECONDS
+    while shift.reason in ("timeout", "region_unreachable") and time.monotonic() < deadline:
+        time.sleep(0.05)
+        shift = request_shift(client)
     return shift

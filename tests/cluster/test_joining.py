@@ -15,7 +15,7 @@ from cerise.config.alliance import load_alliance, read_manifest
 from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.config.topology_file import parse_topology
 from cerise.errors import AuthorizationError, InputError
-from tests.cluster.shifts import create_client, request_shift
+from tests.cluster.shifts import create_client, request_shift, request_shift_after_outage
 from tests.support.clusters import run_cerise, run_cerise_json, wait_until
 
 TOPOLOGY = """
@@ -67,6 +67,7 @@ def deployment(tmp_path: Path) -> Iterator[Deployment]:
         yield deployment
 
 
+@pytest.mark.exclusive
 def test_joined_alliance_books_replaces_a_replica_and_spreads_changes(
     deployment: Deployment,
 ) -> None:
@@ -108,7 +109,7 @@ def test_joined_alliance_books_replaces_a_replica_and_spreads_changes(
         machines.kill_node("north-replica-1")
 
         assert client.get_shift(shift.id, "north").status == "accepted"
-        assert request_shift(client).status == "accepted"
+        assert request_shift_after_outage(client).status == "accepted"
     gateway_path = machines.get_node_directory("south-gateway-0").path
     wait_until(lambda: load_alliance(gateway_path).revoked_tokens)
     wait_until(lambda: machines.get_node_status("south-gateway-0").get("manifest_revision") == 3)

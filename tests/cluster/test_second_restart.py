@@ -8,7 +8,12 @@ from cerise.cluster.recovery import _call_member
 from cerise.errors import AuthorizationError
 from cerise.raft.driver.administrator_calls import Resume
 from cerise.runtime.context import NodeContext
-from tests.cluster.shifts import TWO_REGIONS, create_client, request_shift
+from tests.cluster.shifts import (
+    TWO_REGIONS,
+    create_client,
+    request_shift,
+    request_shift_after_outage,
+)
 from tests.support.clusters import (
     format_topology,
     run_cerise,
@@ -17,12 +22,13 @@ from tests.support.clusters import (
     wait_until,
 )
 
+pytestmark = pytest.mark.exclusive
+
 REPLICAS = [f"north-replica-{index}" for index in range(3)]
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    # With long timeouts, a leader would take 6 s to notice a silent follower.
     topology = format_topology(TWO_REGIONS, has_long_timeouts=False)
     with run_cluster(tmp_path_factory.mktemp("cluster"), topology) as running:
         yield running
@@ -40,7 +46,7 @@ def test_second_replica_restarts_beside_a_silent_one(cluster):
         cluster.kill_node(follower)
         cluster.start_node(follower)
 
-        assert request_shift(client).status == "accepted"
+        assert request_shift_after_outage(client).status == "accepted"
         assert client.get_shift(shift.id, source="north").status == "accepted"
     cluster.resume_node(silent)
     cluster.wait_until_ready(REPLICAS)
@@ -63,7 +69,7 @@ def test_operator_resumes_region_after_power_loss(cluster):
         )
         assert run_cerise_json("node", "resume", node_path) == {"resumed": True}
 
-        assert request_shift(client).status == "accepted"
+        assert request_shift_after_outage(client).status == "accepted"
         assert client.get_shift(shift.id, source="north").status == "accepted"
         assert run_cerise_json("node", "resume", node_path) == {"resumed": False}
     cluster.start_node(REPLICAS[2])

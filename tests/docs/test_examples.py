@@ -1,4 +1,7 @@
-"""The `sh` and `python` blocks of the documentation run as written, with longer timeouts."""
+"""The `sh` and `python` blocks of the documentation run as written.
+
+The README has the default timers. Other pages run beside other tests, with longer timeouts.
+"""
 
 import re
 import shutil
@@ -18,7 +21,6 @@ from tests.support.documentation import PAGE_NAMES, list_code_blocks, run_exampl
 
 # Pages that continue each other, and what they must print.
 EXPECTED_OUTPUT_BY_PAGES = {
-    ("README.md",): ["status  accepted", "north-central"],
     ("docs/cli.md",): ["status  accepted", '"ready"'],
     ("docs/shifts.md", "docs/client.md", "docs/control-room.md", "docs/http-api.md"): [
         "status  accepted",
@@ -55,8 +57,16 @@ def test_examples_run(page_names: tuple[str, ...], example_directory: Path) -> N
         assert expected_text in output, output
 
 
+@pytest.mark.exclusive
+def test_readme_example_runs_unmodified(example_directory: Path) -> None:
+    output = run_examples(["README.md"], example_directory, has_long_timeouts=False)
+
+    assert "status  accepted" in output, output
+    assert "north-central" in output, output
+
+
 def test_no_page_has_untested_examples() -> None:
-    tested_names = SEPARATELY_TESTED_PAGES.union(*EXPECTED_OUTPUT_BY_PAGES)
+    tested_names = SEPARATELY_TESTED_PAGES.union(["README.md"], *EXPECTED_OUTPUT_BY_PAGES)
 
     assert [
         name

@@ -41,7 +41,9 @@ def _extend_timeouts(script: str) -> str:
     return re.sub(pattern, format_commands, script, flags=re.MULTILINE)
 
 
-def run_examples(page_names: Iterable[str], directory: Path) -> str:
+def run_examples(
+    page_names: Iterable[str], directory: Path, *, has_long_timeouts: bool = True
+) -> str:
     """Run the pages' `sh` and `python` blocks in one shell in `directory`. Return their output."""
     script = "".join(
         code if language == "sh" else f"python - <<'PYTHON'\n{code}PYTHON\n"
@@ -53,7 +55,7 @@ def run_examples(page_names: Iterable[str], directory: Path) -> str:
     with (
         output_path.open("w") as output,
         subprocess.Popen(
-            ["bash", "-ec", _extend_timeouts(script)],
+            ["bash", "-ec", _extend_timeouts(script) if has_long_timeouts else script],
             cwd=directory,
             env=os.environ | {"PATH": search_path, "no_proxy": "*"},
             stdout=output,
