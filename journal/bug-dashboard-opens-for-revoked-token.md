@@ -6,4 +6,4 @@ Dashboard finding 7, found by an independent tester (a model) in a browser. It s
 - **Fix.** The server remembers the digest of a refused token until every region accepts it.
 - **Limit.** The memory ends with the process. While no gateway answers, a token whose revocation the dashboard has neither seen nor got in its directory still opens the page.
 - **Test.** `tests/dashboard/test_faults.py::test_refused_token_stays_refused_while_the_cluster_is_stopped`
-- **Open.** The server has no way to learn of that revocation. It could refuse every token that no gateway has checked, but then nobody could open the page during an outage. The page shows no line or shift data then. Expected failure: `tests/dashboard/test_open_bugs.py::test_token_that_no_gateway_has_checked_reads_no_state`.
+- **Given up.** No fix is possible. Whether or not the stopped nodes hold a revocation, the server has the same files and gets the same connection errors. Without one, V7 and V8 promise that the token opens the page and sees the outage. The page shows no line or shift data then. Expected failure: `tests/dashboard/test_open_bugs.py::test_token_that_no_gateway_has_checked_reads_no_state`.
