@@ -1,4 +1,4 @@
-"""Known privacy bugs. journal/bug-open-privacy-limits.md describes each."""
+"""Privacy bugs, fixed and open. journal/bug-open-privacy-limits.md describes each."""
 
 import contextlib
 from dataclasses import replace
@@ -16,7 +16,6 @@ def expect_failure(reason):
     return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
 
 
-@expect_failure("a load that repeats every day has no shape windows")
 def test_scaled_copy_of_a_regular_load_does_not_train(tmp_path):
     store = HistoryStore(tmp_path)
     values = np.resize(METER.values[: 86_400 // METER.interval_seconds], len(METER.values))
@@ -43,7 +42,6 @@ def test_one_site_does_not_delay_another(tmp_path):
     assert unconfirmed_names[0] == unconfirmed_names[1]
 
 
-@expect_failure("the refusal of a copy shows that another meter has those readings")
 def test_answer_to_a_site_does_not_depend_on_other_meters(tmp_path):
     store = HistoryStore(tmp_path)
     store.append_series([replace(METER, name="site-1")], is_forwarded=True)

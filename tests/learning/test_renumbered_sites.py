@@ -136,3 +136,16 @@ def test_meter_with_two_readings_blocks_no_site_that_has_both_days(tmp_path):
     operator.forward_readings("site-2", 0, 70, OTHER_METER)
 
     assert operator.run_round() == 2
+
+
+def test_meter_with_two_readings_blocks_no_site_with_the_same_period(tmp_path):
+    operator, start = Operator(tmp_path), (METER.first_start // 86_400 + 1) * 86_400 + 43_200
+    meter = METER.select_range(start, start + 35 * 86_400)
+    values = np.full_like(meter.values, np.nan)
+    values[[0, -1]] = 70, 80
+    operator.forward_readings("site-1", 0, 70, replace(meter, values=values))
+    assert operator.run_round() == 1
+
+    operator.forward_readings("site-2", 0, 70, meter)
+
+    assert operator.run_round() == 2

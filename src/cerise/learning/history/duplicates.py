@@ -3,6 +3,8 @@
 import hashlib
 import sqlite3
 from collections import defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -10,11 +12,13 @@ from numpy.typing import NDArray
 from cerise.config.units import format_time
 from cerise.errors import InputError
 from cerise.learning.history.series import Series
-from cerise.learning.history.shapes import ShapeIndex
+from cerise.learning.history.shapes import MIN_DISTINCT_VALUE_COUNT, ShapeIndex
 
-# Different meters can agree on a period with fewer distinct hourly means: idle, constant and
-# switched loads, and meters with a coarse resolution.
-MIN_DISTINCT_VALUE_COUNT = 8
+# A name with this suffix has the fingerprints of readings that a site has replaced. They identify
+# the meter that had this site number before, if it forwards them under another.
+REPLACED_SUFFIX = "\n"
+# An upload of new readings changes up to two days that were incomplete, and the whole chunk.
+_MAX_EXTENDED_PERIOD_COUNT = 3
 
 SCHEMA = """CREATE TABLE fingerprints (
     start INTEGER NOT NULL, name TEXT NOT NULL, hashes BLOB NOT NULL,
@@ -41,11 +45,21 @@ def _hash_rows(rows: NDArray[np.float32]) -> NDArray[np.uint64]:
     return hashes
 
 
+class Copy(NamedTuple):
+    """The series `name` has become a copy of `other_name`, which may have REPLACED_SUFFIX."""
+
+    name: str
+    relation: str
+    other_name: str
+    period_start: int
+
+
 class DuplicateDetector:
     """Maintains the fingerprints during one transaction of the history store."""
 
-    def __init__(self, connection: sqlite3.Connection) -> None:
+    def __init__(self, connection: sqlite3.Connection, is_forwarded: bool = False) -> None:
         self._connection = connection
+        self._is_forwarded = is_forwarded
         self._shapes = ShapeIndex(connection)
         # By chunk start and series name: a mask of the periods whose fingerprint is new.
         self._changed_periods: defaultdict[int, dict[str, NDArray[np.bool_]]] = defaultdict(dict)
@@ -57,22 +71,31 @@ class DuplicateDetector:
         fingerprints = compute_fingerprints(chunk)
         is_changed = fingerprints != 0
         query = "SELECT hashes FROM fingerprints WHERE start = ? AND name = ?"
-        for (previous,) in self._connection.execute(query, key):
-            is_changed &= fingerprints != np.frombuffer(previous, _FINGERPRINT_DTYPE)
+        statement = "INSERT OR REPLACE INTO fingerprints VALUES (?, ?, ?)"
+        for (data,) in self._connection.execute(query, key).fetchall():
+            previous = np.frombuffer(data, _FINGERPRINT_DTYPE)
+            is_changed &= fingerprints != previous
+            replaced_count = np.count_nonzero(previous[fingerprints != previous])
+            if self._is_forwarded and replaced_count > _MAX_EXTENDED_PERIOD_COUNT:
+                self._connection.execute(
+                    statement, (chunk.first_start, chunk.name + REPLACED_SUFFIX, data)
+                )
         changed_periods = self._changed_periods[chunk.first_start]
         changed_periods[chunk.name] = is_changed | changed_periods.get(chunk.name, False)
-        self._connection.execute(
-            "INSERT OR REPLACE INTO fingerprints VALUES (?, ?, ?)", (*key, fingerprints.tobytes())
-        )
+        self._connection.execute(statement, (*key, fingerprints.tobytes()))
 
     def check_duplicates(self) -> None:
         """Raise InputError if `record_chunk` has made one series a copy of another."""
-        self._check_equal_periods()
-        for name, other_name, start in self._shapes.find_new_copies():
-            relation = "is a scaled, rounded or shifted copy of"
-            raise _create_error(name, relation, other_name, start)
+        for copy in self.find_new_copies():
+            raise _create_error(*copy)
 
-    def _check_equal_periods(self) -> None:
+    def find_new_copies(self) -> Iterator[Copy]:
+        """Yield each period in which `record_chunk` has made one series a copy of another."""
+        yield from self._find_equal_periods()
+        for name, other_name, start in self._shapes.find_new_copies():
+            yield Copy(name, "is a scaled, rounded or shifted copy of", other_name, start)
+
+    def _find_equal_periods(self) -> Iterator[Copy]:
         for start, changed_periods in self._changed_periods.items():
             query = "SELECT name, hashes FROM fingerprints WHERE start = ?"
             names, rows = zip(*self._connection.execute(query, (start,)), strict=True)
@@ -87,15 +110,15 @@ class DuplicateDetector:
                     for name, value in zip(names, table[:, column].tolist(), strict=True)
                 ):
                     other_name = name_by_fingerprint.setdefault(fingerprint, name)
-                    if is_changed and fingerprint and other_name != name:
+                    is_own = other_name in (name, name + REPLACED_SUFFIX)
+                    if is_changed and fingerprint and not is_own:
                         day_index = column % (table.shape[1] - 1)
                         period_start = start + day_index * _DAY_SECONDS
-                        raise _create_error(
-                            name, "has the same readings as", other_name, period_start
-                        )
+                        yield Copy(name, "has the same readings as", other_name, period_start)
 
 
 def _create_error(name: str, relation: str, other_name: str, period_start: int) -> InputError:
+    other_name = other_name.removesuffix(REPLACED_SUFFIX)
     return InputError(
         f"series {name!r} {relation} {other_name!r} in the period from "
         f"{format_time(period_start)}, so they would spend two privacy budgets; if it is the same "

@@ -21,11 +21,13 @@ def list_disjoint_names(
 
     The latest readings are accepted first, so that a closed meter excludes no current one.
     For a sparse load, which covers no day, each day with a reading counts, except its first and
-    last if it has others. It is ignored only if it has no reading, or is too short to train.
+    last if it has others. It is ignored only if it has no reading, or is too short to train. It
+    also shares a day with any load that has a reading on each of its days.
     """
     if not new_names:
         return []
-    index_by_name = {name: index for index, name in enumerate([*known_names, *new_names])}
+    names = [*known_names, *new_names]
+    index_by_name = {name: index for index, name in enumerate(names)}
     starts_by_index: list[list[int]] = [[] for _ in index_by_name]
     for name, start in connection.execute("SELECT name, start FROM chunks ORDER BY start DESC"):
         if name in index_by_name:
@@ -49,6 +51,21 @@ def list_disjoint_names(
             masks[index] = is_covered @ (1 << np.arange(_CHUNK_DAY_COUNT))
         return masks
 
+    sparse_days_by_name: dict[str, set[tuple[int, int]]] = {}
+
+    def list_reading_days(name: str) -> set[tuple[int, int]]:
+        """Return the chunk start and day index of each day on which `name` has a reading."""
+        return {
+            (start, day_index)
+            for start in starts_by_index[index_by_name[name]]
+            for day_index in np.flatnonzero(read_coverage(name, start)).tolist()
+        }
+
+    def is_sparse_subset(name: str, other_name: str) -> bool:
+        days = sparse_days_by_name.get(name, set())
+        # A meter's old and new name can both have readings on one day.
+        return len(days) > 1 and days <= list_reading_days(other_name)
+
     def include_load(name: str) -> bool:
         """Return whether `name` is compared. Adds a sparse load's days to the cached masks."""
         index = index_by_name[name]
@@ -58,11 +75,8 @@ def list_disjoint_names(
         # Training rounds both ends of a load outward to whole hours.
         if not connection.execute(query, (name, 3600 * (EXAMPLE_HOURS - 2))).fetchone():
             return False
-        days = sorted(
-            (start, day_index)
-            for start in starts_by_index[index]
-            for day_index in np.flatnonzero(read_coverage(name, start)).tolist()
-        )
+        sparse_days_by_name[name] = list_reading_days(name)
+        days = sorted(sparse_days_by_name[name])
         for start, day_index in days[1:-1] or days:
             read_covered_days(start)[index] |= 1 << day_index
         return bool(days)
@@ -78,8 +92,11 @@ def list_disjoint_names(
         for masks in map(read_covered_days, starts_by_index[index]):
             is_disjoint &= (masks & masks[index]) == 0
             if not is_disjoint.any():
-                is_accepted[index] = True
                 break
-        else:
+        is_accepted[index] = all(
+            is_sparse_subset(name, names[each]) or is_sparse_subset(names[each], name)
+            for each in np.flatnonzero(is_disjoint)
+        )
+        if not is_accepted[index]:
             disjoint_names.append(name)
     return disjoint_names

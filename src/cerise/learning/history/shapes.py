@@ -3,8 +3,10 @@
 Each hour gives one bit: whether the load changed by more than in the same hour of the previous day.
 That removes the unit, the level and the daily pattern, which different meters share. A window is 48
 consecutive bits. Two loads are copies if two disjoint windows of each agree, at one time lag.
+A day that repeats the previous one has no such bits, so its normalized profile is its window.
 """
 
+import hashlib
 import sqlite3
 from collections import defaultdict
 from collections.abc import Iterator
@@ -21,6 +23,11 @@ SCHEMA = """CREATE TABLE shapes (
 # A window's hash in the high 48 bits, and its first minute within the chunk in the low 16.
 Windows = NDArray[np.uint64]
 
+# Different meters can agree on a period with fewer distinct hourly means: idle, constant and
+# switched loads, and meters with a coarse resolution.
+MIN_DISTINCT_VALUE_COUNT = 8
+# The steps of a normalized profile. It is irrational, so that no round value is a rounding tie.
+_PROFILE_STEP_COUNT = 10 * np.pi
 _WINDOW_HOURS = 48
 # An hour that repeats the previous day's change, as an idle or timed load does, identifies nothing.
 _MIN_INFORMATIVE_HOUR_COUNT = 36
@@ -53,7 +60,25 @@ def compute_windows(chunk: Series) -> Windows:
         & (transition_counts >= _MIN_TRANSITION_COUNT)
     )
     minutes = (indexes * chunk.interval_seconds // 60).astype(np.uint64)
-    return np.asarray(hashes[indexes] >> 12 << _MINUTE_BITS | minutes, _WINDOW_DTYPE)
+    windows = hashes[indexes] >> 12 << _MINUTE_BITS | minutes
+    profiles = np.fromiter(_hash_repeated_days(chunk), np.uint64)
+    return np.concatenate([windows, profiles]).astype(_WINDOW_DTYPE)
+
+
+def _hash_repeated_days(chunk: Series) -> Iterator[int]:
+    """Yield a window for each day whose hourly means equal those of the previous day."""
+    with np.errstate(all="ignore"):
+        days = chunk.resample(3600).values.reshape(-1, 24)
+        ranges = np.ptp(days, axis=1, keepdims=True)
+        is_repeated = (np.abs(days[1:] - days[:-1]) < 1e-6 * ranges[1:]).all(axis=1)
+        profiles = np.rint(_PROFILE_STEP_COUNT * (days - days.min(axis=1, keepdims=True)) / ranges)
+    for day_index in np.flatnonzero(is_repeated).tolist():
+        profile = profiles[day_index].tolist()
+        if len(set(profile)) >= MIN_DISTINCT_VALUE_COUNT:
+            # The smallest rotation is the same for a copy that is shifted by whole hours.
+            rotation, hour = min((profile[hour:] + profile[:hour], hour) for hour in range(24))
+            digest = hashlib.blake2b(repr((day_index, rotation)).encode(), digest_size=6).digest()
+            yield int.from_bytes(digest) << _MINUTE_BITS | 60 * (24 * day_index + hour)
 
 
 def _pack_windows(flags: NDArray[np.bool_], stride: int) -> NDArray[np.uint64]:

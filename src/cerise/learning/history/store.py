@@ -173,6 +173,7 @@ class HistoryStore:
         same values again changes nothing. A value that differs from the stored one raises
         InputError unless `replace_values` is set. A missing value never erases a stored one.
         A load that repeats another load's readings raises InputError unless `allow_duplicates`.
+        If `is_forwarded`, it is stored and becomes unconfirmed instead.
         A price is public only if all of its values are.
         A new load is unconfirmed unless `MeterNames` knows it to be a new meter.
         """
@@ -181,13 +182,18 @@ class HistoryStore:
             names = MeterNames(connection)
             previous_names = names.get_ledger_names()
             trimmed = (series.trim_missing() for series in series_list)
-            detector = duplicates.DuplicateDetector(connection)
+            detector = duplicates.DuplicateDetector(connection, is_forwarded)
             results = [
                 _append_one(connection, detector, series, replace_values)
                 for series in trimmed
                 if len(series.values)
             ]
-            if not allow_duplicates:
+            if is_forwarded:
+                # A refusal would show the site that another meter has these readings.
+                names.record_copies(
+                    [(copy.name, copy.other_name) for copy in detector.find_new_copies()]
+                )
+            elif not allow_duplicates:
                 detector.check_duplicates()
             names.record_additions(previous_names, is_forwarded)
             return results
@@ -242,6 +248,10 @@ class HistoryStore:
             MeterNames(connection).record_rename(old_name, new_name, get_first_round)
             for table in ("series", "chunks", "fingerprints", "shapes"):
                 connection.execute(f"DELETE FROM {table} WHERE name = ?", (old_name,))
+            connection.execute(
+                "UPDATE OR REPLACE fingerprints SET name = ? WHERE name = ?",
+                [name + duplicates.REPLACED_SUFFIX for name in (new_name, old_name)],
+            )
             detector = duplicates.DuplicateDetector(connection)
             for part in parts:
                 _append_one(connection, detector, replace(part, name=new_name), True)
@@ -263,7 +273,11 @@ class HistoryStore:
             for table in ("fingerprints", "shapes"):
                 connection.executemany(
                     f"DELETE FROM {table} WHERE name = ? AND start < ?",
-                    ((name, time.time() - 2 * CHUNK_SECONDS) for name in names),
+                    (
+                        (name + suffix, time.time() - 2 * CHUNK_SECONDS)
+                        for name in names
+                        for suffix in ("", duplicates.REPLACED_SUFFIX)
+                    ),
                 )
 
     def _create_file(self) -> None:

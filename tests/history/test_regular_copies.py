@@ -1,0 +1,24 @@
+"""Copies of a load that repeats every day."""
+
+import numpy as np
+import pytest
+
+from cerise.errors import InputError
+from cerise.learning.history.series import Series, SeriesKind
+from cerise.learning.history.store import HistoryStore
+
+DAYS = np.random.default_rng(0).uniform(50, 150, (200, 24))
+
+
+def create_load(name, day):
+    return Series(name, SeriesKind.LOAD, "kW", 1_704_067_200, 3600, np.tile(day, 10))
+
+
+@pytest.mark.parametrize("copy", [3 * DAYS[0] + 7, np.roll(DAYS[0], 10), DAYS[0].round(2)])
+def test_altered_copy_is_refused_and_other_regular_loads_are_not(tmp_path, copy):
+    store = HistoryStore(tmp_path)
+    timers = [power * (np.arange(24) < 8) for power in (1.0, 3.0)]
+    store.append_series(create_load(f"m{index}", day) for index, day in enumerate([*DAYS, *timers]))
+
+    with pytest.raises(InputError, match="copy of 'm0'"):
+        store.append_series([create_load("other", copy)])
