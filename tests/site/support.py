@@ -79,13 +79,24 @@ def get_current_round(cluster: LocalCluster) -> int:
 
 @contextlib.asynccontextmanager
 async def serve_models(
-    cluster: LocalCluster, server_type: type[ModelServer] = ModelServer, start_round: int = 0
+    cluster: LocalCluster,
+    server_type: type[ModelServer] = ModelServer,
+    start_round: int = 0,
+    uptime_seconds: float | None = None,
 ) -> AsyncIterator[ModelServer]:
-    """Run the model server of operator 0, as if its process had started in `start_round`."""
+    """Run the model server of operator 0, whose clock showed `start_round` at its start.
+
+    `uptime_seconds` defaults to the time since then, as with a correct clock.
+    """
     node = cluster.list_nodes([Role.OPERATOR])[0]
     context = NodeContext(cluster.get_node_directory(node.name))
     start_seconds = create_schedule(cluster.alliance).get_start_seconds(start_round) + 1
-    with mock.patch("time.time", return_value=start_seconds):
+    if uptime_seconds is None:
+        uptime_seconds = max(time.time() - start_seconds, 0)
+    with (
+        mock.patch("time.time", return_value=start_seconds),
+        mock.patch("time.monotonic", return_value=time.monotonic() - uptime_seconds),
+    ):
         server = server_type(context)
     task = asyncio.create_task(server.run())
     await asyncio.sleep(0)

@@ -283,9 +283,6 @@ async def test_site_adopts_a_newer_signed_manifest(idle_cluster: LocalCluster) -
     assert manifests == [(idle_cluster.path / "alliance.json").read_bytes()]
 
 
-@pytest.mark.xfail(
-    reason="KT27: the operator's clock sets the lowest version", raises=AssertionError, strict=True
-)
 @run_in_loop
 async def test_operator_that_starts_with_a_slow_clock_confirms_no_lower_version(
     idle_cluster: LocalCluster,
@@ -297,7 +294,7 @@ async def test_operator_that_starts_with_a_slow_clock_confirms_no_lower_version(
 
     # Neither disk has version 99, and the aggregators hide it.
     restored = create_follower(idle_cluster)
-    async with serve_models(idle_cluster, start_round=98) as server:
+    async with serve_models(idle_cluster, start_round=98, uptime_seconds=0) as server:
         await publish_model(idle_cluster, server, 98)
         await restored.poll_operator()
 

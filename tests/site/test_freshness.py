@@ -118,6 +118,46 @@ def test_stored_model_needs_confirmation_and_must_be_the_latest() -> None:
     assert machine.select_version() == "no_model"
 
 
+@pytest.mark.parametrize(
+    "wall_error_seconds",
+    [
+        0,
+        pytest.param(
+            -600,
+            marks=pytest.mark.xfail(
+                reason="no clock or disk shows version 99", raises=AssertionError, strict=True
+            ),
+        ),
+    ],
+)
+def test_operator_whose_clock_stays_behind_confirms_no_lower_version(wall_error_seconds) -> None:
+    machine = Machine(wall_error_seconds=wall_error_seconds)
+    machine.receive_model(99)
+    machine.restart(98)
+    machine.confirm(98, error_seconds=-600)
+    assert machine.select_version() == "unconfirmed"
+    machine.confirm(100, error_seconds=-600)
+    machine.guard.install_model(Model(100, Policy()))
+    assert machine.select_version() == 100
+
+
+def test_site_that_starts_with_a_fast_clock_is_confirmed_after_its_correction() -> None:
+    machine = Machine(wall_error_seconds=86_400)
+    machine.confirm(99)
+    machine.wall_error_seconds = 0
+    machine.receive_model(99)
+    assert machine.select_version() == 99
+
+
+def test_delayed_model_is_stale_after_the_operators_clock_is_set_back() -> None:
+    # The guard gets the same inputs as in test_fresh_model_is_used_after_a_clock_correction.
+    machine = Machine(true_seconds=124 * 300, wall_error_seconds=-7200)
+    machine.confirm(99)
+    machine.confirm(100, error_seconds=-7200)
+    machine.guard.install_model(Model(100, Policy()))
+    assert machine.select_version() == "stale"
+
+
 def test_replayed_foreign_or_slow_announcement_confirms_nothing() -> None:
     machine = Machine()
     recorded = machine.sign_response(machine.guard.create_challenge(), 100)

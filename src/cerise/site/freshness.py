@@ -21,6 +21,8 @@ MAX_TRANSIT_PERIODS = 0.25
 MIN_TRANSIT_LIMIT_SECONDS = 0.5
 # An operator answers every 30 s, so an older announcement may predate a correction of its clock.
 _MAX_ANNOUNCEMENT_AGE_SECONDS = 120.0
+# How far the operator's clock may be behind the site's for its confirmation to suffice.
+_MAX_OPERATOR_LAG_PERIODS = 0.1
 
 FallbackReason = Literal["unconfirmed", "no_model", "stale"]
 
@@ -70,6 +72,7 @@ class FreshnessGuard:
         self._schedule = schedule
         self._operator_index = operator_index
         self._clocks = clocks
+        self._start_boot_seconds = clocks.get_boot_seconds()
         self._model: Model | None = None
         # The operator's latest version when it first answered. The site may have used it before.
         self._min_version: int | None = None
@@ -120,9 +123,21 @@ class FreshnessGuard:
         )
         self._offset_seconds = max(self._offset_seconds, self._announced_offset_seconds)
         self._announcement_boot_seconds = boot_seconds
-        if self._min_version is None:
-            self._min_version = announcement.latest_version
+        version = announcement.latest_version
+        if self._min_version is None and version is not None and self._is_confirmed(version):
+            self._min_version = version
         return announcement
+
+    def _is_confirmed(self, latest_version: int) -> bool:
+        """Return whether no earlier process can have used a version above `latest_version`.
+
+        The operator decides that by its clock. If that is behind, the site's clock must agree.
+        """
+        offset_seconds = self._clocks.get_wall_seconds() - self._clocks.get_boot_seconds()
+        lag_seconds = offset_seconds - self._announced_offset_seconds
+        start_round = self._schedule.get_round_number(self._start_boot_seconds + offset_seconds)
+        max_lag_seconds = _MAX_OPERATOR_LAG_PERIODS * self._schedule.period_seconds
+        return lag_seconds <= max_lag_seconds or latest_version >= start_round
 
     def is_version_newer(self, version: int) -> bool:
         """Return whether `install_model` would accept `version`."""

@@ -66,8 +66,7 @@ class ModelServer:
         self._models: deque[_Model] = deque(maxlen=protocol.MAX_MODEL_AGE_ROUNDS + 1)
         self._published = asyncio.Event()
         self._start_round = self._get_clock_round()
-        # Whether the latest model is known to be at least any that an earlier process served.
-        self._is_latest_confirmed = False
+        self._start_monotonic_seconds = time.monotonic()
         self.last_learned_round: int | None = None
         self._reports: dict[int, _SiteReport] = {}
         self._sent_bytes = Counter(
@@ -112,8 +111,7 @@ class ModelServer:
         digest_hex = statement.inference_file.digest.hex()
         self._models.append(_Model(statement.round_number, digest_hex, certificate, inference_data))
         # The minimum lets a clock that was ahead at the start be corrected.
-        if statement.round_number >= min(self._start_round, self._get_clock_round()):
-            self._is_latest_confirmed = True
+        self._start_round = min(self._start_round, self._get_clock_round())
         self._published.set()
         self._published = asyncio.Event()
 
@@ -131,6 +129,13 @@ class ModelServer:
 
     def _get_latest_version(self) -> int | None:
         return self._models[-1].version if self._models else None
+
+    def _is_latest_confirmed(self) -> bool:
+        """Return whether the latest model is at least any that an earlier process served."""
+        # A clock that was behind at the start may have been corrected since.
+        start_seconds = time.time() - (time.monotonic() - self._start_monotonic_seconds)
+        start_round = max(self._start_round, self._schedule.get_round_number(start_seconds))
+        return bool(self._models) and self._models[-1].version >= start_round
 
     def _count_sites(self) -> dict[str, int]:
         counts = dict.fromkeys(("current", "behind", "fallback", "silent"), 0)
@@ -173,7 +178,7 @@ class ModelServer:
             request_time_ms=request_time_ms,
             held_ms=int((time.monotonic() - request_seconds) * 1000),
             current_round=max(self._get_clock_round(), latest_version or 0),
-            latest_version=latest_version if self._is_latest_confirmed else None,
+            latest_version=latest_version if self._is_latest_confirmed() else None,
             manifest_revision=self._context.alliance.revision,
         )
         document = protocol.AnnouncementDocument(
