@@ -92,6 +92,7 @@ def test_frame_of_an_unknown_version_does_not_reach_the_log(version):
 
 def create_round_log():
     raft = mock.Mock(is_leader=True, term=1)
+    raft.clock.get_time_ms.return_value = 0
     return RoundLog(raft, lambda: None, lambda: 0.0, snapshot_entry_count=1), raft
 
 

@@ -7,7 +7,7 @@ from cerise.rounds.aggregator.server import CallDispatcher
 from cerise.rounds.log import transitions
 from tests.rounds.simulation.alliance import simulate_alliance
 from tests.rounds.simulation.scenario import wait_for_progress
-from tests.rounds.simulation.test_model_recovery import disable_history_checks, wait_for_publication
+from tests.rounds.simulation.test_model_recovery import disable_history_checks
 
 
 @pytest.mark.xfail(reason="KT15: the outcome is unsigned", raises=AssertionError, strict=True)
@@ -33,21 +33,3 @@ def test_operators_refuse_the_model_of_a_round_that_is_reported_as_aborted(monke
         with operator.loop.enter_loop():
             status = alliance.status_callback_by_name[operator.name]()
         assert status["model_round"] not in certificate_by_round
-
-
-@pytest.mark.xfail(reason="KT22: rounds never go back", raises=AssertionError, strict=True)
-def test_training_resumes_after_the_aggregators_clocks_are_corrected():
-    with simulate_alliance(0, 3, 10) as alliance:
-        alliance.group.checker.max_time_error_ms = 2 * 86_400_000
-        disable_history_checks(alliance)
-        wait_for_publication(alliance)
-        for offset_ms in (86_400_000, 0):
-            for node in alliance.group.nodes:
-                node.clock_offset_ms = offset_ms
-                node.restart()
-            alliance.simulation.run_for(8)
-
-        models = alliance.get_leader_state().models
-        alliance.simulation.run_for(20)
-
-        assert alliance.get_leader_state().models != models

@@ -188,10 +188,15 @@ class LogClock:
 
     def confirm_by_majority(self, now: float, log_time_ms: int) -> None:
         """On the leader of a group that spans regions: step to most members' wall clocks."""
-        for majority_ms in self._list_wall_offsets_ms(now)[:1]:
+        offsets_ms = self._list_wall_offsets_ms(now)
+        for majority_ms in offsets_ms[:1]:
             if self._offset_ms is None:
                 # With a member down, one slow clock decides `majority_ms`.
-                if 1000 * now + majority_ms >= log_time_ms - MAX_TIME_ERROR_MS:
+                agreeing_count = sum(_agrees(each, majority_ms) for each in offsets_ms)
+                if (
+                    1000 * now + majority_ms >= log_time_ms - MAX_TIME_ERROR_MS
+                    or 2 * agreeing_count > self._member_count
+                ):
                     self._step_clock(majority_ms)
             elif _agrees(majority_ms, self._offset_ms):
                 # Slewing would take minutes to correct a start from a clock that is seconds slow.

@@ -5,11 +5,15 @@ from enum import Enum
 
 import msgspec
 
-from cerise.config.cluster_version import MAX_CLUSTER_VERSION, MIN_CLUSTER_VERSION
+from cerise.config.cluster_version import (
+    CLUSTER_VERSION_5,
+    MAX_CLUSTER_VERSION,
+    MIN_CLUSTER_VERSION,
+)
 from cerise.errors import CeriseError
 from cerise.raft.interface import Entry, Snapshot
 from cerise.raft.member.member import RaftMember
-from cerise.rounds.log.commands import Command
+from cerise.rounds.log.commands import Command, SetTime
 from cerise.rounds.log.state import LogState
 from cerise.rounds.log.transitions import apply_command
 from cerise.rounds.refusals import RefusedError
@@ -31,7 +35,7 @@ class Outcome(Enum):
 ResultCallback = Callable[[Outcome | RefusedError], None]
 
 # (Ticket, command). A ticket is unique within the leader's term.
-_batch_decoder = msgspec.msgpack.Decoder(list[tuple[int, Command]])
+_batch_decoder = msgspec.msgpack.Decoder(list[tuple[int, Command | SetTime]])
 _state_decoder = msgspec.msgpack.Decoder(LogState)
 
 
@@ -83,7 +87,14 @@ class RoundLog:
         day, and one whose clock is behind would let no deadline pass.
         """
         log_seconds = self._clock_offset_seconds + self._get_monotonic_seconds()
+        if self.log_version >= CLUSTER_VERSION_5:
+            last_seconds = self._raft.state.log.last_time_ms / 1000
+            log_seconds = self._get_clock_ms() / 1000 or max(log_seconds, last_seconds)
         return min(max(wall_seconds, log_seconds), log_seconds + _MAX_LOG_TIME_LAG_SECONDS)
+
+    def _get_clock_ms(self) -> int:
+        """Return the group's clock, or 0 while it is unknown. Unlike log time, it can go back."""
+        return self._raft.clock.get_time_ms(self._raft.state.now)
 
     def take_proposal(self) -> bytes | None:
         command_count = batch_size = 0
@@ -95,7 +106,13 @@ class RoundLog:
             self._raft.request_proposal()
         # The log is ahead of the manifest if an earlier leader had a later revision.
         version = max(self.active_version, self.log_version)
-        return _encode_versioned(version, batch) if batch else None
+        if not batch:
+            return None
+        if version >= CLUSTER_VERSION_5 and (
+            0 < (clock_ms := self._get_clock_ms()) < self._raft.state.log.last_time_ms
+        ):
+            return _encode_versioned(version, [(0, SetTime(clock_ms)), *batch])
+        return _encode_versioned(version, batch)
 
     def apply_entries(self, entries: Sequence[Entry]) -> None:
         for entry in entries:
@@ -127,10 +144,14 @@ class RoundLog:
     def _apply_batch(self, entry: Entry) -> None:
         batch = _batch_decoder.decode(_strip_version(entry.payload))
         self.state.entry_version = entry.payload[0]
+        time_ms = entry.time_ms
         for ticket, command in batch:
+            if isinstance(command, SetTime):
+                time_ms = command.time_ms
+                continue
             result: Outcome | RefusedError = Outcome.APPLIED
             try:
-                apply_command(self.state, command, entry.time_ms)
+                apply_command(self.state, command, time_ms)
             except RefusedError as refusal:
                 result = refusal
             if (callback := self._callbacks.pop((entry.term, ticket), None)) is not None:

@@ -140,6 +140,18 @@ class ExpireRound(_Command, frozen=True):
     round_number: int
 
 
+class SetTime(_Command, frozen=True):
+    """From cluster version 5: the time of the entry's other commands, while log time is ahead."""
+
+    time_ms: int
+
+
+class DiscardRounds(_Command, frozen=True):
+    """From cluster version 5: delete the rounds after `round_number` and the last sealed one."""
+
+    round_number: int
+
+
 SignedCommand = (
     AddAttestation
     | AddContribution
@@ -160,4 +172,5 @@ Command = (
     | PublishModel
     | RestoreModel
     | ExpireRound
+    | DiscardRounds
 )

@@ -2,7 +2,9 @@
 
 from typing import NamedTuple
 
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.config.training import TrainingSettings
+from cerise.raft.core.clock import MAX_TIME_ERROR_MS
 from cerise.rounds.log import commands
 from cerise.rounds.log.state import ActiveRound, LogState
 from cerise.rounds.schedule import RoundSchedule
@@ -17,7 +19,7 @@ class Deadline(NamedTuple):
     """The leader proposes `command` at the Unix time `due_seconds` unless the state changes."""
 
     due_seconds: float
-    command: commands.OpenRound | commands.SealRound | commands.ExpireRound
+    command: commands.Command
 
 
 def find_next_deadline(
@@ -28,6 +30,8 @@ def find_next_deadline(
     One round is active at a time. A round that outlasts its period delays the next, and periods
     that pass entirely in the meantime have no round.
     """
+    if (correction := _find_clock_correction(state, schedule, now_seconds)) is not None:
+        return Deadline(0.0, correction)
     active = state.active
     if active is None:
         if not state.epochs:
@@ -52,6 +56,23 @@ def find_next_deadline(
         _compute_seal_seconds(active, schedule, settings, holder_count),
         commands.SealRound(round_number),
     )
+
+
+def _find_clock_correction(
+    state: LogState, schedule: RoundSchedule, now_seconds: float
+) -> commands.DiscardRounds | commands.RetryRound | None:
+    """Return the command that undoes a round number or a deadline from a clock that was ahead."""
+    if state.entry_version < CLUSTER_VERSION_5:
+        return None
+    clock_round, last_round = schedule.get_round_number(now_seconds), state.last_opened_round
+    # One round of tolerance covers the difference between two leaders' clocks.
+    if last_round > clock_round + 1 and last_round > state.get_last_sealed_round():
+        return commands.DiscardRounds(clock_round)
+    if (active := state.active) is not None:
+        start_ms = active.resumed_ms or active.collection_retried_ms or active.summary.opened_ms
+        if start_ms > 1000 * now_seconds + MAX_TIME_ERROR_MS:
+            return commands.RetryRound(active.summary.round_number)
+    return None
 
 
 def _compute_seal_seconds(

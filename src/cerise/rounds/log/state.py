@@ -131,6 +131,11 @@ class LogState(msgspec.Struct):
         """Return the retained rounds and the active one, oldest first."""
         return self.finished + ([self.active.summary] if self.active else [])
 
+    def get_last_sealed_round(self) -> int:
+        """Return the highest round that is known to have a manifest, or -1."""
+        sealed = [each.round_number for each in self.list_summaries() if each.sealed_ms is not None]
+        return max([-1, *sealed, *(model.round_number for model in self.models)])
+
     def create_report(self, limit: int) -> RoundReport:
         """Return the `limit` newest rounds."""
         return RoundReport(

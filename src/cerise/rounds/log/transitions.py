@@ -90,6 +90,8 @@ def apply_command(state: LogState, command: commands.Command, time_ms: int) -> N
                 retried.collection_retried_ms = time_ms
         case commands.ExpireRound():
             _expire_round(state, _get_active(state, command.round_number), time_ms)
+        case commands.DiscardRounds():
+            _discard_rounds(state, max(command.round_number, state.get_last_sealed_round()))
         case _:
             assert_never(command)
 
@@ -179,6 +181,12 @@ def _open_round(state: LogState, command: commands.OpenRound, time_ms: int) -> N
             opened_ms=time_ms,
         )
     )
+
+
+def _discard_rounds(state: LogState, last_kept_round: int) -> None:
+    if state.last_opened_round > last_kept_round:
+        state.active, state.last_opened_round = None, last_kept_round
+        state.finished = [each for each in state.finished if each.round_number <= last_kept_round]
 
 
 def _record_admission(active: ActiveRound, command: commands.RecordAdmission) -> None:

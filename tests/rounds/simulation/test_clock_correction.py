@@ -1,0 +1,92 @@
+"""Training resumes after the aggregators' clocks were wrong."""
+
+import pytest
+from msgspec.structs import replace
+
+from cerise.config.training import TrainingSettings
+from cerise.raft.core.clock import PERSISTENCE_SECONDS
+from cerise.rounds.log import commands
+from cerise.rounds.log.deadlines import find_next_deadline
+from cerise.rounds.log.state import LogState
+from cerise.rounds.log.transitions import apply_command
+from cerise.rounds.schedule import RoundSchedule
+from tests.rounds.log_commands import activate_epoch, contribute
+from tests.rounds.simulation.alliance import simulate_alliance
+from tests.rounds.simulation.test_model_recovery import disable_history_checks, wait_for_publication
+
+DAY_MS = 86_400_000
+
+
+@pytest.fixture
+def alliance():
+    with simulate_alliance(0, 3, 10) as alliance:
+        alliance.manifest = replace(alliance.manifest, active_version=5)
+        alliance.group.checker.max_time_error_ms = 2 * DAY_MS
+        disable_history_checks(alliance)
+        wait_for_publication(alliance)
+        yield alliance
+
+
+def restart_aggregators(alliance, offset_ms):
+    for node in alliance.group.nodes:
+        node.clock_offset_ms = offset_ms
+        node.restart()
+    alliance.simulation.run_for(8)
+
+
+def assert_training_continues(alliance):
+    models = alliance.get_leader_state().models
+    alliance.simulation.run_for(20)
+
+    state = alliance.get_leader_state()
+    assert state.models != models
+    round_numbers = [each.round_number for each in state.list_summaries()]
+    assert round_numbers == sorted(set(round_numbers))
+    assert round_numbers[-1] <= alliance.get_clock_round()
+
+
+@pytest.mark.parametrize("offset_ms", [DAY_MS, 25_000, -DAY_MS])
+def test_training_resumes_after_the_aggregators_clocks_are_corrected(alliance, offset_ms):
+    for _ in range(2):
+        restart_aggregators(alliance, offset_ms)
+        restart_aggregators(alliance, 0)
+
+        assert_training_continues(alliance)
+
+
+def test_training_resumes_after_a_correction_without_a_restart(alliance):
+    restart_aggregators(alliance, DAY_MS)
+    for node in alliance.group.nodes:
+        node.clock_offset_ms = 0
+    alliance.simulation.run_for(PERSISTENCE_SECONDS)
+
+    assert_training_continues(alliance)
+
+
+def test_deadlines_pass_while_log_time_is_ahead(alliance):
+    restart_aggregators(alliance, DAY_MS)
+    restart_aggregators(alliance, 0)
+    alliance.operators[0].crash()
+    alliance.simulation.run_for(12)
+    assert alliance.get_leader_state().finished[-1].phase == "aborted"
+
+    alliance.group.get_leader().restart()
+    alliance.operators[0].start()
+
+    assert_training_continues(alliance)
+
+
+def test_round_that_was_sealed_by_a_fast_clock_keeps_its_manifest_and_gets_a_new_deadline():
+    state = LogState(entry_version=5)
+    for command in (activate_epoch(), commands.OpenRound(1, "hybrid")):
+        apply_command(state, command, 300_000)
+    for command in (*(contribute(index, 1) for index in range(10)), commands.SealRound(1)):
+        apply_command(state, command, DAY_MS)
+
+    def find_deadline():
+        return find_next_deadline(state, RoundSchedule(0, 300), TrainingSettings(), 400)
+
+    apply_command(state, commands.DiscardRounds(0), 400_000)
+    apply_command(state, find_deadline().command, 400_000)
+
+    assert find_deadline() == (520, commands.ExpireRound(1))
