@@ -1,8 +1,8 @@
-# One slow clock caused a key generation in every round
+# An operator with a slow clock forced key rotations
 
-`tools/slow_operator_clock_rotates_keys`, found by an independent tester (a model). With one of 11 operators three periods behind, 12 to 15 epochs followed one rotation within 80 s.
+A lead from an independent tester (a model). In simulation, an operator that was three rounds behind caused a new key epoch in each of at least six consecutive rounds.
 
-- **Cause.** That holder refused each epoch's first round and so had no share, which made the next epoch due. The other ten finished, and a success cleared every holder's failure count.
-- **Fix.** A holder that does not sign a successful attempt counts as failed, and gets the doubling exclusion of other failures.
-- **Cost.** After its clock is corrected, the operator can wait up to an hour for a share. Until then it causes about one rotation an hour, and a few more after each change of leader.
+- **Cause.** It refused the epoch's first round as too far ahead, and dropped its share. The others certified the key, and the missing share made the next epoch due. The relay's backoff only made that rarer over time.
+- **Fix.** It checks the key and stores its share, and withholds only its signature.
+- **Cost.** None.
 - **Test.** `tests/rounds/keys/test_epochs.py::test_holder_with_a_slow_clock_does_not_cause_a_rotation_in_every_round`

@@ -12,6 +12,7 @@ from cerise.crypto.serialization import add_checksum
 from cerise.errors import StorageError
 from cerise.rounds.keys.messages import KeyRequest, Phase, decode_message
 from cerise.rounds.keys.store import KeyStore
+from cerise.rounds.signing import Certificate
 from tests.crypto.harness import assert_key_decrypts
 from tests.rounds.keys.network import (
     GRACE_SECONDS,
@@ -241,5 +242,6 @@ def test_holder_with_a_slow_clock_does_not_cause_a_rotation_in_every_round(tmp_p
     ):
         network.run_for(18)
 
-    assert 1 <= len(network.log) <= 4
-    assert len(network.get_key_shares(network.log[-1].first_round)) == 10
+    assert len(network.log) == 1
+    assert len(network.get_key_shares(network.log[0].first_round)) == 11
+    assert 10 not in decode_message(network.log[0].encoded, Certificate).signatures

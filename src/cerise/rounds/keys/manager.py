@@ -138,6 +138,10 @@ class KeyManager:
             participant.handle_delivery(delivery, current_round)
         except KeyGenerationError as error:
             self._abandon_attempt(participant.attempt_digest, Phase(participant.phase + 1), error)
+            # The key is valid if only `first_round` was refused. The other holders may certify it,
+            # and a missing share would then make the next epoch due.
+            if participant.key_share is not None:
+                self._store.save_share(participant.key_share)
         else:
             self._post_outbox(participant)
 

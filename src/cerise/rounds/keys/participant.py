@@ -101,14 +101,14 @@ class Participant:
             case Phase.LIST:
                 statement = self._reveal_share(self._read_delivery(delivery, ShareListStatement))
             case Phase.REVEAL:
+                reveals = self._read_delivery(delivery, RevealStatement)
+                statement = self._certify_key(reveals, delivery.first_round)
                 # One round of tolerance covers the difference between the two clocks.
                 if delivery.first_round > max(current_round, 0) + 2:
                     raise KeyGenerationError(
                         f"first_round={delivery.first_round} is too far after the current round "
                         f"{current_round}; check the clocks"
                     )
-                reveals = self._read_delivery(delivery, RevealStatement)
-                statement = self._certify_key(reveals, delivery.first_round)
             case Phase.CERTIFICATION:
                 return
         self.outbox = (self._signer.sign_statement(statement),)
