@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+from collections import defaultdict
 from collections.abc import AsyncIterator
 from typing import Annotated
 
@@ -63,7 +64,11 @@ class RoundEndpoints:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._client: RoundClient | None = None
-        self._download_slots = asyncio.Semaphore(_MAX_CONCURRENT_DOWNLOAD_COUNT)
+        self._fetch_slots = asyncio.Semaphore(_MAX_CONCURRENT_DOWNLOAD_COUNT)
+        # A download buffers chunks for as long as its client takes to read them.
+        self._download_slots_by_operator: defaultdict[int, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(_MAX_CONCURRENT_DOWNLOAD_COUNT)
+        )
         context.on_alliance_change(self._update_alliance)
 
     def list_endpoints(self) -> list[Endpoint]:
@@ -122,8 +127,13 @@ class RoundEndpoints:
         client = self._get_client(request)
 
         async def iterate_chunks() -> AsyncIterator[bytes]:
-            async with self._download_slots:
-                async for chunk in client.iterate_chunks(statement, kind):
+            chunks = client.iterate_chunks(statement, kind)
+            async with self._download_slots_by_operator[request.principal.operator_index]:
+                while True:
+                    async with self._fetch_slots:
+                        chunk = await anext(chunks, None)
+                    if chunk is None:
+                        return
                     yield chunk
 
         return StreamingResponse(
