@@ -1,8 +1,8 @@
-# Large plans are slow and approximate
+# Jobs of a large plan lost the partial intervals of their windows
 
-KT34, found by a review of the journal and documents (a model). It is open, and no fix was built. Among 1,000 jobs with distinct times, one could use only 95 of its 96 intervals. The 5.8 to 10.4 CPU seconds for such a plan were not measured again.
+KT34, found by a review of the journal and documents (a model). Among 1,000 jobs with distinct times, one could use only 95 of its 96 intervals.
 
-- **Cause.** Splits of intervals are limited to 30,000 variables, to bound the solver's time.
-- **What a fix needs.** A formulation whose size does not grow with jobs times splits. A higher limit would delay plans beyond their lead of 15 s.
-- **Until then.** A job loses the partial intervals at the ends of its window. The plan gives it no power outside the window.
-- **Test.** `tests/learning/test_open_planner_bugs.py::test_each_of_many_jobs_can_use_its_whole_window`, an expected failure.
+- **Cause:** Splits of intervals are limited to 30,000 variables, and a job could use only the periods that it spanned.
+- **Fix:** A job may use its part of a period. In such a period the power cap bounds the sum of the jobs' peak powers, and the solution is split at their windows afterwards. Capping only the means would admit jobs that cannot finish.
+- **Cost and limits:** Beyond the limit, two jobs in disjoint parts of one period count against the cap as if they overlapped. Two plans of 1,000 jobs took 8.9 and 1.4 CPU seconds instead of 13.3 and 1.5 (one run, loaded machine), and had about 820 and 1,060 periods instead of 350, so there are more setpoints.
+- **Test:** `tests/learning/test_large_plans.py`.

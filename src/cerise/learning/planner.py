@@ -88,21 +88,17 @@ def plan_site(
     periods = create_periods(jobs, outlook.prices)
     prices, hours = outlook.prices[periods.sources], outlook.interval_hours * periods.durations
     supply = create_supply(site.tariff, prices, loads_kw[periods.sources], hours, cap_kw)
-    limits_kw = periods.compute_power_limits(jobs)
     if isinstance(site, DataCenterPark) and (site.movable_kw or accepted):
-        return _plan_with_shifts(site, outlook, periods, supply, limits_kw, accepted, refused)
-    return _create_plan(periods, solve_jobs(jobs, limits_kw, supply, cap_kw)[0])
+        return _plan_with_shifts(site, outlook, periods, supply, accepted, refused)
+    return _create_plan(jobs, periods, solve_jobs(jobs, periods, supply, cap_kw)[0])
 
 
 def compute_feasible_shares(site: DataCenterPark | ChargingDepot, outlook: Outlook) -> Values:
     """Return the largest share of each job's energy that fits. Earlier jobs have priority."""
     jobs = _list_grid_jobs(site)
     periods = create_periods(jobs, outlook.prices)
-    limits_kw, hours = (
-        periods.compute_power_limits(jobs),
-        outlook.interval_hours * periods.durations,
-    )
-    energies_kwh = maximize_energies(jobs, limits_kw, hours, site.power_cap_kw)
+    hours = outlook.interval_hours * periods.durations
+    energies_kwh = maximize_energies(jobs, periods, hours, site.power_cap_kw)
     return np.asarray(energies_kwh / [job.energy_kwh or 1.0 for job in jobs])
 
 
@@ -119,9 +115,12 @@ def _bound_values(values: Values, limit: float) -> Values:
     return bounded
 
 
-def _create_plan(periods: Periods, job_power_kw: Values, accepted_kw: Values | float = 0) -> Plan:
+def _create_plan(
+    jobs: Sequence[Job], periods: Periods, job_power_kw: Values, accepted: Sequence[Shift] = ()
+) -> Plan:
     """Return the plan of the power by (job, period), without new shifts."""
-    job_power_kw = job_power_kw[:, : periods.outlook_period_count]
+    periods, job_power_kw = periods.split_at_windows(jobs, job_power_kw)
+    accepted_kw = _sum_shifts(accepted, int(periods.outlook_bounds[-1]))[periods.sources]
     power_kw, durations = job_power_kw.sum(axis=0), np.diff(periods.outlook_bounds)
     return Plan(
         periods.reduce_by_interval(np.add, durations * power_kw),
@@ -144,7 +143,6 @@ def _plan_with_shifts(
     outlook: Outlook,
     periods: Periods,
     home_supply: Supply,
-    limits_kw: Values,
     accepted: Sequence[Shift],
     refused: Sequence[Shift],
 ) -> Plan:
@@ -164,7 +162,7 @@ def _plan_with_shifts(
     costs[:count, -2], capacities_kw[:count, -2] = remote_costs + _REQUEST_COST, remote_kw
     costs[:count, -1], capacities_kw[:count, -1] = _ACCEPTED_COST, accepted_kw
     supply = replace(home_supply, costs=costs, capacities_kw=capacities_kw)
-    job_power_kw, used_kw = solve_jobs(site.jobs, limits_kw, supply, site.power_cap_kw)
+    job_power_kw, used_kw = solve_jobs(site.jobs, periods, supply, site.power_cap_kw)
 
     home_kw = np.maximum(job_power_kw[:, :count].sum(axis=0) - accepted_kw, 0)
     shift_kw = np.floor(used_kw[:count, HOME_SEGMENT_COUNT] * (1 + _ROUNDING_SHARE) + _ROUNDING_KW)
@@ -181,7 +179,7 @@ def _plan_with_shifts(
     )
     costs_per_kw = region_costs * outlook.interval_hours / 1000
     shifts = tuple(_add_alternatives(shift, names, costs_per_kw) for shift in shifts)
-    return replace(_create_plan(periods, job_power_kw, accepted_kw), shifts=shifts)
+    return replace(_create_plan(site.jobs, periods, job_power_kw, accepted), shifts=shifts)
 
 
 def _compute_region_costs(

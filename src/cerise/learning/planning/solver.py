@@ -7,6 +7,7 @@ import numpy as np
 
 from cerise.learning.history.series import Values
 from cerise.learning.planning.costs import Supply
+from cerise.learning.planning.periods import Periods
 from cerise.learning.planning.program import Indexes, LinearProgram
 from cerise.learning.sites import BatteryBank, Job
 
@@ -17,12 +18,10 @@ _CYCLING_COST = 1e-4
 
 
 def solve_jobs(
-    jobs: Sequence[Job], limits_kw: Values, supply: Supply, power_cap_kw: float
+    jobs: Sequence[Job], periods: Periods, supply: Supply, power_cap_kw: float
 ) -> tuple[Values, Values]:
-    """Return the cheapest power that completes every job, by (job, period) and (period, segment).
-
-    `limits_kw` is the highest power of each (job, period).
-    """
+    """Return the cheapest power that completes `jobs`, by (job, period) and (period, segment)."""
+    limits_kw = periods.compute_power_limits(jobs)
     energies_kwh = np.array([job.energy_kwh for job in jobs])
     if not jobs or (len(jobs) == 1 and not supply.tariff.demand_price):
         period_limits_kw = np.minimum(limits_kw.sum(axis=0), power_cap_kw)
@@ -38,6 +37,7 @@ def solve_jobs(
     program.add_terms(caps, segments[is_capped])
     totals = program.add_constraints(energies_kwh, energies_kwh)
     powers = _add_job_powers(program, limits_kw, supply.hours, totals, balances)
+    _add_peak_caps(program, powers, limits_kw, periods.compute_peak_factors(jobs), power_cap_kw)
     solution = program.find_optimum(
         f"the {len(jobs)} jobs cannot all meet their deadlines within "
         f"power_cap_kw={power_cap_kw:g}; extend a deadline or raise the cap"
@@ -48,7 +48,7 @@ def solve_jobs(
 
 
 def maximize_energies(
-    jobs: Sequence[Job], limits_kw: Values, hours: Values, power_cap_kw: float
+    jobs: Sequence[Job], periods: Periods, hours: Values, power_cap_kw: float
 ) -> Values:
     """Return the most energy that each job can get without taking any from a job before it.
 
@@ -59,7 +59,9 @@ def maximize_energies(
     totals = program.add_constraints(0, np.zeros(len(jobs)))
     program.add_terms(totals, energies, -1)
     caps = program.add_constraints(0, np.full(len(hours), power_cap_kw))
-    _add_job_powers(program, limits_kw, hours, totals, caps)
+    limits_kw = periods.compute_power_limits(jobs)
+    powers = _add_job_powers(program, limits_kw, hours, totals, caps)
+    _add_peak_caps(program, powers, limits_kw, periods.compute_peak_factors(jobs), power_cap_kw)
     return program.find_optimum("the jobs' energy_kwh and max_power_kw are out of range")[energies]
 
 
@@ -72,6 +74,20 @@ def _add_job_powers(
     program.add_terms(by_job[job_indexes], powers, hours[period_indexes])
     program.add_terms(by_period[period_indexes], powers)
     return powers
+
+
+def _add_peak_caps(
+    program: LinearProgram, powers: Indexes, limits_kw: Values, factors: Values, power_cap_kw: float
+) -> None:
+    """Cap the sum of the jobs' peak powers in each period that a job's window covers partly."""
+    is_capped = (factors > 1).any(axis=0) & ((limits_kw * factors).sum(axis=0) > power_cap_kw)
+    caps = np.zeros(len(is_capped), np.int64)
+    caps[is_capped] = program.add_constraints(0, np.full(is_capped.sum(), power_cap_kw))
+    period_indexes = np.nonzero(limits_kw)[1]
+    is_term = is_capped[period_indexes]
+    program.add_terms(
+        caps[period_indexes[is_term]], powers[is_term], factors[limits_kw > 0][is_term]
+    )
 
 
 def _fill_cheapest_segments(supply: Supply, limits_kw: Values, energy_kwh: float) -> Values:
