@@ -397,16 +397,17 @@ async def test_revocation_that_spans_a_token_replacement_waits_for_the_equipment
 
 
 @run_in_loop
-async def test_shift_is_released_only_after_its_load_has_ended_by_both_clocks(harness):
+async def test_fast_operator_clock_releases_no_shift_under_running_load(harness):
     async with harness.run_daemon():
         await harness.start_remote_load(3600)
         await harness.follow_operator(150)
+        harness.failure_path.touch()
         await harness.post_jobs()
-        await harness.daemon.site.start_synchronization()
+        await harness.wait_for_load(100, 0, 0)
+        await asyncio.sleep(0.3)
 
-        assert await harness.list_bookings() == [(2000, 0, 300)]
-        assert harness.read_load_kw(30) == (0, 2000)
-        harness.set_time(230)
+        assert await harness.list_bookings() == [(2000, 0, 3600)]
+        harness.failure_path.unlink()
         await harness.wait_for_bookings()
 
 
@@ -419,10 +420,8 @@ async def test_replacement_keeps_the_running_interval_of_both_clocks(harness):
         await harness.post_jobs(harness.create_job(0, 900))
         await harness.daemon.site.start_synchronization()
 
-        assert [each[:2] for each in await harness.list_bookings()] == [(2000, 0)]
-        harness.set_time(310)
-        await harness.daemon.site.reconcile_shifts()
-        await harness.wait_for_bookings((2000, 300, 900))
+        assert harness.read_load_kw(200) == (0, 2000)
+        assert await harness.list_bookings() == [(2000, 0, 900)]
 
 
 @run_in_loop

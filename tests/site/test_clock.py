@@ -1,4 +1,4 @@
-"""The scheduling clock of a site whose wall clock is behind."""
+"""The scheduling clock of a site whose wall clock differs from its operator's."""
 
 import pytest
 
@@ -21,37 +21,22 @@ class ClockHarness:
         return self.clock.get_time_seconds() - self.seconds
 
 
-@pytest.mark.parametrize("operator_error_seconds", [None, -7200, 100, 7200])
-def test_correction_outlasts_a_step_or_outage_of_the_operator(operator_error_seconds):
-    harness = ClockHarness(-50)
-    assert harness.measure_error() == 0
-
+@pytest.mark.parametrize("operator_error_seconds", [None, -7200, 50, 301, 7200])
+def test_operator_clock_never_sets_the_time(operator_error_seconds):
+    harness = ClockHarness(0)
     harness.operator_error_seconds = operator_error_seconds
 
-    assert [harness.measure_error(), harness.measure_error(3600)] == [0, 0]
+    assert [harness.measure_error(each) for each in (1, 600, 3600)] == [0, 0, 0]
 
 
-def test_large_correction_waits_for_confirmation():
-    harness = ClockHarness(-7200)
-
-    assert [harness.measure_error(each) for each in (1, 599, 1)] == [-7200, -7200, 0]
-
-
-@pytest.mark.parametrize("wall_error_seconds", [0, -40, -7200, 7200])
-def test_step_of_a_corrected_wall_clock_keeps_the_time(wall_error_seconds):
+@pytest.mark.parametrize(
+    ("wall_error_seconds", "expected_seconds"), [(0, 0), (-40, -40), (-7200, -70), (7200, -70)]
+)
+def test_only_a_step_toward_the_operator_clock_is_adopted(wall_error_seconds, expected_seconds):
     harness = ClockHarness(-70)
     harness.measure_error()
 
     harness.wall_error_seconds = wall_error_seconds
 
-    assert harness.measure_error() == 0
-
-
-def test_correction_ends_when_the_operator_returns_to_the_wall_clock():
-    harness = ClockHarness(0)
-    harness.operator_error_seconds = 50
-    assert harness.measure_error() == 50
-
-    harness.operator_error_seconds = 0
-
-    assert harness.measure_error() == 0
+    assert harness.measure_error() == expected_seconds
+    assert harness.clock.get_operator_lead_seconds() == -expected_seconds

@@ -15,7 +15,7 @@ from cerise.site.daemon import SiteDaemon
 from cerise.site.directory import DaemonSettings, SiteDirectory
 from cerise.site.freshness import Clocks
 from tests.site.test_accounts import START, create_job, stopped_cluster
-from tests.support.clusters import create_cluster, format_topology, issue_test_token
+from tests.support.clusters import issue_test_token
 from tests.support.event_loop import run_in_loop, wait_until_true
 
 __all__ = ["stopped_cluster"]
@@ -135,18 +135,16 @@ async def test_fast_operator_clock_keeps_the_credited_setpoints(depot, event):
             site = await stack.enter_async_context(depot.run_daemon())
         await depot.post_job(create_job(100, 100, 0, 7200, "car"))
 
-        assert [depot.get_power_kw(each) for each in (20, 249, 260)] == pytest.approx(
-            [300, 300, 600]
-        )
+        assert [depot.get_power_kw(each) for each in (20, 249, 260)] == pytest.approx([600] * 3)
         assert [each.delivered_kwh for each in site.list_jobs()[:2]] == pytest.approx(
-            [300 * 290 / 3600, 200 * 50 / 3600]
+            [300 * 290 / 3600, 200 * 290 / 3600]
         )
 
 
 @pytest.mark.parametrize("kind", ["charging_depot", "battery_bank"])
-@pytest.mark.parametrize(("measured_kwh", "expected_kwh"), [(5, 45), (45, 45), (2, 42), (60, 60)])
+@pytest.mark.parametrize("measured_kwh", [2, 5, 45, 60])
 @run_in_loop
-async def test_measurement_may_be_of_either_clock(depot, kind, measured_kwh, expected_kwh):
+async def test_measurement_is_dated_by_the_site_clock(depot, kind, measured_kwh):
     """The setpoints have delivered 5 kWh by the site's clock, and 45 kWh by the operator's."""
     is_bank = kind == "battery_bank"
     depot.create_files(kind, capacity_kwh=200 * is_bank)
@@ -163,13 +161,13 @@ async def test_measurement_may_be_of_either_clock(depot, kind, measured_kwh, exp
 
         if is_bank:
             site.record_stored_energy(measured_kwh)
-            actual_kwh = site._accounts.compute_stored_kwh(START + 280)
+            actual_kwh = site._accounts.compute_stored_kwh(START + 40)
         else:
             site.record_progress("van", measured_kwh)
-            pending_kwh = sum(site._accounts.compute_pending_kwh(START + 280).values())
+            pending_kwh = sum(site._accounts.compute_pending_kwh(START + 40).values())
             actual_kwh = site.list_jobs()[0].delivered_kwh - pending_kwh
 
-        assert actual_kwh == pytest.approx(expected_kwh)
+        assert actual_kwh == pytest.approx(measured_kwh)
 
 
 @run_in_loop
@@ -186,25 +184,57 @@ async def test_setpoints_cover_the_present_of_both_clocks(depot):
 
 
 @run_in_loop
-async def test_start_with_a_slow_clock_credits_no_past_time(depot, monkeypatch, tmp_path):
-    async def wait_for_first_poll(_follower, _timeout_seconds):
-        announce_time(depot, 0)
+async def test_operator_clock_that_stays_an_hour_ahead_stops_no_load(depot):
+    depot.create_files(interval_minutes=60)
+    async with depot.run_daemon():
+        for depot.seconds in (10, 610):
+            await follow_operator(depot, 3600)
+            await depot.post_job(create_job(900, 300, 0, 20_000))
 
-    monkeypatch.setattr(
-        "cerise.site.follower.ModelFollower.wait_for_first_poll", wait_for_first_poll
-    )
-    depot.cluster = create_cluster(
-        tmp_path / "cluster", format_topology(operator_count=10, settings="[training]")
-    )
+        assert depot.get_power_kw(620) == pytest.approx(300)
+
+
+@run_in_loop
+async def test_adoption_of_a_fast_operator_clock_leaves_no_setpoint_gap(depot):
+    depot.create_files()
+    depot.seconds = 100
+    async with depot.run_daemon():
+        await depot.post_job(create_job(300, 300, 0, 7200))
+        await follow_operator(depot, 290)
+        await depot.post_job(create_job(300, 300, 0, 7200))
+
+        assert [depot.get_power_kw(each) for each in (290, 350, 400)] == pytest.approx([300] * 3)
+
+
+@run_in_loop
+async def test_progress_goes_to_the_job_that_runs_by_the_site_clock(depot):
+    depot.create_files()
+    jobs = [create_job(10, 600, 0, 200), create_job(50, 600, 200, 7200)]
+    async with depot.run_daemon() as site:
+        depot.daemon.replace_posted_jobs({"van"}, jobs)
+        await depot.daemon.wait_for_plan()
+        await site.start_synchronization()
+        first_kwh, second_kwh = (each.delivered_kwh for each in site.list_jobs())
+        await follow_operator(depot, 240)
+
+        site.record_progress("van", 1)
+
+        actual_kwh = [each.delivered_kwh for each in site.list_jobs()]
+        assert actual_kwh == pytest.approx([first_kwh + 1, second_kwh])
+
+
+@pytest.mark.parametrize("lag_seconds", [50, 280])
+@run_in_loop
+async def test_slow_site_clock_delays_no_decision(depot, lag_seconds):
     depot.create_files()
     depot.write_job(create_job(500, 600, 0, 7200))
-    depot.seconds, depot.wall_error_seconds = 120, -50
+    depot.wall_error_seconds = -lag_seconds
+    async with depot.run_daemon():
+        for depot.seconds in (286, 586, 886):
+            await follow_operator(depot, 0)
 
-    async with depot.run_daemon() as site:
-        await follow_operator(depot, 0)
-        await depot.wait_for_power(130, 600)
-
-        assert site.list_jobs()[0].delivered_kwh == pytest.approx(30)
+            await depot.wait_for_power(depot.seconds + 14, 600)
+            assert depot.get_power_kw(depot.seconds) == pytest.approx(600)
 
 
 @run_in_loop
@@ -389,3 +419,68 @@ async def test_first_slow_command_delivers_a_job_without_spare_time(depot, monke
 
         assert depot.seconds == 270
         assert site.list_jobs()[0].delivered_kwh == pytest.approx(50)
+
+
+@run_in_loop
+async def test_first_slow_command_makes_no_job_late(depot, monkeypatch):
+    async def run_command(_command, _path):
+        if depot.seconds == 100:
+            depot.seconds += 45
+
+    monkeypatch.setattr("cerise.site.apply_command.ApplyCommand.run_command", run_command)
+    depot.create_files(apply_command=("true",))
+    async with depot.run_daemon() as site:
+        await site.start_synchronization()
+        depot.seconds = 100
+        await depot.post_job(create_job(30, 600, 100, 300))
+
+        (progress,) = site.list_jobs()
+        assert not progress.is_admitted or progress.delivered_kwh == pytest.approx(30)
+
+
+@pytest.mark.parametrize(
+    ("duration_seconds", "is_changed", "is_admitted"),
+    [(1, False, True), (8, False, True), (45, False, False), (15, True, True), (45, True, False)],
+)
+@run_in_loop
+async def test_admission_without_spare_time_waits_for_the_command(
+    depot, monkeypatch, duration_seconds, is_changed, is_admitted
+):
+    async def run_command(_command, _path):
+        await asyncio.sleep(0.2)
+        depot.seconds = 100 + duration_seconds
+
+    depot.create_files(apply_command=("true",))
+    depot.seconds = 100
+    async with depot.run_daemon() as site:
+        await site.start_synchronization()
+        if is_changed:
+            await depot.post_job(create_job(1, 600, 100, 300))
+        monkeypatch.setattr("cerise.site.apply_command.ApplyCommand.run_command", run_command)
+        depot.daemon.replace_posted_jobs({"van"}, [create_job(30, 600, 100, 300)])
+
+        (progress,) = await depot.daemon.wait_for_admissions()
+
+        assert progress.is_admitted == is_admitted
+        if is_admitted:
+            await depot.wait_until(lambda: site.list_jobs()[0].delivered_kwh == pytest.approx(30))
+
+
+@pytest.mark.parametrize(("deadline_seconds", "is_failing"), [(7200, False), (300, True)])
+@run_in_loop
+async def test_admission_waits_neither_with_spare_time_nor_after_a_failure(
+    depot, monkeypatch, deadline_seconds, is_failing
+):
+    async def run_command(_command, _path):
+        await asyncio.sleep(0.2 if is_failing else 60)
+        raise OSError("the equipment does not answer")
+
+    depot.create_files(apply_command=("true",))
+    async with depot.run_daemon() as site:
+        await site.start_synchronization()
+        monkeypatch.setattr("cerise.site.apply_command.ApplyCommand.run_command", run_command)
+        depot.daemon.replace_posted_jobs({"van"}, [create_job(30, 600, 0, deadline_seconds)])
+
+        (progress,) = await asyncio.wait_for(depot.daemon.wait_for_admissions(), 15)
+
+        assert progress.is_admitted

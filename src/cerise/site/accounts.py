@@ -5,7 +5,6 @@ credit is replaced by the energy of what the equipment had confirmed by then.
 """
 
 import math
-import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
@@ -50,14 +49,6 @@ def _truncate_commitments(commitments: list[Commitment], end: int) -> list[Commi
     ]
 
 
-def _resolve_measurement(measured_kwh: float, uncertain_kwh: float, expected_kwh: float) -> float:
-    """Return the energy nearest to `expected_kwh` that agrees with `measured_kwh`.
-
-    Depending on the equipment's clock, the measurement omits none to all of `uncertain_kwh`.
-    """
-    return statistics.median([measured_kwh, measured_kwh + uncertain_kwh, expected_kwh])
-
-
 class Accounts:
     """Changes the commitments in `state`, and the energies that follow from them."""
 
@@ -100,20 +91,7 @@ class Accounts:
                 f"stored_kwh={stored_kwh:g} is far outside 0 to capacity_kwh={capacity_kwh:g}; "
                 "check its unit"
             )
-        pending_kwh = self._compute_pending_charge(start)
-        self._state.stored_kwh = _resolve_measurement(
-            self._clip_energy(stored_kwh) + pending_kwh,
-            self._sum_charge(self._iterate_uncertain(start)),
-            self._get_final_kwh(),
-        )
-
-    def compute_delivered_kwh(self, progress: Progress, measured_kwh: float, now: int) -> float:
-        """Return the credit of `progress` after a measurement of `measured_kwh` at `now`."""
-        return _resolve_measurement(
-            measured_kwh + self.compute_pending_kwh(now)[progress.job_id],
-            self._sum_by_job(self._iterate_uncertain(now))[progress.job_id],
-            progress.delivered_kwh,
-        )
+        self._state.stored_kwh = self._clip_energy(stored_kwh) + self._compute_pending_charge(start)
 
     def replace_commitments(self, commitments: list[Commitment]) -> None:
         """Make `commitments` the load from the start of the first one."""
@@ -130,8 +108,7 @@ class Accounts:
             else:
                 merged.append(each)
         self._add_credit(state.commitments, -1)
-        retained_since = oldest_start - state.clock_uncertainty_seconds
-        state.commitments = [each for each in merged if each.end > retained_since]
+        state.commitments = [each for each in merged if each.end > oldest_start]
         self._add_credit(state.commitments, 1)
 
     def withdraw_commitments(self, start: int) -> None:
@@ -198,17 +175,10 @@ class Accounts:
     def _iterate_pending(self, start: float) -> Iterator[tuple[Commitment, float]]:
         return _iterate_hours(self._state.commitments, max(start, self._state.accounted_until))
 
-    def _iterate_uncertain(self, now: float) -> Iterator[tuple[Commitment, float]]:
-        """Yield the applied commitments that precede `now` by only one of the two clocks."""
-        state = self._state
-        return _iterate_hours(state.applied, now - state.clock_uncertainty_seconds, now)
-
     def _compute_pending_charge(self, start: float) -> float:
-        return self._sum_charge(self._iterate_pending(start))
-
-    def _sum_charge(self, parts: Iterable[tuple[Commitment, float]]) -> float:
         if (bank := self._bank) is None:
             return 0.0
+        parts = self._iterate_pending(start)
         return sum(bank.compute_stored_change(each.power_kw, hours) for each, hours in parts)
 
     def _get_final_kwh(self) -> float:

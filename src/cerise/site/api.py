@@ -174,8 +174,7 @@ class _Endpoints:
 
     async def list_jobs(self, _request: Request[None]) -> Response:
         """List the jobs, with their applied energy and whether each is admitted."""
-        await self._daemon.wait_for_plan()
-        return _create_response(JobList(self._daemon.site.list_jobs()))
+        return _create_response(JobList(await self._daemon.wait_for_admissions()))
 
     async def set_progress(self, request: Request[None]) -> Response:
         """State the energy that a job has really received until now."""

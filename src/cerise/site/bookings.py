@@ -37,6 +37,8 @@ class Bookings:
         self.region = region
         # No revocation can arrive while this is set, so no shift carries load.
         self.is_token_refused = False
+        # The site's clock and the log time differ, so load would run outside its shift's window.
+        self.has_clock_skew = False
         # The equipment keeps failing, so the site holds only shifts whose load may be running.
         self.is_suspended = False
         # Other programs may have booked since the last listing, so the site requests nothing.
@@ -50,8 +52,9 @@ class Bookings:
 
     @property
     def is_reconciled(self) -> bool:
-        """Whether the servers answered the last listing, and still accept the site's token."""
-        return self._unmarked is not None and not (self.is_token_refused or self.has_listing_failed)
+        """Whether the servers answered the last listing, and accept the site's token and time."""
+        has_fault = self.is_token_refused or self.has_listing_failed or self.has_clock_skew
+        return self._unmarked is not None and not has_fault
 
     def controls_shift(self, shift: Shift) -> bool:
         """Return whether this site, and not another program, runs and cancels `shift`."""
@@ -167,5 +170,5 @@ class Bookings:
         return {
             shift_id: booking
             for shift_id, booking in self.by_id.items()
-            if booking.status == "accepted" and not self.is_token_refused
+            if booking.status == "accepted" and not (self.is_token_refused or self.has_clock_skew)
         }

@@ -17,6 +17,7 @@ from cerise.concurrency import ChangeSignal
 from cerise.config.alliance import Alliance
 from cerise.errors import AuthorizationError, InputError
 from cerise.identity.principal import TokenRole, read_unverified_principal
+from cerise.site.apply_command import APPLY_TIMEOUT_SECONDS
 from cerise.site.bookings import Bookings
 from cerise.site.clock import CLOCK_TOLERANCE_SECONDS, SchedulingClock
 from cerise.site.follower import ModelFollower
@@ -43,6 +44,8 @@ SHIFT_TIMEOUT_SECONDS = 2.0
 DECISION_LEAD_SECONDS = 15.0
 # Equipment that has failed for this long suspends the site's shifts.
 MAX_FAILURE_SECONDS = 60
+# DECISION_LEAD_SECONDS covers an `apply_setpoints` of this duration.
+FAST_APPLY_SECONDS = 5.0
 _MAX_INTERVAL_SECONDS = 3600
 _logger = structlog.get_logger(__name__)
 
@@ -61,6 +64,10 @@ def get_home_region(alliance: Alliance, token: str) -> str:
             "the token is not a site token of this alliance; issue one with `cerise token issue`"
         )
     return regions[principal.region_index].name
+
+
+def _list_job_ids(commitments: list[Commitment]) -> set[int]:
+    return {job_id for each in commitments for job_id in each.power_kw_by_job_id}
 
 
 class Site:
@@ -98,9 +105,6 @@ class Site:
         )
         self.clock = SchedulingClock(clocks or Clocks(), self.follower.guard.get_operator_offset)
         self._get_time = self.clock.get_time_seconds
-        if uncertainty_seconds := state.clock_uncertainty_seconds:
-            latest_time = self._get_time() + uncertainty_seconds
-            self.clock.set_min_time(min(state.accounted_until, latest_time))
         self._workload = Workload(settings, state)
         self._accounts = self._workload.accounts
         self._bookings = Bookings(settings, state, self.region)
@@ -137,6 +141,9 @@ class Site:
         # Whether setpoints were applied late or a shift was split, so `revise_setpoints` is due.
         self.is_behind_plan = False
         self._is_listing_due = True
+        # By job ID, the time of each admission that a slow `apply_setpoints` would invalidate,
+        # and whether the job is newly admitted and not only changed.
+        self._provisional_admissions: dict[int, tuple[float, bool]] = {}
         self._schedule: Schedule | None = None
         self._planning_lock = asyncio.Lock()
         self._synchronization: asyncio.Task[None] | None = None
@@ -202,6 +209,17 @@ class Site:
         return any(each.status == "unconfirmed" for each in self._state.bookings.values())
 
     @property
+    def is_listing_stale(self) -> bool:
+        """Whether `refresh_listing` got no answer, so that `reconcile_shifts` is due."""
+        return self.needs_gateway and self._requester.is_listing_stale
+
+    @property
+    def has_provisional_admissions(self) -> bool:
+        """Whether a job's admission depends on the duration of a running `apply_setpoints`."""
+        is_applying = not (self.is_equipment_failing or self.is_equipment_current)
+        return is_applying and bool(self._provisional_admissions)
+
+    @property
     def is_gateway_connected(self) -> bool:
         """Whether a gateway of the home region accepts the token and has a leader."""
         return self._requester.client.is_connected(self.region)
@@ -228,7 +246,13 @@ class Site:
         """
         self._accounts.settle_energy(min(self._get_time(), start))
         earliest_start = self._get_time() + delay_seconds if delay_seconds else 0
-        return self._workload.replace_jobs(jobs, start, earliest_start)
+        admitted = {each.job_id: each.job for each in self._state.jobs if each.is_admitted}
+        reasons = self._workload.replace_jobs(jobs, start, earliest_start)
+        for progress in self._state.jobs:
+            if progress.is_admitted and progress.job != admitted.get(progress.job_id):
+                is_new = progress.job_id not in admitted
+                self._provisional_admissions[progress.job_id] = self._get_time(), is_new
+        return reasons
 
     def check_jobs(self, jobs: Sequence[Job], start: int) -> None:
         """Raise the InputError that `replace_jobs` would."""
@@ -291,7 +315,7 @@ class Site:
                 )
             self._accounts.settle_energy(min(self._get_time(), start))
             shortfalls = self._workload.remove_expired_jobs(start)
-            self._bookings.remove_ended(start - step - int(self.clock.get_retention_seconds()))
+            self._bookings.remove_ended(start - step)
             selection, schedule, synchronization = await self._commit_plan(start, start + step)
             self._is_listing_due = True
         # Equipment that fails to follow must not hold up later decisions.
@@ -346,11 +370,30 @@ class Site:
             await self._reconcile_bookings(finds_orphans=True)
         self.start_synchronization()
 
+    async def refresh_listing(self) -> None:
+        """Repeat the listing of `reconcile_shifts`, which stays valid if no answer arrives.
+
+        All sites decide in the same second, so a decision must not depend on that answer.
+        """
+        async with self._planning_lock:
+            if self.needs_gateway and self._bookings.is_reconciled and not self._is_listing_due:
+                await self._requester.reconcile_bookings(is_optional=True)
+
     async def confirm_shifts(self) -> None:
         """Look up the site's shifts, and bring the load of any that is not accepted home."""
         async with self._planning_lock:
             await self._requester.confirm_bookings()
         self.start_synchronization()
+
+    async def poll_running_shifts(self) -> None:
+        """Bring load home that runs, or is about to, under a shift that another program has ended.
+
+        The servers push no cancellation. A lookup without an answer changes nothing.
+        """
+        shift_ids = self._list_used_shift_ids(DECISION_LEAD_SECONDS)
+        if any(await asyncio.gather(*map(self._requester.has_shift_ended, shift_ids))):
+            # This waits for the response to a replacement of the site's own.
+            await self.confirm_shifts()
 
     def start_synchronization(self) -> asyncio.Task[None]:
         """Apply the setpoints in the background, and then release the capacity they do not use."""
@@ -366,7 +409,7 @@ class Site:
                 if booking.status != "revoked":
                     booking.status = "abandoned"
             await self._publish_setpoints()
-            await self._requester.cancel_abandoned(self.clock.get_earliest_seconds())
+            await self._requester.cancel_abandoned(self._get_time())
 
     def _adopt_clock_step(self) -> None:
         previous_time = int(self._get_time())
@@ -374,10 +417,6 @@ class Site:
             _logger.warning("clock_stepped", seconds=int(self._get_time()) - previous_time)
             self._accounts.restart_timeline(previous_time, int(self._get_time()))
             self._equipment.record_clock_step()
-        elif self._get_time() < previous_time:
-            # The setpoints until `accounted_until` are credited, so no revision may change them.
-            self.clock.set_min_time(min(self._state.accounted_until, previous_time))
-        self._state.clock_uncertainty_seconds = self.clock.get_retention_seconds()
 
     async def _commit_plan(
         self, start: int, end: int
@@ -395,6 +434,7 @@ class Site:
                 for each in schedule.list_commitments(end)
             ]
         )
+        self._confirm_robust_admissions(start)
         self._save_state()
         synchronization = self.start_synchronization()
         await self._release_unused()
@@ -407,7 +447,7 @@ class Site:
         finds_orphans &= self.settings.kind == "data_center" and not self._bookings.is_reconciled
         if self.needs_gateway or finds_orphans:
             await self._requester.reconcile_bookings()
-            await self._requester.cancel_abandoned(self.clock.get_earliest_seconds())
+            await self._requester.cancel_abandoned(self._get_time())
             self._connect_client()
 
     async def _synchronize_equipment(self) -> None:
@@ -419,17 +459,15 @@ class Site:
                 return
 
     async def _release_unused(self) -> None:
-        now, decided = self.clock.get_earliest_seconds(), self._state.commitments
-        uncertainty_seconds = self.clock.get_uncertainty_seconds()
+        now, decided = self._get_time(), self._state.commitments
         if self._schedule is not None and self._state.bookings:
             # A caller in simulated time is ahead of the clock, and has run the earlier intervals.
-            oldest_start = self.decided_until - 2 * self.settings.interval_seconds
-            since = max(now, oldest_start - uncertainty_seconds)
+            since = max(now, self.decided_until - 2 * self.settings.interval_seconds)
             end = max(booking.end for booking in self._state.bookings.values())
             planned = self._schedule.list_commitments(end)
             timeline = decided + [each for each in planned if each.start >= self.decided_until]
             remaining = [each for each in timeline if each.end > since]
-            await self._requester.release_unused(remaining, since, now, uncertainty_seconds)
+            await self._requester.release_unused(remaining, since, now)
             self.is_behind_plan |= self._bookings.is_request_due
             self._bookings.is_request_due = False
         await self._requester.cancel_abandoned(now)
@@ -443,23 +481,58 @@ class Site:
 
         It takes no `_planning_lock`, whose holder may be waiting for the equipment.
         """
-        now = self.clock.get_earliest_seconds()
-        setpoints = [each for each in self.get_setpoints() if each.end.timestamp() > now]
-        shift_ids = {load.shift_id for each in setpoints for load in each.remote_loads}
-        await asyncio.gather(*map(self._requester.verify_booking, shift_ids))
+        await asyncio.gather(*map(self._requester.verify_booking, self._list_used_shift_ids()))
+
+    def _list_used_shift_ids(self, window_seconds: float = math.inf) -> set[str]:
+        """Return the shifts that the setpoints use within `window_seconds` from now."""
+        now = self._get_time()
+        return {
+            load.shift_id
+            for each in self.get_setpoints()
+            if each.start.timestamp() - window_seconds <= now < each.end.timestamp()
+            for load in each.remote_loads
+        }
+
+    def _confirm_robust_admissions(self, start: int) -> None:
+        """End the provisional admissions that no delay of the plan from `start` can invalidate."""
+        admissions, self._provisional_admissions = self._provisional_admissions, {}
+        if admissions and not (
+            self.is_equipment_current or self.can_absorb_delay(start, 2 * APPLY_TIMEOUT_SECONDS)
+        ):
+            job_ids = admissions.keys() & _list_job_ids(self._state.commitments)
+            self._provisional_admissions = {job_id: admissions[job_id] for job_id in job_ids}
+
+    def _resolve_admissions(self, applied: list[Commitment], now: float, *, is_late: bool) -> None:
+        """Repeat the provisional admissions of `applied` as if its delay had been known."""
+        earliest_starts = {}
+        for job_id in self._provisional_admissions.keys() & _list_job_ids(applied):
+            admission_time, is_new = self._provisional_admissions.pop(job_id)
+            if is_late and (delay_seconds := now - admission_time) > FAST_APPLY_SECONDS:
+                # The call that makes up for the delay may take as long.
+                earliest_starts[job_id] = now + delay_seconds if is_new else 0
+        if earliest_starts:
+            self._workload.repeat_admissions(earliest_starts, int(now))
 
     def _record_application(self, applied: list[Commitment]) -> None:
         now = self._get_time()
-        self.is_behind_plan |= not self._accounts.is_applied_as_decided(now)
+        is_late = not self._accounts.is_applied_as_decided(now)
+        self.is_behind_plan |= is_late
+        if self.is_equipment_failing:
+            # These admissions have been reported.
+            self._provisional_admissions.clear()
         self.is_behind_plan |= self._bookings.is_suspended
         self._state.failing_since, self._bookings.is_suspended = None, False
         self._accounts.record_application(applied, now)
+        if self._provisional_admissions:
+            self._resolve_admissions(applied, now, is_late=is_late)
+            self.changes.notify_waiters()
         self._save_state()
 
     def _record_failure(self) -> None:
         if self._state.failing_since is None:
             self._state.failing_since = int(self._get_time())
             self._save_state()
+            self.changes.notify_waiters()
         elif self._is_failure_persistent() and not self._bookings.is_suspended:
             self._bookings.is_suspended = True
             self._start_task(self._suspend_shifts())
@@ -474,9 +547,7 @@ class Site:
         self.changes.notify_waiters()
 
     def _create_setpoint(self, commitment: Commitment) -> Setpoint:
-        powers_kw = self._bookings.assign_remote_power(
-            commitment, self.clock.get_earliest_seconds()
-        )
+        powers_kw = self._bookings.assign_remote_power(commitment, self._get_time())
         bookings = self._state.bookings
         return Setpoint(
             datetime.fromtimestamp(commitment.start, UTC),

@@ -21,14 +21,14 @@ from cerise.files import create_private_directory, write_file_atomically
 from cerise.identity.manifests import install_manifest
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.site.apply_command import APPLY_TIMEOUT_SECONDS, ApplyCommand
-from cerise.site.controller import DECISION_LEAD_SECONDS, Site
+from cerise.site.controller import DECISION_LEAD_SECONDS, FAST_APPLY_SECONDS, Site
 from cerise.site.directory import Inputs, SiteDirectory
 from cerise.site.forecasts import ForecastSource
 from cerise.site.forwarding import ReadingForwarder
 from cerise.site.freshness import Clocks
 from cerise.site.setpoints import Decision, Setpoint, SitePlan
 from cerise.site.settings import Job
-from cerise.site.state import STATE_FILE_NAME
+from cerise.site.state import STATE_FILE_NAME, Progress
 from cerise.site.token_renewer import TokenRenewer
 from cerise.site.view import AllianceView
 from cerise.site.workload import HORIZON_SECONDS
@@ -41,8 +41,10 @@ _WARM_UP_SECONDS = 2.0
 # Bounds the revisions that make up for a late `apply_command`, since each of them is late too.
 _MAX_CATCH_UP_COUNT = 2
 _LISTING_RETRY_SECONDS = 10.0
-# DECISION_LEAD_SECONDS covers an `apply_command` of this duration.
-_FAST_APPLY_SECONDS = 5.0
+# Bounds how long load runs under a shift that another program has cancelled.
+_SHIFT_POLL_SECONDS = 1.0
+# A larger lead of the operator's clock is beyond the next interval, and advances no decision.
+_MAX_OPERATOR_LEAD_SECONDS = 300.0
 # The successful calls whose durations count. Their number covers about a day.
 _APPLY_DURATION_COUNT = 500
 _logger = structlog.get_logger(__name__)
@@ -114,7 +116,12 @@ class SiteDaemon:
             await self.renewer.renew_if_due()
         tasks = [self._decide_intervals(on_decision, is_single)]
         if not is_single:
-            tasks += [self._watch_inputs(), self._maintain_shifts(), self.renewer.run()]
+            tasks += [
+                self._watch_inputs(),
+                self._maintain_shifts(),
+                self._poll_shifts(),
+                self.renewer.run(),
+            ]
         if self.settings.forward_readings and self.view.alliance.list_nodes(Role.AGGREGATOR):
             tasks.append(self.forwarder.run())
         await run_until_first(*tasks)
@@ -141,6 +148,12 @@ class SiteDaemon:
         change_count = self._change_count
         await self.site.changes.wait_until(lambda: self._planned_change_count >= change_count)
         return self.site.get_plan()
+
+    async def wait_for_admissions(self) -> list[Progress]:
+        """Return the jobs once no admission depends on the duration of `apply_command`."""
+        await self.wait_for_plan()
+        await self.site.changes.wait_until(lambda: not self.site.has_provisional_admissions)
+        return self.site.list_jobs()
 
     def replace_posted_jobs(self, names: Collection[str], jobs: list[Job]) -> bool:
         """Durably replace the posted jobs of `names` by `jobs`. Return whether there were any."""
@@ -179,11 +192,20 @@ class SiteDaemon:
         One call may be in progress, so it is twice the longest recent duration.
         """
         duration_seconds = max(self._apply_durations, default=0)
-        return 2 * duration_seconds if duration_seconds > _FAST_APPLY_SECONDS else 0
+        return 2 * duration_seconds if duration_seconds > FAST_APPLY_SECONDS else 0
 
     def _is_decision_due(self, remaining_seconds: float, start: int) -> bool:
-        """An interval whose jobs have no spare time gets the whole timeout of `apply_command`."""
-        spare_seconds = remaining_seconds - DECISION_LEAD_SECONDS
+        """An interval whose jobs have no spare time gets the whole timeout of `apply_command`.
+
+        The equipment may have the operator's time, so a decision is due by the later clock.
+        """
+        if remaining_seconds > self.settings.interval_seconds:
+            # The decision would remove the running interval from the setpoints.
+            return False
+        lead_seconds = self.site.clock.get_operator_lead_seconds()
+        if lead_seconds > _MAX_OPERATOR_LEAD_SECONDS:
+            lead_seconds = 0
+        spare_seconds = remaining_seconds - lead_seconds - DECISION_LEAD_SECONDS
         return spare_seconds <= self._get_apply_delay() or (
             bool(self.settings.apply_command)
             and spare_seconds <= APPLY_TIMEOUT_SECONDS
@@ -215,6 +237,7 @@ class SiteDaemon:
                 has_setpoint = is_single or int(now) < site.decided_until
                 if has_setpoint and (is_single or self._is_decision_due(start - now, start)):
                     catch_up_count = 0
+                    await site.refresh_listing()
                     self._update_inputs(start)
                     on_decision(await site.decide_interval(start))
                     if is_single:
@@ -274,7 +297,8 @@ class SiteDaemon:
             await asyncio.sleep(_POLL_SECONDS)
             now = site.clock.get_time_seconds()
             is_connected = site.is_gateway_connected
-            if is_connected and site.has_unconfirmed_shifts and retry_time == math.inf:
+            needs_listing = site.has_unconfirmed_shifts or site.is_listing_stale
+            if is_connected and needs_listing and retry_time == math.inf:
                 retry_time = time.monotonic() + _LISTING_RETRY_SECONDS * random.uniform(0.5, 1)
             is_link_changed = is_connected != was_connected and (
                 site.has_shifts if is_connected else self._has_unstarted_remote_load()
@@ -290,15 +314,17 @@ class SiteDaemon:
                 for each in site.get_setpoints()
             ):
                 await site.confirm_shifts()
-            elif any(
-                previous < each.end.timestamp() + site.clock.get_uncertainty_seconds() <= now
-                for each in site.get_setpoints()
-            ):
+            elif any(previous < each.end.timestamp() <= now for each in site.get_setpoints()):
                 site.start_synchronization()
             previous = now
 
+    async def _poll_shifts(self) -> None:
+        while True:
+            await asyncio.sleep(_SHIFT_POLL_SECONDS)
+            await self.site.poll_running_shifts()
+
     def _has_unstarted_remote_load(self) -> bool:
-        now, is_applied = self.site.clock.get_earliest_seconds(), self.site.is_equipment_current
+        now, is_applied = self.site.clock.get_time_seconds(), self.site.is_equipment_current
         return any(
             each.remote_loads and (each.start.timestamp() > now or not is_applied)
             for each in self.site.get_setpoints()

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+import time
 from collections.abc import Callable, Collection, Iterable, Sequence
 from datetime import UTC, datetime
 
@@ -13,16 +14,25 @@ from cerise.errors import AuthorizationError, CeriseError
 from cerise.learning import sites
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.site.bookings import Bookings, create_marked_id
+from cerise.site.clock import CLOCK_TOLERANCE_SECONDS
+from cerise.site.freshness import get_boot_seconds
 from cerise.site.setpoints import Equipment
 from cerise.site.state import Booking, Commitment
 
 # The smallest grant, as a share of the request, that is worth moving equipment for.
 MIN_GRANT_SHARE = 0.02
+# The site's clock and the log time may each have the tolerated error.
+_MAX_CLOCK_SKEW_SECONDS = 2 * CLOCK_TOLERANCE_SECONDS
+_MAX_LOG_TIME_AGE_SECONDS = 60.0
 _logger = structlog.get_logger(__name__)
 
 
 def _convert_time(seconds: int) -> datetime:
     return datetime.fromtimestamp(seconds, UTC)
+
+
+def _is_conclusive(response: Shift) -> bool:
+    return response.status not in ("unknown", "rejected") or response.reason == "not_found"
 
 
 class ShiftRequester:
@@ -43,16 +53,26 @@ class ShiftRequester:
         self._on_shift = on_shift
         # By the ID of each request in progress, the shift that it replaces.
         self._replaced_ids: dict[str, str | None] = {}
+        # Whether the last listing was optional and failed, so that another one is due.
+        self.is_listing_stale = False
+        # The last log time that was read, and the boot times of its request and response.
+        self._log_time_sample = (0.0, -math.inf, -math.inf)
 
-    async def reconcile_bookings(self) -> None:
-        """Adopt the servers' listing, and look up the stored shifts that it does not confirm."""
-        bookings = self._bookings
+    async def reconcile_bookings(self, *, is_optional: bool = False) -> None:
+        """Adopt the servers' listing, and look up the stored shifts that it does not confirm.
+
+        With `is_optional`, the previous listing stays valid if the servers do not answer.
+        """
+        bookings, self.is_listing_stale = self._bookings, False
         try:
+            if not is_optional:
+                await self._check_clock_skew()
             listing = await self.client.list_shifts(bookings.region)
         except CeriseError as error:
             _logger.warning("shifts_not_listed", reason=str(error))
             bookings.is_token_refused |= isinstance(error, AuthorizationError)
-            bookings.has_listing_failed = True
+            bookings.has_listing_failed |= not is_optional
+            self.is_listing_stale = is_optional
             await self.confirm_bookings()
         else:
             for shift in bookings.adopt_listing(listing.shifts):
@@ -84,6 +104,13 @@ class ShiftRequester:
         if booking is not None and booking.status == "accepted":
             booking.status = "unconfirmed"
 
+    async def has_shift_ended(self, shift_id: str) -> bool:
+        """Return whether the servers answer that the shift is not accepted. It changes nothing."""
+        with contextlib.suppress(CeriseError):
+            response = await self.client.get_shift(shift_id, self._bookings.region)
+            return response.status != "accepted" and _is_conclusive(response)
+        return False
+
     def revoke_replaced_booking(self, shift_id: str) -> None:
         """Stop using the shift that the revoked `shift_id` replaced, if its response is pending."""
         if replaced_id := self._replaced_ids.get(shift_id):
@@ -111,16 +138,13 @@ class ShiftRequester:
             requests.append(request)
         return await self._send_requests(requests)
 
-    async def release_unused(
-        self, commitments: list[Commitment], since: float, now: float, uncertainty_seconds: float
-    ) -> None:
+    async def release_unused(self, commitments: list[Commitment], since: float, now: float) -> None:
         """Give back the capacity after time `since` that `commitments` do not use.
 
         An unused shift is marked for cancellation. A partly used one is replaced, which cannot
         lose the part that is kept. The client acknowledges a replacement at once, so that of a
         running load waits until the equipment has confirmed its setpoints. While the bookings are
-        suspended, exactly the load that may be running is kept. The servers' time may be up to
-        `uncertainty_seconds` after `now`.
+        suspended, exactly the load that may be running is kept.
         """
         bookings, equipment = self._bookings, self._equipment
         if bookings.is_suspended:
@@ -129,7 +153,7 @@ class ShiftRequester:
             parts = bookings.compute_used_parts(commitments, since)
             covers_load = equipment.is_current
         # A replacement must not start in an interval that ends while it is being requested.
-        latest_arrival = int(now + uncertainty_seconds + self.client.timeout_seconds)
+        latest_arrival = int(now + self.client.timeout_seconds)
         earliest_start = latest_arrival // INTERVAL_SECONDS * INTERVAL_SECONDS
         requests = []
         for shift_id, booking in list(bookings.by_id.items()):
@@ -167,6 +191,22 @@ class ShiftRequester:
             if booking.status == "abandoned"
             and not self._equipment.may_run_shift(shift_id, booking, now)
         )
+
+    async def _check_clock_skew(self) -> None:
+        """Compare the wall clock with the home region's log time. A delay never counts as skew."""
+        bookings, now = self._bookings, get_boot_seconds()
+        if bookings.has_clock_skew or now - self._log_time_sample[2] > _MAX_LOG_TIME_AGE_SECONDS:
+            log_seconds = await self.client.read_log_time_seconds(bookings.region)
+            self._log_time_sample = (log_seconds, now, get_boot_seconds())
+        log_seconds, sent_seconds, received_seconds = self._log_time_sample
+        offset_seconds = time.time() - get_boot_seconds() - log_seconds
+        skew_seconds = max(sent_seconds + offset_seconds, min(received_seconds + offset_seconds, 0))
+        has_skew = abs(skew_seconds) > _MAX_CLOCK_SKEW_SECONDS
+        if has_skew:
+            _logger.error("clock_differs_from_region", lead_seconds=round(skew_seconds))
+            if not bookings.has_clock_skew:
+                self._equipment.record_clock_step()
+        bookings.has_clock_skew = has_skew
 
     def _compute_running_parts(self, now: float) -> dict[str, Booking]:
         """Return by shift ID the part of its booking under which the equipment may run load."""
@@ -229,7 +269,7 @@ class ShiftRequester:
             booking.status = "revoked"
         elif response.status == "accepted" and is_lookup:
             booking.status = "accepted"
-        elif response.status not in ("unknown", "rejected") or response.reason == "not_found":
+        elif _is_conclusive(response):
             del self._bookings.by_id[shift_id]
         elif is_lookup:
             booking.status = "unconfirmed"

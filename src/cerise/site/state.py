@@ -74,8 +74,6 @@ class SiteState(msgspec.Struct):
     failing_since: int | None = None
     # Until its next success, the equipment may follow other setpoints that end by this time.
     unknown_until: int = 0
-    # `accounted_until` may be this far ahead of the site's clock, by following the operator's.
-    clock_uncertainty_seconds: float = 0.0
 
     @property
     def decided_until(self) -> int:

@@ -275,12 +275,23 @@ class Workload:
         ]
         progress = min(running or records, key=lambda each: each.job.deadline)
         self.accounts.settle_energy(now)
-        delivered_kwh = self.accounts.compute_delivered_kwh(progress, delivered_kwh, int(now))
+        delivered_kwh += self.accounts.compute_pending_kwh(int(now))[progress.job_id]
         is_behind, progress.delivered_kwh = delivered_kwh < progress.delivered_kwh, delivered_kwh
         if is_behind and progress.is_admitted:
             # The job may no longer fit beside the other admitted ones.
             progress.is_admitted = False
             self._admit_jobs([progress], int(now), {})
+
+    def repeat_admissions(self, earliest_starts: dict[int, float], start: int) -> None:
+        """Keep each job of `earliest_starts` admitted only if it fits from its time there."""
+        records = [
+            each
+            for each in self._state.jobs
+            if each.is_active and each.is_admitted and each.job_id in earliest_starts
+        ]
+        for progress in records:
+            progress.is_admitted = False
+        self._admit_jobs(records, start, earliest_starts)
 
     def select_open_jobs(self, jobs: Sequence[Job], start: int) -> list[Job]:
         """Drop the jobs that were due by the last decision, and the least urgent of too many."""

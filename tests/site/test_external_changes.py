@@ -1,0 +1,154 @@
+"""A daemon's shifts while another program changes them, or its clock differs from the region's."""
+
+import asyncio
+import itertools
+import time
+from unittest import mock
+
+import pytest
+
+from cerise.client import Shift
+from cerise.errors import UnavailableError
+from tests.site.test_bookings import harness
+from tests.site.test_confirmation import create_flexible_job, end_shift_without_push
+from tests.support.event_loop import run_in_loop, wait_until_true
+
+__all__ = ["harness"]
+
+
+@run_in_loop
+async def test_running_load_comes_home_when_another_program_cancels_its_shift(harness):
+    async with harness.run_daemon():
+        await harness.start_remote_load(600)
+        await asyncio.sleep(0.2)
+        await harness.daemon.site.reconcile_shifts()
+
+        await end_shift_without_push(harness)
+        await asyncio.sleep(2)
+
+        assert harness.read_load_kw(100) == (2000, 0)
+
+
+@run_in_loop
+async def test_unanswered_poll_leaves_running_load_remote(harness, monkeypatch):
+    async def get_shift(shift_id, source):
+        shift_ids.append(shift_id)
+        return Shift(shift_id, "rejected", "overloaded", source=source)
+
+    async with harness.run_daemon():
+        await harness.start_remote_load(600)
+        site, shift_ids = harness.daemon.site, []
+        await asyncio.sleep(0.2)
+        await site.reconcile_shifts()
+
+        monkeypatch.setattr(site._requester.client, "get_shift", get_shift)
+        await wait_until_true(lambda: len(shift_ids) > 1)
+
+        assert harness.read_load_kw(100) == (0, 2000)
+
+
+@run_in_loop
+async def test_poll_outlasts_a_token_replacement(harness):
+    async with harness.run_daemon():
+        await harness.start_remote_load(600)
+        site = harness.daemon.site
+        for iteration_count in range(6):
+            poll = asyncio.create_task(site.poll_running_shifts())
+            for _ in range(iteration_count):
+                await asyncio.sleep(0)
+
+            await site.replace_token(harness.token)
+
+            await asyncio.wait_for(poll, 30)
+            assert harness.read_load_kw(100) == (0, 2000)
+
+
+@run_in_loop
+async def test_decision_counts_a_shift_that_was_booked_after_the_listing(harness):
+    async with harness.run_daemon(jobs=[create_flexible_job(harness)]):
+        site = harness.daemon.site
+        harness.set_time(-40)
+        await asyncio.sleep(0.2)
+        await site.reconcile_shifts()
+        await harness.request_unmarked_shift(1500)
+        harness.set_time(-14)
+        await wait_until_true(lambda: site.decided_until > harness.start)
+
+        assert site.get_setpoints()[-1].home_kw == pytest.approx(1500, abs=1)
+
+
+@run_in_loop
+async def test_decision_books_although_its_own_listing_fails(harness, monkeypatch):
+    async with harness.run_daemon(jobs=[harness.create_job(3600, 3900)]):
+        site = harness.daemon.site
+        harness.set_time(-14)
+        await wait_until_true(lambda: site.decided_until > harness.start)
+        harness.set_time(260)
+        await asyncio.sleep(0.2)
+        await site.reconcile_shifts()
+        assert await harness.list_bookings() == []
+        list_shifts = mock.AsyncMock(side_effect=UnavailableError("too many calls"))
+        monkeypatch.setattr(site._requester.client, "list_shifts", list_shifts)
+
+        harness.set_time(286)
+
+        await harness.wait_for_bookings((2000, 3600, 3900))
+        list_shifts.assert_awaited()
+
+
+@run_in_loop
+async def test_failed_listing_of_a_decision_is_repeated(harness, monkeypatch):
+    monkeypatch.setattr("cerise.site.daemon._LISTING_RETRY_SECONDS", 1.0)
+    async with harness.run_daemon(jobs=[create_flexible_job(harness)]):
+        client = harness.daemon.site._requester.client
+        harness.set_time(-40)
+        await asyncio.sleep(0.2)
+        await harness.daemon.site.reconcile_shifts()
+        await harness.request_unmarked_shift(1500)
+        results = itertools.chain([UnavailableError("busy")], itertools.repeat(mock.DEFAULT))
+        list_shifts = mock.AsyncMock(wraps=client.list_shifts, side_effect=results)
+        monkeypatch.setattr(client, "list_shifts", list_shifts)
+
+        harness.set_time(-14)
+
+        # The next periodic listing is at least 44 s away.
+        await asyncio.wait_for(harness.wait_for_load(0, 1500, 500), 14)
+
+
+@pytest.mark.parametrize("skew_seconds", [-45, 45])
+@run_in_loop
+async def test_load_runs_at_home_while_the_clock_differs_from_the_log_time(
+    harness, monkeypatch, skew_seconds
+):
+    async with harness.run_daemon():
+        await harness.start_remote_load(600)
+        harness.failure_path.touch()
+        with monkeypatch.context() as patch:
+            clock = mock.Mock(time=lambda: time.time() + skew_seconds)
+            patch.setattr("cerise.site.shift_requests.time", clock, raising=False)
+            await harness.daemon.site.reconcile_shifts()
+
+            assert not harness.daemon.site.get_setpoints()[-1].remote_loads
+            await harness.post_jobs(harness.create_job(0, 600))
+            assert await harness.list_bookings() == [(2000, 0, 600)]
+            harness.failure_path.unlink()
+            await harness.wait_for_bookings()
+
+        await harness.post_jobs(harness.create_job(0, 600))
+        await harness.wait_for_load(100, 0, 2000)
+
+
+@run_in_loop
+async def test_failed_command_that_started_the_load_keeps_its_interval_booked(harness):
+    equipment_path = harness.path / "equipment.json"
+    command = ("sh", "-c", f'cp "$0" "{equipment_path}"; test ! -e "{harness.failure_path}"')
+    async with harness.run_daemon(jobs=[harness.create_job(0, 3600)], apply_command=command):
+        await harness.daemon.site.start_synchronization()
+        harness.failure_path.touch()
+        harness.set_time(-14)
+        await wait_until_true(lambda: harness.daemon.site.is_equipment_failing)
+        await wait_until_true(lambda: "shift_id" in equipment_path.read_text())
+
+        harness.set_time(50)
+
+        await harness.wait_for_bookings((2000, 0, 300))
