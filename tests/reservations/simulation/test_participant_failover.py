@@ -78,9 +78,15 @@ LONG_BACKLOG = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("region", [CENTRAL, pytest.param(SOUTH, marks=LONG_BACKLOG)])
+@pytest.mark.parametrize("region", [CENTRAL, SOUTH])
 def test_new_leader_with_a_backlog_refuses_nothing(region):
     check_backlog(region, seed=region)
+
+
+@LONG_BACKLOG
+def test_new_leader_with_a_long_backlog_refuses_nothing():
+    for seed in range(300):
+        check_backlog(SOUTH, seed)
 
 
 def test_participant_without_a_majority_is_refused_in_time():

@@ -3,7 +3,9 @@
 import pytest
 
 from cerise.protocol.codes import Kind, Status
-from cerise.protocol.control import SetLimit
+from cerise.protocol.control import ListShifts, SetLimit
+from cerise.protocol.records import SHIFT_DTYPE, view_records
+from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.line_service import serve_change
 from tests.reservations.exports import read_export
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
@@ -166,9 +168,6 @@ def test_limit_survives_a_recovery_just_after_its_response(grid):
     assert change.change_id in grid.get_machine(NORTH).lines.records
 
 
-@pytest.mark.xfail(
-    reason="a response precedes the record of its commit", raises=AssertionError, strict=True
-)
 def test_undelivered_acceptance_survives_a_recovery_just_after_its_response(grid):
     leader, survivor = stop_other_follower(grid)
     shift = request_running_shift(grid)
@@ -181,3 +180,33 @@ def test_undelivered_acceptance_survives_a_recovery_just_after_its_response(grid
     recover_north(grid, survivor)
 
     assert shift.statuses == {Status.ACCEPTED}
+
+
+def test_listed_acceptance_survives_a_recovery_just_after_the_listing(grid):
+    leader, survivor = stop_other_follower(grid)
+    shift, replica, pages = request_running_shift(grid), leader.application, []
+    wait_until_prepare_is_sent(grid)
+    grid.simulation.run_until(lambda: replica.machine.get_register("accepted_count"))
+    grid.simulation.network.partition([leader.name], [x.name for x in grid.groups[CENTRAL].nodes])
+    take_proposal, replica.leader.take_proposal = replica.leader.take_proposal, lambda: None
+    handle_call(replica, ListShifts(), pages.append)
+    leader.call_later(0.3, setattr, replica.leader, "take_proposal", take_proposal)
+    grid.simulation.run_until(lambda: pages)
+    leader.crash()
+
+    grid.history.excuse_lost_responses(NORTH)
+    recover_north(grid, survivor)
+
+    assert view_records(pages[0].rows, SHIFT_DTYPE)["status"].tolist() == [Status.ACCEPTED]
+    assert shift.statuses == {Status.ACCEPTED}
+
+
+def test_next_leader_sends_an_acceptance_that_awaited_its_commit_record(grid):
+    leader, shift = grid.groups[NORTH].get_leader(), request_running_shift(grid)
+    start_seconds = grid.simulation.now
+    grid.simulation.run_until(lambda: leader.application.machine.get_register("accepted_count"))
+    leader.crash()
+
+    grid.simulation.run_until(lambda: shift.is_running)
+
+    assert grid.simulation.now - start_seconds < 0.2

@@ -26,6 +26,7 @@ from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.leader.cold_messages import ColdMessages
 from cerise.reservations.leader.cold_requests import ColdRequests
+from cerise.reservations.leader.commit_records import CommitRecords
 from cerise.reservations.leader.inbox import Inbox
 from cerise.reservations.leader.intake import Intake
 from cerise.reservations.leader.peer_channel import FULL_CHUNK_BYTE_COUNT, PeerChannel, is_awaited
@@ -52,6 +53,11 @@ TICK_SECONDS = 0.01
 _HINT_SECONDS = 0.1
 # Even an idle region commits this often, to advance log time and record acknowledgements.
 _PERIODIC_ENTRY_SECONDS = 0.5
+# By status, whether a response awaits the record of its commit. An ending must not overtake the
+# acceptance before it. A refusal starts no load, and may have little of its deadline left.
+_AWAITS_COMMIT_RECORD = np.isin(
+    np.arange(256), [Status.ACCEPTED, Status.CANCELLING, Status.CANCELLED, Status.REVOKED]
+)
 
 # Called with the result, or with None if leadership ends before the change is known to commit.
 ChangeCallback = Callable[[ChangeResult | None], None]
@@ -111,7 +117,7 @@ class RegionLeader:
         self._message_deadline_seconds = math.inf
         # If no other entry has recorded the commit of the last operations by this time, one is due.
         self._commit_record_deadline_seconds = math.inf
-        self._commit_record_callbacks: deque[tuple[int, Callable[[bool], None]]] = deque()
+        self.commit_records = CommitRecords(raft, self._entry_version >= CLUSTER_VERSION_5)
         self.update_alliance(alliance)
 
     def update_alliance(self, alliance: Alliance) -> None:
@@ -152,27 +158,14 @@ class RegionLeader:
         self.queries.close()
         for _, callback in self._change_callbacks:
             callback(None)
-        for _, report_commit in (*self._invalid_callbacks, *self._commit_record_callbacks):
+        for _, report_commit in self._invalid_callbacks:
             report_commit(False)
+        self.commit_records.close()
         self._run_tick_callbacks(is_leading=False)
 
     def call_at_next_tick(self, callback: Callable[[bool], None]) -> None:
         """Call back with True at the next tick, or with False if leadership ends before it."""
         self._tick_callbacks.append(callback)
-
-    def call_after_commit_record(self, callback: Callable[[bool], None]) -> None:
-        """Call back with True once a forced recovery would keep every entry applied so far.
-
-        Call back with False if leadership ends before that.
-        """
-        if self._entry_version < CLUSTER_VERSION_5:
-            callback(True)
-        elif not self._raft.is_leader or self._raft.term != self.term:
-            callback(False)
-        else:
-            self._commit_record_callbacks.append((self._raft.state.commit_index, callback))
-            self._is_periodic_entry_due = True
-            self._raft.request_proposal()
 
     def _run_tick_callbacks(self, *, is_leading: bool) -> None:
         callbacks, self._tick_callbacks = self._tick_callbacks, []
@@ -255,7 +248,8 @@ class RegionLeader:
         if self._intake.has_requests():
             self._raft.request_proposal()
         has_changes = self._changes or self._invalid_changes
-        if not (requests or chunks or resumptions or directives or has_changes or include_empty):
+        is_due = include_empty or self.commit_records.is_entry_due
+        if not (requests or chunks or resumptions or directives or has_changes or is_due):
             return None
         machine = self._machine
         hints: dict[int, bytes] = {}
@@ -264,6 +258,7 @@ class RegionLeader:
         ):
             hints, self._unlogged_hints = self._unlogged_hints, {}
         is_outdated = machine.configuration.revision < self._configuration.revision
+        records_commit = self._entry_version >= CLUSTER_VERSION_5
         batch = Batch(
             self._entry_version,
             self._raft.epoch,
@@ -280,7 +275,7 @@ class RegionLeader:
             resumptions,
             not self._has_proposed,
             self._invalid_changes,
-            self._raft.state.commit_index if self._entry_version >= CLUSTER_VERSION_5 else 0,
+            self.commit_records.take_commit_index() if records_commit else 0,
         )
         self._changes, self._invalid_changes = [], []
         self._has_proposed = True
@@ -291,12 +286,9 @@ class RegionLeader:
         outputs = self._machine.outputs
         revocation_count, hold_count = outputs.counts.item(0)
         outputs.counts.fill(0)
-        self._send_responses()
-        if revocation_count > 0:
-            for gateway_index in range(len(outputs.responses)):
-                self._send_records(
-                    gateway_index, FrameKind.REVOCATIONS, outputs.revocations[:revocation_count]
-                )
+        has_operations = bool(batch.invalid_changes) or batch.count_operations() > 0
+        self.commit_records.handle_batch(batch, has_operations)
+        self._send_responses(outputs.revocations[:revocation_count])
         self._revocations.track_rebuild()
         if batch.requests:
             arrival_seconds = self._intake.finish_requests(len(batch.requests))
@@ -306,10 +298,7 @@ class RegionLeader:
             self._change_callbacks.popleft()[1](result)
         for _ in batch.invalid_changes:
             self._invalid_callbacks.popleft()[1](True)
-        callbacks = self._commit_record_callbacks
-        while callbacks and callbacks[0][0] <= batch.commit_index:
-            callbacks.popleft()[1](True)
-        if batch.commit_index != 0 and (batch.invalid_changes or batch.count_operations() > 0):
+        if batch.commit_index != 0 and has_operations:
             self._commit_record_deadline_seconds = self._host.get_monotonic_seconds() + TICK_SECONDS
         self._has_applied = True
 
@@ -431,15 +420,32 @@ class RegionLeader:
                     settings=self._alliance.topology.reservations,
                 )
 
-    def _send_responses(self) -> None:
-        outputs = self._machine.outputs
+    def _send_responses(self, revocations: Records) -> None:
+        """Send the last entry's responses and `revocations`, now or after its commit record."""
+
+        def send_delayed(is_recorded: bool) -> None:
+            # Otherwise the gateways repeat their requests to the next leader.
+            for arguments in delayed if is_recorded else ():
+                self._send_records(*arguments)
+
+        outputs, delayed = self._machine.outputs, list[tuple[int, FrameKind, Records]]()
         response_counts = outputs.response_counts.tolist()
         outputs.response_counts.fill(0)
+        if len(revocations) > 0:
+            revocations = view_records(bytes(view_bytes(revocations)), revocations.dtype)
         for gateway_index, count in enumerate(response_counts):
             if count > 0:
-                self._send_records(
-                    gateway_index, FrameKind.ANSWERS, outputs.responses[gateway_index, :count]
-                )
+                responses, kind = outputs.responses[gateway_index, :count], FrameKind.ANSWERS
+                is_delayed = _AWAITS_COMMIT_RECORD.take(responses["status"])
+                delayed_count = np.count_nonzero(is_delayed)
+                if delayed_count < count:
+                    self._send_records(gateway_index, kind, responses.compress(~is_delayed))
+                if delayed_count > 0:
+                    delayed.append((gateway_index, kind, responses.compress(is_delayed)))
+            if len(revocations) > 0:
+                delayed.append((gateway_index, FrameKind.REVOCATIONS, revocations))
+        if delayed:
+            self.commit_records.call_after_record(send_delayed)
 
     def _send_records(self, gateway_index: int, kind: FrameKind, records: Records) -> None:
         for start in range(0, len(records), MAX_REQUESTS_PER_FRAME):

@@ -14,6 +14,7 @@ from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.node.line_service import (
     check_not_invalid,
     prepare_change,
+    reply_after_commit_record,
     report_lines,
     serve_change,
 )
@@ -110,7 +111,9 @@ def _serve_call(
 
         def add_query() -> None:
             caller = _identify_caller(call.filter)
-            leader.queries.add_query(caller, lambda: create_job(machine, call), reply)
+            # The result may show an acceptance whose response still waits.
+            delayed_reply = partial(reply_after_commit_record, leader, reply)
+            leader.queries.add_query(caller, lambda: create_job(machine, call), delayed_reply)
 
         if is_export and call.filter.direction is not None and not call.cursor:
             _await_outcomes(machine, leader, call.filter, add_query, reply)

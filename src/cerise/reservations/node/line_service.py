@@ -80,7 +80,7 @@ def serve_change(
 ) -> None:
     """Preview or commit a change from `prepare_change`."""
     if not change.preview:
-        reply = partial(_reply_after_commit_record, leader, reply)
+        reply = partial(reply_after_commit_record, leader, reply)
     if isinstance(change, control.AcknowledgeSite):
         acknowledge_for_site(machine, leader, change, reply)
     elif isinstance(change, control.AttestStopped):
@@ -95,8 +95,8 @@ def serve_change(
         leader.queries.add_query(caller, lambda: _create_preview(machine, change), reply)
 
 
-def _reply_after_commit_record(leader: RegionLeader, reply: Reply, result: Result) -> None:
-    leader.call_after_commit_record(
+def reply_after_commit_record(leader: RegionLeader, reply: Reply, result: Result) -> None:
+    leader.commit_records.call_after_record(
         lambda is_recorded: reply(result if is_recorded else UnavailableError(LEADER_CHANGED))
     )
 

@@ -1,0 +1,60 @@
+"""Delays results until a committed entry records the commit index of the entry that produced them.
+
+A forced recovery drops the entries after the last recorded commit index.
+"""
+
+from collections import deque
+from collections.abc import Callable
+
+from cerise.raft.member.member import RaftMember
+from cerise.reservations.state.batch import Batch
+
+
+class CommitRecords:
+    """Belongs to one term. Before cluster version 5 nothing is recorded, so nothing waits."""
+
+    def __init__(self, raft: RaftMember, has_records: bool) -> None:
+        """`has_records` tells whether the entries of earlier terms record commit indexes."""
+        self._raft = raft
+        # A recorded commit index of at least this covers every operation applied so far.
+        self._required_index = raft.state.commit_index if has_records else 0
+        self._proposed_index = self._recorded_index = 0
+        self._callbacks: deque[tuple[int, Callable[[bool], None]]] = deque()
+        self._is_closed = False
+
+    @property
+    def is_entry_due(self) -> bool:
+        """Whether a callback awaits a commit index that no proposed entry has."""
+        return bool(self._callbacks) and self._callbacks[-1][0] > self._proposed_index
+
+    def call_after_record(self, callback: Callable[[bool], None]) -> None:
+        """Call back with True once a forced recovery would keep every operation applied so far.
+
+        Call back with False if leadership ends before that. Callbacks run in order.
+        """
+        if self._required_index <= self._recorded_index and not self._callbacks:
+            callback(True)
+        elif self._is_closed:
+            callback(False)
+        else:
+            self._callbacks.append((self._required_index, callback))
+            if self.is_entry_due:
+                self._raft.request_proposal()
+
+    def take_commit_index(self) -> int:
+        """Return the commit index for the entry that is being proposed."""
+        self._proposed_index = self._raft.state.commit_index
+        return self._proposed_index
+
+    def handle_batch(self, batch: Batch, has_operations: bool) -> None:
+        """Call after applying `batch`, and before delivering its results."""
+        self._recorded_index = batch.commit_index
+        if batch.commit_index != 0 and has_operations:
+            self._required_index = self._raft.state.commit_index
+        while self._callbacks and self._callbacks[0][0] <= self._recorded_index:
+            self._callbacks.popleft()[1](True)
+
+    def close(self) -> None:
+        self._is_closed = True
+        while self._callbacks:
+            self._callbacks.popleft()[1](False)
