@@ -5,6 +5,14 @@
 - **Cause.** It rebuilt only from the regions of its manifest, and took later reports for forgotten refusals.
 - **Fix, from cluster version 5.** REPORTS_FINISHED tells how many regions its sender knows, and the rebuild waits for all of them. A region that becomes known even later has its records restored too, without stopping requests.
 - **Rejected.** Failing `force-recover` unless every region answers would block simultaneous recoveries, and still trust their old manifests.
-- **Cost and limit.** After any recovery, adding a region starts one background scan of the stored shifts. If no older region knows of the new one, a line can be overbooked from its confirmation until the manifest arrives; it is then curtailed.
+- **Cost and limit.** After any recovery, adding a region starts one background scan of the stored shifts.
 - **Test.** `tests/reservations/test_several_recoveries.py::test_shifts_of_a_region_added_after_the_backup_are_restored`
-- **Open.** If every older region is recovered from a backup without the new one, nothing tells them to wait for it. The lines refuse shifts until they are confirmed, so apply the current manifest first. A fix would have the confirmation carry the owner's manifest revision; it was not built. Expected failure: `tests/reservations/test_open_rebuild_bugs.py::test_shift_of_an_unknown_region_keeps_its_capacity`.
+
+## If every older region is recovered without the new one
+
+A line could then be confirmed and overbooked before the manifest arrived, or after it while the new region was unreachable.
+
+- **Cause.** Only replicas were asked for the manifest, and a confirmation did not wait for a region that became known after the rebuild.
+- **Fix.** `force-recover` asks every node. Each line change carries the number of regions in the caller's or the gateway's manifest. An unconfirmed direction takes no change until its region has restored the shifts of that many.
+- **Cost and limit.** A region that is added between a recovery and its confirmation must run before that confirmation. If neither the owner nor any node that the region reaches has the newer manifest, their state equals that of an alliance without the new region.
+- **Tests.** `tests/reservations/test_several_recoveries.py::test_shift_of_an_unknown_region_keeps_its_capacity`, which now expects the confirmation to fail, and `tests/cluster/test_lost_limits.py::test_confirmation_awaits_a_region_that_no_backup_has`.

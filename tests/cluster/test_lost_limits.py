@@ -4,8 +4,10 @@ import shutil
 from datetime import timedelta
 from pathlib import Path
 
+import pytest
+
 from cerise.cluster.local import LocalCluster
-from cerise.config.alliance import load_alliance
+from cerise.config.alliance import Role, load_alliance
 from cerise.identity.tokens import TokenRole
 from tests.cluster.shifts import create_client, request_shift
 from tests.gateway.support import call_api
@@ -15,6 +17,7 @@ from tests.support.clusters import (
     run_cerise,
     run_cerise_json,
     run_cluster,
+    wait_until,
 )
 from tests.support.recovery import recover_north_from_backup
 
@@ -148,3 +151,45 @@ def test_commands_name_an_unfinished_rebuild_as_the_cause(tmp_path: Path) -> Non
         for command in (("shift", "export"), ("events",)):
             options = ("--cluster", cluster.path, "--from", "north", "--timeout", "2s")
             assert "rebuilding its bookings" in run_cerise(*command, *options, exit_code=4).stderr
+
+
+@pytest.mark.parametrize("keeps_gateways", [True, False])
+def test_confirmation_awaits_a_region_that_no_backup_has(tmp_path, keeps_gateways):
+    with run_cluster(tmp_path / "grid", format_topology(("west", "north"))) as cluster:
+        roles = [Role.REPLICA] if keeps_gateways else [Role.REPLICA, Role.GATEWAY]
+        names = [node.name for node in cluster.alliance.nodes if node.role in roles]
+        directories = {name: cluster.get_node_directory(name) for name in names}
+        for name, directory in directories.items():
+            run_cerise("node", "backup", directory.path, tmp_path / name)
+        (cluster.path / "topology.toml").write_text(TOPOLOGY)
+        run_cerise("member", "apply", "--cluster", cluster.path)
+        cluster.start()
+        with create_client(cluster.path) as client:
+            wait_until(
+                lambda: (
+                    request_shift(client, "south", "west", power_kw=300_000).status == "accepted"
+                )
+            )
+            south_names = [x.name for x in cluster.alliance.nodes if x.name.startswith("south-")]
+            cluster.kill_node(*names, *south_names)
+            for name, directory in directories.items():
+                shutil.rmtree(directory.path)
+                run_cerise("node", "restore", tmp_path / name, directory.path)
+                if name.endswith("-replica-0"):
+                    run_cerise("node", "force-recover", directory.path, "--confirm")
+                    assert load_alliance(directory.path).revision == 1 + keeps_gateways
+                elif "-replica-" in name:
+                    shutil.rmtree(directory.data_directory)
+            for name in names:
+                cluster.start_node(name, wait=False)
+            cluster.wait_for_leader(NORTH_INDEX)
+
+            options = ("--cluster", cluster.path, "--from", "north", "--timeout", "3s")
+            command = ("line", "confirm", "west-north", *options)
+            cause = "rebuilding its bookings" if keeps_gateways else "knows 2 of the 3 regions"
+            wait_until(lambda: cause in run_cerise(*command, exit_code=4).stderr)
+
+            cluster.start()
+            run_line_command(cluster, "confirm", "west-north")
+            refusal = request_shift(client, "north", "west", power_kw=300_000)
+            assert (refusal.reason, refusal.free_kw) == ("capacity", 100_000)

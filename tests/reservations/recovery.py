@@ -1,7 +1,9 @@
 """The steps of a forced recovery in a ScriptedGrid."""
 
+from msgspec.structs import replace
+
 from cerise.protocol.control import ConfirmLimits
-from cerise.reservations.state.validation import check_change
+from cerise.reservations.state.validation import check_change, check_regions_restored
 from tests.reservations.support import create_change
 
 
@@ -21,6 +23,8 @@ def resend_records(grid, excluded=()):
 def confirm_direction(region, direction):
     confirmation = create_change(ConfirmLimits, direction, recovery_epoch=region.epoch)
     check_change(confirmation, region.machine.lines)
+    region_count = len(region.grid.alliance.topology.regions)
+    check_regions_restored(replace(confirmation, region_count=region_count), region.machine)
     region.commit(changes=[confirmation])
     return confirmation
 

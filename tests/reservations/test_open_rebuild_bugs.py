@@ -9,13 +9,10 @@ from tests.reservations.recovery import (
     resend_records,
 )
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
-from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, NORTH_TO_CENTRAL, SOUTH, TRIANGLE
+from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, SOUTH, TRIANGLE
 from tests.reservations.test_known_line_issues import mark_known_issue
 from tests.reservations.test_settlement import advance_days, book_running_shift
-from tests.reservations.test_several_recoveries import (
-    add_east,
-    is_rebuilding,
-)
+from tests.reservations.test_several_recoveries import is_rebuilding
 from tests.reservations.test_uncommitted_entries import Survivor, collect_votes
 
 
@@ -112,19 +109,3 @@ def test_uncommitted_acceptance_of_an_unreported_refusal_is_not_settled():
     resend_records(grid)
 
     assert north.get_status(request) != Status.ACCEPTED
-
-
-@mark_known_issue("no region that the backup knows has the manifest with the added region")
-def test_shift_of_an_unknown_region_keeps_its_capacity():
-    grid = ScriptedGrid()
-    north, central, _ = grid.regions
-    backups = [(region, region.take_snapshot()) for region in grid.regions]
-    east = add_east(grid, grid.regions)
-    grid.book_shift(east, central, 300_000)
-    grid.regions.remove(east)
-    for region, backup in backups:
-        force_recovery(region, backup)
-    resend_records(grid)
-    confirm_direction(north, NORTH_TO_CENTRAL)
-
-    assert grid.decide(north, grid.create_request(CENTRAL, 300_000))["status"] != Status.ACCEPTED

@@ -2,6 +2,7 @@
 
 import pytest
 
+from cerise.errors import UnavailableError
 from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.control import SetLimit
 from cerise.reservations.state.batch import create_configuration
@@ -154,6 +155,32 @@ def test_shifts_of_a_region_added_after_the_backup_are_restored(
     assert north.get_status(request) == (Status.ACCEPTED if is_commit_delivered else Status.REVOKED)
     assert north.get_reserved_kw(NORTH_TO_EAST) == 300_000
     assert read_export(north.machine) == read_export(east.machine) != {}
+
+
+def test_shift_of_an_unknown_region_keeps_its_capacity():
+    grid = ScriptedGrid()
+    north, central, _ = grid.regions
+    backups = [(region, region.take_snapshot()) for region in grid.regions]
+    east = add_east(grid, grid.regions)
+    grid.book_shift(east, central, 300_000)
+    grid.regions.remove(east)
+    for region, backup in backups:
+        force_recovery(region, backup)
+
+    for message in ("knows 3 of the 4 regions", "from an added region"):
+        resend_records(grid)
+        north.restore_snapshot(north.take_snapshot())
+        with pytest.raises(UnavailableError, match=message):
+            confirm_direction(north, NORTH_TO_CENTRAL)
+        response = grid.decide(north, grid.create_request(central.index, 300_000))
+        assert response["reason"] == Reason.LINE_UNCONFIRMED
+        configure_regions(grid, grid.regions)
+    grid.regions.append(east)
+    resend_records(grid)
+    confirm_direction(north, NORTH_TO_CENTRAL)
+
+    response = grid.decide(north, grid.create_request(central.index, 300_000))
+    assert (response["reason"], response["free_kw"]) == (Reason.CAPACITY, 100_000)
 
 
 def test_region_that_is_added_after_a_recovery_stops_no_shifts():

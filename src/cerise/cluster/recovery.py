@@ -111,13 +111,14 @@ async def _call_member(context: NodeContext, member: Node, call: AdministratorCa
 async def _install_latest_manifest(context: NodeContext) -> None:
     """Update a backup's manifest. A region rebuilds only from the regions that it knows of."""
 
-    async def pull_from_replica(replica: Node) -> None:
-        # A replica that was replaced after the backup has a key that this manifest does not list.
+    async def pull_from_node(node: Node) -> None:
+        # A node that was replaced after the backup has a key that this manifest does not list.
         with contextlib.suppress(UnavailableError, AuthorizationError):
-            update = await pull_update(context.alliance, replica, context.tls.peer_client)
+            update = await pull_update(context.alliance, node, context.tls.peer_client)
             install_update(context.directory.path, update)
 
-    await asyncio.gather(*map(pull_from_replica, context.alliance.list_nodes(Role.REPLICA)))
+    nodes = [node for node in context.alliance.nodes if node.key_fingerprint]
+    await asyncio.gather(*map(pull_from_node, nodes))
 
 
 async def _check_peers_are_stopped(context: NodeContext, peers: list[Node]) -> None:

@@ -129,6 +129,8 @@ class GatewayServices:
             call = msgspec.structs.replace(call, caller_time_ms=time.time_ns() // 1_000_000)
         if isinstance(call, Change):
             call = authorization.authorize_change(principal, topology, call)
+            region_count = max(call.region_count, len(topology.regions))
+            call = msgspec.structs.replace(call, region_count=region_count)
         else:
             shift_filter = authorization.restrict_filter(principal, topology, call.filter)
             call = msgspec.structs.replace(call, filter=shift_filter)

@@ -113,7 +113,7 @@ def convert_to_interval(name: str, moment: datetime | None, *, round_up: bool) -
 def encode_change(topology: Topology, direction: int, change: LineChange) -> control.LineChange:
     """Return the call for `change`. Its range has every interval that `change` touches."""
     fields: dict[str, Any] = {name: getattr(change, name) for name in _Change.__struct_fields__}
-    fields["direction"] = direction
+    fields["direction"], fields["region_count"] = direction, len(topology.regions)
     if (
         isinstance(change, SiteAcknowledgement | SiteAttestation)
         and (change.site_index or 0) >> SITE_INDEX_BITS != 0

@@ -29,6 +29,8 @@ class Change(Call, frozen=True, kw_only=True):
     reason: str
     # Compute the result without changing anything.
     preview: bool = False
+    # The number of regions in the caller's or the gateway's manifest. It does not enter the log.
+    region_count: int = 0
 
 
 class _RangeChange(Change, frozen=True, kw_only=True):

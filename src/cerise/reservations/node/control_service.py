@@ -23,6 +23,7 @@ from cerise.reservations.node.stopped_loads import report_invalid_change
 from cerise.reservations.queries.jobs import Query, create_job, select_undecided_shifts
 from cerise.reservations.queries.scheduler import Caller, Reply
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.state.validation import check_regions_restored
 
 _TICKS_PER_OUTCOME_SCAN = 5
 _MAX_OUTCOME_TICK_COUNT = 100
@@ -124,10 +125,10 @@ def _serve_call(
             raise UnavailableError(
                 f"the region's time is {leader.clock_state}; see `cerise node status`"
             )
-        change = call
+        # A repetition must equal the change in the audit trail.
+        change = replace(call, region_count=0)
         if isinstance(change, control.SetLimit) and change.caller_time_ms != 0:
             _check_caller_time(leader.get_time_ms(), change)
-            # A repetition must equal the change in the audit trail.
             change = replace(change, caller_time_ms=0)
         check_not_invalid(machine, leader, change)
         try:
@@ -137,6 +138,7 @@ def _serve_call(
             return
         # A limit would be reported as in force although bookings yet to be restored exceed it.
         _check_rebuilt(machine, "change")
+        check_regions_restored(call, machine)
         serve_change(machine, leader, change, reply)
 
 

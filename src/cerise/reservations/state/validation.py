@@ -4,7 +4,7 @@ import numpy as np
 
 from cerise.config.cluster_version import FIRST_CLUSTER_VERSION, MAX_CLUSTER_VERSION
 from cerise.config.topology import MAX_OPERATOR_COUNT
-from cerise.errors import InputError
+from cerise.errors import InputError, UnavailableError
 from cerise.protocol.codes import MAX_POWER_KW, NO_DIRECTION, SITE_INDEX_BITS, Kind
 from cerise.protocol.control import (
     AcknowledgeSite,
@@ -70,6 +70,25 @@ def check_range(name: str, value: int | None, minimum: int, maximum: int) -> Non
 def check_texts(change: LineChange) -> None:
     for name in ("change_id", "actor", "reason"):
         check_range(f"length of {name}", len(getattr(change, name)), 0, MAX_TEXT_LENGTH)
+
+
+def check_regions_restored(change: LineChange, machine: StateMachine) -> None:
+    """Raise UnavailableError if the unconfirmed direction may lack the shifts of a region.
+
+    Every region that the rebuild has read may have been recovered from before that one's addition.
+    """
+    lines, known_count = machine.lines, len(machine.streams.epochs)
+    if not lines.is_unconfirmed(change.direction):
+        return
+    if change.region_count > known_count:
+        raise UnavailableError(
+            f"the recovered region knows {known_count} of the {change.region_count} regions; "
+            "give its nodes the latest manifest with `cerise member install`"
+        )
+    if machine.get_register("added_mask") != 0:
+        raise UnavailableError(
+            "the region is rebuilding its bookings from an added region; repeat the change"
+        )
 
 
 def check_change(change: LineChange, lines: OwnedLines) -> None:
