@@ -17,7 +17,11 @@ from cerise.protocol.codes import (
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.layout import CLOSED_BIT, NO_QUOTA_KW, PAST_INTERVAL_COUNT
 from cerise.reservations.kernels.scanning import Selection
-from cerise.reservations.leader.curtailment import create_current_open_view, create_victim_scan
+from cerise.reservations.leader.curtailment import (
+    create_current_open_view,
+    create_victim_scan,
+    mark_overlapping_shifts,
+)
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.node.partial_intervals import RangeChange, round_range
 from cerise.reservations.node.stopped_loads import (
@@ -132,9 +136,8 @@ def _commit_change(
 
 def _select_in_excess(shifts: Records, result: control.ChangeResult) -> Records:
     """Return the `shifts` that use an interval in which the change of `result` is exceeded."""
-    intervals, starts = [each.interval for each in result.excess], shifts["start_interval"]
-    ends = starts.astype(np.int64) + shifts["interval_count"]
-    return shifts.compress(np.searchsorted(intervals, starts) < np.searchsorted(intervals, ends))
+    intervals = [each.interval for each in result.excess]
+    return shifts.compress(mark_overlapping_shifts(shifts, intervals))
 
 
 def _create_victim_listing(
