@@ -28,6 +28,9 @@ def _send_marker(state: State, peer: int, kind: int, region_count: int) -> None:
     clear_record(message)
     message.kind = kind
     message.destination = region_count
+    if kind == Kind.LINE_CHANGED:
+        # Otherwise a change after a rollback would restore the running hash of a lost one.
+        message.id_high = state.registers[0].log_time_ms
     finish_message(state, peer, message)
 
 

@@ -258,7 +258,7 @@ class RegionLeader:
         ):
             hints, self._unlogged_hints = self._unlogged_hints, {}
         is_outdated = machine.configuration.revision < self._configuration.revision
-        records_commit = self._entry_version >= CLUSTER_VERSION_5
+        is_version_5 = self._entry_version >= CLUSTER_VERSION_5
         batch = Batch(
             self._entry_version,
             self._raft.epoch,
@@ -275,7 +275,8 @@ class RegionLeader:
             resumptions,
             not self._has_proposed,
             self._invalid_changes,
-            self.commit_records.take_commit_index() if records_commit else 0,
+            self.commit_records.take_commit_index() if is_version_5 else 0,
+            is_version_5 and any(map(PeerChannel.detect_rollback, self.channels.values())),
         )
         self._changes, self._invalid_changes = [], []
         self._has_proposed = True

@@ -12,7 +12,7 @@ from cerise.reservations.leader.inbox import NO_LEADERSHIP, Inbox
 from cerise.reservations.records import (
     MESSAGE_DTYPE,
 )
-from cerise.reservations.state.batch import Chunk, StreamFrame, encode_stream_frame
+from cerise.reservations.state.batch import Chunk, ReceiverState, StreamFrame, encode_stream_frame
 from cerise.reservations.state.state_machine import StateMachine
 
 _HEARTBEAT_SECONDS = 0.02
@@ -175,9 +175,29 @@ class PeerChannel:
             return replace(self._inbox.latest_chunk, messages=_NO_MESSAGES)
         return None
 
+    def detect_rollback(self) -> bool:
+        """Return whether the peer has seen a later term, or other messages than this log has.
+
+        A leader that a successor has deposed also gets True, but can commit no further entry.
+        """
+        chunk, state = self._inbox.latest_chunk, self._inbox.receiver_state
+        if chunk is None or state is None:
+            return False
+        if state.leadership > (self._epoch, self._term):
+            return True
+        streams, peer, end = self._streams, self._peer, chunk.received_sequence
+        return (
+            self._trimmed_sequence < end <= self._next_sequence
+            and chunk.epochs == self.epochs
+            and self.epochs[1] == self._epoch
+            and streams.load_messages(peer, end - 1, self._host)
+            and streams.read_messages(peer, end - 1, end)[1] != state.running_hash
+        )
+
     def _read_positions(self) -> None:
         positions = self._streams.get_positions(self._peer)
         self._trimmed_sequence, self._next_sequence, self._received_sequence = positions
+        self._received_hash = self._streams.get_received_hash(self._peer)
         # An entry can carry an acknowledgement that arrived before this channel existed.
         self._acknowledged_sequence = max(self._acknowledged_sequence, self._trimmed_sequence)
 
@@ -234,5 +254,6 @@ class PeerChannel:
             running_hash,
             messages,
         )
-        frame = StreamFrame(self._term, chunk, hints, None, self._machine.log_version)
+        state = ReceiverState(self._received_hash, self._inbox.leadership)
+        frame = StreamFrame(self._term, chunk, hints, None, self._machine.log_version, state)
         return self._host.send_to_peer(self._peer, slot, encode_stream_frame(frame))

@@ -91,6 +91,15 @@ class Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.messages[(sequence - self.first_sequence) * MESSAGE_DTYPE.itemsize :]
 
 
+class ReceiverState(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a frame's sender has seen of the receiver, from which that detects its own rollback."""
+
+    # The running hash after `Chunk.received_sequence` messages.
+    running_hash: int
+    # The highest (epoch, term) of the receiver's leaders.
+    leadership: tuple[int, int]
+
+
 class StreamFrame(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """From a region's leader to the replicas of another region."""
 
@@ -102,6 +111,8 @@ class StreamFrame(msgspec.Struct, frozen=True, array_like=True, gc=False):
     clock: ClockReading | None = None
     # The version of the sender's log. The receiver logs the chunk under that or a later one.
     log_version: int = FIRST_CLUSTER_VERSION
+    # Release 0.3.0 ignores and omits it.
+    receiver_state: ReceiverState | None = None
 
 
 class Directive(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -155,6 +166,9 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # The leader's commit index when it proposed this entry, or 0 before cluster version 5. A forced
     # recovery drops the entries after the last one recorded.
     commit_index: int = 0
+    # From cluster version 5, whether a peer's ReceiverState contradicts this log. It halts all
+    # streams before `chunks`.
+    is_rolled_back: bool = False
 
     def count_operations(self) -> int:
         """Return a bound on the batch's new live rows, revocations and messages to one peer."""

@@ -255,6 +255,8 @@ class StateMachine:
             self._reserve_capacity(operation_count)
         if has_new_epoch:
             self._start_rebuilding(batch.epoch, previous_interval)
+        if batch.is_rolled_back:
+            self.streams.halt_all_streams()
         self._set_register("unreachable_mask", batch.unreachable_mask)
         load_hints(self.routing.hints, batch.hints, batch.format_version)
         if batch.stored_rows:
@@ -397,8 +399,7 @@ class StateMachine:
         if chunk.received_sequence > next_sequence or chunk.trimmed_sequence > received_sequence:
             streams.halted_regions.add(peer)
             if self.log_version >= CLUSTER_VERSION_5:
-                # The lost entries may have changed any of this region's lines.
-                streams.halted_regions.update(range(len(streams.epochs)))
+                streams.halt_all_streams()
             return
         if chunk.received_sequence > acknowledged_sequence:
             streams.trim_outbox(peer, chunk.received_sequence)

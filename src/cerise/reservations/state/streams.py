@@ -94,6 +94,14 @@ class Streams:
         positions: tuple[int, int, int] = self.outboxes.streams.item(peer)[:3]
         return positions
 
+    def get_received_hash(self, peer: int) -> int:
+        running_hash: int = self.outboxes.streams["received_hash"].item(peer)
+        return running_hash
+
+    def halt_all_streams(self) -> None:
+        """Call if this log has lost entries. They may have changed any of the region's lines."""
+        self.halted_regions.update(range(len(self.epochs)))
+
     def get_received_terms(self, peer: int) -> bytes:
         """Return the TERMS message that belongs to the next message of `peer`, or nothing."""
         return get_trailing_terms(self.outboxes.received_terms[peer].tobytes())

@@ -1,0 +1,126 @@
+"""A region whose disks were all rolled back halts once any peer's state contradicts its log."""
+
+import pytest
+
+from cerise.protocol.codes import Status
+from cerise.protocol.control import SetLimit
+from cerise.reservations.node.control_service import handle_call
+from tests.reservations.simulation.grid import SimulatedGrid
+from tests.reservations.support import (
+    CENTRAL,
+    NORTH,
+    NORTH_TO_CENTRAL,
+    NORTH_TO_SOUTH,
+    SOUTH,
+    TRIANGLE,
+    create_change,
+)
+
+
+@pytest.fixture(params=range(3))
+def grid(request):
+    return SimulatedGrid(request.param, lines=TRIANGLE)
+
+
+def partition_north(grid, *peers):
+    grid.simulation.network.heal()
+    for peer in peers:
+        names = [[node.name for node in grid.groups[each].nodes] for each in (NORTH, peer)]
+        grid.simulation.network.partition(*names)
+
+
+def set_limit(grid, direction, limit_kw):
+    change, results = create_change(SetLimit, direction, limit_kw=limit_kw), []
+    handle_call(grid.groups[NORTH].get_leader().application, change, results.append)
+    grid.simulation.run_until(lambda: results)
+    assert results[0].status == "applied"
+    grid.simulation.run_for(0.1)
+
+
+def copy_disks(grid):
+    return [node.copy_disk() for node in grid.groups[NORTH].nodes]
+
+
+def roll_back_north(grid, disks):
+    """Restore `disks`, and reset the checks that assume that no committed entry is lost."""
+    group = grid.groups[NORTH]
+    for node, disk in zip(group.nodes, disks, strict=True):
+        node.restore_old_disk(disk)
+    group.checker.check_leader = group.checker.check_entry = lambda *_: None
+    grid.check_agreement = lambda _: None
+    for gateway in grid.gateways[NORTH]:
+        # A real gateway accepts a lower term once its leader has disconnected.
+        gateway._leadership = (-1, -1)
+    for node in group.nodes:
+        node.start()
+    grid.simulation.run_for(2)
+
+
+def check_lost_limit_is_not_exceeded(grid):
+    grid.simulation.network.heal()
+    grid.simulation.run_for(1)
+    shift = grid.request_shift(NORTH, SOUTH, 300_000)
+    grid.simulation.run_for(1)
+    assert shift.statuses == {Status.REFUSED}
+
+    survivor = grid.groups[NORTH].get_leader()
+    grid.force_recovery(NORTH, survivor, survivor.copy_disk())
+    grid.control_room.confirm_lines(NORTH)
+    grid.simulation.run_for(5)
+    shift = grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(1)
+    assert shift.statuses == {Status.ACCEPTED}
+
+
+@pytest.mark.parametrize("change_count", [1, 2])
+def test_rollback_that_only_a_hash_reveals_halts_the_region(grid, change_count):
+    disks = copy_disks(grid)
+    partition_north(grid, SOUTH)
+    set_limit(grid, NORTH_TO_SOUTH, 100_000)
+    partition_north(grid, CENTRAL)
+    roll_back_north(grid, disks)
+
+    # North's stream to central regains the position that central has.
+    for _ in range(change_count):
+        set_limit(grid, NORTH_TO_CENTRAL, 400_000)
+
+    check_lost_limit_is_not_exceeded(grid)
+
+
+def test_rollback_that_only_a_term_reveals_halts_the_region(grid):
+    disks = copy_disks(grid)
+    for _ in range(5):
+        grid.groups[NORTH].get_leader().restart()
+        grid.simulation.run_for(1)
+    partition_north(grid, CENTRAL, SOUTH)
+    set_limit(grid, NORTH_TO_SOUTH, 100_000)
+    # South forgets north's term, and so does not ignore its leader.
+    for node in grid.groups[SOUTH].nodes:
+        node.restart()
+    roll_back_north(grid, disks)
+
+    check_lost_limit_is_not_exceeded(grid)
+
+
+def test_deposed_leader_that_hears_of_a_later_term_halts_nothing(grid):
+    group = grid.groups[NORTH]
+    for _ in range(6):
+        grid.simulation.run_until(group.is_healthy)
+        leader = group.get_leader()
+        leader.pause()
+        followers = [node.name for node in group.nodes if node is not leader]
+        grid.simulation.network.partition([leader.name], followers)
+        grid.simulation.run_until(lambda: sum(x.raft.is_leader for x in group.nodes) == 2)
+        grid.simulation.run_for(0.6)
+        # While the successor is silent, the peers send their frames to every replica.
+        successor = next(x for x in group.nodes if x is not leader and x.raft.is_leader)
+        successor.pause()
+        grid.simulation.run_for(0.1)
+        leader.resume()
+        grid.simulation.run_for(0.02)
+        grid.simulation.network.heal()
+        grid.simulation.run_for(0.5)
+        successor.resume()
+        grid.simulation.run_for(0.5)
+
+    assert not grid.get_machine(NORTH).streams.halted_regions
