@@ -1,11 +1,19 @@
-# Four privacy bugs that stay open
+# Two privacy bugs that were given up
 
-Found by a review of the journal and documents (a model). No fix was built. Each has a test that is expected to fail, in
-`tests/learning/test_open_privacy_bugs.py` or, for KT9, `tests/rounds/simulation/test_site_ledger.py`.
+Found by a review of the journal and documents (a model). Two others of that review are fixed: [KT6](bug-regular-load-copy.md) and [KT11](bug-refusal-shows-another-meter.md).
 
-| ID | Symptom and cause | Why it is open |
-| --- | --- | --- |
-| KT6 | A scaled or rounded copy of a regular load is not detected, and both names train if imported before the first round | Two different meters on one timer have the same readings as such a copy. A stricter test would refuse them, and a confirmation of every first import would stop all training by default |
-| KT7 | One site can keep others unconfirmed, and their late start shows in the noised count | Any rule that holds back a possible duplicate depends on the meter that it may duplicate. Without the rule, that meter spends two budgets |
-| KT9 | If every current copy of its ledger is lost, an operator sends only noise for good | Any name could have spent its budget. A way out needs a new command that charges all stored meters from the old ledger's round |
-| KT11 | The refusal of a copy tells a site that another meter has readings that it already knows | The site API documents the refusal. Accepting the copy silently would hide a misconfigured site, and needs a way to hold back a name that already trains |
+## One site can delay another's start (KT7)
+
+- **Cause.** A forwarded name is unconfirmed while it has no day in common with a meter that trains. Its late start shows in the noised count.
+- **Why no fix is possible.** Site 1 stops and site 2 begins. The operator receives the same bytes whether site 2 is a new meter, which should start as if site 1 did not exist, or
+  [site 1 renumbered](bug-renumbered-site-second-budget.md), which must not start. Only a rule that never starts a site by itself treats both correctly.
+- **Failed attempt.** That rule: every forwarded name was unconfirmed. No forwarded site then trained without a command, unlike in 0.3.0, and 27 tests failed.
+- **Test.** `tests/learning/test_open_privacy_bugs.py::test_one_site_does_not_delay_another`, an expected failure.
+
+## An operator that loses every ledger never trains again (KT9)
+
+- **Cause.** Without a current ledger, any name may have spent its budget.
+- **Why no fix is possible.** An empty disk gets the import and confirmation of site `b`. Whether `b` is new or trained under that same name before the loss, every disk and message
+  is the same, and the confirmation, which denies only another name, is true. Training would spend a budget twice in the second case, which dishonest aggregators can cause by
+  withholding their copy. The operator refuses, as documented, and sets `cerise_privacy_ledger_missing`. Nothing was built.
+- **Test.** `tests/rounds/simulation/test_site_ledger.py::test_confirmed_site_trains_after_the_loss_of_every_ledger`, an expected failure.

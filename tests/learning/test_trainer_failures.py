@@ -65,3 +65,30 @@ def test_counts_show_the_failure_of_default_trainers(pattern):
 )
 def test_counts_of_small_operators_show_the_failure_of_default_trainers():
     assert measure_rates(10, 200, "isolated", 4000).decrypted < 0.02
+
+
+@pytest.mark.parametrize(
+    "clipping",
+    [
+        "cerise",
+        pytest.param(
+            "trainer",
+            marks=pytest.mark.xfail(
+                reason="A batch's sum does not show which of its sites have no gradient.",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
+)
+def test_trainer_that_returns_zeros_counts_no_site(monkeypatch, clipping):
+    def return_zeros(parameters, *_):
+        return {name: np.zeros_like(array) for name, array in parameters.items()}
+
+    monkeypatch.setattr(SecureRandom, "add_gaussian_noise", lambda *_: None)
+    trainer = CheckedTrainer(return_zeros, TrainerSettings("a:b", clipping))
+    mechanism = UpdateMechanism(PrivacySettings(), trainer)
+
+    update = mechanism.compute_update(STATE, SITES[:2], SecureRandom())
+
+    assert update.values.any() and update.sample_count.observed == 0

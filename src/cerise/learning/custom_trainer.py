@@ -74,9 +74,9 @@ class CheckedTrainer:
         parameters: NamedArrays,
         examples: Examples,
         clip_norm: float | None,
-        is_finite_required: bool = False,
+        is_gradient_required: bool = False,
     ) -> NamedArrays:
-        """With `is_finite_required`, a non-finite gradient raises InputError and is not skipped."""
+        """With `is_gradient_required`, an example's zero or non-finite gradient is an error."""
         example_count = len(examples.inputs)
         if clip_norm is None or self._settings.clipping == "trainer":
             gradients = self._call_function(parameters, examples, clip_norm)
@@ -88,14 +88,14 @@ class CheckedTrainer:
                         f'clip_norm={clip_norm}; correct it or set clipping = "cerise"'
                     )
                 return gradients
-        return self._sum_finite_gradients(parameters, examples, clip_norm, is_finite_required)
+        return self._sum_finite_gradients(parameters, examples, clip_norm, is_gradient_required)
 
     def _sum_finite_gradients(
         self,
         parameters: NamedArrays,
         examples: Examples,
         clip_norm: float | None,
-        is_finite_required: bool,
+        is_gradient_required: bool,
     ) -> NamedArrays:
         """Skip non-finite gradients. Failing the round would reveal that one was sampled."""
         totals = {name: np.zeros_like(array) for name, array in parameters.items()}
@@ -105,10 +105,12 @@ class CheckedTrainer:
             gradients = self._call_function(parameters, example, None)
             norm = _compute_norm(gradients)
             if not math.isfinite(norm):
-                if is_finite_required:
+                if is_gradient_required:
                     raise InputError(f"{self._settings.function} returned NaN or infinity")
                 skipped_count += 1
                 continue
+            if is_gradient_required and norm == 0 and example.weights.any():
+                raise InputError(f"{self._settings.function} returned only zeros")
             factor = 1 if clip_norm is None else clip_norm / max(norm, clip_norm)
             for name, total in totals.items():
                 total += gradients[name] * np.float32(factor)

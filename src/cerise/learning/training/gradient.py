@@ -54,7 +54,7 @@ class UpdateMechanism:
         self._settings = settings
         self._trainer = trainer
         if isinstance(trainer, CheckedTrainer) and settings.unit != "none":
-            self._trainer = partial(trainer, is_finite_required=True)
+            self._trainer = partial(trainer, is_gradient_required=True)
         # Key holders cannot always detect a failure, so the update must hide the other operators'
         # gradients even then. The units that this mechanism computes are not counted.
         self._fallback = None if trainer is compute_gradient_sum else UpdateMechanism(settings)
