@@ -11,6 +11,8 @@ from cerise.learning.history.units import convert_to_rate, is_energy_unit
 # Pairs of a number of rises, and the largest ratio of a typical rise to the level, at which values
 # that never really fall are a register. A load can rise a few times in a row, but in larger steps.
 _THRESHOLDS = ((20, np.inf), (5, 0.01), (2, 0.001))
+# The same for the number of rises for each fall, above which falls of any size are wrong readings.
+_RARE_FALLS = ((300, np.inf), (10, 0.005))
 # Corrections of estimated readings take back at most this part of the rises.
 _MAX_CORRECTED_FRACTION = 0.1
 # A load that its own register counts equals the register's rises. An idle register is far above.
@@ -27,12 +29,16 @@ def is_cumulative(values: Values) -> bool:
     values = values[values > 0]
     steps = np.diff(values)
     rises, falls = steps[steps > 0], -steps[steps < 0]
-    total_rise = rises.sum()
-    # A rollover or a new meter falls by more than a load could have risen before.
-    is_reset = (falls > total_rise) | (len(rises) > 300 * len(falls))
-    if len(rises) == 0 or falls[~is_reset].sum() > _MAX_CORRECTED_FRACTION * total_rise:
+    if len(rises) == 0:
         return False
-    ratio = np.median(rises) / values.max()
+    total_rise, ratio = rises.sum(), np.median(rises) / values.max()
+    are_falls_rare = any(
+        len(rises) > count * len(falls) and ratio < max_ratio for count, max_ratio in _RARE_FALLS
+    )
+    # A rollover or a new meter falls by more than a load could have risen before.
+    is_reset = (falls > total_rise) | are_falls_rare
+    if falls[~is_reset].sum() > _MAX_CORRECTED_FRACTION * total_rise:
+        return False
     return any(len(rises) >= count and ratio < max_ratio for count, max_ratio in _THRESHOLDS)
 
 

@@ -1,0 +1,24 @@
+"""A few wrong readings of any size do not turn a lifetime register into a load."""
+
+import numpy as np
+import pytest
+
+from cerise.learning.history.registers import is_cumulative
+
+HOURLY_KWH = 50 + 20 * np.sin(np.arange(7 * 24) * np.pi / 12)
+
+
+@pytest.mark.parametrize("error_kwh", [-6000, -2000, -500, 500, 2000, 6000, 10**6])
+@pytest.mark.parametrize(
+    "indices", [[0], [84], [84, 85], [-1], [20, 50, 90, 130], list(range(84, 168))], ids=len
+)
+def test_register_with_wrong_readings_is_cumulative(indices, error_kwh):
+    totals = 123_456 + HOURLY_KWH.cumsum()
+    totals[indices] += error_kwh
+
+    assert is_cumulative(totals)
+
+
+@pytest.mark.parametrize("growth_kwh", [0, 1, 3])
+def test_smooth_load_with_a_high_base_is_not_cumulative(growth_kwh):
+    assert not is_cumulative(100_000 + HOURLY_KWH + growth_kwh * np.arange(len(HOURLY_KWH)))
