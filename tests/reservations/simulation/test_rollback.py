@@ -2,9 +2,11 @@
 
 import pytest
 
+from cerise.errors import UnavailableError
 from cerise.protocol.codes import Status
-from cerise.protocol.control import SetLimit
+from cerise.protocol.control import ListLines, ReadTotals, ScanShifts, SetLimit
 from cerise.reservations.node.control_service import handle_call
+from cerise.reservations.node.metrics import describe_replica
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.support import (
     CENTRAL,
@@ -47,7 +49,7 @@ def roll_back_north(grid, disks):
     for node, disk in zip(group.nodes, disks, strict=True):
         node.restore_old_disk(disk)
     group.checker.check_leader = group.checker.check_entry = lambda *_: None
-    grid.check_agreement = lambda _: None
+    grid.check_agreement = grid._settlement.record_exports = lambda *_: ()
     for gateway in grid.gateways[NORTH]:
         # A real gateway accepts a lower term once its leader has disconnected.
         gateway._leadership = (-1, -1)
@@ -124,3 +126,28 @@ def test_deposed_leader_that_hears_of_a_later_term_halts_nothing(grid):
         grid.simulation.run_for(0.5)
 
     assert not grid.get_machine(NORTH).streams.halted_regions
+
+
+@pytest.mark.parametrize("active_version", [4, 5])
+@pytest.mark.parametrize("seed", range(3))
+def test_region_that_knows_of_its_rollback_serves_no_old_state(seed, active_version):
+    grid = SimulatedGrid(seed, lines=TRIANGLE, active_version=active_version)
+    disks = copy_disks(grid)
+    shift = grid.request_shift(NORTH, SOUTH, 300_000)
+    grid.simulation.run_for(1)
+    roll_back_north(grid, disks)
+    leader, results = grid.groups[NORTH].get_leader(), []
+
+    grid.submit(shift)
+    change = create_change(SetLimit, NORTH_TO_SOUTH, limit_kw=100_000)
+    for call in (change, ListLines(), ScanShifts(), ReadTotals()):
+        handle_call(leader.application, call, results.append)
+    grid.simulation.run_for(1)
+
+    assert list(map(type, results)) == [UnavailableError] * 4
+    assert shift.last_status == Status.REJECTED
+    assert "force-recover" in describe_replica(leader.application)["action"]
+    assert "action" not in describe_replica(grid.groups[SOUTH].get_leader().application)
+    grid.force_recovery(NORTH, leader, leader.copy_disk())
+    grid.simulation.run_for(5)
+    assert shift.last_status == Status.ACCEPTED

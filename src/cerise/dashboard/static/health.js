@@ -10,6 +10,7 @@ const REJECTION_CAUSES = {
   disk_full: "its leader's disk is nearly full",
   overloaded: "its leader is overloaded",
   rebuilding: "it is rebuilding its bookings",
+  rolled_back: "it has lost log entries, and needs a forced recovery",
 };
 
 export function isDeciding(health) {

@@ -5,6 +5,7 @@ from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cerise.config.alliance import Alliance, Role
 from cerise.config.cluster_version import CLUSTER_VERSION_5
@@ -118,6 +119,8 @@ class RegionLeader:
         # If no other entry has recorded the commit of the last operations by this time, one is due.
         self._commit_record_deadline_seconds = math.inf
         self.commit_records = CommitRecords(raft, self._entry_version >= CLUSTER_VERSION_5)
+        # The log time at which this leader first applied an entry and knew of a rollback.
+        self._rollback_time_ms = math.inf
         self.update_alliance(alliance)
 
     def update_alliance(self, alliance: Alliance) -> None:
@@ -152,6 +155,16 @@ class RegionLeader:
             return True
         return machine.get_register("inherited_count") > 0
 
+    def detect_rollback(self) -> bool:
+        """Return whether the region's log has lost entries, or else this leader is deposed."""
+        is_recorded = self._machine.region in self._machine.streams.halted_regions
+        is_recorded &= self._machine.streams.get_own_epoch() == self._raft.epoch
+        return is_recorded or any(map(PeerChannel.detect_rollback, self.channels.values()))
+
+    def is_rolled_back(self) -> bool:
+        """Like `detect_rollback`, once a committed entry has halted a stream."""
+        return bool(self._machine.streams.halted_regions) and self.detect_rollback()
+
     def close(self) -> None:
         self._machine.set_gateway_count(0)
         self._cold_requests.close()
@@ -178,6 +191,8 @@ class RegionLeader:
         if self.clock_state in UNUSABLE_CLOCK_STATES:
             self._reject_requests(gateway_index, payload, Reason.NO_LEADER)
             return
+        if self.is_rolled_back():
+            payload = self._reject_earlier_ids(gateway_index, payload)
         payload, excess = self._intake.split_excess(payload, now)
         if excess:
             self._reject_requests(gateway_index, excess, Reason.OVERLOADED)
@@ -190,6 +205,21 @@ class RegionLeader:
         if payload:
             self._intake.add_requests(gateway_index, payload, now)
             self._raft.request_proposal()
+
+    def _reject_earlier_ids(self, gateway_index: int, payload: bytes) -> bytes:
+        """Reject the requests that may name a shift which a rollback lost. Return the others."""
+        requests = view_records(payload, REQUEST_DTYPE)
+        is_new = self._mark_later_ids(requests) & (requests["replaced_id_high"] == 0)
+        self._reject_requests(gateway_index, requests[~is_new].tobytes(), Reason.REBUILDING)
+        return bytes(view_bytes(requests.compress(is_new)))
+
+    def _mark_later_ids(self, records: Records) -> NDArray[np.bool_]:
+        """Return for each record whether its ID follows the rollback, and is certain to be refused.
+
+        Before cluster version 5 only one stream halts, so no ID is.
+        """
+        are_all_halted = self._machine.region in self._machine.streams.halted_regions
+        return np.asarray(are_all_halted & (records["id_high"] >> 16 >= self._rollback_time_ms))
 
     def submit_change(
         self, change: LineChange, callback: ChangeCallback, directives: Sequence[Directive] = ()
@@ -276,7 +306,7 @@ class RegionLeader:
             not self._has_proposed,
             self._invalid_changes,
             self.commit_records.take_commit_index() if is_version_5 else 0,
-            is_version_5 and any(map(PeerChannel.detect_rollback, self.channels.values())),
+            is_version_5 and self.detect_rollback(),
         )
         self._changes, self._invalid_changes = [], []
         self._has_proposed = True
@@ -432,14 +462,18 @@ class RegionLeader:
         outputs, delayed = self._machine.outputs, list[tuple[int, FrameKind, Records]]()
         response_counts = outputs.response_counts.tolist()
         outputs.response_counts.fill(0)
+        if is_rolled_back := self.is_rolled_back():
+            self._rollback_time_ms = min(self._rollback_time_ms, self.get_time_ms())
         if len(revocations) > 0:
             revocations = view_records(bytes(view_bytes(revocations)), revocations.dtype)
         for gateway_index, count in enumerate(response_counts):
             if count > 0:
                 responses, kind = outputs.responses[gateway_index, :count], FrameKind.ANSWERS
+                if is_rolled_back:
+                    responses = responses.compress(self._mark_later_ids(responses))
                 is_delayed = _AWAITS_COMMIT_RECORD.take(responses["status"])
                 delayed_count = np.count_nonzero(is_delayed)
-                if delayed_count < count:
+                if delayed_count < len(responses):
                     self._send_records(gateway_index, kind, responses.compress(~is_delayed))
                 if delayed_count > 0:
                     delayed.append((gateway_index, kind, responses.compress(is_delayed)))

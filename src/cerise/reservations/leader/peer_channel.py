@@ -181,15 +181,16 @@ class PeerChannel:
         A leader that a successor has deposed also gets True, but can commit no further entry.
         """
         chunk, state = self._inbox.latest_chunk, self._inbox.receiver_state
-        if chunk is None or state is None:
+        if state is not None and state.leadership > (self._epoch, self._term):
+            return True
+        if chunk is None or chunk.epochs != self.epochs or self.epochs[1] != self._epoch:
             return False
-        if state.leadership > (self._epoch, self._term):
+        if chunk.exceeds_positions(self._next_sequence, self._received_sequence):
             return True
         streams, peer, end = self._streams, self._peer, chunk.received_sequence
         return (
             self._trimmed_sequence < end <= self._next_sequence
-            and chunk.epochs == self.epochs
-            and self.epochs[1] == self._epoch
+            and state is not None
             and streams.load_messages(peer, end - 1, self._host)
             and streams.read_messages(peer, end - 1, end)[1] != state.running_hash
         )

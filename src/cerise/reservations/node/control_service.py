@@ -27,6 +27,7 @@ from cerise.reservations.state.validation import check_regions_restored
 
 _TICKS_PER_OUTCOME_SCAN = 5
 _MAX_OUTCOME_TICK_COUNT = 100
+ROLLBACK_ACTION = "the region's log has lost committed entries; run `cerise node force-recover`"
 
 
 def handle_call(replica: Replica, call: control.ControlCall, reply: Reply) -> None:
@@ -55,6 +56,8 @@ def handle_call(replica: Replica, call: control.ControlCall, reply: Reply) -> No
 def _find_rejection_cause(replica: Replica) -> str:
     if not replica.host.has_free_disk:
         return "disk_full"
+    if replica.leader is not None and replica.leader.is_rolled_back():
+        return "rolled_back"
     if replica.leader is not None and replica.leader.clock_state in UNUSABLE_CLOCK_STATES:
         return "clock"
     if replica.leader is not None and replica.leader.is_overloaded():
@@ -98,6 +101,13 @@ def get_status(replica: Replica) -> control.ReplicaStatus:
 def _serve_call(
     machine: StateMachine, leader: RegionLeader, call: control.ControlCall, reply: Reply
 ) -> None:
+    if leader.is_rolled_back():
+        raise UnavailableError(ROLLBACK_ACTION)
+    if leader.detect_rollback():
+        raise UnavailableError(
+            "another region has seen entries that this leader lacks; repeat the call, and force a "
+            "recovery if this persists"
+        )
     if isinstance(call, control.ListLines):
         reply(report_lines(machine, leader.curtailed_sites, call))
     elif isinstance(call, Query):

@@ -15,7 +15,7 @@ from prometheus_client.core import (
 from prometheus_client.registry import Collector
 
 from cerise.reservations.host import Stage
-from cerise.reservations.node.control_service import get_status
+from cerise.reservations.node.control_service import ROLLBACK_ACTION, get_status
 from cerise.reservations.node.replica import Replica
 
 _SEALING_ACTION = (
@@ -55,6 +55,7 @@ def describe_replica(replica: Replica) -> dict[str, object]:
     status = get_status(replica)
     return {
         **({} if replica.can_store_shifts() else {"action": _SEALING_ACTION}),
+        **({"action": ROLLBACK_ACTION} if status.rejection_cause == "rolled_back" else {}),
         "leader": status.is_leader,
         "log_version": replica.machine.log_version,
         **msgspec.to_builtins(status),

@@ -87,6 +87,10 @@ class Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def end_sequence(self) -> int:
         return self.first_sequence + len(self.messages) // MESSAGE_DTYPE.itemsize
 
+    def exceeds_positions(self, next_sequence: int, received_sequence: int) -> bool:
+        """Return whether the sender has seen more than a receiver with these positions holds."""
+        return self.received_sequence > next_sequence or self.trimmed_sequence > received_sequence
+
     def get_messages_from(self, sequence: int) -> memoryview:
         return self.messages[(sequence - self.first_sequence) * MESSAGE_DTYPE.itemsize :]
 

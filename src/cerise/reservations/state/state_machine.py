@@ -396,7 +396,7 @@ class StateMachine:
             return
         acknowledged_sequence, next_sequence, received_sequence = streams.get_positions(peer)
         # The peer has seen more than this log holds, so this log has lost committed entries.
-        if chunk.received_sequence > next_sequence or chunk.trimmed_sequence > received_sequence:
+        if chunk.exceeds_positions(next_sequence, received_sequence):
             streams.halted_regions.add(peer)
             if self.log_version >= CLUSTER_VERSION_5:
                 streams.halt_all_streams()
