@@ -1,8 +1,9 @@
-# A read error stops every replay that needs the page (open)
+# A read error stopped every replay that needed the page
 
-A lead from an independent tester (a model), confirmed with an injected `EIO` in one function and not on a real disk.
+A lead from an independent tester (a model), confirmed with an injected `EIO` and not on a real disk.
 
-- **Cause.** `SealedFile.discard_corrupt` sets a file aside only if it reads a wrong page. After an I/O error the replica exits and keeps the file, so a bad sector stops the next start too.
-- **Rejected.** Setting the file aside after `EIO`. A passing error on shared storage would then remove an intact file from every replica. A safe fix keeps the file until a peer's snapshot has replaced it.
-- **Remedy.** Move that replica's data away. The others serve meanwhile.
-- **Test.** `tests/reservations/test_read_errors.py`, expected to fail for `EIO`
+- **Cause.** `SealedFile.discard_corrupt` set a file aside only if it read a wrong page. After an I/O error the replica exited and kept the file, so a bad sector stopped the next start too.
+- **Rejected.** Treating `EIO` as corruption. At cluster version 4, a transient error on shared storage would make every replica discard its log.
+- **Fix.** After `EIO`, `EBADMSG` or `EUCLEAN` the file is renamed to `*.unreadable`. A start that reads it whole, with the right checksum, uses it again. Otherwise it stays until a download or a [repair](bug-corrupt-pages-stop-every-replay.md) has replaced the snapshot. A corrupt file is never used again, since it may have been corrupt when that checksum was computed.
+- **Cost and limits.** The start reads that file once. Before cluster version 5, a replica that still cannot read it refuses to start, as it did before.
+- **Tests.** `tests/reservations/test_read_errors.py`

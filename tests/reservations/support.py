@@ -147,7 +147,10 @@ class MemoryStorage(DirectoryStorage):
         self.contents.pop(name, None)
         super().delete_file(name)
 
-    set_file_aside = delete_file
+    def set_file_aside(self, name, suffix):
+        if name in self.contents:
+            self.contents[name + suffix] = self.contents[name]
+        self.delete_file(name)
 
     def flip_bit(self, name, offset):
         content = bytearray(self.contents[name])

@@ -32,8 +32,8 @@ class FileStorage(Protocol):
 
     def delete_file(self, name: str) -> None: ...
 
-    def set_file_aside(self, name: str) -> None:
-        """Rename the file, so that the next start finds it missing."""
+    def set_file_aside(self, name: str, suffix: str) -> None:
+        """Add `suffix` to the file's name, so that the next start finds it missing."""
 
 
 class ReplicaHost(Protocol):

@@ -8,7 +8,6 @@ from cerise.reservations.leader.leader import TICK_SECONDS
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.state.batch import decode_batch
-from cerise.reservations.state.repair import serve_fetch
 from tests.reservations.simulation.last_votes import predict_acceptances
 from tests.reservations.support import MemoryStorage
 
@@ -128,11 +127,8 @@ class SimulatedReplica(Replica):
             self.synchronize_gateway(*arguments)
         elif kind == "fetch":
             call_id, request = arguments
-            serve_fetch(
-                self.machine,
-                self.host,
-                request,
-                lambda result: self._node.send(source_name, ("page", call_id, result)),
+            self.handle_fetch(
+                request, lambda result: self._node.send(source_name, ("page", call_id, result))
             )
         elif kind == "page":
             self.host.finish_member_call(*arguments)

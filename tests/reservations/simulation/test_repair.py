@@ -251,11 +251,6 @@ def test_missing_file_is_replaced_by_a_snapshot_at_each_cluster_version(active_v
     grid.check_final_state()
 
 
-@pytest.mark.xfail(
-    reason="no replica can supply a snapshot if the replay of each needs a corrupt page",
-    raises=AssertionError,
-    strict=True,
-)
 def test_region_resumes_if_the_replay_of_each_replica_needs_another_corrupt_page():
     grid = SimulatedGrid(0, snapshot_interval_seconds=1000)
     nodes, shifts = grid.groups[NORTH].nodes, []

@@ -61,6 +61,7 @@ class RaftLoop:
         )
         stored = load_state(log_store, snapshot_store, options.max_cached_bytes)
         self._metadata, self._snapshot_error = stored.metadata, stored.snapshot_error
+        self._read_error = stored.read_error
         now, _, self._suspended_seconds = host.read_clocks()
         self.member.load_state(stored, LogClock(member_count, now), now)
 
@@ -71,6 +72,12 @@ class RaftLoop:
         if self._snapshot_error is not None and store.can_request_offer:
             reason = str(self._snapshot_error)
             _logger.error("snapshot damaged; it will be fetched from the leader", reason=reason)
+            if store.request_snapshot_repair is not None and self._metadata is not None:
+                snapshot = store.read_snapshot(self._metadata)
+                store.request_snapshot_repair(snapshot, self._snapshot_error.missing_names)
+        elif self._snapshot_error is not None and self._read_error is not None:
+            # The error may be transient, and on shared storage every member would discard its log.
+            raise self._read_error
         elif self._snapshot_error is not None:
             self._discard_state(self._snapshot_error)
         elif self._metadata is not None:

@@ -152,6 +152,22 @@ class RaftMember:
         self._snapshots.request_save(snapshot)
         self._request_step()
 
+    def read_committed_entries(self, first_index: int) -> list[Entry]:
+        """Return some entries for the repair of an incomplete snapshot, or none until later."""
+        snapshots = self._snapshots
+        if not snapshots.can_replace or first_index > self.state.commit_index:
+            return []
+        self._request_step()
+        return self._reader.take_committed_entries(first_index)
+
+    def replace_incomplete_snapshot(self, snapshot: Snapshot) -> bool:
+        """Install a repaired `snapshot` in the background. Return False if another came first."""
+        if not self._snapshots.can_replace:
+            return False
+        self._snapshots.install_repaired_snapshot(snapshot)
+        self._request_step()
+        return True
+
     def report_storage(self, has_storage: bool, is_degraded: bool) -> None:
         """Without `has_storage`, the application rejects new work. See `Health.is_degraded`."""
         self._has_storage = has_storage

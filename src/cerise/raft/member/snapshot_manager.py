@@ -81,6 +81,15 @@ class SnapshotManager:
         self.is_incomplete = self.has_work = True
         self._unsaved_name_lists.append(retained_names)
 
+    @property
+    def can_replace(self) -> bool:
+        return self.is_incomplete and not self.is_installing
+
+    def install_repaired_snapshot(self, snapshot: Snapshot) -> None:
+        self._cancel_download()
+        save = self._prepare_save(snapshot)
+        self._start_install(lambda: (save(), snapshot), snapshot.file_names)
+
     def request_save(self, snapshot: Snapshot) -> None:
         if self._pending is None:
             self._pending_time = self._state.now
@@ -168,12 +177,15 @@ class SnapshotManager:
             return
         self._pending = None
         self._is_saving = True
+        self._effects.append(FileJob(self._prepare_save(snapshot), self._finish_save))
+
+    def _prepare_save(self, snapshot: Snapshot) -> Callable[[], StoredSnapshot]:
+        state = self._state
         position = state.log.get_position(snapshot.log_index)
         previous = self._stored.metadata if self._stored else None
-        save = partial(
+        return partial(
             self._store.save_snapshot, state.hard_state.epoch, position, snapshot, previous
         )
-        self._effects.append(FileJob(save, self._finish_save))
 
     def _finish_save(self, get_stored: Callable[[], StoredSnapshot]) -> None:
         self._is_saving = False
@@ -253,31 +265,39 @@ class SnapshotManager:
 
     def _advance_download(self, download: Download) -> None:
         if not self._needs_snapshot(download.offer.position):
-            self._download = None
-            self._run_cleanup(self._store.delete_downloads)
+            self._cancel_download()
             return
         if self._core.follower is not None:
             download.advance(self._core.follower.leader_slot)
         if download.is_complete and download.metadata is not None:
             self._download = None
-            self.is_installing = True
             metadata = replace(download.metadata, epoch=download.offer.epoch)
             install = partial(self._store.install_download, metadata, download.complete_files)
-            self._effects.append(FileJob(install, partial(self._finish_install, metadata)))
+            self._start_install(install, [file.name for file in metadata.files])
             self._run_cleanup(self._store.delete_downloads)
 
+    def _cancel_download(self) -> None:
+        self._download = None
+        self._run_cleanup(self._store.delete_downloads)
+
+    def _start_install(
+        self, install: Callable[[], tuple[StoredSnapshot, Snapshot]], file_names: Iterable[str]
+    ) -> None:
+        self.is_installing = True
+        self._effects.append(FileJob(install, partial(self._finish_install, file_names)))
+
     def _finish_install(
-        self, metadata: SnapshotMetadata, get_result: Callable[[], tuple[StoredSnapshot, Snapshot]]
+        self, file_names: Iterable[str], get_result: Callable[[], tuple[StoredSnapshot, Snapshot]]
     ) -> None:
         self.is_installing = False
         if (result := _get_unless_disk_full(get_result)) is None:
-            self._unsaved_name_lists.append(file.name for file in metadata.files)
+            self._unsaved_name_lists.append(file_names)
             return
         stored, snapshot = result
         self.installed_count += 1
         self.is_incomplete = False
         self._pending = None
-        self._state.log.attach_snapshot(metadata.position)
+        self._state.log.attach_snapshot(stored.metadata.position)
         self._state.advance_commit_index(snapshot.log_index)
         if self._core.follower is not None:
             self._core.follower.handle_snapshot()

@@ -29,6 +29,9 @@ from cerise.raft.interface import Snapshot
 
 RESERVED_PREFIX = "raft-"
 METADATA_NAME = "raft-manifest"
+# An application adds one of these to the name of a file that it cannot go on without.
+CORRUPTION_SUFFIX = ".damaged"
+READ_ERROR_SUFFIX = ".unreadable"
 _TEMPORARY_METADATA_NAME = "raft-manifest.tmp"
 _DOWNLOAD_PREFIX = "raft-download-"
 _CORRUPT_PREFIX = "raft-damaged-"
@@ -46,6 +49,12 @@ class UnsupportedVersionError(StorageError):
 
 class IncompleteSnapshotError(StorageError):
     """The metadata and the data file are intact, but an application file is missing or resized."""
+
+    missing_names: frozenset[str] = frozenset()
+
+
+class FileReadError(StorageError):
+    """A read has failed, so the file's content is unknown."""
 
 
 class StoredSnapshot(NamedTuple):
@@ -139,6 +148,9 @@ class SnapshotStore:
         # Set by an application that saves snapshots even when idle, once every member answers a
         # request for an offer. A member with an incomplete snapshot then keeps its log.
         self.can_request_offer = False
+        # Set by an application that can also repair an incomplete snapshot. It gets the snapshot
+        # and the names of its missing files, and calls `RaftMember.replace_incomplete_snapshot`.
+        self.request_snapshot_repair: Callable[[Snapshot, frozenset[str]], None] | None = None
 
     def read_metadata(self) -> SnapshotMetadata | None:
         if METADATA_NAME not in self.files.list_names():
@@ -153,9 +165,23 @@ class SnapshotStore:
         self.verify_file(metadata.files[0])
         if missing_files := set(metadata.files) - self._find_present_files(metadata):
             file = min(missing_files, key=attrgetter("name"))
-            raise IncompleteSnapshotError(
+            error = IncompleteSnapshotError(
                 f"snapshot file {file.name} is missing or does not have size={file.size}"
             )
+            error.missing_names = frozenset(each.name for each in missing_files)
+            raise error
+
+    def restore_quarantined_files(self, metadata: SnapshotMetadata) -> FileReadError | None:
+        """Remove the `READ_ERROR_SUFFIX` of intact files. Return the error of an unreadable one."""
+        names, read_error = set(self.files.list_names()), None
+        for file in metadata.files:
+            if (name := file.name + READ_ERROR_SUFFIX) in names:
+                try:
+                    if _describe_chunks(file.name, self._iterate_chunks(name)) == file:
+                        self.files.rename_file(name, file.name)
+                except FileReadError as error:
+                    read_error = error
+        return read_error
 
     def _find_present_files(self, metadata: SnapshotMetadata) -> set[FileInfo]:
         names = set(self.files.list_names())
@@ -209,6 +235,9 @@ class SnapshotStore:
         for name in new_names:
             known_files[name] = _describe_chunks(name, self._iterate_chunks(name))
         data_name = f"{RESERVED_PREFIX}data-{position.log_index}"
+        if data_name in known_files:
+            # A repaired snapshot can have the index of `previous`, which must survive a crash.
+            data_name += "-repaired"
         self._write_file(data_name, snapshot.data)
         data_file = _describe_chunks(data_name, _split_chunks(snapshot.data))
         files = (data_file, *(known_files[name] for name in snapshot.file_names))
@@ -280,7 +309,7 @@ class SnapshotStore:
         except OSError as error:
             if is_resource_error(error):
                 raise
-            raise StorageError(f"cannot read snapshot file {name}: {error}") from error
+            raise FileReadError(f"cannot read snapshot file {name}: {error}") from error
 
     def _iterate_chunks(self, name: str) -> Iterator[memoryview]:
         for first_index in count(step=_CHUNKS_PER_READ):

@@ -12,6 +12,7 @@ from cerise.raft.core.messages import DiskState, LogPosition, SnapshotMetadata
 from cerise.raft.host import LogStore
 from cerise.raft.storage.snapshots import (
     METADATA_NAME,
+    FileReadError,
     IncompleteSnapshotError,
     SnapshotStore,
     UnsupportedVersionError,
@@ -30,6 +31,8 @@ class StoredState(NamedTuple):
     snapshot_error: IncompleteSnapshotError | None = None
     # With a `snapshot_error`, the files that stay until another snapshot is installed.
     retained_names: Sequence[str] = ()
+    # With a `snapshot_error`, why a missing file, which may be intact, could not be verified.
+    read_error: FileReadError | None = None
 
 
 def load_state(
@@ -38,12 +41,13 @@ def load_state(
     """Read and verify the log and the snapshot. Raise only if their version is unsupported."""
     logged_state, log, corruption = log_store.load_log(max_cached_bytes)
     hard_state = logged_state
-    snapshot_error = None
+    snapshot_error = read_error = None
     try:
         metadata = snapshot_store.read_metadata()
         position = metadata.position if metadata else LogPosition()
         try:
             if metadata is not None:
+                read_error = snapshot_store.restore_quarantined_files(metadata)
                 snapshot_store.verify_files(metadata)
         except IncompleteSnapshotError as error:
             # Otherwise the member may have acknowledged entries that only the snapshot covered.
@@ -64,7 +68,7 @@ def load_state(
     if snapshot_error is not None:
         names = [name for name in snapshot_store.files.list_names() if name != METADATA_NAME]
         return StoredState(
-            hard_state, log, metadata, hard_state is logged_state, snapshot_error, names
+            hard_state, log, metadata, hard_state is logged_state, snapshot_error, names, read_error
         )
     snapshot_store.delete_unnamed_files(metadata)
     if corruption is not None:

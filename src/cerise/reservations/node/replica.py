@@ -7,7 +7,7 @@ that name sealed shifts first wait on the leader, until it has read their rows.
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 import structlog
@@ -30,6 +30,8 @@ from cerise.reservations.state.batch import (
     decode_stream_frame,
     encode_message,
 )
+from cerise.reservations.state.repair import serve_fetch
+from cerise.reservations.state.snapshot_repair import INDEX_REQUEST, SnapshotRepairer
 from cerise.reservations.state.snapshots import restore_machine
 from cerise.reservations.state.snapshotter import Snapshotter
 from cerise.reservations.state.state_machine import StateMachine
@@ -44,7 +46,7 @@ _logger = structlog.get_logger(__name__)
 
 
 class Replica:
-    """The Raft application. Only a leader has timers."""
+    """The Raft application. Only a leader and the repair of a snapshot have timers."""
 
     def __init__(
         self, alliance: Alliance, region: int, raft: RaftMember, host: ReplicaHost, slot: int = 0
@@ -57,6 +59,8 @@ class Replica:
         self.leader: RegionLeader | None = None
         self.applied_index = 0
         raft.snapshot_store.can_request_offer = alliance.active_version >= CLUSTER_VERSION_5
+        raft.snapshot_store.request_snapshot_repair = self._start_snapshot_repair
+        self._snapshot_repairer: SnapshotRepairer | None = None
         regions = alliance.topology.regions
         # The replicas of a region take turns, and so do regions, which may share machines.
         self._snapshot_phase = (slot + region / len(regions)) / regions[region].replica_count
@@ -106,6 +110,15 @@ class Replica:
             inbox.own_notice_seconds = now
             self.host.send_to_peer(peer, slot, FAILOVER_NOTICE)
 
+    def handle_fetch(self, request: bytes, reply: Callable[[bytes | None], None]) -> None:
+        """Answer another replica's `ReplicaHost.call_member`."""
+        if self._snapshot_repairer is not None:
+            self._snapshot_repairer.serve_fetch(request, reply)
+        elif request == INDEX_REQUEST:
+            reply(None)
+        else:
+            serve_fetch(self.machine, self.host, request, reply)
+
     def take_proposal(self) -> bytes | None:
         return None if self.leader is None else self.leader.take_proposal()
 
@@ -130,6 +143,9 @@ class Replica:
 
     def restore_snapshot(self, snapshot: Snapshot) -> None:
         self._end_leadership()
+        if self._snapshot_repairer is not None:
+            self._snapshot_repairer.close()
+            self._snapshot_repairer = None
         self.machine = restore_machine(
             self.machine.region, snapshot, self.host.files, self.alliance.start_time_seconds
         )
@@ -150,6 +166,9 @@ class Replica:
         self.handle_tick()
 
     def handle_tick(self) -> None:
+        if self._snapshot_repairer is not None:
+            self.host.schedule_tick()
+            self._snapshot_repairer.advance()
         if self.leader is not None:
             self.host.schedule_tick()
             self.leader.handle_tick()
@@ -201,6 +220,12 @@ class Replica:
             if leaders:
                 dependencies.append(Dependency(frozenset(node.name for node in leaders)))
         self.raft.report_connections(names - connected_names, dependencies)
+
+    def _start_snapshot_repair(self, snapshot: Snapshot, missing_names: frozenset[str]) -> None:
+        self._snapshot_repairer = SnapshotRepairer(
+            self.machine.region, self.raft, self.host, snapshot, missing_names
+        )
+        self.host.schedule_tick()
 
     def _report_storage(self) -> None:
         store, reported_names = self.machine.store, self.host.files.corrupt_names

@@ -32,7 +32,6 @@ from cerise.reservations.node.metrics import (
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.precompile import load_kernels
 from cerise.reservations.state.batch import STREAM_FRAME_KIND, encode_message, measure_entry
-from cerise.reservations.state.repair import serve_fetch
 from cerise.reservations.store.directory import DirectoryStorage
 from cerise.reservations.store.precompile import load_store_kernels
 from cerise.runtime.connectivity import report_connections
@@ -282,7 +281,7 @@ class ReplicaServer:
         if connection.peer.role is not Role.REPLICA or connection.peer.region_index != self._region:
             raise AuthorizationError(f"{connection.peer} is not a replica of this region")
         future: asyncio.Future[bytes | None] = self._loop.create_future()
-        serve_fetch(self._replica.machine, self, request, future.set_result)
+        self._replica.handle_fetch(request, future.set_result)
         if (result := await asyncio.shield(future)) is None:
             raise UnavailableError("this replica cannot supply the records now")
         return result

@@ -50,16 +50,18 @@ _MAX_OTHER_REPLICA_COUNT = 4
 _logger = structlog.get_logger(__name__)
 
 # A repair yields functions that start a step and pass its result, or None, to their argument.
-_Steps = Generator[Callable[[Callable[[Any], None]], None], Any, Any]
+Steps = Generator[Callable[[Callable[[Any], None]], None], Any, Any]
 
 
-class FetchRecords(msgspec.Struct, frozen=True, array_like=True):
+class FetchRecords(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     """Asks for a page of rows from `start_key`, or of totals if that is None."""
 
     epoch: int
     min_timestamp: int
     selection: Selection
     start_key: Key | None
+    # The Raft epoch and log index of a sender that cannot apply later entries.
+    position: tuple[int, int] | None = None
 
 
 class RecordPage(msgspec.Struct, frozen=True, array_like=True):
@@ -74,12 +76,19 @@ def _is_recovering(machine: StateMachine) -> bool:
 
 
 def serve_fetch(
-    machine: StateMachine, host: ReplicaHost, request: bytes, reply: Callable[[bytes | None], None]
+    machine: StateMachine,
+    host: ReplicaHost,
+    request: bytes,
+    reply: Callable[[bytes | None], None],
+    position: tuple[int, int] | None = None,
 ) -> None:
     """Answer a FetchRecords with a RecordPage, or with None if this replica cannot."""
     call = msgspec.msgpack.decode(request, type=FetchRecords)
     timestamp, store = machine.get_register("timestamp"), machine.store
     is_current = call.epoch == machine.streams.get_own_epoch() and timestamp > call.min_timestamp
+    if call.position is not None:
+        is_earlier = position is not None and (call.position[0], 0) <= position < call.position
+        is_current = position == call.position or (is_current and is_earlier)
     if not is_current or (call.start_key is None and _is_recovering(machine)):
         reply(None)
         return
@@ -172,6 +181,9 @@ class Repairer:
     ) -> None:
         self._machine = machine
         self._host = host
+        self._storage = host.files
+        # See `FetchRecords.position`.
+        self._position: tuple[int, int] | None = None
         self._adopt_change = adopt_change
         self._member_index = 0
         self._is_running = False
@@ -181,17 +193,30 @@ class Repairer:
     def advance(self) -> None:
         """Call after applying entries, while a file is reported and no change awaits adoption."""
         names = self._host.files.corrupt_names
-        if self._resume is not None:
-            resume, self._resume = self._resume, None
-            resume(True)
-        elif not self._is_running and self._host.get_monotonic_seconds() >= self._retry_seconds:
+        if not self._resume_step() and self._is_attempt_due():
             files = [file for file in self._machine.store.file_set.files if file.name in names]
             names.intersection_update(file.name for file in files)
             if files:
-                self._is_running = True
-                self._run_step(self._repair_files(files), None)
+                self._start_attempt(self._repair_files(files))
 
-    def _run_step(self, steps: _Steps, result: object) -> None:
+    def _resume_step(self) -> bool:
+        """Continue after `_await_advance`. Return False if no repair was waiting there."""
+        resume, self._resume = self._resume, None
+        if resume is not None:
+            resume(True)
+        return resume is not None
+
+    def _await_advance(self) -> Steps:
+        yield partial(setattr, self, "_resume")
+
+    def _is_attempt_due(self) -> bool:
+        return not self._is_running and self._host.get_monotonic_seconds() >= self._retry_seconds
+
+    def _start_attempt(self, steps: Steps) -> None:
+        self._is_running = True
+        self._run_step(steps, None)
+
+    def _run_step(self, steps: Steps, result: object) -> None:
         def finish_step(result: object) -> None:
             if result is None:
                 steps.close()
@@ -204,7 +229,7 @@ class Repairer:
         else:
             start_step(finish_step)
 
-    def _run_job(self, job: Callable[[], object]) -> _Steps:
+    def _run_job(self, job: Callable[[], object]) -> Steps:
         (result,) = yield partial(
             self._host.run_job, "repair", partial(run_file_job, lambda: (job(),))
         )
@@ -216,13 +241,14 @@ class Repairer:
         start_key: Key | None,
         min_timestamp: int,
         is_required: bool = True,
-    ) -> _Steps:
+    ) -> Steps:
         """Return a page once this replica has applied more than its sender had.
 
         If no replica answers, end the repair if `is_required`, and otherwise return None.
         """
         machine = self._machine
-        call = FetchRecords(machine.streams.get_own_epoch(), min_timestamp, selection, start_key)
+        epoch = machine.streams.get_own_epoch()
+        call = FetchRecords(epoch, min_timestamp, selection, start_key, self._position)
         request = msgspec.msgpack.encode(call)
 
         def call_members(remaining_count: int, finish_step: Callable[[Any], None]) -> None:
@@ -239,18 +265,18 @@ class Repairer:
         if data is None:
             return None
         page = msgspec.msgpack.decode(data, type=RecordPage)
-        while machine.get_register("timestamp") <= page.timestamp:
-            yield partial(setattr, self, "_resume")
+        while call.position is None and machine.get_register("timestamp") <= page.timestamp:
+            yield from self._await_advance()
         return page
 
-    def _await_any_member(self, min_timestamp: int) -> _Steps:
+    def _await_any_member(self, min_timestamp: int) -> Steps:
         """Fail before a file is copied, if no other replica answers."""
         yield from self._fetch_page(Selection(max_id_time_ms=0), MIN_KEY, min_timestamp)
 
-    def _repair_files(self, files: list[SealedFile]) -> _Steps:
+    def _repair_files(self, files: list[SealedFile]) -> Steps:
         # Totals are repaired last and together, because that reads the other files.
         files = [file for file in files if file.info.category != "totals"][:1] or files
-        with FileWriter(self._host.files) as writer:
+        with FileWriter(self._storage) as writer:
             if files[0].info.category == "totals":
                 yield from self._restore_totals(writer, files)
                 deleted_zones = []
@@ -259,7 +285,7 @@ class Repairer:
         _logger.warning("damaged sealed files repaired", names=[file.name for file in files])
         self._adopt_change(FileChange(files, writer.files, deleted_zones))
 
-    def _restore_rows(self, writer: FileWriter, file: SealedFile) -> _Steps:
+    def _restore_rows(self, writer: FileWriter, file: SealedFile) -> Steps:
         info, region = file.info, self._machine.region
         yield from self._await_any_member(info.sealed_timestamp)
         zones = yield from self._run_job(partial(_copy_intact_rows, writer, file, region))
@@ -281,7 +307,7 @@ class Repairer:
             deleted_zones += page.deleted_zones
         return deleted_zones
 
-    def _restore_totals(self, writer: FileWriter, files: list[SealedFile]) -> _Steps:
+    def _restore_totals(self, writer: FileWriter, files: list[SealedFile]) -> Steps:
         timestamp = max(file.info.sealed_timestamp for file in files)
         yield from self._await_any_member(timestamp)
         lost: list[Selection] = []

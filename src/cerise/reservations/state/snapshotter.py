@@ -29,7 +29,7 @@ _MAX_FREE_ROW_SHARE = 0.25
 _MIN_INTERVAL_SHARE = 0.1
 
 
-class _FrozenState(NamedTuple):
+class FrozenState(NamedTuple):
     log_index: int
     region: int
     image: Image
@@ -39,8 +39,17 @@ class _FrozenState(NamedTuple):
     changes: Sequence[FileChange]
 
 
-def _seal_state(
-    storage: FileStorage, state: _FrozenState, previous: FileSet
+def freeze_state(
+    machine: StateMachine, log_index: int, next_operation_count: int, changes: Sequence[FileChange]
+) -> FrozenState:
+    table = machine.freeze_table(next_operation_count)
+    segments = machine.streams.spill_outboxes()
+    parts = (create_image(machine), table, machine.get_store_times(), segments, changes)
+    return FrozenState(log_index, machine.region, *parts)
+
+
+def seal_state(
+    storage: FileStorage, state: FrozenState, previous: FileSet
 ) -> tuple[Snapshot, FileSet]:
     def write_segment(segment: OutboxSegment) -> SealedFile:
         with FileWriter(storage) as writer:
@@ -64,7 +73,7 @@ class Snapshotter:
         self._machine = machine
         self._raft = raft
         self._host = host
-        self._queue: deque[_FrozenState] = deque()
+        self._queue: deque[FrozenState] = deque()
         # Merged and repaired files, which the next frozen table adopts.
         self._changes: list[FileChange] = []
         self._maintenance = Maintenance(host.files, machine.region)
@@ -101,13 +110,9 @@ class Snapshotter:
 
     def start_snapshot(self, log_index: int, next_operation_count: int) -> None:
         """Snapshot the state after `log_index`, and leave room for the next entry's operations."""
-        machine = self._machine
         self._record_start()
-        table = machine.freeze_table(next_operation_count)
-        segments = machine.streams.spill_outboxes()
         changes, self._changes = self._changes, []
-        parts = (create_image(machine), table, machine.get_store_times(), segments, changes)
-        self._queue.append(_FrozenState(log_index, machine.region, *parts))
+        self._queue.append(freeze_state(self._machine, log_index, next_operation_count, changes))
         if not self._is_sealing:
             self._seal_oldest()
 
@@ -158,7 +163,7 @@ class Snapshotter:
 
     def _seal_oldest(self) -> None:
         self._is_sealing = True
-        job = partial(_seal_state, self._host.files, self._queue[0], self._machine.store.file_set)
+        job = partial(seal_state, self._host.files, self._queue[0], self._machine.store.file_set)
         self._host.run_job("sealing", partial(run_file_job, job), self._finish_seal)
 
     def _finish_seal(self, result: tuple[Snapshot, FileSet] | None) -> None:

@@ -32,6 +32,6 @@ class DirectoryStorage:
     def delete_file(self, name: str) -> None:
         self.get_path(name).unlink(missing_ok=True)
 
-    def set_file_aside(self, name: str) -> None:
+    def set_file_aside(self, name: str, suffix: str) -> None:
         with contextlib.suppress(FileNotFoundError):
-            self.get_path(name).rename(self.get_path(f"{name}.damaged"))
+            self.get_path(name).rename(self.get_path(name + suffix))

@@ -5,6 +5,7 @@ ordinary result.
 """
 
 import contextlib
+import errno
 import os
 import struct
 import zlib
@@ -21,6 +22,7 @@ from cerise.errors import CeriseError, StorageError, UnavailableError
 from cerise.files import is_resource_error
 from cerise.protocol.records import Records
 from cerise.raft.host import is_disk_full_error
+from cerise.raft.storage.snapshots import CORRUPTION_SUFFIX, READ_ERROR_SUFFIX
 from cerise.reservations.host import FileStorage, Payload, Result
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.records import ROW_DTYPE, join_rows
@@ -36,6 +38,8 @@ HEADER = struct.Struct("<8sII")
 # Small groups are written together, since a thread takes the GIL back from the event loop after
 # each system call or kernel (journal/stalls.md).
 _MIN_WRITE_PAGE_COUNT = 128
+# A failed read of the device, a wrong file system checksum, and corrupt file system metadata.
+_DISK_ERROR_NUMBERS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 
 # (id_high, id_low, site_key, source)
 Key = tuple[int, int, int, int]
@@ -145,11 +149,18 @@ class SealedFile:
     def discard_corrupt(self) -> NoReturn:
         """Raise an error that stops the replica, after an entry needed a page that was unreadable.
 
-        Only a corrupt file is set aside, which makes the next start take a snapshot from a peer.
+        A file that is corrupt or has a disk error is set aside. The next start uses it again if
+        the disk error has ended, and otherwise replaces it with a peer's data.
         """
-        if not self._is_corrupt():
-            raise UnreadableFileError(self)
-        self._storage.set_file_aside(self.name)
+        suffix = CORRUPTION_SUFFIX
+        try:
+            if not self._is_corrupt():
+                raise UnreadableFileError(self)
+        except OSError as error:
+            if error.errno not in _DISK_ERROR_NUMBERS:
+                raise
+            suffix = READ_ERROR_SUFFIX
+        self._storage.set_file_aside(self.name, suffix)
         raise StorageError(
             f"sealed file {self.name} is damaged; the replica restores it from a peer on start"
         )
