@@ -16,11 +16,11 @@ def measure_window(link_seconds, max_jitter_seconds):
     """Return the mean count in flight, if a chunk waits at random and then occupies the link."""
     generator, jobs, responses, counts = random.Random(0), [], deque(), []
     state = SimpleNamespace(now=0.0, options=RaftOptions(), outbox=[], get_header=lambda: HEADER)
-    offer = SimpleNamespace(metadata_file=FileInfo("large", 10_000 * CHUNK_BYTES, 0))
+    offer = SimpleNamespace(slot=0, metadata_file=FileInfo("large", 10_000 * CHUNK_BYTES, 0))
     download = Download(state, SimpleNamespace(write_downloaded_chunks=bytes), jobs, offer)
     link_free_time = 0.0
     for _ in range(1000):
-        download.advance(leader_slot=0)
+        download.advance()
         while jobs:
             jobs.pop().callback(bytes)
         ready_time = state.now + generator.uniform(0, max_jitter_seconds)

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from cerise.errors import StorageError
-from cerise.raft.core.messages import CHUNK_BYTES, ChunkResponse
+from cerise.raft.core.messages import ChunkResponse
 from cerise.raft.storage.force_recovery import force_recover
 from tests.raft.real_group import RealGroup
 from tests.raft.scenario import Scenario
@@ -59,58 +59,3 @@ def test_group_whose_disks_were_rolled_back_elects_no_leader() -> None:
     scenario.run_for(2.0)
 
     assert scenario.group.get_leader() is None
-
-
-def add_large_file(node) -> None:
-    """Give the node's snapshots a file of their own, whose download takes 4 s."""
-    name, save_snapshot, send_message = (
-        f"large{node.slot}",
-        node.raft.save_snapshot,
-        node.send_message,
-    )
-    node.files[name], arrival_times = bytes(40 * CHUNK_BYTES), [0.0]
-
-    def send_slowly(slot, message):
-        if isinstance(message, ChunkResponse) and message.file_name == name:
-            now = node.get_monotonic_seconds()
-            arrival_times.append(max(arrival_times[-1], now) + 0.1)
-            node.call_later(arrival_times[-1] - now, send_message, slot, message)
-        else:
-            send_message(slot, message)
-
-    node.send_message = send_slowly
-    node.raft.save_snapshot = lambda snapshot: save_snapshot(
-        snapshot._replace(file_names=(*snapshot.file_names, name))
-    )
-
-
-RESTARTED_DOWNLOAD = pytest.mark.xfail(
-    reason="KR29: each leader offers other files", raises=AssertionError, strict=True
-)
-
-
-@pytest.mark.parametrize("has_elections", [False, pytest.param(True, marks=RESTARTED_DOWNLOAD)])
-def test_download_survives_changes_of_leader(has_elections: bool) -> None:
-    scenario = Scenario(member_count=5, snapshot_interval=10)
-    *others, wiped = scenario.list_nodes_leader_first()
-    for node in others:
-        add_large_file(node)
-    for index in range(60):
-        scenario.commit_payload(b"entry %d;" % index)
-    scenario.run_for(0.5)
-    wiped.wipe_disk()
-    wiped.start()
-    restore_snapshot = wiped.application.restore_snapshot
-    wiped.application.restore_snapshot = lambda snapshot: restore_snapshot(
-        snapshot._replace(file_names=snapshot.file_names[:-1])
-    )
-
-    for _ in range(6):
-        scenario.run_for(1.5)
-        leader = scenario.get_leader()
-        if has_elections:
-            leader.pause()
-            scenario.run_for(0.5)
-            leader.resume()
-
-    assert wiped.raft.applied_index > 0

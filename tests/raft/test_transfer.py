@@ -4,6 +4,7 @@ import pytest
 
 from cerise.raft.core.messages import CHUNK_BYTES, ChunkResponse, encode_message
 from cerise.raft.core.timing import RaftOptions
+from cerise.raft.member import snapshot_manager
 from tests.raft.scenario import Scenario
 
 
@@ -156,3 +157,103 @@ def test_follower_with_a_hung_disk_holds_back_no_more_log_than_an_absent_one():
 
     log = leader.raft.state.log
     assert log.last_index - log.base.log_index < 100
+
+
+def add_large_file(node) -> None:
+    """Give the node's snapshots a file of their own, whose download takes 4 s."""
+    name, save_snapshot, send_message = (
+        f"large{node.slot}",
+        node.raft.save_snapshot,
+        node.send_message,
+    )
+    node.files[name], arrival_times = bytes(40 * CHUNK_BYTES), [0.0]
+
+    def send_slowly(slot, message):
+        if isinstance(message, ChunkResponse) and message.file_name == name:
+            now = node.get_monotonic_seconds()
+            arrival_times.append(max(arrival_times[-1], now) + 0.1)
+            node.call_later(arrival_times[-1] - now, send_message, slot, message)
+        else:
+            send_message(slot, message)
+
+    node.send_message = send_slowly
+    node.raft.save_snapshot = lambda snapshot: save_snapshot(
+        snapshot._replace(file_names=(*snapshot.file_names, name))
+    )
+
+
+def start_large_download():
+    scenario = Scenario(member_count=5, snapshot_interval=10)
+    *others, wiped = scenario.list_nodes_leader_first()
+    for node in others:
+        add_large_file(node)
+    for index in range(60):
+        scenario.commit_payload(b"entry %d;" % index)
+    scenario.run_for(0.5)
+    wiped.wipe_disk()
+    wiped.start()
+    restore_snapshot = wiped.application.restore_snapshot
+    wiped.application.restore_snapshot = lambda snapshot: restore_snapshot(
+        snapshot._replace(file_names=snapshot.file_names[:-1])
+    )
+    return scenario, wiped
+
+
+@pytest.mark.parametrize("has_elections", [False, True])
+def test_download_survives_changes_of_leader(has_elections: bool) -> None:
+    scenario, wiped = start_large_download()
+
+    for _ in range(6):
+        scenario.run_for(1.5)
+        leader = scenario.get_leader()
+        if has_elections:
+            leader.pause()
+            scenario.run_for(0.5)
+            leader.resume()
+
+    assert wiped.raft.applied_index > 0
+
+
+def depose_source(scenario):
+    scenario.run_for(2.0)
+    source = scenario.get_leader()
+    source.pause()
+    scenario.run_for(0.5)
+    source.resume()
+    scenario.run_for(0.2)
+    return source
+
+
+@pytest.mark.parametrize(("fault", "timeout_seconds"), [("crash", 0.6), ("pause", 3.5)])
+def test_download_leaves_a_former_leader_that_fails(fault, timeout_seconds):
+    scenario, wiped = start_large_download()
+
+    getattr(depose_source(scenario), fault)()
+
+    name = f"raft-download-large{scenario.get_leader().slot}"
+    scenario.run_until(lambda: name in wiped.files, timeout_seconds)
+    scenario.run_until(lambda: wiped.raft.applied_index > 0)
+
+
+def test_download_leaves_a_former_leader_with_a_corrupt_file():
+    scenario, wiped = start_large_download()
+    source = depose_source(scenario)
+    source.raft.snapshot_store.request_repair = lambda _name: None
+
+    source.files[f"large{source.slot}"] = b"x" * (40 * CHUNK_BYTES)
+
+    scenario.run_until(lambda: wiped.raft.applied_index > 0, 9)
+
+
+def test_download_follows_the_later_snapshot_of_a_former_leader(monkeypatch):
+    scenario, wiped = start_large_download()
+    source = depose_source(scenario)
+    offered_index = source.raft.snapshot_index
+    monkeypatch.setattr(snapshot_manager, "_MAX_SAVE_DELAY_SECONDS", 0)
+
+    for index in range(20):
+        scenario.commit_payload(b"later %d;" % index)
+    scenario.run_until(lambda: wiped.raft.applied_index > 0)
+
+    assert f"large{source.slot}" in wiped.files
+    assert wiped.raft.snapshot_index > offered_index

@@ -12,6 +12,7 @@ from cerise.raft.core.log import HardState
 from cerise.raft.core.messages import (
     Append,
     AppendResponse,
+    ChunkResponse,
     IncarnationSuperseded,
     Message,
     SnapshotOffer,
@@ -125,7 +126,8 @@ class RaftCore:
                 self._follow_leader(message)
         elif type(message) is TimeoutNow and is_current and self._may_accept_transfer():
             self._start_campaign(is_pre_vote=False, incarnation_id_by_slot={})
-        return is_current
+        # A snapshot has only committed entries, so its chunks are valid in any term.
+        return is_current or type(message) is ChunkResponse
 
     def handle_disconnect(self, slot: int) -> None:
         """React to a reset connection, which usually means that the peer's process has ended."""

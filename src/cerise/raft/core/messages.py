@@ -183,6 +183,8 @@ class ChunkRequest(BaseMessage, tag=8, frozen=True):
 
 
 class ChunkResponse(BaseMessage, tag=9, frozen=True):
+    """With `file_name="raft-manifest"`, `data` is the SnapshotOffer of a former leader."""
+
     file_name: FileName
     chunk_index: Count
     data: bytes

@@ -34,6 +34,9 @@ _ROUND_CHUNK_COUNT = 8
 # `transfer_retry_seconds`.
 _TIMEOUT_FACTOR = 3
 _MAX_TIMEOUT_FACTOR = 32
+# Members' files differ, so another leader's offer would restart the download. A silent source is
+# awaited for as long as it has been sending, up to this multiple of `transfer_retry_seconds`.
+_MAX_SILENCE_FACTOR = 20
 
 _logger = structlog.get_logger(__name__)
 
@@ -66,8 +69,7 @@ class Download:
         self._is_writing = self._has_failed = False
         self._next_chunk_index = 0
         self._window_chunk_count = 1
-        self._progress_time = state.now
-        self._leader_slot: int | None = None
+        self._start_source()
         self._start_offer(offer)
 
     @property
@@ -75,10 +77,14 @@ class Download:
         return not (self._missing_files or self._chunks or self._is_writing or self._has_failed)
 
     def accept_offer(self, offer: SnapshotOffer) -> None:
-        if (self._has_failed or offer.metadata_file != self.offer.metadata_file) and (
-            not self._is_writing
-        ):
+        is_other_source = (offer.epoch, offer.slot) != (self.offer.epoch, self.offer.slot)
+        if self._is_writing or (is_other_source and self._is_source_usable()):
+            return
+        if is_other_source:
+            self._start_source()
+        if self._has_failed or offer.metadata_file != self.offer.metadata_file:
             self._start_offer(offer)
+        self.offer = offer
 
     def handle_chunk(self, message: ChunkResponse) -> None:
         now = self._state.now
@@ -89,26 +95,24 @@ class Download:
                 self._adjust_window(chunk.request_time)
                 if not chunk.is_repeated:
                     self._set_timeout(_TIMEOUT_FACTOR * (now - chunk.request_time))
-            chunk.data, self._progress_time = message.data, now
+            chunk.data = message.data
+            self._progress_time = self._response_time = now
             return
 
-    def advance(self, leader_slot: int) -> None:
+    def advance(self) -> None:
         """Store what has arrived in order, and keep the window of requests full."""
         state = self._state
         if self._has_failed:
             return
         requested = [chunk for chunk in self._chunks if chunk.data is None]
-        if leader_slot != self._leader_slot:
-            self._leader_slot = leader_slot
-            self._set_timeout(0)
         if not requested:
-            self._progress_time = state.now
+            self._progress_time = self._response_time = state.now
         elif state.now - self._progress_time > self._timeout_seconds:
             self._progress_time = state.now
             self._set_timeout(2 * self._timeout_seconds)
             for chunk in requested:
                 chunk.is_repeated = True
-                self._request_chunk(leader_slot, chunk)
+                self._request_chunk(chunk)
         free_count = min(
             self._window_chunk_count - len(requested),
             _MAX_UNWRITTEN_CHUNK_COUNT - len(self._chunks),
@@ -119,13 +123,31 @@ class Download:
         while self._missing_files and free_count > 0:
             chunk = _Chunk(self._missing_files[0], self._next_chunk_index, state.now)
             self._chunks.append(chunk)
-            self._request_chunk(leader_slot, chunk)
+            self._request_chunk(chunk)
             self._next_chunk_index, free_count = chunk.index + 1, free_count - 1
             if self._next_chunk_index == chunk.file.chunk_count:
                 self._missing_files.popleft()
                 self._next_chunk_index = 0
         if not self._is_writing:
             self._write_chunks()
+
+    def _start_source(self) -> None:
+        self._source_start_time = self._progress_time = self._response_time = self._state.now
+        self._is_source_corrupt = False
+        self._set_timeout(0)
+
+    def _is_source_usable(self) -> bool:
+        state = self._state
+        max_silence_seconds = min(
+            self._response_time - self._source_start_time,
+            _MAX_SILENCE_FACTOR * state.options.transfer_retry_seconds,
+        )
+        return (
+            not (self._has_failed or self._is_source_corrupt)
+            and self.offer.epoch == state.hard_state.epoch
+            and state.contact_by_slot[self.offer.slot].reset_time < self._response_time
+            and state.now - self._response_time < max_silence_seconds
+        )
 
     def _start_offer(self, offer: SnapshotOffer) -> None:
         self.offer = offer
@@ -161,12 +183,12 @@ class Download:
         self._window_chunk_count = min(max(count, 1), _MAX_REQUESTED_CHUNK_COUNT)
         self._start_round()
 
-    def _request_chunk(self, leader_slot: int, chunk: _Chunk) -> None:
+    def _request_chunk(self, chunk: _Chunk) -> None:
         is_suspect = chunk.file == self._mismatched_file
         if is_suspect:
             self._mismatched_file = None
         request = ChunkRequest(*self._state.get_header(), chunk.file.name, chunk.index, is_suspect)
-        self._state.outbox.append((leader_slot, request))
+        self._state.outbox.append((self.offer.slot, request))
 
     def _write_chunks(self) -> None:
         if not self._chunks or self._chunks[0].data is None:
@@ -189,6 +211,7 @@ class Download:
             _logger.warning("a downloaded snapshot file fails its checksum", name=file.name)
             self._missing_files.append(file)
             self._mismatched_file = self._mismatched_file or file
+            self._is_source_corrupt = True
         elif file == self.offer.metadata_file:
             read_metadata = partial(self._store.plan_download, file, self.complete_files)
             self._run_job(read_metadata, self._start_files)

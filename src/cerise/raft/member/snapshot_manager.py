@@ -14,6 +14,8 @@ from cerise.raft.core.messages import (
     LogPosition,
     SnapshotMetadata,
     SnapshotOffer,
+    decode_message,
+    encode_message,
 )
 from cerise.raft.host import ResultT, is_disk_full_error
 from cerise.raft.interface import Snapshot
@@ -104,9 +106,16 @@ class SnapshotManager:
                 self._send_offer(message.slot)
         elif isinstance(message, ChunkRequest):
             self._serve_chunk(message)
+            if self._core.leader is None:
+                # A save may have replaced the snapshot that this member offered as the leader.
+                self._send_offer(message.slot)
         elif isinstance(message, ChunkResponse):
-            if self._download is not None:
+            if self._download is None or message.slot != self._download.offer.slot:
+                return
+            if message.file_name != METADATA_NAME:
                 self._download.handle_chunk(message)
+            elif isinstance(offer := decode_message(message.data), SnapshotOffer):
+                self.handle_message(replace(offer, slot=message.slot))
         elif not (self._is_saving or self.is_installing) and self._needs_snapshot(message.position):
             if self._download is None:
                 self._download = Download(self._state, self._store, self._effects, message)
@@ -142,7 +151,14 @@ class SnapshotManager:
             offer = SnapshotOffer(
                 *state.get_header(), stored.metadata.position, stored.metadata_file
             )
-            state.outbox.append((slot, offer))
+            if self._core.leader is not None:
+                state.outbox.append((slot, offer))
+            else:
+                # The receiver of a plain offer would follow this member.
+                data = encode_message(offer)
+                state.outbox.append(
+                    (slot, ChunkResponse(*state.get_header(), METADATA_NAME, 0, data))
+                )
 
     def _request_offer(self) -> None:
         state, follower = self._state, self._core.follower
@@ -267,8 +283,7 @@ class SnapshotManager:
         if not self._needs_snapshot(download.offer.position):
             self._cancel_download()
             return
-        if self._core.follower is not None:
-            download.advance(self._core.follower.leader_slot)
+        download.advance()
         if download.is_complete and download.metadata is not None:
             self._download = None
             metadata = replace(download.metadata, epoch=download.offer.epoch)
