@@ -102,11 +102,8 @@ Two regions on one busy machine, one run each. The faulty disks were loop device
 | 16 KiB sectors | The node exits with `EINVAL` | Accepted, and found after a kill of all replicas |
 
 ## Remaining limits
-- A member that restarts beside a hung disk cannot commit its `Rejoin`, since only one of three members then both writes and
-  counts. Both members' status now names the repair. Admitting it on the hung member's word alone was considered: a read quorum would
-  show that it has every committed entry, but only a durable `Rejoin` keeps its earlier incarnation's votes from counting.
-- A member that is silent for 1 s during another's planned stop is fenced. If the stopped one stays down, the region
-  needs `cerise node resume`. The liveness mode's faults last 0.9 s for that reason.
+- Two later entries cover [a restart beside a hung disk](bug-hung-disk-blocks-rejoin.md) and
+  [a stall during a planned stop](bug-stall-during-planned-stop.md).
 - A disk that hangs between the empty entry and the fence still stops the region, like one that hangs just after it.
 - A vouching's age omits the time that a request waits for a paused receiver.
 - Nobody connects to a copy of the last slot, so it is harmless but not named.

@@ -142,9 +142,11 @@ def test_leader_with_unusable_disk_hands_over_without_stopping_commits(fault: st
 def test_status_names_an_action_when_a_member_restarts_beside_a_hung_disk() -> None:
     scenario = Scenario()
     leader, hung, restarted = scenario.list_nodes_leader_first()
+    # The end of a fence must be committed, unlike another Rejoin.
+    restarted.crash()
+    scenario.run_for(1)
     hung.is_disk_stalled = True
-    scenario.commit_payload(b"without the hung disk")
-    restarted.restart()
+    restarted.start()
     scenario.run_for(1)
 
     assert restarted.raft.get_status().is_recovering

@@ -521,9 +521,6 @@ def test_ended_member_is_fenced_under_long_timers(options):
     assert has_fence(leader, ended)
 
 
-@pytest.mark.xfail(
-    reason="a Rejoin needs two members that write and count", raises=AssertionError, strict=True
-)
 def test_member_rejoins_beside_a_hung_disk():
     scenario = Scenario()
     _, restarted, hung = scenario.list_nodes_leader_first()
@@ -536,11 +533,6 @@ def test_member_rejoins_beside_a_hung_disk():
     assert not restarted.raft.is_recovering
 
 
-@pytest.mark.xfail(
-    reason="a member that a planned stop has fenced cannot replace the stopped one",
-    raises=AssertionError,
-    strict=True,
-)
 def test_member_that_stalled_during_a_planned_stop_replaces_the_stopped_one():
     scenario = Scenario()
     _, stopping, stalled = scenario.list_nodes_leader_first()

@@ -6,13 +6,11 @@ from pathlib import Path
 import pytest
 
 from cerise.errors import StorageError
-from cerise.raft.core.messages import ChunkResponse
 from cerise.raft.storage.force_recovery import force_recover
 from tests.raft.real_group import RealGroup
 from tests.raft.scenario import Scenario
 from tests.raft.storage import flip_bit
 from tests.raft.test_driver import run_with_group, save_snapshots
-from tests.raft.test_transfer import create_idle_scenario
 
 
 @pytest.mark.xfail(reason="KR13: only --discard-log proceeds", raises=AssertionError, strict=True)
@@ -31,17 +29,15 @@ async def test_corrupt_sole_survivor_keeps_its_log(group: RealGroup, _path: Path
     assert last_index > 0
 
 
-@pytest.mark.xfail(reason="KR28: a wiped member cannot vote", raises=AssertionError, strict=True)
-def test_group_elects_a_leader_while_a_wiped_member_downloads() -> None:
-    scenario = create_idle_scenario()
-    leader, wiped, _ = scenario.list_nodes_leader_first()
-    scenario.network.should_hold = lambda packet: isinstance(packet.message, ChunkResponse)
-    wiped.wipe_disk()
-    wiped.start()
-    scenario.run_for(1.0)
+@pytest.mark.xfail(reason="KR24: a hung disk stores no vote", raises=AssertionError, strict=True)
+def test_group_elects_a_leader_after_its_restart_beside_a_hung_disk() -> None:
+    scenario = Scenario()
+    leader, _, hung = scenario.list_nodes_leader_first()
+    hung.is_disk_stalled = True
+    scenario.commit_payload(b"without the hung disk")
 
-    leader.crash()
-    scenario.run_for(2.0)
+    leader.restart()
+    scenario.run_for(10.0)
 
     assert scenario.group.get_leader() is not None
 

@@ -271,6 +271,7 @@ class RaftCore:
                 )
             follower = self.follower = Follower(state, message.slot)
             self._leader_incarnation_id = message.incarnation_id
+            state.stopping_member = None
             state.attested_incarnation_ids = ()
         elif state.now - follower.contact_time > state.options.election_timeout_seconds / 2:
             # Half of a timeout without a failure warns of a longer stall.

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from cerise.raft.core.absence import tally_votes_during_absence
 from cerise.raft.core.fencing import find_fenced_slot
 from cerise.raft.core.messages import VoteRequest, VoteResponse
 from cerise.raft.core.quorum import ElectionResult, tally_votes
@@ -117,4 +118,4 @@ class Campaign:
             state.member_count,
             state.log,
             state.attested_incarnation_ids,
-        )
+        ) or tally_votes_during_absence(state, self.granted_by_slot)

@@ -21,6 +21,9 @@ def find_fenced_slot(state: MemberState) -> int | None:
     # A winner of the member's last vote may have readmitted the slot without the member's log.
     if state.is_recovering or log.last_term < state.unfenced_vote_term:
         return None
+    # The leader may have ended the fence without this member (`absence.py`).
+    if state.has_announced_stop:
+        return None
     for slot in state.peer_slots:
         if is_fence_committed(state, slot):
             return slot
@@ -32,6 +35,14 @@ def is_fence_committed(state: MemberState, slot: int) -> bool:
     return (
         log.is_admitted(slot, FENCED_INCARNATION_ID)
         and log.admission_by_slot[slot].log_index <= state.commit_index
+    )
+
+
+def may_rely_on_fence(state: MemberState, slot: int) -> bool:
+    """Whether the log has a fence of `slot` whose end is not known to be committed."""
+    log = state.log
+    return log.fence_index_by_slot.get(slot, 0) > state.commit_index or (
+        (slot, FENCED_INCARNATION_ID) in log.get_position(state.commit_index).incarnation_ids
     )
 
 

@@ -88,6 +88,7 @@ class Follower:
             state.now + _HEARTBEATS_PER_RESPONSE * state.options.heartbeat_seconds
         )
         self._reported_index = match_index
+        state.has_announced_stop = state.is_stopping
         response = AppendResponse(
             *state.get_header(),
             self._generation,

@@ -35,6 +35,10 @@ class Progress:
     def __init__(self, slot: int, next_index: int, now: float) -> None:
         self.slot = slot
         self.incarnation_id = 0
+        # When this leader first heard that incarnation.
+        self.incarnation_time = now
+        # If its Rejoin is overdue, the `read_sequence` whose confirmation replaces the commit.
+        self.rejoin_read_sequence: int | None = None
         # Whether this incarnation has finished recovery and the log admits its incarnation ID.
         self.is_voter = False
         self.is_eligible = False
@@ -106,7 +110,7 @@ class Leader:
         # Check-quorum waits for these voters even while they catch up.
         self._initial_incarnation_ids = {
             incarnation_id for _, incarnation_id in election_result.admitted_incarnation_ids
-        }
+        }.union(election_result.awaited_incarnation_ids)
         self.start_time = self._quorum_time = state.now
         self.read_sequence = 0
         # Until a majority has confirmed `read_sequence`: when to send it to every follower.
@@ -157,6 +161,7 @@ class Leader:
             if progress.incarnation_id:
                 progress.rewind(log.last_index + 1)
             progress.incarnation_id = message.incarnation_id
+            progress.incarnation_time, progress.rejoin_read_sequence = state.now, None
             progress.match_index = progress.read_sequence = 0
             progress.is_voter = False
         if not progress.is_voter:
@@ -164,6 +169,9 @@ class Leader:
         progress.contact_time = state.now
         if message.is_stopping and not progress.is_stopping:
             progress.stop_time = state.now
+            # Release 0.3.0, which reports no health, keeps relying on a fence while it stops.
+            if message.health is not None:
+                state.stopping_member = message.slot, message.incarnation_id
         progress.is_eligible, progress.is_stopping = message.is_eligible, message.is_stopping
         progress.is_slow, progress.health = message.is_slow, message.health
         state.clock.record_wall_time(state.now, message.slot, message.wall_time_ms)
@@ -332,6 +340,9 @@ class Leader:
             self._check_clock()
         if self._state.member_count == fencing.FENCING_MEMBER_COUNT:
             self._fence_absent_member()
+            for progress in self._followers:
+                if not progress.is_voter and self._is_rejoin_overdue(progress):
+                    self._confirm_rejoin(progress)
 
     def extend_deadlines(self, duration_seconds: float) -> None:
         """Discount a time in which this process did not run and could not receive."""
@@ -503,12 +514,38 @@ class Leader:
             state.report_superseded_incarnation_id(message.slot, message.incarnation_id)
         else:
             # A member that holds its fence can no longer recover by an earlier Rejoin. The fence
-            # also stays while the third member depends on it.
+            # also stays while the third member depends on it, or will not stay to commit its end.
             fence_index = state.log.fence_index_by_slot.get(message.slot)
             if fence_index is None or (
-                message.match_index >= fence_index and any(p.is_voter for p in self._followers)
+                message.match_index >= fence_index
+                and any(p.is_voter and not p.is_stopping for p in self._followers)
             ):
                 self.append_entry(b"", ((message.slot, message.incarnation_id),))
+
+    def _is_rejoin_overdue(self, progress: Progress) -> bool:
+        """Whether the follower holds its Rejoin, and the third member does not write it."""
+        state, log, slot = self._state, self._state.log, progress.slot
+        if not (progress.incarnation_id and log.is_admitted(slot, progress.incarnation_id)):
+            return False
+        admission = log.admission_by_slot[slot]
+        return (
+            not admission.is_unanimous
+            and state.commit_index < admission.log_index <= progress.match_index
+            and state.now - progress.incarnation_time > state.options.disk_stall_seconds
+            and not fencing.may_rely_on_fence(state, slot)
+        )
+
+    def _confirm_rejoin(self, progress: Progress) -> None:
+        """Admit the follower once the third member has confirmed this term, which needs no write.
+
+        The follower's earlier incarnations had ended by then, so they voted in no later term that
+        the third member could win. Of five members, another one could hold such a vote.
+        """
+        if progress.rejoin_read_sequence is None:
+            self.request_confirmation()
+            progress.rejoin_read_sequence = self.read_sequence
+        elif self.get_confirmed_read_sequence() >= progress.rejoin_read_sequence:
+            self.append_entry(b"", ((progress.slot, progress.incarnation_id),), is_unanimous=True)
 
     def _fence_absent_member(self) -> None:
         state = self._state

@@ -12,6 +12,8 @@ class ElectionResult:
     # The (slot, incarnation ID) pairs that the winner's first entry admits, if it needed recovering
     # voters.
     admitted_incarnation_ids: tuple[tuple[int, int], ...] = ()
+    # The voters, if some were admitted earlier but have yet to catch up.
+    awaited_incarnation_ids: tuple[int, ...] = ()
 
 
 def compute_majority_value(values: list[int]) -> int:

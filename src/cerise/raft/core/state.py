@@ -39,6 +39,11 @@ class MemberState:
         self.contact_by_slot = {other: PeerContact() for other in self.peer_slots}
         # The last term in which this member's vote named no fenced slot.
         self.unfenced_vote_term = 0
+        # After a leader was told of this member's planned stop, the member relies on no fence.
+        self.has_announced_stop = False
+        # The slot and incarnation ID of a follower that told this member so. It is reset as soon
+        # as another leader could have admitted that slot's next incarnation.
+        self.stopping_member: tuple[int, int] | None = None
         # Set by `cerise node resume`, until there is a leader.
         self.attested_incarnation_ids: tuple[int, ...] = ()
         self.attested_term = 0
@@ -76,6 +81,8 @@ class MemberState:
 
     def record_vote(self, slot: int, incarnation_id: int, candidate_last_index: int) -> None:
         self.hard_state = replace(self.hard_state, vote=(slot, incarnation_id))
+        if slot != self.slot:
+            self.stopping_member = None
         # A candidate with an empty log has won a pre-vote, so the group has committed nothing yet.
         if candidate_last_index == 0 and self.hard_state.disk_state is DiskState.NEW:
             self.hard_state = replace(self.hard_state, disk_state=DiskState.ESTABLISHED)

@@ -69,6 +69,7 @@ class Download:
         self._is_writing = self._has_failed = False
         self._next_chunk_index = 0
         self._window_chunk_count = 1
+        self.offer = offer
         self._start_source()
         self._start_offer(offer)
 

@@ -1,0 +1,168 @@
+"""A recovering member counts although the third one is absent or cannot write.
+
+Each trap runs twice: the real rules must survive it, and a named weakening must be caught.
+"""
+
+from functools import partial
+
+import pytest
+
+from cerise.raft.core import absence, fencing
+from cerise.raft.core.leader import Leader
+from cerise.raft.core.messages import ChunkResponse
+from tests.raft.planted_bugs import SAFETY_VIOLATION, mutate_function
+from tests.raft.scenario import Scenario
+from tests.raft.scripting import finish_scenario
+from tests.raft.test_fencing import commit_then_wipe, isolate_only, start_group, wait_for_fence
+from tests.raft.test_transfer import create_idle_scenario
+from tests.simulation.events import InvariantError
+
+
+def start_delayed_download():
+    scenario = create_idle_scenario()
+    leader, wiped, follower = scenario.list_nodes_leader_first()
+    scenario.network.should_hold = lambda packet: isinstance(packet.message, ChunkResponse)
+    wiped.wipe_disk()
+    wiped.start()
+    scenario.run_for(1.0)
+    return scenario, leader, follower
+
+
+@pytest.mark.parametrize("fault", ["crash", "pause"])
+def test_group_elects_a_leader_while_a_wiped_member_downloads(fault):
+    scenario, leader, follower = start_delayed_download()
+
+    getattr(leader, fault)()
+    scenario.run_for(2.0)
+
+    # No second disk can store an entry before the download ends.
+    assert follower.raft.core.leader is not None and not follower.raft.is_leader
+    scenario.network.heal()
+    scenario.commit_payload(b"without the former leader")
+
+
+def test_leader_that_returns_does_not_wait_for_the_download():
+    scenario, leader, _ = start_delayed_download()
+    leader.crash()
+    scenario.run_for(2.0)
+
+    leader.start()
+
+    scenario.run_until(scenario.group.get_leader, 1.0)
+
+
+def may_exit(raft):
+    return not (raft.leader_slot in (None, raft.state.slot) or raft.core.is_stop_pending())
+
+
+@pytest.mark.parametrize("stopping_index", [0, 1])
+@pytest.mark.parametrize("stall_seconds", [0.0, 5.0])
+def test_fenced_member_replaces_a_stopped_one_repeatedly(stopping_index, stall_seconds):
+    scenario = Scenario()
+    for index in range(2):
+        *running, stalled = scenario.list_nodes_leader_first()
+        stalled.pause()
+        raft = running[stopping_index].raft
+        raft.begin_stop()
+        scenario.run_until(partial(may_exit, raft))
+        running[stopping_index].crash()
+        scenario.run_for(stall_seconds)
+        stalled.resume()
+        scenario.run_for(2.0)
+
+        scenario.commit_payload(b"without the stopped member %d" % index)
+        finish_scenario(scenario)
+
+
+def test_group_commits_after_each_restart_beside_a_hung_disk():
+    scenario = Scenario()
+    _, restarted, hung = scenario.list_nodes_leader_first()
+    hung.is_disk_stalled = True
+    for index in range(2):
+        restarted.wipe_disk()
+        scenario.run_for(1.0)
+        restarted.start()
+        scenario.run_for(2.0)
+        scenario.commit_payload(b"without the hung disk %d" % index)
+    hung.is_disk_stalled = False
+    finish_scenario(scenario)
+
+
+def run_stopping_member_outlives_the_fence():
+    """A ends C's fence while B is stopping and cut off; A and C commit; A restarts beside B."""
+    scenario, a, b, c = start_group()
+    c.pause()
+    wait_for_fence(scenario, b, c)
+    b.raft.begin_stop()
+    scenario.run_for(0.1)
+    old_disk = a.copy_disk()
+    isolate_only(scenario, b)
+    c.resume()
+    scenario.run_for(2.0)
+    scenario.commit_payload(b"kept")
+    isolate_only(scenario, c)
+    a.restore_old_disk(old_disk)
+    a.start()
+    scenario.run_for(2.0)
+    finish_scenario(scenario)
+
+
+def run_deposed_leader_appends_a_rejoin():
+    """B and C commit while A is paused; B restarts empty beside A, which cannot reach C."""
+    scenario = Scenario()
+    a, b, c = scenario.list_nodes_leader_first()
+    a.pause()
+    isolate_only(scenario, a)
+    scenario.run_until(lambda: b.raft.is_leader or c.raft.is_leader)
+    scenario.run_for(0.1)
+    b.wipe_disk()
+    scenario.run_for(0.01)
+    isolate_only(scenario, c)
+    b.start()
+    # No safety property may depend on the time of check-quorum.
+    deadline = scenario.simulation.now + 2.0
+    a.raft.core.leader.may_continue = lambda: scenario.simulation.now < deadline
+    a.resume()
+    scenario.run_for(4.0)
+    finish_scenario(scenario)
+
+
+def run_third_member_misses_the_end_of_a_fence():
+    """B responds but receives no entries; A and C commit if they can; A restarts beside B."""
+    scenario, a, b, c = start_group()
+    c.crash()
+    wait_for_fence(scenario, b, c)
+    progress = a.raft.core.leader.progress_by_slot[b.slot]
+    # As after many entries that a hung disk has not acknowledged.
+    progress.inflight_bytes += a.raft.state.options.max_inflight_bytes
+    c.start()
+    scenario.run_for(2.0)
+    commit_then_wipe(scenario, a, b, c)
+
+
+TRAPS = [
+    (
+        run_stopping_member_outlives_the_fence,
+        (fencing.find_fenced_slot, "state.has_announced_stop", "False"),
+    ),
+    (
+        run_deposed_leader_appends_a_rejoin,
+        (absence._count_committed_rejoins, "state.commit_index", "log.last_index"),
+    ),
+    (
+        run_deposed_leader_appends_a_rejoin,
+        (Leader._confirm_rejoin, "self.get_confirmed_read_sequence()", "self.read_sequence"),
+    ),
+    (
+        run_third_member_misses_the_end_of_a_fence,
+        (Leader._is_rejoin_overdue, "fencing.may_rely_on_fence(state, slot)", "False"),
+    ),
+]
+
+
+@pytest.mark.parametrize(("run_trap", "mutation"), TRAPS)
+def test_trap_breaks_only_the_weaker_rule(run_trap, mutation, monkeypatch):
+    run_trap()
+    mutate_function(monkeypatch, *mutation)
+    with pytest.raises(InvariantError, match=SAFETY_VIOLATION):
+        run_trap()
