@@ -13,7 +13,7 @@ from tests.raft.storage import flip_bit
 from tests.raft.test_driver import run_with_group, save_snapshots
 
 
-@pytest.mark.xfail(reason="KR13: only --discard-log proceeds", raises=AssertionError, strict=True)
+@pytest.mark.xfail(reason="KR13: only line changes are kept", raises=AssertionError, strict=True)
 @run_with_group
 async def test_corrupt_sole_survivor_keeps_its_log(group: RealGroup, _path: Path) -> None:
     await save_snapshots(group)

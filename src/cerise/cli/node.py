@@ -173,6 +173,8 @@ def force_recovery(directory: NodeDirectory, confirm: bool, discard_log: bool) -
     report, peer_names = recover_group(directory, is_confirmed=confirm, discard_log=discard_log)
     last_time = format_time(report.last_time_ms / 1000)
     extent = "has ever acknowledged" if discard_log else "acknowledged later"
+    if report.is_salvaged:
+        extent += ", other than the limits, closures and quotas until then,"
     loss = (
         f"This disk ends at term {report.last_term}, index {report.last_index}, written at "
         f"{last_time}. Whatever the group {extent} is lost, except for the shifts that "

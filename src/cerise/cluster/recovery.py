@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from functools import partial
 
 import msgspec
 
@@ -72,6 +73,7 @@ def recover_group(
         raise InputError(f"no other group can rebuild the log of {node.name}; omit --discard-log")
     # It imports Numba, which would delay the other `cerise node` commands.
     from cerise.reservations.state.batch import decode_commit_record
+    from cerise.reservations.state.line_salvage import salvage_line_changes
 
     with lock_node_directory(directory):
         check_data_owner(directory)
@@ -82,6 +84,7 @@ def recover_group(
             directory.raft_directory,
             is_dry_run=not is_confirmed,
             discard_log=discard_log,
+            salvage_snapshot=partial(salvage_line_changes, node.region_index),
             decode_commit_record=decode_commit_record if node.role is Role.REPLICA else None,
         )
     return report, [peer.name for peer in peers]

@@ -14,7 +14,7 @@ import msgspec
 import structlog
 
 from cerise.errors import StorageError
-from cerise.raft.interface import Snapshot
+from cerise.raft.interface import Entry, Snapshot
 from cerise.raft.member.member import RaftMember
 from cerise.raft.storage.snapshots import CORRUPTION_SUFFIX, READ_ERROR_SUFFIX
 from cerise.reservations.host import FileStorage, Payload, ReplicaHost
@@ -32,7 +32,7 @@ INDEX_REQUEST = b""
 _logger = structlog.get_logger(__name__)
 
 
-class _ReplayStorage:
+class ReplayStorage:
     """A FileStorage that also reads the files that were set aside, and sets no others aside."""
 
     def __init__(self, storage: FileStorage, missing_names: frozenset[str]) -> None:
@@ -63,10 +63,21 @@ class _ReplayStorage:
         pass
 
 
+def replay_entry(machine: StateMachine, entry: Entry) -> list[FrozenState]:
+    """Apply `entry` without writing a file. Return the state that was frozen for it, if any."""
+    states = []
+    if entry.payload:
+        batch = decode_batch(entry.payload)
+        if (count := batch.count_operations()) > machine.store.free_row_count:
+            states.append(freeze_state(machine, entry.log_index - 1, count, ()))
+        machine.apply_batch(batch, entry.time_ms)
+    return states
+
+
 class SnapshotRepairer(Repairer):
     """Repeats its attempt until it is closed, because a repair or a download has succeeded."""
 
-    _storage: _ReplayStorage
+    _storage: ReplayStorage
 
     def __init__(
         self,
@@ -78,7 +89,7 @@ class SnapshotRepairer(Repairer):
     ) -> None:
         self._changes: list[FileChange] = []
         super().__init__(StateMachine(region), host, self._changes.append)
-        self._storage = _ReplayStorage(host.files, missing_names)
+        self._storage = ReplayStorage(host.files, missing_names)
         self._raft = raft
         self._snapshot = snapshot
         self._missing_names = missing_names
@@ -149,20 +160,13 @@ class SnapshotRepairer(Repairer):
             entries = raft.read_committed_entries(self._position[1] + 1)
             for entry in entries[: end_index - self._position[1]]:
                 try:
-                    self._apply_payload(entry.log_index, entry.payload, entry.time_ms)
+                    self._frozen_states += replay_entry(self._machine, entry)
                 except (StorageError, UnreadableFileError):
                     self._position, self._failed_index = None, entry.log_index
                     return False
                 self._position = (raft.epoch, entry.log_index)
             yield from self._await_advance()
         return True
-
-    def _apply_payload(self, log_index: int, payload: bytes, time_ms: int) -> None:
-        if payload:
-            machine, batch = self._machine, decode_batch(payload)
-            if (count := batch.count_operations()) > machine.store.free_row_count:
-                self._frozen_states.append(freeze_state(machine, log_index - 1, count, ()))
-            machine.apply_batch(batch, time_ms)
 
     def _replace_snapshot(self, log_index: int) -> Steps:
         machine, storage = self._machine, self._storage
