@@ -345,7 +345,9 @@ class SiteDaemon:
         try:
             inputs, measurement_id = self._load_inputs()
             if measurement_id != self.site.measurement_id:
-                self.site.set_stored_energy(inputs.stored_kwh, measurement_id, start)
+                # The measurement precedes the rest of the running setpoint.
+                measurement_time = min(start, self.site.get_revision_start())
+                self.site.set_stored_energy(inputs.stored_kwh, measurement_id, measurement_time)
             self.site.check_jobs(inputs.jobs + self._posted_jobs, start)
             self._file_jobs = inputs.jobs
             if inputs.jobs != self._saved_file_jobs:

@@ -154,6 +154,8 @@ class Workload:
         self.accounts = Accounts(settings, state)
         # By job ID, the number of the last admission pass that tested the job first and refused it.
         self._refusal_numbers: dict[int, int] = {}
+        # The jobs that were admitted until they were withdrawn, as by a half-written `jobs.toml`.
+        self._withdrawn_ids: set[int] = set()
 
     def replace_jobs(
         self, jobs: Sequence[Job], start: int, earliest_start: float = 0
@@ -189,7 +191,10 @@ class Workload:
             progress.is_active |= not _is_expired(progress, start)
             if progress.is_active and not progress.is_admitted:
                 candidates.append(progress)
+        candidates.sort(key=lambda progress: progress.job_id not in self._withdrawn_ids)
         candidates.sort(key=lambda progress: progress.job_id not in admitted_ids)
+        inactive_ids = {progress.job_id for progress in state.jobs if not progress.is_active}
+        self._withdrawn_ids = (self._withdrawn_ids | admitted_ids) & inactive_ids
         delayed_ids = {progress.job_id for progress in candidates} - admitted_ids
         return self._admit_jobs(candidates, start, dict.fromkeys(delayed_ids, earliest_start))
 
