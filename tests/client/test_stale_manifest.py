@@ -2,10 +2,12 @@
 
 import asyncio
 import shutil
+import threading
+import time
 
 import pytest
 
-from cerise.client import AsyncClient, Client
+from cerise.client import AsyncClient, Client, connection
 from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import load_alliance
 from cerise.errors import UnknownNameError
@@ -103,9 +105,6 @@ def test_client_subscribes_to_the_new_region(grid):
             client.subscribe(["west"])
 
 
-@pytest.mark.xfail(
-    raises=UnknownNameError, strict=True, reason="a synchronous method cannot fetch the manifest"
-)
 def test_async_client_subscribes_to_the_new_region(grid):
     async def subscribe_region():
         async with AsyncClient(
@@ -116,6 +115,37 @@ def test_async_client_subscribes_to_the_new_region(grid):
     cluster, old_path, *_ = grid
     token = issue_test_token(cluster)
     asyncio.run(subscribe_region())
+
+
+def test_async_subscribe_adopts_the_manifest_on_the_calling_thread(grid, tmp_path):
+    async def subscribe_region():
+        async with AsyncClient(
+            tmp_path,
+            issue_test_token(cluster),
+            on_revocation=lambda _: None,
+            on_manifest=lambda _: threads.append(threading.current_thread()),
+        ) as client:
+            client.subscribe(iter(["east"]))
+            with pytest.raises(UnknownNameError):
+                client.subscribe(["west"])
+            await asyncio.to_thread(wait_until, lambda: client.is_connected("east"))
+
+    cluster, old_path, *_ = grid
+    shutil.copy(old_path / "alliance.json", tmp_path)
+    threads = []
+    asyncio.run(subscribe_region())
+    assert threads == [threading.current_thread()]
+    assert load_alliance(tmp_path).topology.regions[-1].name == "east"
+
+
+def test_async_subscribe_raises_at_the_timeout_if_no_gateway_responds(grid, monkeypatch):
+    cluster, old_path, *_ = grid
+    monkeypatch.setattr(connection, "connect_socket", lambda *_: asyncio.Event().wait())
+    client = AsyncClient(load_alliance(old_path), issue_test_token(cluster), timeout_seconds=0.2)
+    start_seconds = time.monotonic()
+    with pytest.raises(UnknownNameError):
+        client.subscribe(["east"])
+    assert time.monotonic() - start_seconds < 4.0
 
 
 def test_scan_accepts_the_new_name(grid):

@@ -1,7 +1,6 @@
 """The asyncio client."""
 
 import asyncio
-import contextlib
 import functools
 import itertools
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
@@ -11,7 +10,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 import msgspec
 
-from cerise.client.channel import RegionChannel, fetch_manifest
+from cerise.client.channel import RegionChannel, refresh_manifest, refresh_manifest_blocking
 from cerise.client.manifest import ManifestTracker
 from cerise.client.revocations import RevocationCallback, RevocationHandler, ShiftKey
 from cerise.concurrency import cancel_tasks
@@ -34,6 +33,7 @@ from cerise.protocol.shifts import (
 from cerise.protocol.wire import ROW_RECORD
 
 DEFAULT_TIMEOUT_SECONDS = 5.0
+_MAX_BLOCKING_SECONDS = 5.0
 _BATCH_SIZE = 500
 # As many requests as one of two idle gateways admits.
 _CONCURRENT_BATCH_COUNT = 8
@@ -169,17 +169,22 @@ class AsyncClient:
 
     async def refresh_manifest(self) -> None:
         """Adopt the manifest of the first gateway that responds, if any does and it is newer."""
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(self.timeout_seconds):
-                await fetch_manifest(self._tracker, self._token, self.timeout_seconds / 4)
+        await refresh_manifest(self._tracker, self._token, self.timeout_seconds)
 
     def subscribe(self, regions: Iterable[str]) -> None:
         """With `on_revocation`, stay connected to the source `regions`.
 
         The home region and every source that this client uses are subscribed automatically.
+        A name that the manifest lacks blocks the event loop for one fetch of the manifest.
         """
         for name in regions:
-            self._subscribe_region(self._tracker.codec.get_region_index(name))
+            try:
+                region_index = self._tracker.codec.get_region_index(name)
+            except UnknownNameError:
+                timeout_seconds = min(self.timeout_seconds, _MAX_BLOCKING_SECONDS)
+                refresh_manifest_blocking(self._tracker, self._token, timeout_seconds)
+                region_index = self._tracker.codec.get_region_index(name)
+            self._subscribe_region(region_index)
 
     def is_connected(self, region: str) -> bool:
         """Return whether a connection to `region` is open, to a gateway that has a leader."""

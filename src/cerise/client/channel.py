@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import threading
 import time
 from collections.abc import Callable, Sequence
 from typing import TypeVar, cast
@@ -310,3 +311,26 @@ async def fetch_manifest(
             with contextlib.closing(channel):
                 if await channel._check_manifest(attempt_seconds):
                     return
+
+
+async def refresh_manifest(tracker: ManifestTracker, token: str, timeout_seconds: float) -> None:
+    """Run `fetch_manifest` for at most `timeout_seconds`."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout_seconds):
+            await fetch_manifest(tracker, token, timeout_seconds / 4)
+
+
+def refresh_manifest_blocking(tracker: ManifestTracker, token: str, timeout_seconds: float) -> None:
+    """Run `refresh_manifest` on another thread, and block the caller's event loop until it ends."""
+    # The callbacks of `tracker` must run on the caller's thread.
+    contents: list[bytes] = []
+    thread_tracker = ManifestTracker(tracker.alliance, lambda: None, contents.append)
+    thread = threading.Thread(
+        target=lambda: asyncio.run(refresh_manifest(thread_tracker, token, timeout_seconds)),
+        name="cerise-manifest",
+        daemon=True,
+    )
+    thread.start()
+    thread.join()
+    for content in contents:
+        tracker.adopt_manifest(content, "a gateway")
