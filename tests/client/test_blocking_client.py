@@ -347,3 +347,27 @@ def test_second_replacement_follows_the_acknowledgement_of_another_process(crede
 
         timer.cancel()
         assert stop_event.is_set()
+
+
+def test_replacement_of_an_inherited_shift_waits_for_the_parents_callback(credentials, events):
+    def replace_shifts():
+        request_shift(client, NEW_ID, replaces=OLD_ID)
+        events.put("first response")
+        request_shift(client, create_shift_id(), replaces=NEW_ID)
+        events.put("second response")
+
+    def stop_load(_shift):
+        if os.getpid() == process_id:
+            stop_event.wait(10)
+
+    process_id, stop_event = os.getpid(), threading.Event()
+    with (
+        Client(*credentials, on_revocation=stop_load, timeout_seconds=60) as client,
+        fork_worker(replace_shifts),
+    ):
+        push_revocation(client)
+        assert read_event(events) == "first response"
+        assert_no_event(events, 1)
+        stop_event.set()
+        assert [read_event(events), read_event(events)] == ["acknowledgement"] * 2
+        wait_until(lambda: read_event(events) == "second response", 10)

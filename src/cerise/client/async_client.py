@@ -12,7 +12,12 @@ import msgspec
 
 from cerise.client.channel import RegionChannel, refresh_manifest, refresh_manifest_blocking
 from cerise.client.manifest import ManifestTracker
-from cerise.client.revocations import RevocationCallback, RevocationHandler, ShiftKey
+from cerise.client.revocations import (
+    RevocationCallback,
+    RevocationFilter,
+    RevocationHandler,
+    ShiftKey,
+)
 from cerise.concurrency import cancel_tasks
 from cerise.config.alliance import Alliance, Role
 from cerise.errors import AuthorizationError, InputError, UnavailableError, UnknownNameError
@@ -104,6 +109,7 @@ class AsyncClient:
     The client acknowledges the revocation, which frees the capacity, when the callback returns.
     A revocation for which `revocation_filter` returns False is left to the site's other clients.
     `on_token_refused` is called when revocations stop because the gateways refuse the token.
+    Only the site daemon sets `is_site_daemon`, without which its shifts are not acknowledged.
 
     The client adopts newer manifests from the gateways, and passes each file to `on_manifest`. If
     `alliance` is the directory of a manifest, it also stores them there.
@@ -115,10 +121,11 @@ class AsyncClient:
         token: str,
         *,
         on_revocation: RevocationCallback | None = None,
-        revocation_filter: Callable[[Shift], bool] = lambda _: True,
+        revocation_filter: RevocationFilter = lambda _: True,
         on_token_refused: Callable[[], object] = lambda: None,
         on_manifest: Callable[[bytes], object] | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+        is_site_daemon: bool = False,
     ) -> None:
         self.timeout_seconds = timeout_seconds
         self._token = token.strip()
@@ -130,7 +137,11 @@ class AsyncClient:
         # They outlive the connections, which end with `close` or with their event loop.
         self._subscribed_indexes: set[int] = set()
         self._revocations = RevocationHandler(
-            on_revocation, self._acknowledge_shifts, revocation_filter, on_token_refused
+            on_revocation,
+            self._acknowledge_shifts,
+            revocation_filter,
+            on_token_refused,
+            is_site_daemon,
         )
 
     @property
@@ -433,8 +444,22 @@ class AsyncClient:
                 self._revocations.callback = self._on_revocation
                 self.subscribe(self._list_subscriptions())
             self._subscribed_indexes.add(region_index)
-            channel = self._get_channel(region_index)
-            self._revocations.start_task(region_index, channel.maintain_connection)
+            self._start_subscription(self._get_channel(region_index))
+
+    def _start_subscription(self, channel: RegionChannel) -> None:
+        self._revocations.start_task(channel, lambda: self._run_subscription(channel))
+
+    async def _run_subscription(self, channel: RegionChannel) -> None:
+        async def resume_subscription() -> None:
+            await channel.reconnect_after_refusal()
+            self._start_subscription(channel)
+
+        try:
+            await channel.maintain_connection()
+        except AuthorizationError:
+            # A gateway with an old manifest or a wrong clock refuses a valid token temporarily.
+            self._revocations.start_task(channel.reconnect_after_refusal, resume_subscription)
+            raise
 
     async def _resolve_requests(self, requests: Sequence[tuple[int, RequestFields]]) -> list[Shift]:
         """Resolve (source region index, request) pairs."""

@@ -24,6 +24,7 @@ from cerise.protocol.shifts import RequestFields, Shift, format_shift_id, pack_r
 from cerise.protocol.wire import ShiftResponse, SiteFrame, encode_frame
 
 MANIFEST_CHECK_SECONDS = 300.0
+_REFUSAL_RETRY_SECONDS = 5.0
 _MAX_CONCURRENT_CALL_COUNT = 4
 _TAG_MASK = (1 << 32) - 1
 
@@ -115,6 +116,13 @@ class RegionChannel:
         await self._signal.wait_until(lambda: not self._pool.is_running)
         if isinstance(self._pool.error, AuthorizationError):
             raise self._pool.error
+
+    async def reconnect_after_refusal(self) -> None:
+        """Keep connecting until a gateway accepts the token."""
+        while not await self._signal.wait_until(
+            lambda: self._pool.primary, _REFUSAL_RETRY_SECONDS * self._random.uniform(0.5, 1.0)
+        ):
+            self.connect()
 
     async def resolve_requests(
         self, requests: Sequence[RequestFields], timeout_seconds: float, is_persistent: bool

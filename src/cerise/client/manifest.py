@@ -4,6 +4,7 @@ import logging
 from collections.abc import Callable
 from pathlib import Path
 
+from cerise.client.callbacks import start_callback
 from cerise.config.alliance import Alliance, load_alliance
 from cerise.errors import CeriseError
 from cerise.identity.tls import AllianceContext, create_site_context
@@ -58,6 +59,6 @@ class ManifestTracker:
             if self._directory is not None:
                 install_manifest(self._directory, content, source)
             if self._on_manifest is not None:
-                self._on_manifest(content)
+                start_callback("on_manifest", self._on_manifest, content)
         except (CeriseError, OSError) as error:
             _logger.warning("cannot store manifest revision %d: %s", alliance.revision, error)

@@ -3,7 +3,8 @@
 A shift's owners are the processes that requested it. If none of them has an open client, they are
 the subscribers to its region with the lowest fork depth. Only an owner acknowledges, and only once
 the callback has returned in every other process that requested the shift. A process that has
-replaced the shift acknowledges it then too, since its next replacement must follow that.
+replaced the shift acknowledges it too, after an owner's callback, since its next replacement must
+follow the acknowledgement.
 
 The processes inherit a file in memory. Each records its requests in a table of that file, and holds
 POSIX locks on one byte for the table and on one for each subscription. A child does not inherit
@@ -22,7 +23,7 @@ import itertools
 import os
 import weakref
 import zlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Literal
 
 from cerise.client.forks import get_fork_depth
@@ -38,7 +39,8 @@ _TABLE_SIZE = _BUCKET_COUNT * _BUCKET_SIZE
 _HEADER_SIZE = _BUCKET_SIZE
 _MAX_DEPTH = 1 << 31
 # "notified" is "stopped" for a shift whose request is not in the table.
-_EntryState = Literal["running", "stopped", "notified"]
+# "released" is added when an owner that did not request the shift acknowledges it.
+_EntryState = Literal["running", "stopped", "notified", "released"]
 
 
 def _encode_entry(process_id: int, region_index: int, shift_id: str, state: _EntryState) -> bytes:
@@ -150,10 +152,21 @@ class ShiftOwnership:
     def can_acknowledge(self, region_index: int, shift_id: str, has_replaced: bool) -> bool:
         """Call this only after the callback or replacement has returned: it records the stop."""
         is_requester = self.record_stop(region_index, shift_id)
-        return (is_requester or has_replaced or self._has_lowest_depth(region_index)) and not any(
-            self._may_run_load(table, region_index, shift_id, is_requester)
-            for table in self._list_other_tables()
-        )
+        is_owner = is_requester or self._has_lowest_depth(region_index)
+        if not (is_owner or has_replaced):
+            return False
+        tables = list(self._list_other_tables())
+        if any(self._may_run_load(each, region_index, shift_id, is_requester) for each in tables):
+            return False
+        if not is_owner:
+            return any(
+                self._find_state(each, region_index, shift_id, ("stopped", "released"))
+                for each in tables
+            )
+        own_table = self._table_index, self._process_id
+        if not (is_requester or self._find_state(own_table, region_index, shift_id, ("released",))):
+            self._append_entry(region_index, shift_id, "released")
+        return True
 
     def release_locks(self) -> None:
         fcntl.lockf(self._file.descriptor, fcntl.LOCK_UN)
@@ -180,13 +193,29 @@ class ShiftOwnership:
         self, table: tuple[int, int], region_index: int, shift_id: str, ignores_evictions: bool
     ) -> bool:
         """Return whether to wait for the process of `table`, an item of `_list_other_tables`."""
+        state = self._find_state(table, region_index, shift_id, ("running", "stopped", "notified"))
+        if state is not None:
+            return state == "running"
+        descriptor, lock_offset = (
+            self._file.descriptor,
+            _get_eviction_offset(region_index, table[0]),
+        )
+        return not ignores_evictions and find_lock_holder(descriptor, lock_offset, 1) is not None
+
+    def _find_state(
+        self,
+        table: tuple[int, int],
+        region_index: int,
+        shift_id: str,
+        states: Iterable[_EntryState],
+    ) -> _EntryState | None:
+        """Return the first of `states` for which `table` has an entry of the shift."""
         descriptor, (table_index, process_id) = self._file.descriptor, table
         bucket = os.pread(descriptor, _BUCKET_SIZE, _get_bucket_offset(table_index, shift_id))
-        for state in ("running", "stopped", "notified"):
+        for state in states:
             if _encode_entry(process_id, region_index, shift_id, state) in bucket:
-                return state == "running"
-        lock_offset = _get_eviction_offset(region_index, table_index)
-        return not ignores_evictions and find_lock_holder(descriptor, lock_offset, 1) is not None
+                return state
+        return None
 
     def _list_other_tables(self) -> Iterator[tuple[int, int]]:
         """Yield the table index and the ID of each other process that has an open client."""

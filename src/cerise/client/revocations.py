@@ -12,11 +12,13 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from cerise.client.callbacks import start_callback
 from cerise.concurrency import ChangeSignal, cancel_tasks
 from cerise.errors import AuthorizationError
-from cerise.protocol.shifts import Shift
+from cerise.protocol.shifts import Shift, has_daemon_mark
 
 RevocationCallback = Callable[[Shift], Awaitable[None] | None]
+RevocationFilter = Callable[[Shift], Awaitable[bool] | bool]
 # The source region and the ID.
 ShiftKey = tuple[str | None, str]
 
@@ -93,17 +95,20 @@ class EndingTracker:
 class RevocationHandler:
     """Acknowledges a revocation after the callback, and a replacement after its answer.
 
-    `acknowledge(keys)` sends the acknowledgements and returns their answers.
+    `acknowledge(keys)` sends the acknowledgements and returns their answers. A shift with the site
+    daemon's mark is acknowledged only if `is_site_daemon`, since no other program stops its load.
     """
 
     def __init__(
         self,
         callback: RevocationCallback | None,
         acknowledge: Callable[[Sequence[ShiftKey]], Awaitable[list[Shift]]],
-        revocation_filter: Callable[[Shift], bool] = lambda _: True,
+        revocation_filter: RevocationFilter = lambda _: True,
         on_token_refused: Callable[[], object] = lambda: None,
+        is_site_daemon: bool = False,
     ) -> None:
         self.callback = callback
+        self._is_site_daemon = is_site_daemon
         # While it returns False, a shift's acknowledgement waits after its callback.
         # The second argument is whether this process has replaced the shift.
         self.can_acknowledge: Callable[[ShiftKey, bool], bool] = lambda *_: True
@@ -143,9 +148,11 @@ class RevocationHandler:
             and key not in self._callback_keys
             and key not in self._postponed_keys
             and (key not in self._tasks or self._tasks[key].done())
-            and self._revocation_filter(shift)
         ):
-            self._queue_callback(callback, shift)
+            if inspect.isawaitable(result := self._revocation_filter(shift)):
+                self.start_task(key, lambda: self._await_filter(result, callback, shift))
+            elif result:
+                self._queue_callback(callback, shift)
 
     @contextlib.contextmanager
     def expect_replacements(self, keys: Collection[ShiftKey]) -> Iterator[None]:
@@ -171,14 +178,18 @@ class RevocationHandler:
     async def wait_for_replacements(
         self, timeout_seconds: float, successor_keys: Collection[ShiftKey] | None = None
     ) -> None:
-        """Wait until the shifts that `successor_keys` (default: any) replaced are acknowledged."""
+        """Wait until the shifts that `successor_keys` replaced are acknowledged.
+
+        By default, wait for every replaced shift that does not depend on another process.
+        """
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
                 await self._wait_for_deliveries(successor_keys)
                 keys = [
                     key
                     for key, successor_key in self._successors.items()
-                    if successor_keys is None or successor_key in successor_keys
+                    if successor_key in (successor_keys or ())
+                    or (successor_keys is None and key not in self._postponed_keys)
                 ]
                 for key in keys:
                     # An earlier event loop may have ended before it was sent.
@@ -245,10 +256,16 @@ class RevocationHandler:
         try:
             await run()
         except AuthorizationError as error:
-            _logger.error("revocations can no longer be received: %s", error)
-            self._on_token_refused()
+            _logger.error("no revocation can be received while the token is refused: %s", error)
+            start_callback("on_token_refused", self._on_token_refused)
         finally:
             del tasks[key]
+
+    async def _await_filter(
+        self, result: Awaitable[bool], callback: RevocationCallback, shift: Shift
+    ) -> None:
+        if await result:
+            self._queue_callback(callback, shift)
 
     def _queue_callback(self, callback: RevocationCallback, shift: Shift) -> None:
         self._follow_event_loop()
@@ -309,6 +326,10 @@ class RevocationHandler:
         self._known_keys[key] = None
         if len(self._known_keys) > _MAX_KNOWN_COUNT:
             self._known_keys.popitem(last=False)
+        if has_daemon_mark(key[1]) and not self._is_site_daemon:
+            self._successors.pop(key, None)
+            self._signal.notify_waiters()
+            return
         keys = self._unacknowledged_by_source.setdefault(key[0], {})
         keys[key] = None
         self.start_task(key[0], lambda: self._send_acknowledgements(keys))

@@ -45,6 +45,9 @@ RequestFields = tuple[int, int, int, int, int, int, int, _OptionFields | None]
 _NO_OPTIONS: _OptionFields = (0, 0, 0, b"", 0, 0)
 _ID_HALVES = struct.Struct(">QQ")
 _RESERVE = Kind.RESERVE.value
+# Replaces 32 of an ID's 74 random bits, so that a site recognizes its shifts without its disk.
+_ID_MARK = "ce415e5d"
+_ID_MARK_OFFSET = 24
 
 # The last interval that `datetime` can represent, less the longest window.
 MAX_INTERVAL = 253_402_300_800 // INTERVAL_SECONDS - 2**16 - 1
@@ -118,7 +121,17 @@ def create_shift_id() -> str:
     """Return a new version 7 UUID. A region executes it only within a minute of its creation."""
     random_bits = int.from_bytes(os.urandom(10))
     id_high = time.time_ns() // 1_000_000 << 16 | 0x7000 | random_bits >> 68
-    return format_shift_id(id_high, 1 << 63 | random_bits & (1 << 62) - 1)
+    shift_id = format_shift_id(id_high, 1 << 63 | random_bits & (1 << 62) - 1)
+    return create_shift_id() if has_daemon_mark(shift_id) else shift_id
+
+
+def add_daemon_mark(shift_id: str) -> str:
+    return shift_id[:_ID_MARK_OFFSET] + _ID_MARK + shift_id[_ID_MARK_OFFSET + len(_ID_MARK) :]
+
+
+def has_daemon_mark(shift_id: str) -> bool:
+    """Return whether a site daemon created `shift_id`."""
+    return shift_id.startswith(_ID_MARK, _ID_MARK_OFFSET)
 
 
 def format_shift_id(id_high: int, id_low: int) -> str:

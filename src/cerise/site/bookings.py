@@ -6,12 +6,10 @@ from collections.abc import Iterable
 
 from cerise.client import Shift, create_shift_id
 from cerise.learning import sites
+from cerise.protocol.shifts import add_daemon_mark, has_daemon_mark
 from cerise.site.settings import SiteSettings
 from cerise.site.state import Booking, Commitment, SiteState
 
-# Replaces 32 of an ID's 74 random bits, so that a site recognizes its shifts without its disk.
-_ID_MARK = "ce415e5d"
-_ID_MARK_OFFSET = 24
 # A lower power is the solver's rounding, and keeps no shift booked.
 _ROUNDING_KW = 1e-3
 # A shift with this share of its energy in use is not split, which could lose capacity.
@@ -20,8 +18,7 @@ _MIN_USED_SHARE = 0.98
 
 def create_marked_id() -> str:
     """Return a new shift ID with the mark of a site controller."""
-    shift_id = create_shift_id()
-    return shift_id[:_ID_MARK_OFFSET] + _ID_MARK + shift_id[_ID_MARK_OFFSET + len(_ID_MARK) :]
+    return add_daemon_mark(create_shift_id())
 
 
 def _create_booking(shift: Shift) -> Booking:
@@ -60,7 +57,7 @@ class Bookings:
         """Return whether this site, and not another program, runs and cancels `shift`."""
         return shift.source == self.region and (
             shift.id in self.by_id
-            or shift.id.startswith(_ID_MARK, _ID_MARK_OFFSET)
+            or has_daemon_mark(shift.id)
             or self._settings.adopt_unmarked_shifts
         )
 

@@ -595,6 +595,7 @@ class Site:
             revocation_filter=self._bookings.controls_shift,
             on_token_refused=self._handle_token_refusal,
             on_manifest=self._view.adopt_manifest,
+            is_site_daemon=True,
             timeout_seconds=SHIFT_TIMEOUT_SECONDS,
         )
 
