@@ -112,3 +112,18 @@ def test_cursor_has_the_released_format_before_activation(monkeypatch):
 
     assert "-" not in cursor
     assert read_event(grid, cursor).events
+
+
+def test_acceptance_leaves_the_feed_with_its_cancellation():
+    grid = create_grid()
+    _, central, south = grid.regions
+    cancelled = grid.book_shift(central, south, 1)
+    grid.book_shift(central, south, 2, start_interval=START_INTERVAL + 30)
+    central.take_snapshot()
+    grid.decide(central, cancelled, Kind.CANCEL)
+    delete_past_rows(grid)
+
+    (event,) = read_event(grid).events
+
+    assert event.shift.power_kw == 2
+    assert not read_event(grid, event.cursor).events

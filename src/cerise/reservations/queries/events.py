@@ -10,14 +10,14 @@ from cerise.protocol.records import (
     view_bytes,
 )
 from cerise.reservations.kernels.attestation import convert_records_to_revocations
-from cerise.reservations.kernels.scanning import MAX_INTEGER
+from cerise.reservations.kernels.scanning import MAX_INTEGER, Selection
 from cerise.reservations.kernels.source_times import move_times_to_timestamps
 from cerise.reservations.records import (
     convert_to_public,
     encode_terms,
     join_rows,
 )
-from cerise.reservations.store.view import MAX_READ_PAGE_COUNT, GroupReader, StoreView
+from cerise.reservations.store.view import MAX_READ_PAGE_COUNT, GroupReader, StoreView, select_rows
 
 _MAX_AHEAD_COUNT = 8192
 
@@ -77,8 +77,21 @@ def _extract_times(events: Records) -> bytes:
     return (timestamps >> TIMESTAMP_COUNTER_BITS).tobytes()
 
 
-def read_events(view: StoreView, latest_timestamp: int, limit: int) -> EventPage:
-    """Return the first events after `view.selection.after_timestamp`, at most `limit`."""
+def _drop_deleted_shifts(rows: Records, selection: Selection, deleted_timestamp: int) -> Records:
+    """Return `rows` without those that `selection` forgets and that have no later event."""
+    is_old = _get_timestamps(rows) <= deleted_timestamp
+    if not is_old.any():
+        return rows
+    return join_rows([rows.compress(~is_old), select_rows(rows.compress(is_old), selection)])
+
+
+def read_events(
+    view: StoreView, latest_timestamp: int, limit: int, deleted_timestamp: int = 0
+) -> EventPage:
+    """Return the first events after `view.selection.after_timestamp`, at most `limit`.
+
+    The selection's retention floors apply only to rows with no event after `deleted_timestamp`.
+    """
     after_timestamp = view.selection.after_timestamp
     last_timestamp = min(view.selection.last_timestamp, latest_timestamp)
     parts: list[Records] = []
@@ -86,9 +99,8 @@ def read_events(view: StoreView, latest_timestamp: int, limit: int) -> EventPage
 
     def merge_events() -> None:
         nonlocal events, parts, unmerged_count, last_timestamp
-        events = join_rows(
-            [events, _expand_events(join_rows(parts), after_timestamp, last_timestamp)]
-        )
+        rows = _drop_deleted_shifts(join_rows(parts), view.selection, deleted_timestamp)
+        events = join_rows([events, _expand_events(rows, after_timestamp, last_timestamp)])
         # Several copies of a shift repeat its decision.
         timestamps, order = np.unique(_get_timestamps(events), return_index=True)
         if len(timestamps) > limit:
@@ -103,10 +115,9 @@ def read_events(view: StoreView, latest_timestamp: int, limit: int) -> EventPage
         timestamps: Records = np.minimum(decided, ended)
         return timestamps
 
-    reader, selection, page_budget = GroupReader(), view.selection, MAX_READ_PAGE_COUNT
-    for first_timestamp, file, index in view.catalog.iterate_groups(
-        view.selection, get_first_timestamps
-    ):
+    stored = view.selection._replace(refusal_floor_ms=0, retention_floor_interval=0)
+    reader, selection, page_budget = GroupReader(), stored, MAX_READ_PAGE_COUNT
+    for first_timestamp, file, index in view.catalog.iterate_groups(stored, get_first_timestamps):
         if page_budget <= 0 and first_timestamp > after_timestamp + 1:
             last_timestamp = min(last_timestamp, first_timestamp - 1)
         if first_timestamp > last_timestamp:
@@ -118,7 +129,7 @@ def read_events(view: StoreView, latest_timestamp: int, limit: int) -> EventPage
         if unmerged_count > limit:
             merge_events()
             selection = selection._replace(last_timestamp=last_timestamp)
-    parts.append(view.select_table_rows(view.selection))
+    parts.append(view.select_table_rows(stored))
     merge_events()
     times_ms = _extract_times(events)
     indexes, directions = convert_records_to_revocations(events)

@@ -29,6 +29,7 @@ from cerise.reservations.records import (
 )
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.validation import check_range
+from cerise.reservations.store.kernels.zones import Zone
 from cerise.reservations.store.sealed_file import MIN_KEY, Key
 from cerise.reservations.store.view import select_rows
 
@@ -157,7 +158,9 @@ def _create_events_job(
         after_timestamp=timestamp if call.cursor is None else call.cursor
     )
     deletion_mark: int | None = 0
+    deleted_timestamp = 0
     if zone := machine.store.find_deleted_zone(selection):
+        selection, deleted_timestamp = _exclude_deleted_shifts(machine, selection)
         deletion_mark = _compute_deletion_mark(machine, selection)
         if call.cursor != 0 and deletion_mark > (call.deletion_mark or 0):
             raise InputError(
@@ -174,16 +177,37 @@ def _create_events_job(
         selection = selection._replace(last_timestamp=old_timestamp)
     limit = min(call.limit, control.MAX_PAGE_ROW_COUNT)
     view = machine.store.create_view(selection)
-    return lambda: replace(read_events(view, timestamp, limit), deletion_mark=deletion_mark)
+    read_page = partial(read_events, view, timestamp, limit, deleted_timestamp)
+    return lambda: replace(read_page(), deletion_mark=deletion_mark)
+
+
+def _find_all_deletions(machine: StateMachine, selection: Selection, mask: int) -> Zone | None:
+    """Return the deleted zone of `selection` and the statuses in `mask`, whatever the cursor."""
+    return machine.store.find_deleted_zone(
+        selection._replace(after_timestamp=ANY, status_mask=selection.status_mask & mask)
+    )
+
+
+def _exclude_deleted_shifts(machine: StateMachine, selection: Selection) -> tuple[Selection, int]:
+    """Return the selection and `deleted_timestamp` with which `read_events` omits deleted shifts.
+
+    A file can outlast the one with the last copy of a shift. Only rows within the deleted zone are
+    omitted, so the deletion mark refuses every cursor that would skip them.
+    """
+    if (zone := _find_all_deletions(machine, selection, ~REFUSED_MASK)) is None:
+        return selection, 0
+    retained = machine.select_retained()
+    selection = selection._replace(
+        refusal_floor_ms=min(retained.refusal_floor_ms, zone.max_id_time_ms + 1),
+        retention_floor_interval=min(retained.retention_floor_interval, zone.end_interval + 1),
+    )
+    return selection, zone.max_timestamp
 
 
 def _compute_deletion_mark(machine: StateMachine, selection: Selection) -> int:
     """Return a positive number that grows as shifts or refusals of `selection` are deleted."""
     zones = (
-        machine.store.find_deleted_zone(
-            selection._replace(after_timestamp=ANY, status_mask=selection.status_mask & mask)
-        )
-        for mask in (REFUSED_MASK, ~REFUSED_MASK)
+        _find_all_deletions(machine, selection, mask) for mask in (REFUSED_MASK, ~REFUSED_MASK)
     )
     return 1 + sum(
         (zone.max_timestamp >> TIMESTAMP_COUNTER_BITS) + zone.end_interval for zone in zones if zone
