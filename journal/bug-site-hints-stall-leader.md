@@ -4,5 +4,5 @@
 
 - **Cause.** On a full line no range is written, so [the scan](bug-hints-omit-site-share.md) never lowered its ceiling, and measured every interval of every site.
 - **Fix.** The scan ends after 250,000 intervals.
-- **Cost and limits.** Later sites get no range, as beyond 512 ranges.
+- **Cost and limits.** Later sites get a range [only for large shifts](bug-small-shifts-hide-site-share.md).
 - **Test.** `tests/reservations/test_site_hints.py::test_hint_of_a_full_line_takes_bounded_time`

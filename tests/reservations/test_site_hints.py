@@ -96,6 +96,22 @@ def test_hint_of_many_sites_keeps_the_one_that_is_near_its_share():
     assert book_flexible_shift(grid, 20_000) == 1
 
 
+@pytest.mark.parametrize(
+    ("site_count", "interval_count", "used_kw"), [(505, 500, SHARE_KW), (600, 1, 10_000)]
+)
+def test_small_shifts_hide_no_larger_use_of_a_site_share(site_count, interval_count, used_kw):
+    grid, _ = create_grid(1)
+    north, central, south = grid.regions
+    window = {"start_interval": START_INTERVAL + 75, "interval_count": interval_count}
+    central.commit(
+        [grid.create_request(SOUTH, 1, site_key=key, **window) for key in range(site_count)]
+    )
+    grid.book_shift(central, south, used_kw, start_interval=DISTANT_INTERVAL, site_key=1000)
+    grid.log_hints(north)
+
+    assert book_flexible_shift(grid, site_key=1000) == 1
+
+
 @pytest.mark.parametrize(("power_kw", "expected_mask"), [(30_000, 1), (30_001, 0)])
 def test_route_of_a_plain_request_respects_the_site_share(power_kw, expected_mask):
     grid, _ = create_grid(70_000)

@@ -25,15 +25,17 @@ from cerise.reservations.kernels.shifts import get_end_interval, get_operator_in
 from cerise.reservations.kernels.site_usage import UNUSED_ENTRY, unpack_entry
 
 MAX_SITE_RANGE_COUNT = 512
-# Measuring this many intervals of sites takes the leader about 2 ms. Later sites get no range.
+# Measuring this many intervals of sites takes the leader about 2 ms. A later site is measured only
+# where it holds at least the line's peak usage divided by _MAX_LARGE_SITE_COUNT.
 _MAX_MEASURED_COUNT = 250_000
+_MAX_LARGE_SITE_COUNT = 256
 
 
 @compile_loop_kernel
 def encode_site_ranges(state: State, direction: int, ranges: Records) -> int:
     """Write the ranges of an owned `direction`, and return their count.
 
-    Whenever `ranges` is full, a ceiling is halved, and only the allowances below it are kept.
+    Whenever `ranges` is full, a ceiling is lowered, and only the allowances below it are kept.
     """
     ledger, registers = state.ledger, state.registers[0]
     percent = registers.site_share_percent
@@ -42,23 +44,29 @@ def encode_site_ranges(state: State, direction: int, ranges: Records) -> int:
     start = registers.first_shared_interval
     end = registers.current_interval - 1 + HINTED_INTERVAL_COUNT
     count, ceiling_kw, min_share_kw = 0, MAX_POWER_KW, MAX_POWER_KW
+    large_kw = 1
     for interval in range(start, end):
-        limit_kw = ledger.cells[ledger.owned_indexes[direction], interval & RING_MASK].limit_kw
-        if limit_kw > 0:
-            min_share_kw = min(min_share_kw, limit_kw * percent // 100)
+        cell = ledger.cells[ledger.owned_indexes[direction], interval & RING_MASK]
+        large_kw = max(large_kw, (cell.booked_kw + cell.held_kw) // _MAX_LARGE_SITE_COUNT)
+        if cell.limit_kw > 0:
+            min_share_kw = min(min_share_kw, cell.limit_kw * percent // 100)
     measured_count = 0
     for entry in ledger.site_entries:
-        if entry == UNUSED_ENTRY or measured_count > _MAX_MEASURED_COUNT:
+        if entry == UNUSED_ENTRY:
             break
         site_key, site_direction, site_row = unpack_entry(entry)
+        if site_direction != direction:
+            continue
         site_kw = ledger.site_kw[site_row]
-        if site_direction != direction or min_share_kw - find_maximum(site_kw) >= ceiling_kw:
+        peak_kw = find_maximum(site_kw)
+        min_measured_kw = large_kw if measured_count > _MAX_MEASURED_COUNT else 1
+        if peak_kw < min_measured_kw or min_share_kw - peak_kw >= ceiling_kw:
             continue
         operator_index = get_operator_index(Key(0, 0, site_key))
         site = create_account(state, direction, operator_index, site_row, Credit(0, 0, 0))
         operator = create_account(state, direction, operator_index, -1, Credit(0, 0, 0))
         for interval in range(start, end):
-            if site_kw[interval & RING_MASK] == 0:
+            if site_kw[interval & RING_MASK] < min_measured_kw:
                 continue
             measured_count += 1
             free_kw, _, allowed_kw = measure_free_capacity(site, interval)
@@ -67,7 +75,7 @@ def encode_site_ranges(state: State, direction: int, ranges: Records) -> int:
             while count == len(ranges):
                 if ceiling_kw == 1:
                     return count
-                ceiling_kw //= 2
+                ceiling_kw = ceiling_kw * 15 // 16
                 count = _retain_ranges(ranges, ceiling_kw)
     return count
 
