@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
-from cerise.protocol.codes import MAX_DESTINATION_COUNT, Status
+from cerise.protocol.codes import MAX_DESTINATION_COUNT, NO_DIRECTION, Status
 from cerise.protocol.records import (
     BOOKING_FIELDS,
     KEY_FIELDS,
@@ -64,6 +64,9 @@ _REVOKED_FIELD_ALIASES = {
     "release_offset_ms": "free_kw",
     # This region's timestamp of that release, or 0. A shift that holds no line has no paired shift.
     "released_timestamp": "paired_id_low",
+    # In a participant with Flag.CURTAILING, also before the revocation: the time at which it asked
+    # the source to revoke the shift. It is 0 if it has not, or did so before entry version 5.
+    "curtailment_offset_ms": "limiting_interval",
 }
 REVOKED_ROW_DTYPE = ROW_DTYPE[list(_REVOKED_FIELD_ALIASES.values())]
 REVOKED_ROW_DTYPE.names = tuple(_REVOKED_FIELD_ALIASES)
@@ -158,6 +161,7 @@ def convert_to_public(rows: Records, dtype: np.dtype[Any]) -> Records:
     records = copy_prefixes(rows, dtype)
     records["reserved"] = records["validation_error"] = 0
     records["free_kw"][rows["status"] == Status.REVOKED] = 0
+    records["limiting_interval"][rows["limiting_direction"] == NO_DIRECTION] = 0
     records["revision"] = np.minimum(rows["revision"], MAX_PUBLIC_REVISION)
     return records
 

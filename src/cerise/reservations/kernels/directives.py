@@ -3,6 +3,7 @@
 The leader only nominates shifts. Whether a directive changes anything depends on replicated state.
 """
 
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import Kind, Reason
 from cerise.protocol.records import Records
@@ -29,7 +30,9 @@ from cerise.reservations.kernels.shifts import (
     get_end_interval,
     is_holding,
     is_unacknowledged,
+    view_as_revoked,
 )
+from cerise.reservations.kernels.source_times import convert_to_offset
 from cerise.reservations.kernels.table import load_row
 
 
@@ -91,5 +94,8 @@ def _curtail(state: State, source: int, key: Record) -> None:
         curtail_shift(state, shift, direction, interval)
     else:
         set_status(state, shift, shift.status, CURTAILING_FLAG)
+        if state.registers[0].entry_version >= CLUSTER_VERSION_5:
+            offset = convert_to_offset(shift, state.registers[0].timestamp)
+            view_as_revoked(shift).curtailment_offset_ms = offset
         check_result = CheckResult(Reason.CURTAILED.value, interval, 0, 0)
         send_reply(state, source, shift, Kind.REVOKE.value, check_result)

@@ -23,6 +23,7 @@ from cerise.reservations.kernels.releases import (
     tracks_releases,
 )
 from cerise.reservations.kernels.shifts import (
+    CURTAILING_FLAG,
     REVOKING_FLAGS,
     get_attested_mask,
     get_end_interval,
@@ -197,7 +198,9 @@ def merge_outcome(state: State, shift: Record, outcome: Outcome) -> bool:
         status = Status.ACCEPTED.value
     # In the event feed, the ending must follow an acceptance that this region learns of after it.
     if adds_ending or replaces_release or (adds_acceptance and known_ending_offset != 0):
-        shift.limiting_direction, shift.limiting_interval = NO_DIRECTION, 0
+        # Otherwise `limiting_interval` is the participant's `curtailment_offset_ms`.
+        if shift.source == state.registers[0].region or not shift.flags & CURTAILING_FLAG:
+            shift.limiting_direction, shift.limiting_interval = NO_DIRECTION, 0
         shift.ending_offset_ms = ending_offset if adds_ending else known_ending_offset
         shift.ended_timestamp = take_timestamp(state)
     if status != Status.REVOKED and has_release_offset(shift):

@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from cerise.jit import compile_kernel, compile_subroutine
-from cerise.protocol.codes import INTERVAL_MS, TIMESTAMP_COUNTER_BITS, Status
+from cerise.protocol.codes import INTERVAL_MS, NO_DIRECTION, TIMESTAMP_COUNTER_BITS, Status
 from cerise.protocol.control import NOT_RELEASED_MS
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.layout import Key
@@ -86,6 +86,14 @@ def encode_release_times(rows: Records) -> bytes:
     times_ms = (rows["id_high"] >> 16).astype(np.int64) + offsets - _OFFSET_BIAS_MS
     times_ms[offsets == NO_RELEASE_OFFSET] = NOT_RELEASED_MS
     return np.where(offsets == 0, 0, times_ms).astype("<i8").tobytes()
+
+
+def mark_curtailed_shifts(rows: Records, timestamp: int) -> Records:
+    """Return which contiguous CURTAILING `rows` a participant had curtailed by `timestamp`."""
+    offsets = rows.view(REVOKED_ROW_DTYPE)["curtailment_offset_ms"].astype(np.int64)
+    times_ms = (rows["id_high"] >> 16).astype(np.int64) + offsets - _OFFSET_BIAS_MS
+    has_offset = (rows["limiting_direction"] == NO_DIRECTION) & (offsets != 0)
+    return np.asarray(has_offset & (times_ms <= timestamp >> TIMESTAMP_COUNTER_BITS))
 
 
 @compile_subroutine

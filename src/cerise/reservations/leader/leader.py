@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
@@ -100,6 +100,9 @@ class RegionLeader:
         self.queries = QueryScheduler(host)
         self.curtailed_sites = CurtailedSites(machine, host)
         self._directives: list[Directive] = []
+        self._proposed_directives: deque[Directive] = deque()
+        # By the `id` of an unapplied directive.
+        self._directive_callbacks: dict[int, Callable[[bool], None]] = {}
         self.peer_clocks = PeerClocks(machine.region, raft, host)
         self.clock_state = raft.get_clock_state()
         self._changes: list[LineChange] = []
@@ -173,6 +176,8 @@ class RegionLeader:
             callback(None)
         for _, report_commit in self._invalid_callbacks:
             report_commit(False)
+        for report_commit in self._directive_callbacks.values():
+            report_commit(False)
         self.commit_records.close()
         self._run_tick_callbacks(is_leading=False)
 
@@ -221,14 +226,22 @@ class RegionLeader:
         are_all_halted = self._machine.region in self._machine.streams.halted_regions
         return np.asarray(are_all_halted & (records["id_high"] >> 16 >= self._rollback_time_ms))
 
-    def submit_change(
-        self, change: LineChange, callback: ChangeCallback, directives: Sequence[Directive] = ()
-    ) -> None:
-        """Commit `change` and `directives` in one entry."""
-        if not self._raft.is_leader or self._raft.term != self.term:
+    def _is_leading(self) -> bool:
+        return self._raft.is_leader and self._raft.term == self.term
+
+    def submit_directive(self, directive: Directive, callback: Callable[[bool], None]) -> None:
+        """Commit `directive` once its rows are read. Call back with False if leadership ends."""
+        if not self._is_leading():
+            callback(False)
+            return
+        self._directives.append(directive)
+        self._directive_callbacks[id(directive)] = callback
+        self._raft.request_proposal()
+
+    def submit_change(self, change: LineChange, callback: ChangeCallback) -> None:
+        if not self._is_leading():
             callback(None)
             return
-        self._directives += directives
         self._changes.append(change)
         self._change_callbacks.append((change, callback))
         self._raft.request_proposal()
@@ -270,6 +283,7 @@ class RegionLeader:
         chunks, deferred_sequences, resumptions = self._take_messages(include_empty)
         directives = self._cold_directives.exchange_directives(self._directives)
         self._directives = []
+        self._proposed_directives += directives
         now = self._host.get_monotonic_seconds()
         arrival_seconds, requests = self._intake.take_requests(now)
         requests = self._searches.exchange_requests(requests, now)
@@ -329,6 +343,11 @@ class RegionLeader:
             self._change_callbacks.popleft()[1](result)
         for _ in batch.invalid_changes:
             self._invalid_callbacks.popleft()[1](True)
+        for _ in batch.directives:
+            if callback := self._directive_callbacks.pop(
+                id(self._proposed_directives.popleft()), None
+            ):
+                callback(True)
         if batch.commit_index != 0 and has_operations:
             self._commit_record_deadline_seconds = self._host.get_monotonic_seconds() + TICK_SECONDS
         self._has_applied = True

@@ -15,8 +15,8 @@ from cerise.reservations.node.line_service import (
     check_not_invalid,
     prepare_change,
     reply_after_commit_record,
-    report_lines,
     serve_change,
+    serve_line_report,
 )
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.node.stopped_loads import report_invalid_change
@@ -109,7 +109,7 @@ def _serve_call(
             "recovery if this persists"
         )
     if isinstance(call, control.ListLines):
-        reply(report_lines(machine, leader.curtailed_sites, call))
+        serve_line_report(machine, leader.curtailed_sites, call, reply)
     elif isinstance(call, Query):
         _check_rebuilt(machine, "call" if isinstance(call, control.ReadEvents) else "export")
         # A listing shows an undecided shift as such, and the event feed reports it later.

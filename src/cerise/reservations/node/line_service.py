@@ -171,6 +171,20 @@ def _create_preview(machine: StateMachine, change: control.LineChange) -> Job:
     return describe_victims
 
 
+def serve_line_report(
+    machine: StateMachine, sites: CurtailedSites, call: control.ListLines, reply: Reply
+) -> None:
+    def finish_scan(is_read: bool) -> None:
+        result: Result = UnavailableError("a file of revocations is unreadable; repeat the call")
+        try:
+            result = report_lines(machine, sites, call) if is_read else result
+        except InputError as error:
+            result = error
+        reply(result)
+
+    sites.call_after_scan(finish_scan)
+
+
 def report_lines(
     machine: StateMachine, sites: CurtailedSites, call: control.ListLines
 ) -> control.LineReport:
@@ -202,12 +216,8 @@ def _report_direction(
         if record.change.direction == direction:
             lists_by_type.get(type(record.change), records).append(record)
     pending_change_ids = lines.list_pending_change_ids(direction)
-    recycled_change_ids = lines.list_recycled_curtailment_ids(direction)
-    site_keys = []
-    if recycled_change_ids or lines.ledger.cells["curtailing_kw"][owned_index].any():
-        site_keys = sites.list_site_keys(direction)
-    if site_keys:
-        pending_change_ids |= recycled_change_ids
+    if site_keys := sites.list_site_keys(direction):
+        pending_change_ids |= lines.list_recycled_curtailment_ids(direction)
     quotas = enumerate(lines.ledger.quota_kw[owned_index].tolist())
     return control.DirectionReport(
         direction=direction,

@@ -15,6 +15,7 @@ from cerise.protocol import control
 from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Flag, Kind
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.scanning import ANY, Selection
+from cerise.reservations.kernels.source_times import mark_curtailed_shifts
 from cerise.reservations.leader.bulk_work import create_directives
 from cerise.reservations.leader.curtailment import create_current_open_view
 from cerise.reservations.leader.leader import RegionLeader
@@ -106,16 +107,22 @@ def _commit_directives(
     reply: Reply,
 ) -> None:
     """Commit one directive at a time, so that prepares do not queue behind the releases."""
+    remaining = iter(directives)
 
-    def finish_entry(result: control.ChangeResult | None) -> None:
-        if result is None:
+    def submit_next(is_committed: bool) -> None:
+        if not is_committed:
             reply(UnavailableError(LEADER_CHANGED))
-        elif len(directives) > 1:
-            _commit_directives(leader, change, directives[1:], handle_commit, reply)
+        elif (directive := next(remaining, None)) is not None:
+            leader.submit_directive(directive, submit_next)
         else:
             handle_commit()
 
-    leader.submit_change(change, finish_entry, directives[:1])
+    if directives:
+        # The change commits with the first directive, or earlier if that waits for its rows.
+        leader.submit_change(change, lambda _result: None)
+        submit_next(is_committed=True)
+    else:
+        leader.submit_change(change, lambda result: submit_next(result is not None))
 
 
 def _search_shifts(
@@ -147,7 +154,7 @@ def _search_shifts(
 
 def _create_search(machine: StateMachine, change: _Declaration, source_mask: int) -> Job:
     record = machine.lines.records.get(change.change_id)
-    # A repetition does not speak for later revocations.
+    # A repetition does not speak for later revocations, unless their curtailment came before.
     last_timestamp = record.timestamp if record else machine.get_register("timestamp")
     last_timestamp |= (1 << TIMESTAMP_COUNTER_BITS) - 1
     start_interval = min(machine.lines.current_interval, machine.lines.first_unfinished_interval)
@@ -174,7 +181,9 @@ def _create_search(machine: StateMachine, change: _Declaration, source_mask: int
         shift_count, unrevoked_count, found_rows = 0, 0, join_rows([])
         for page in view.iterate_pages():
             is_covered = page["flags"] & tested_flags.value == Flag.UNACKNOWLEDGED.value
-            rows = page.compress(is_covered & (page["ended_timestamp"] <= last_timestamp))
+            is_earlier = page["ended_timestamp"] <= last_timestamp
+            is_earlier |= mark_curtailed_shifts(page, last_timestamp)
+            rows = page.compress(is_covered & is_earlier)
             flags = page["flags"] & (tested_flags | Flag.CURTAILING).value
             unrevoked = page.compress(flags == Flag.CURTAILING.value)
             shift_count += len(rows) + covers_unrevoked * len(unrevoked)

@@ -1,0 +1,98 @@
+"""Acknowledgements, attestations and line reports that cover many or sealed revocations."""
+
+from unittest.mock import patch
+
+import pytest
+
+from cerise.protocol.control import AcknowledgeSite, AttestStopped, ListLines, SetLimit
+from cerise.reservations.leader import bulk_work
+from cerise.reservations.node import stopped_loads
+from cerise.reservations.node.control_service import handle_call
+from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
+from tests.reservations.simulation.nodes import SimulatedHost
+from tests.reservations.simulation.test_cold_shifts import stall_reads
+from tests.reservations.simulation.test_line_changes import call_leader, get_line_status
+from tests.reservations.simulation.test_simulation import isolate_region
+from tests.reservations.support import CENTRAL, NORTH, SOUTH, create_change, shrink_store
+
+
+@pytest.fixture
+def grid():
+    with shrink_store(), patch.object(SimulatedHost, "get_read_budget", lambda _host: 0):
+        grid = SimulatedGrid(0, snapshot_interval_seconds=0.4, admission_window_seconds=1)
+        grid.acknowledges_revocations = False
+        yield grid
+
+
+def curtail_line(grid, limit_kw=0):
+    call_leader(grid, create_change(SetLimit, limit_kw=limit_kw, curtail=True))
+    grid.simulation.run_for(3)
+
+
+def get_held_kw(grid):
+    return get_line_status(grid, START_INTERVAL + 2).intervals[0].held_kw
+
+
+@pytest.mark.parametrize("is_attestation", [False, True])
+def test_applied_declaration_survives_its_leader(grid, is_attestation):
+    shift = grid.request_shift(CENTRAL, SOUTH, 5)
+    grid.simulation.run_for(0.5)
+    curtail_line(grid)
+    grid.history.stop_load(shift)
+    change = create_change(AcknowledgeSite, site_key=shift.site_key)
+    if is_attestation:
+        change = create_change(AttestStopped, operator_index=0, site_index=None)
+    leader = grid.groups[CENTRAL].get_leader()
+    stall_reads([leader], 0.5)
+    grid.simulation.call_later(0.501, stall_reads, [leader], 0.5)
+
+    assert call_leader(grid, change).status == "applied"
+    leader.crash()
+    grid.simulation.run_for(2)
+
+    assert get_held_kw(grid) == 0
+
+
+@pytest.mark.parametrize("changes_leader", [False, True])
+def test_repetition_completes_an_attestation_of_unrevoked_shifts(grid, monkeypatch, changes_leader):
+    if changes_leader:
+        monkeypatch.setattr(bulk_work, "_KEYS_PER_DIRECTIVE", 1)
+    else:
+        monkeypatch.setattr(stopped_loads, "_MAX_DIRECTIVE_KEY_COUNT", 4)
+    for power_kw in (100, *[1] * 8):
+        grid.request_shift(NORTH, SOUTH, power_kw)
+        grid.simulation.run_for(0.2)
+    isolate_region(grid, NORTH)
+    curtail_line(grid, 100)
+    change = create_change(AttestStopped, operator_index=0, site_index=None)
+    leader = grid.groups[CENTRAL].get_leader()
+    leader.call_later(0, handle_call, leader.application, change, lambda _result: None)
+    grid.simulation.run_until(lambda: change.change_id in leader.application.machine.lines.records)
+    if changes_leader:
+        leader.crash()
+    grid.simulation.run_for(2)
+    # The attestation must not cover the 100 kW that are curtailed after it.
+    curtail_line(grid)
+    grid.simulation.network.heal()
+
+    statuses = []
+    for _ in range(2):
+        grid.simulation.run_for(3)
+        statuses.append(call_leader(grid, change).status)
+
+    assert (statuses, get_held_kw(grid)) == (["pending", "applied"], 100)
+
+
+def test_line_report_names_the_current_sites_of_sealed_revocations(grid):
+    def list_site_keys():
+        return call_leader(grid, ListLines()).directions[-1].unacknowledged_site_keys
+
+    shifts = [grid.request_shift(CENTRAL, SOUTH, 5, site_key=site_key) for site_key in (1, 2)]
+    grid.simulation.run_for(0.5)
+    curtail_line(grid)
+    assert list_site_keys() == [1, 2]
+
+    grid.history.stop_load(shifts[0])
+    call_leader(grid, create_change(AcknowledgeSite, site_key=1))
+
+    assert list_site_keys() == [2]
