@@ -371,3 +371,20 @@ def test_replacement_of_an_inherited_shift_waits_for_the_parents_callback(creden
         stop_event.set()
         assert [read_event(events), read_event(events)] == ["acknowledgement"] * 2
         wait_until(lambda: read_event(events) == "second response", 10)
+
+
+def test_listing_does_not_wait_for_the_callback_of_another_process(credentials, events):
+    def list_shifts():
+        request_shift(client, NEW_ID, replaces=OLD_ID)
+        with mock.patch.object(AsyncClient, "_gather_regions", return_value=({}, {})):
+            client.list_shifts()
+        events.put("response")
+
+    stop_event = threading.Event()
+    with Client(
+        *credentials, on_revocation=lambda _: stop_event.wait(15), timeout_seconds=60
+    ) as client:
+        request_shift(client)
+        with fork_worker(list_shifts):
+            assert read_event(events) == "response"
+        stop_event.set()

@@ -110,3 +110,27 @@ def test_coroutine_filter_is_awaited():
         assert (await asyncio.wait_for(shifts.get(), 10)).id == "own"
 
     asyncio.run(deliver_revocations())
+
+
+def test_refusal_is_reported_again_after_a_call_has_reconnected(
+    credentials, errors_by_gateway, monkeypatch
+):
+    async def run_client():
+        refusals = asyncio.Semaphore(0)
+        client = AsyncClient(*credentials, on_revocation=print, on_token_refused=refusals.release)
+        async with client, asyncio.timeout(15):
+            await refusals.acquire()
+            errors_by_gateway.clear()
+            call = asyncio.create_task(client.get_health("north"))
+            while not client.is_connected("north"):
+                await asyncio.sleep(0.01)
+            call.cancel()
+            await asyncio.sleep(0.05)
+            errors_by_gateway.update({0: REFUSAL, 1: REFUSAL})
+            session = client._channels[0]._session
+            for link in list(session.pool.links):
+                session.handle_close(link, REFUSAL, time.monotonic())
+            await refusals.acquire()
+
+    monkeypatch.setattr("cerise.client.channel._REFUSAL_RETRY_SECONDS", 60)
+    asyncio.run(run_client())
