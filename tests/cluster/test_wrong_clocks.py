@@ -14,6 +14,7 @@ from cerise.config.units import format_time
 from cerise.errors import UnavailableError
 from cerise.identity.credentials import load_default_token
 from cerise.identity.principal import TokenRole
+from cerise.raft.storage.clock_offset import CLOCK_OFFSET_NAME, read_clock_offset_ms
 from tests.cluster.shifts import TWO_REGIONS, create_client, request_shift
 from tests.support.clusters import create_cluster, format_topology, run_cerise, wait_until
 
@@ -61,6 +62,48 @@ def test_region_serves_with_two_replicas_and_its_gateway_far_ahead(cluster):
         assert request_shift(client).status == "accepted"
         assert client.get_shift(shift.id, source="north").status == "accepted"
     set_clocks(cluster, [*REPLICAS, "north-gateway-0"], 0)
+
+
+def test_isolated_region_needs_a_confirmation_only_after_a_reboot(tmp_path, monkeypatch):
+    def restart_replicas():
+        cluster.kill_node(*REPLICAS)
+        for name in REPLICAS:
+            cluster.start_node(name, wait=False)
+
+    def is_synchronized():
+        statuses = [cluster.get_node_status(name) for name in REPLICAS]
+        return all(each.get("clock") == "synchronized" for each in statuses)
+
+    def set_disks_full(is_full):
+        for name in REPLICAS:
+            map_switches(cluster.get_node_directory(name).path)[Switch.IS_DISK_FULL] = is_full
+
+    monkeypatch.setenv("PYTHONPATH", str(STARTUP_DIRECTORY))
+    path = create_cluster(tmp_path, format_topology(TWO_REGIONS)).path
+    with local.LocalCluster(path, may_fork=False) as cluster:
+        cluster.start()
+        directories = [cluster.get_node_directory(name).raft_directory for name in REPLICAS]
+        wait_until(lambda: all(map(read_clock_offset_ms, directories)))
+        cluster.kill_node(*(name.replace("north", "south") for name in REPLICAS))
+        restart_replicas()
+        wait_until(is_synchronized)
+
+        for directory in directories:
+            content = f"{read_clock_offset_ms(directory)} previous-boot-id\n"
+            (directory / CLOCK_OFFSET_NAME).write_text(content)
+        for _ in range(2):
+            restart_replicas()
+            wait_for_action(cluster, "unknown")
+            # Twice the time for which a restarted region waits for an objection.
+            time.sleep(2.0)
+            assert cluster.get_node_status(REPLICAS[0])["clock"] == "unknown"
+
+        set_disks_full(True)
+        run_cerise("node", "confirm-time", cluster.get_node_directory(REPLICAS[0]).path, "now")
+        wait_until(is_synchronized)
+        assert not any(map(read_clock_offset_ms, directories))
+        set_disks_full(False)
+        wait_until(lambda: all(map(read_clock_offset_ms, directories)))
 
 
 def test_region_is_rebuilt_after_an_operator_confirmed_a_wrong_time(cluster, monkeypatch):

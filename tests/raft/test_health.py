@@ -66,7 +66,7 @@ def test_two_members_never_prefer_each_other_whatever_their_dependencies():
 
 
 def test_response_of_release_0_3_0_decodes_in_both_directions():
-    fields = msgspec.structs.fields(AppendResponse)[len(BaseMessage.__struct_fields__) : -1]
+    fields = msgspec.structs.fields(AppendResponse)[len(BaseMessage.__struct_fields__) : -2]
     released_type = msgspec.defstruct(
         "AppendResponse", [(each.name, each.type) for each in fields], bases=(BaseMessage,), tag=4
     )

@@ -24,6 +24,12 @@ class Host(Protocol):
         The monotonic clock omits the time for which the machine has been suspended.
         """
 
+    def get_clock_offset_ms(self) -> float | None:
+        """Return the last `save_clock_offset` of any process since the machine booted, or None."""
+
+    def save_clock_offset(self, offset_ms: float) -> None:
+        """Store the log clock minus the monotonic and suspended time. It never blocks or raises."""
+
     def get_cpu_seconds(self) -> float:
         """Return the processor time that this process has used."""
 

@@ -4,7 +4,6 @@ from unittest.mock import patch
 
 import pytest
 
-from cerise.protocol.codes import Kind, Status
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS, LogClock
 from tests.reservations.simulation.clock_scenario import HOUR_MS, set_clocks
 from tests.reservations.simulation.grid import SimulatedGrid
@@ -12,7 +11,6 @@ from tests.reservations.simulation.test_wrong_clocks import (
     adopt_wrong_time,
     book_shift,
     get_time_error_ms,
-    restart_nodes,
 )
 from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, NORTH
 from tests.reservations.test_known_line_issues import mark_known_issue
@@ -43,21 +41,6 @@ def test_region_that_was_ahead_serves_after_its_clocks_are_corrected(grid):
     grid.simulation.run_for(4.0)
 
     book_shift(grid)
-
-
-@mark_known_issue("KR16: the outage looks like a short restart")
-def test_isolated_region_with_slow_clocks_does_not_cancel_a_finished_shift(grid):
-    shift = book_shift(grid)
-    for node in grid.simulation.nodes:
-        node.crash()
-    set_clocks(grid.groups[NORTH].nodes, -HOUR_MS)
-    restart_nodes(grid, grid.groups[NORTH].nodes, outage_seconds=3600)
-    grid.simulation.run_for(1.0)
-
-    grid.submit(shift, Kind.CANCEL)
-    grid.simulation.run_for(0.5)
-
-    assert shift.last_status not in (Status.CANCELLING, Status.CANCELLED)
 
 
 @mark_known_issue("KR18: an unreported pause looks like a wrong step of every wall clock")

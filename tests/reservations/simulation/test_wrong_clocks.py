@@ -123,6 +123,62 @@ def test_region_that_restarts_quickly_needs_no_other(grid):
     assert get_clock_state(grid) == "synchronized"
 
 
+def test_isolated_region_with_slow_clocks_does_not_cancel_a_finished_shift(grid):
+    shift = book_shift(grid)
+    for node in grid.simulation.nodes:
+        node.crash()
+    set_clocks(grid.groups[NORTH].nodes, -HOUR_MS)
+    restart_nodes(grid, grid.groups[NORTH].nodes, outage_seconds=3600)
+    grid.simulation.run_for(1.0)
+
+    grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_for(0.5)
+
+    assert shift.last_status not in (Status.CANCELLING, Status.CANCELLED)
+
+
+@pytest.mark.parametrize("reboot_count", [2, 3])
+def test_isolated_region_that_boots_with_slow_clocks_waits_for_the_time(grid, reboot_count):
+    nodes = grid.groups[NORTH].nodes
+    for node in grid.simulation.nodes:
+        node.crash(is_power_loss=node in nodes[:reboot_count])
+    set_clocks(nodes[:reboot_count], -HOUR_MS)
+
+    for outage_seconds in (3600, 0.1):
+        restart_nodes(grid, nodes, outage_seconds)
+        grid.simulation.run_for(2.0)
+        assert get_clock_state(grid) == "unknown"
+
+    set_clocks(nodes, 0)
+    grid.simulation.run_for(0.2)
+    assert confirm_time(grid, NORTH)
+    grid.simulation.run_for(0.6)
+    restart_nodes(grid, nodes)
+    grid.simulation.run_for(0.5)
+    assert get_clock_state(grid) == "synchronized"
+
+
+@pytest.mark.parametrize("slot", range(3))
+def test_one_machine_without_a_reboot_verifies_a_quick_restart(grid, slot):
+    nodes = grid.groups[NORTH].nodes
+    for node in grid.simulation.nodes:
+        node.crash(is_power_loss=node is not nodes[slot])
+    restart_nodes(grid, nodes, outage_seconds=20.0)
+    grid.simulation.run_for(0.5)
+    assert get_clock_state(grid) == "synchronized"
+
+
+def test_isolated_region_resumes_after_short_suspensions(grid):
+    nodes = grid.groups[NORTH].nodes
+    for node in grid.groups[CENTRAL].nodes + grid.groups[SOUTH].nodes:
+        node.crash()
+    for suspension_count in (1, 2, 3):
+        suspend_machines(nodes, 20_000)
+        set_clocks(nodes, 20_000 * suspension_count)
+        grid.simulation.run_for(12.0)
+        assert get_clock_state(grid) == "synchronized"
+
+
 def test_two_regions_do_not_confirm_each_other_against_a_third(grid):
     nodes = grid.groups[NORTH].nodes + grid.groups[CENTRAL].nodes
     set_clocks(nodes, DAY_MS)

@@ -5,7 +5,8 @@ only correct its drift. It steps to a member's wall clock by one of three rules:
 
 1. Other groups show that time (`confirm_by_readings`). A group that spans regions has no other
    groups, and asks its own members (`confirm_by_majority`).
-2. The group restarts just after its last entry (`compare_wall_clocks`).
+2. The group restarts just after its last entry, and a machine that has not rebooted verifies that
+   time by its monotonic clock (`compare_wall_clocks`).
 3. An administrator confirms that time (`confirm_by_operator`).
 
 The rules keep a group available. No line limit depends on them (journal/log-time.md).
@@ -87,6 +88,8 @@ class LogClock:
         # When the wall clocks may be adopted unconfirmed. None before the first comparison.
         self._adoption_time: float | None = None
         self._offset_ms: float | None = None
+        # The last `_offset_ms` since this machine booted, also of an earlier process.
+        self.saved_offset_ms: float | None = None
         self._adjustment_time = 0.0
         self._stale_input_end_time = -math.inf
         # Tells followers a step backwards from a delayed message.
@@ -95,6 +98,8 @@ class LogClock:
         self._wall_samples: dict[int, tuple[float, float]] = {}
         # The same for the wall clocks of a majority, since they began to disagree with this clock.
         self._disagreement: tuple[float, float] | None = None
+        # By slot: its `is_wall_time_verified` for the sample in `_wall_samples`.
+        self._is_verified_by_slot: dict[int, bool] = {}
 
     def get_time_ms(self, now: float) -> int:
         """Return the Unix time, or 0 while it is unknown."""
@@ -125,8 +130,18 @@ class LogClock:
         self._offset_ms, self.step_count = offset_ms, step_count
         self._disagreement = None
 
-    def record_wall_time(self, now: float, slot: int, wall_time_ms: int) -> None:
+    def is_wall_time_verified(self, now: float, wall_time_ms: int) -> bool:
+        """Whether `wall_time_ms` matches the last known time plus the monotonic time since then."""
+        return (
+            self.saved_offset_ms is not None
+            and abs(wall_time_ms - 1000 * now - self.saved_offset_ms) <= MAX_TIME_ERROR_MS
+        )
+
+    def record_wall_time(
+        self, now: float, slot: int, wall_time_ms: int, is_verified: bool = False
+    ) -> None:
         if now >= self._stale_input_end_time:
+            self._is_verified_by_slot[slot] = is_verified
             self._wall_samples[slot] = wall_time_ms - 1000 * now, now
 
     def compare_wall_clocks(self, now: float, log_time_ms: int) -> None:
@@ -142,7 +157,10 @@ class LogClock:
             # Measured at the start, or a slow clock would reach the last entry by waiting.
             gap_ms = abs(1000 * self._start_time + majority_ms - log_time_ms)
             if (log_time_ms == 0 and not self.has_peer_groups) or (
-                gap_ms <= MAX_TIME_ERROR_MS and now >= self._adoption_time
+                gap_ms <= MAX_TIME_ERROR_MS
+                and now >= self._adoption_time
+                # Machines without a hardware clock also show that gap after a long power loss.
+                and self._has_verified_sample(now, majority_ms)
             ):
                 self._step_clock(majority_ms)
             return
@@ -167,8 +185,8 @@ class LogClock:
             return
         majority_ms, tolerance_ms = offsets_ms[0], 2.0 * AGREEMENT_MS
         if self._offset_ms is None:
-            # A machine without a hardware clock boots at its last saved time, so its long outage
-            # looks like a short restart. Another group's running clock overrules rule 2.
+            # An unreported pause of the machines makes a long outage look like a short restart.
+            # Another group's running clock overrules rule 2.
             if _count_readings(1000 * now + majority_ms, tolerance_ms, readings)[2] > 0:
                 self._adoption_time = math.inf
         else:
@@ -232,6 +250,14 @@ class LogClock:
         if len(offsets_ms) < majority_count:
             return []
         return [offsets_ms.pop(-majority_count), *offsets_ms]
+
+    def _has_verified_sample(self, now: float, offset_ms: float) -> bool:
+        return any(
+            self._is_verified_by_slot[slot]
+            and now - sample_time < _SAMPLE_LIFETIME_SECONDS
+            and abs(sample_ms - offset_ms) <= 2 * AGREEMENT_MS
+            for slot, (sample_ms, sample_time) in self._wall_samples.items()
+        )
 
     def _has_disagreed_for(self, now: float, duration_seconds: float) -> bool:
         return self._disagreement is not None and now - self._disagreement[1] >= duration_seconds

@@ -174,7 +174,9 @@ class Leader:
                 state.stopping_member = message.slot, message.incarnation_id
         progress.is_eligible, progress.is_stopping = message.is_eligible, message.is_stopping
         progress.is_slow, progress.health = message.is_slow, message.health
-        state.clock.record_wall_time(state.now, message.slot, message.wall_time_ms)
+        state.clock.record_wall_time(
+            state.now, message.slot, message.wall_time_ms, message.is_wall_time_verified
+        )
         if message.read_sequence > progress.read_sequence:
             progress.read_sequence = message.read_sequence
         if progress.match_index < message.match_index <= log.last_index:
@@ -494,7 +496,8 @@ class Leader:
     def _check_clock(self) -> None:
         state, clock = self._state, self._state.clock
         self._clock_check_time = state.now + _CLOCK_CHECK_SECONDS
-        clock.record_wall_time(state.now, state.slot, state.wall_time_ms)
+        is_verified = clock.is_wall_time_verified(state.now, state.wall_time_ms)
+        clock.record_wall_time(state.now, state.slot, state.wall_time_ms, is_verified)
         clock.compare_wall_clocks(state.now, state.log.last_time_ms)
         if state.options.confirms_own_clock:
             clock.confirm_by_majority(state.now, state.log.last_time_ms)

@@ -153,6 +153,8 @@ class AppendResponse(BaseMessage, tag=4, frozen=True):
     is_slow: bool = False
     # None from release 0.3.0, which ignores this field.
     health: Health | None = None
+    # `LogClock.is_wall_time_verified` for `wall_time_ms`. Release 0.3.0 ignores this field too.
+    is_wall_time_verified: bool = False
 
 
 class TimeoutNow(BaseMessage, tag=5, frozen=True):

@@ -16,6 +16,7 @@ from cerise.identity.tls import PeerIdentity
 from cerise.raft.core.log import HardState
 from cerise.raft.core.messages import DiskState, Message, decode_message, encode_message
 from cerise.raft.core.timing import RaftOptions
+from cerise.raft.driver.clock_offset_saver import ClockOffsetSaver
 from cerise.raft.driver.duplicates import DuplicateDetector
 from cerise.raft.driver.loop import RaftLoop
 from cerise.raft.driver.scheduler import LoopScheduler
@@ -112,6 +113,9 @@ class RaftDriver:
         self._directory = MemberDirectory(path)
         self._directory.acquire()
         self.files_directory = self._directory.files_directory
+        offset_saver = ClockOffsetSaver(path, self._log_scheduler)
+        self.get_clock_offset_ms = offset_saver.get_offset_ms
+        self.save_clock_offset = offset_saver.save_offset
         self._timer = Timer(lambda: self._run_guarded(self.raft_loop.handle_timer))
         # The application adds its connections, which the member reads when it can use their frames.
         self.input_group = ConnectionGroup()

@@ -64,6 +64,7 @@ class RaftLoop:
         self._read_error = stored.read_error
         now, _, self._suspended_seconds = host.read_clocks()
         self.member.load_state(stored, LogClock(member_count, now), now)
+        self._load_clock_offset()
 
     def start(self, application: Application) -> None:
         """Restore the stored snapshot into `application` and begin to take part in the group."""
@@ -130,6 +131,7 @@ class RaftLoop:
         if member.state.now >= member.next_tick_time:
             self._cpu_seconds = host.get_cpu_seconds()
             member.handle_tick(host.has_free_disk())
+            self._save_clock_offset()
         if member.is_input_due():
             host.read_input()
         if member.can_propose():
@@ -200,6 +202,16 @@ class RaftLoop:
             self._timer_deadline = deadline
             self._host.set_timer(deadline)
 
+    def _load_clock_offset(self) -> None:
+        if (offset_ms := self._host.get_clock_offset_ms()) is not None:
+            self.member.clock.saved_offset_ms = offset_ms + 1000 * self._suspended_seconds
+
+    def _save_clock_offset(self) -> None:
+        clock, now = self.member.clock, self.member.state.now
+        if time_ms := clock.get_time_ms(now):
+            clock.saved_offset_ms = time_ms - 1000 * now
+            self._host.save_clock_offset(clock.saved_offset_ms - 1000 * self._suspended_seconds)
+
     def _read_clocks(self) -> None:
         """Set the member's time, and tell it of any time in which this process did not run."""
         state = self.member.state
@@ -207,6 +219,7 @@ class RaftLoop:
         if suspended_seconds - self._suspended_seconds > _MIN_SUSPENSION_SECONDS:
             self._suspended_seconds = suspended_seconds
             state.clock.handle_suspension(state.now)
+            self._load_clock_offset()
         delay_seconds = state.now - self._timer_deadline
         if delay_seconds > self._stall_seconds:
             cpu_seconds = self._host.get_cpu_seconds()
