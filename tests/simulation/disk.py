@@ -19,9 +19,13 @@ class DiskImage:
     files: dict[str, bytes] = field(default_factory=dict)
     # Until the next write, every start finds that writes after the remaining ones are unreadable.
     log_corruption: str | None = None
+    # The clock offset file: the boot ID and the offset in ms.
+    clock_offset: tuple[int, float | None] = (0, None)
 
     def copy(self) -> "DiskImage":
-        return DiskImage(list(self.writes), dict(self.files), self.log_corruption)
+        return DiskImage(
+            list(self.writes), dict(self.files), self.log_corruption, self.clock_offset
+        )
 
 
 class SimulatedDisk:

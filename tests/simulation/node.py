@@ -58,8 +58,8 @@ class SimulatedNode:
         self.is_paused = False
         self.clock_offset_ms = 0
         self.suspended_seconds = 0.0
-        # It survives a process restart, but not a power loss or a replaced disk.
-        self._saved_clock_offset_ms: float | None = None
+        # A power loss changes it, and a process restart does not.
+        self._boot_id = 0
         # The time that a log write takes is drawn between half and twice this.
         self.sync_seconds = 0.0007
         self.is_disk_stalled = False
@@ -96,10 +96,11 @@ class SimulatedNode:
         return self.simulation.now, self.get_wall_time_ms(), self.suspended_seconds
 
     def get_clock_offset_ms(self) -> float | None:
-        return self._saved_clock_offset_ms
+        boot_id, offset_ms = self.disk.image.clock_offset
+        return offset_ms if boot_id == self._boot_id else None
 
     def save_clock_offset(self, offset_ms: float) -> None:
-        self._saved_clock_offset_ms = offset_ms
+        self.disk.image.clock_offset = self._boot_id, offset_ms
 
     def has_free_disk(self) -> bool:
         return not (self.is_disk_nearly_full or self.disk.is_full)
@@ -157,7 +158,7 @@ class SimulatedNode:
     def crash(self, is_power_loss: bool = False) -> None:
         """End the process. A power loss drops the unsynced write and resets no connection."""
         if is_power_loss:
-            self._saved_clock_offset_ms = None
+            self._boot_id += 1
         if not self.is_running:
             return
         self.is_running = self.is_paused = self._is_input_paused = False
@@ -201,7 +202,6 @@ class SimulatedNode:
         """Crash, and replace the disk by an earlier result of `copy_disk`."""
         self.crash()
         self.disk.image = image.copy()
-        self._saved_clock_offset_ms = None
         self.has_lost_data = True
 
     def wipe_disk(self) -> None:
