@@ -129,8 +129,10 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [`line acknowledge` called an unfreed shift acknowledged](bug-acknowledge-counts-unfreed-shift.md)
 - [`line acknowledge` failed on a region's second line](bug-acknowledge-second-line.md)
 - [Acknowledged revocations were listed again](bug-acknowledged-revocation-returns.md)
+- [An acknowledgement after a recovery revokes an accepted shift](bug-acknowledgement-revokes-shift-after-recovery.md)
 - [Added operators that did not run stopped training](bug-added-operators-stop-training.md)
-- [Aggregator clocks that were ahead stop training](bug-aggregator-clocks-ahead-stop-training.md)
+- [Aggregator clocks that were ahead stopped training](bug-aggregator-clocks-ahead-stop-training.md)
+- [An `applied` acknowledgement or attestation was lost with the leader](bug-applied-declaration-is-uncommitted.md)
 - [An attestation was applied without effect](bug-attest-applied-without-effect.md)
 - [Before activation, a silent source blocked a whole attestation](bug-attestation-blocked-before-activation.md)
 - [An attestation removed shifts from the export of an earlier time](bug-attestation-erases-past-export.md)
@@ -142,11 +144,13 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A late revision discharged an empty battery bank](bug-battery-revision-exceeds-capacity.md)
 - [A busy site withheld its acknowledgement](bug-busy-site-withholds-acknowledgement.md)
 - [Cancelled energy wrapped around](bug-cancelled-energy-overflows.md)
+- [Load stayed remote after another program had cancelled its shift](bug-cancelled-shift-keeps-remote-load.md)
 - [A rebuilt region exported `cancelled` shifts as `cancelling`](bug-cancelled-shift-returns-to-cancelling.md)
 - [Overload outlasts a burst if all clients ignore their pauses](bug-careless-clients-prolong-overload.md)
 - [A key replacement never spread from the new node](bug-carried-replacement-never-spreads.md)
 - [A gradient on a checkpoint could enter an ordinary sum](bug-checkpoint-gradient-in-ordinary-sum.md)
 - [The child of a closed parent never acknowledged](bug-child-of-closed-parent-never-acknowledges.md)
+- [A client beside the site daemon acknowledged the daemon's shift](bug-client-acknowledges-daemon-shift.md)
 - [Accept clock ranges across a clock change](bug-clock-ranges-read-as-offsets.md)
 - [`close` left other threads' calls blocked](bug-close-hangs-concurrent-calls.md)
 - [A closed client booked shifts and dropped their revocations](bug-closed-client-books-without-revocations.md)
@@ -156,11 +160,13 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Log time follows a drift of all wall clocks](bug-common-drift-is-followed.md)
 - [Check a region's price under the write lock](bug-concurrent-imports-store-two-prices.md)
 - [An `async def` callback was acknowledged without running](bug-coroutine-callback-acknowledged-unrun.md)
+- [An `async def on_token_refused` never ran](bug-coroutine-token-callback-never-runs.md)
 - [One corrupt revocation blocked all later ones](bug-corrupt-entry-blocks-revocations.md)
 - [A corrupt first page of a sealed file was never repaired](bug-corrupt-header-page-not-repaired.md)
 - [A corrupt last block of a log lost an applied limit](bug-corrupt-last-block-loses-limit.md)
 - [One corrupt page on each of two replicas stopped the region](bug-corrupt-pages-discard-majority.md)
-- [A corrupt sole survivor can be recovered only without its log](bug-corrupt-sole-survivor-loses-log.md)
+- [A region stopped if each replica's replay needed another corrupt page](bug-corrupt-pages-stop-every-replay.md)
+- [A corrupt sole survivor lost all of its line changes](bug-corrupt-sole-survivor-loses-log.md)
 - [Different corrupt pages of totals were never repaired](bug-corrupt-totals-never-repaired.md)
 - [A gateway of 0.3.0 refused the event cursor of an upgraded one](bug-cursor-refused-during-upgrade.md)
 - [A cursor skipped another region's deleted events](bug-cursor-skips-deleted-events.md)
@@ -179,6 +185,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [The dashboard did not show each node's version](bug-dashboard-omits-versions.md)
 - [The dashboard opened for a revoked token while the cluster was stopped](bug-dashboard-opens-for-revoked-token.md)
 - [The dashboard took its p99 from one gateway of each region](bug-dashboard-reads-one-gateway.md)
+- [A decision omitted a shift that another program had just booked](bug-decision-omits-recent-shift.md)
 - [A default token outlived its predecessor's revocation](bug-default-token-outlives-revocation.md)
 - [A departed node's directory blocked `member install`](bug-departed-operator-blocks-install.md)
 - [A departure just after a key generation stopped training](bug-departure-voids-key-epoch.md)
@@ -188,18 +195,22 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Running operators ignored `[training] enabled = true`](bug-enabled-training-not-adopted.md)
 - [An ENTSO-E time such as 14.30 was read as 14:00](bug-entsoe-fractional-time.md)
 - [The feed omitted a retained shift's events](bug-events-of-retained-shift-lost.md)
+- [Meters that exchanged site numbers trained on each other's budgets](bug-exchanged-site-numbers.md)
 - [`export --at` listed a shift on a line that it had left](bug-export-at-lists-attested-shift.md)
 - [`export --at` omitted held shifts](bug-export-at-omits-held-shifts.md)
 - [An export omitted an added region](bug-export-omits-added-region.md)
 - [Failing callbacks blocked the others](bug-failing-callbacks-starve-others.md)
 - [Failing trainers formed the gradient quorum](bug-failing-trainers-expose-operator.md)
-- [Trainers that start to fail leave one gradient in a sum](bug-failing-trainers-leave-lone-gradient.md)
+- [Trainers that started to fail left one gradient in a sum](bug-failing-trainers-leave-lone-gradient.md)
+- [A site stays on its local policy after a fast clock is corrected](bug-fast-clock-costs-two-models.md)
 - [Correct measurements overcharged a battery under a fast operator clock](bug-fast-operator-clock-overcharges-battery.md)
-- [Adopting a fast operator clock leaves a gap in the setpoints (open)](bug-fast-operator-clock-skips-setpoints.md)
+- [Adopting a fast operator clock left a gap in the setpoints](bug-fast-operator-clock-skips-setpoints.md)
 - [An operator's fast clock stopped load that was still credited](bug-fast-operator-clock-stops-load.md)
 - [An operator's fast clock made its site release the running interval](bug-fast-operator-clock-unbooks-load.md)
 - [A feasible job missed its admission](bug-feasible-job-misses-admission.md)
+- [The feed kept an acceptance after deleting its cancellation](bug-feed-keeps-acceptance-without-ending.md)
 - [A finished shift was revoked](bug-finished-shift-revoked.md)
+- [The first slow apply_command made an admitted job late](bug-first-slow-command-makes-job-late.md)
 - [A recovered round log was behind the operators](bug-forced-recovery-needs-operator-restart.md)
 - [A forced recovery refused or moved an accepted shift](bug-forced-recovery-refuses-accepted-shift.md)
 - [Training never resumed after a forced recovery of five aggregators](bug-forced-recovery-strands-model.md)
@@ -214,27 +225,30 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A full disk kept a revoked token valid](bug-full-disk-keeps-revoked-token.md)
 - [A node at the limit dropped a reported revocation](bug-full-node-drops-revocation.md)
 - [Do not read GMT/BST headers as UTC](bug-header-overrides-timezone-option.md)
-- [`held_mwh` includes power that a replacement also counts (open)](bug-held-energy-includes-replacement.md)
+- [`held_mwh` includes power that a replacement also counts (given up)](bug-held-energy-includes-replacement.md)
 - [Hints omitted a site's share](bug-hints-omit-site-share.md)
+- [A restarted replica could not rejoin while another one's disk hung](bug-hung-disk-blocks-rejoin.md)
 - [A follower with a hung disk made the leader keep 16 GiB of log](bug-hung-follower-holds-log.md)
 - [A hung trainer leaked one model in every round](bug-hung-trainer-leaks-models.md)
 - [An idle worker ran the callback and could not exit](bug-idle-worker-callback-blocks-exit.md)
 - [An inactive tariff register dropped readings](bug-inactive-tariff-register-drops-readings.md)
 - [`--include-refused` hid retained events](bug-include-refused-hides-events.md)
 - [An interrupted `member apply` could not be repeated](bug-interrupted-apply-cannot-repeat.md)
+- [An interrupted attestation became `applied` without its rest](bug-interrupted-attestation-reads-applied.md)
 - [An interrupted call acknowledged a replaced shift](bug-interrupted-replacement-acknowledged.md)
-- [An isolated region adopts slow clocks after an outage](bug-isolated-region-adopts-slow-clocks.md)
+- [An isolated region adopted slow clocks after an outage](bug-isolated-region-adopts-slow-clocks.md)
 - [A killed backup left private keys in a hidden directory](bug-killed-backup-leaves-keys.md)
 - [A daily register, hour 25 and a production column were misread](bug-known-import-misreads.md)
 - [An operator's lead of over 300 s released a running interval](bug-large-operator-lead-unbooks-load.md)
-- [Large plans are slow and approximate](bug-large-plans-are-approximate.md)
+- [Jobs of a large plan lost the partial intervals of their windows](bug-large-plans-are-approximate.md)
 - [A late departure invalidated published models](bug-late-manifest-voids-models.md)
 - [Late samples overwrote their neighbors, or were not stored](bug-late-samples-overwrite-or-vanish.md)
-- [A change of leader restarts a snapshot download](bug-leader-change-restarts-download.md)
+- [A change of leader restarted a snapshot download](bug-leader-change-restarts-download.md)
 - [A leader that could not write or read its files kept leading](bug-leader-without-storage-keeps-leading.md)
-- [A late departure of a signer without an update voids a model](bug-leaver-without-update-voids-model.md)
+- [A late departure of a signer without an update voided a model](bug-leaver-without-update-voids-model.md)
 - [A flipped bit in the ledger granted a second budget](bug-ledger-bit-flip-refunds-budget.md)
 - [A limit reads `applied` if the region and its caller are both ahead](bug-limit-applied-when-caller-is-ahead.md)
+- [`line show` named the sites of the previous call](bug-line-show-names-stale-sites.md)
 - [A large listing pinned the gateway's memory](bug-listing-pins-gateway-memory.md)
 - [The listings of all sites were never measured](bug-listings-of-all-sites-unmeasured.md)
 - [A new leader's long backlog refuses shifts that fit](bug-long-backlog-refuses-shifts.md)
@@ -242,6 +256,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A restart beside an absent member stopped the group](bug-long-timers-skip-fence.md)
 - [Long training showed in the upload's time](bug-long-training-shows-in-upload-time.md)
 - [A lost cancellation was reported as done](bug-lost-cancellation-reported-done.md)
+- [A lost increase of a limit revoked valid shifts](bug-lost-increase-curtails-shifts.md)
 - [Revocations stopped with the main thread](bug-main-thread-exit-stops-revocations.md)
 - [`14.30` was read as 14:00](bug-malformed-time-misread.md)
 - [The poll for revoked keys asked only one other gateway](bug-manifest-poll-one-gateway.md)
@@ -252,12 +267,13 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A new site with a failing apply_command kept its whole booking](bug-new-failing-site-keeps-bookings.md)
 - [A new site's first reading got a 500](bug-new-history-is-locked.md)
 - [A new event loop lost the subscriptions](bug-next-event-loop-loses-subscriptions.md)
+- [Trainers that returned only NaN stayed active](bug-nonfinite-trainers-leave-lone-gradient.md)
 - [A NEM12 channel's null first day counted as 0](bug-null-channel-day-counts-as-zero.md)
 - [A NEM12 import stored nothing and succeeded](bug-null-channel-import-stores-nothing.md)
 - [The previous manifest hid a new region](bug-old-manifest-hides-region.md)
 - [One failed link between aggregators aborted the round](bug-one-failed-link-aborts-round.md)
 - [One site's HTTP requests stalled the gateways](bug-one-site-stalls-gateways.md)
-- [Four privacy bugs that stay open](bug-open-privacy-limits.md)
+- [Two privacy bugs that were given up](bug-open-privacy-limits.md)
 - [A step of the operator's clock stopped its site](bug-operator-clock-step-stops-site.md)
 - [The operator kept one meter's load as the site's total](bug-operator-keeps-partial-meter-total.md)
 - [An operator that trained alone revealed its mean gradient](bug-operator-trains-alone.md)
@@ -282,7 +298,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A progress report took away an admission](bug-progress-report-revokes-admission.md)
 - [A raised limit started early](bug-raised-limit-starts-early.md)
 - [Some exceptions ended the delivery of revocations](bug-raising-callback-not-repeated.md)
-- [A read error stops every replay that needs the page (open)](bug-read-error-stops-replay.md)
+- [A read error stopped every replay that needed the page](bug-read-error-stops-replay.md)
 - [A rebuild waits for every other region](bug-rebuild-needs-every-region.md)
 - [A rebuild pushed the revocation of a cancelled shift](bug-rebuild-revokes-cancelled-shift.md)
 - [A rebuild settles a replaced shift for too long](bug-rebuild-settles-replaced-shift-late.md)
@@ -291,14 +307,17 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A recovered round log reported a published round as aborted](bug-recovered-log-reports-published-round-aborted.md)
 - [Cancellations erased a recovered total](bug-recovered-total-drops-after-cancellation.md)
 - [Two recoveries settled a shift twice](bug-recoveries-count-old-shifts-twice.md)
-- [A forced recovery dropped a limit that its disk had](bug-recovery-drops-confirmed-entries.md)
+- [A forced recovery dropped a limit or an acceptance that its disk had](bug-recovery-drops-confirmed-entries.md)
 - [A recovery erased the shifts to an added region](bug-recovery-erases-shifts-to-added-region.md)
 - [A forced recovery loses decisions that no other region had received](bug-recovery-loses-unreported-decisions.md)
 - [A recovery from backups older than a line overloaded it](bug-recovery-omits-added-line.md)
 - [A client that was entered again dropped revocations](bug-reentered-client-drops-revocations.md)
+- [The refusal of a copy showed a site that another meter had its readings](bug-refusal-shows-another-meter.md)
 - [A refused limit was applied later](bug-refused-limit-applied-later.md)
 - [A refused limit with a partial interval was applied later](bug-refused-partial-limit-applied-later.md)
 - [A region whose log time is ahead needs a rebuild](bug-region-ahead-needs-rebuild.md)
+- [A lifetime register with one high reading was imported as a load](bug-register-with-outliers.md)
+- [A scaled copy of a regular load got a second budget](bug-regular-load-copy.md)
 - [A site's new token was already revoked](bug-reissued-site-token-is-revoked.md)
 - [Another region's tombstone read as a shift's cancellation](bug-rejected-cancellation-reads-cancelled.md)
 - [A rejected cancellation took effect](bug-rejected-cancellation-takes-effect.md)
@@ -334,9 +353,12 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Revoking another operator's token ID reported success](bug-revoke-id-of-other-operator.md)
 - [`token revoke --id` refused the issuer's name in another case](bug-revoke-id-operator-case.md)
 - [A revoked token completed a request](bug-revoked-token-completes-request.md)
+- [Rewriting `jobs.toml` took away an admission](bug-rewritten-job-file-loses-admission.md)
 - [A region that had detected its rollback booked another line above a lost limit](bug-rollback-halts-one-stream.md)
+- [A region missed a rollback that a peer could have shown](bug-rollback-hidden-by-later-messages.md)
 - [A rollback of a region's disks lost a limit undetected](bug-rollback-loses-limit-undetected.md)
 - [A group whose machines were rolled back looks intact](bug-rolled-back-group-looks-intact.md)
+- [A region that had detected its rollback served its old state](bug-rolled-back-region-serves-old-state.md)
 - [Rounds starved on a busy machine](bug-rounds-starve-on-busy-machine.md)
 - [Row order swapped the autumn hours](bug-row-order-swaps-autumn-hour.md)
 - [Prices in a second currency stopped the daemon](bug-second-currency-disables-site.md)
@@ -344,7 +366,9 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [One site's cancellations blocked a stream](bug-shared-id-half.md)
 - [A short retention turned merging off](bug-short-retention-stops-merging.md)
 - [Lowering interval_minutes withdrew the running setpoint](bug-shorter-interval-drops-setpoints.md)
-- [One corrupt sum suspended an honest operator](bug-single-failure-blames-operator.md)
+- [A transient fault suspended an honest operator](bug-single-failure-blames-operator.md)
+- [`site run --once` dated `stored_kwh` at the next interval](bug-single-run-misdates-stored-energy.md)
+- [A site with a wrong clock ran remote load outside its booking](bug-site-clock-skew-runs-unbooked-load.md)
 - [A power loss could lose a site's new directories](bug-site-directories-not-synced.md)
 - [Hints of site shares stalled the leader of a full line](bug-site-hints-stall-leader.md)
 - [A new site share ignored earlier shifts](bug-site-share-ignores-earlier-shifts.md)
@@ -352,13 +376,17 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A slow apply_command made an admitted job late](bug-slow-apply-makes-admitted-job-late.md)
 - [A snapshot download collapsed on a slow link](bug-slow-link-stalls-snapshot-download.md)
 - [An operator's slow clock destroyed a site's token](bug-slow-operator-clock-destroys-token.md)
-- [A site with an old disk can use a lower model version](bug-slow-operator-clock-lowers-model-version.md)
-- [One slow clock caused a key generation in every round](bug-slow-operator-clock-rotates-keys.md)
+- [A site with an old disk used a lower model version](bug-slow-operator-clock-lowers-model-version.md)
+- [An operator with a slow clock forced key rotations](bug-slow-operator-clock-rotates-keys.md)
+- [Two slow readers blocked a gateway's model downloads](bug-slow-readers-block-model-downloads.md)
 - [A slow site clock left gaps between setpoints](bug-slow-site-clock-leaves-gaps.md)
+- [Barely used site shares hid an exhausted one from the hints](bug-small-shifts-hide-site-share.md)
 - [A follower's download stopped the leader's merges](bug-snapshot-download-stops-merging.md)
 - [A table sorted by local time swapped the autumn hours](bug-sorted-table-swaps-autumn-hour.md)
 - [The spent epsilon fell to 0 after a restart or restore](bug-spent-epsilon-falls-to-zero.md)
 - [An outdated authority reinstated a revoked key](bug-stale-authority-reports-in-force.md)
+- [A temporary refusal of the token ended a client's revocations](bug-stale-gateway-ends-revocations.md)
+- [A region stopped if a replica stalled during another one's planned stop](bug-stall-during-planned-stop.md)
 - [Read headers that name a start as interval starts](bug-start-header-read-as-end.md)
 - [Stated intervals were ignored](bug-stated-interval-is-ignored.md)
 - [`subscribe` refused an added region](bug-subscribe-refuses-added-region.md)
@@ -373,6 +401,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Refuse dates that may start with a two-digit year](bug-two-digit-year-guessed.md)
 - [Two models of one round could be certified with 16 to 18 holders](bug-two-models-above-15-holders.md)
 - [Before activation, a restart did not resume training after a forced recovery](bug-unactivated-recovery-strands-model.md)
+- [An interval whose apply_command failed stays booked (given up)](bug-unapplied-interval-stays-booked.md)
 - [An uncertain replacement stayed open for 60 s](bug-uncertain-replacement-stays-open.md)
 - [A forced recovery ended a shift whose replacement was refused](bug-uncommitted-replacement-ends-shift.md)
 - [A forced recovery billed a shift from an uncommitted vote](bug-uncommitted-vote-billed-early.md)
@@ -387,7 +416,8 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [The rolling upgrade test failed for four hours in every 36](bug-upgrade-test-time-of-day.md)
 - [The fault checker excused more than the faults explain](bug-weakened-checks.md)
 - [Every region of a route loses the same shift](bug-whole-route-loses-shift.md)
-- [A region stops if its leader fails while a wiped replica refills](bug-wipe-then-leader-loss-stops-region.md)
+- [A region stopped if its leader failed while a wiped replica refilled](bug-wipe-then-leader-loss-stops-region.md)
+- [A worker's replacement acknowledged a shift of the program's earlier run](bug-worker-acknowledges-inherited-shift.md)
 - [An ended worker's shift outside the home region was revoked unnoticed](bug-worker-region-has-no-subscriber.md)
 - [A worker's second replacement was refused](bug-worker-second-replacement-refused.md)
 - [With exactly 10 holders, a wrong public-key share stopped training for an epoch](bug-wrong-key-share-with-ten-holders.md)
