@@ -47,8 +47,8 @@ A second reviewer (a model) compared the changed tests with their earlier versio
 | Seed 34700059 reached no inherited hold, as in 0.3.0 already | `test_ending_of_a_restored_inherited_hold_is_settled_once` is a script that asserts its state |
 
 The planted recovery bugs last until their timeout has passed, so 20 s finds them as 3 s did.
-The script reaches an accepted and ended hold that still awaits a vote. After a recovery that vote is always yes, so the script
-still passes without the `was_accepted` condition in `stop_counting_votes`.
+The script reaches an accepted and ended hold that still awaits a vote. After a recovery that vote is always yes, so a second
+case calls `stop_counting_votes` directly. It fails without that subroutine's `was_accepted` condition.
 
 ## The default timers
 
@@ -60,3 +60,15 @@ still passes without the `was_accepted` condition in `stop_counting_votes`.
 
 Eight workers' clusters saturate the machine, so the tests that need timely answers run alone, after the others. That adds
 about 70 s. The deadline test subtracts the time for which a probe's synced writes stalled, since a shared host causes such stalls.
+
+## Review of the simulator's changes
+
+A third reviewer (a model) compared the simulator and its tests with release 0.3.0. No restored check showed a bug.
+
+| Gap | Repair |
+| --- | --- |
+| A simulated recovery kept the survivor's whole log, and now runs the product's truncation. Four random recoveries passed with a planted bug that drops every entry after the snapshot | Every recovery must keep the entries up to the highest commit index that the disk records, or all if it records none. `test_planted_truncation_of_a_committed_entry_is_caught` |
+| The export check 1 ms after the last vote preceded a committed response, and was skipped. In seed 0 it followed 1 of 41 acceptances within 2 ms | It also runs 1 ms after the response, for 47 of 47 |
+| `test_answer_follows_the_commit` had no planted bug | `test_answer_before_the_commit_is_caught` |
+| A fixture had stretched the silence in `test_second_replica_restarts_beside_a_silent_one` from 1 to 8 s | It runs with both |
+| A stall of a few seconds could fail two tests with 6 s tokens, the benchmark's shards, three commands with `--timeout 2s` and the caption tests' client | The first three tests run alone. The commands get 10 s and the client 30 s, with the same assertions |

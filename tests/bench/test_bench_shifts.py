@@ -159,6 +159,7 @@ def test_trace_replays_on_a_running_cluster(cluster: LocalCluster, tmp_path: Pat
     assert report["accepted_energy_ratio"] == 1
 
 
+@pytest.mark.exclusive
 def test_shards_merge_into_one_report(cluster: LocalCluster, tmp_path: Path) -> None:
     start_time = format_time(time.time() + 15)
 

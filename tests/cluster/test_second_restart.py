@@ -1,6 +1,7 @@
 """A real region restarts replicas while another stays down."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -34,14 +35,15 @@ def cluster(tmp_path_factory):
         yield running
 
 
-def test_second_replica_restarts_beside_a_silent_one(cluster):
+@pytest.mark.parametrize("silence_seconds", [1, 8])
+def test_second_replica_restarts_beside_a_silent_one(cluster, silence_seconds):
     leader = cluster.wait_for_leader(0)
     silent, follower = (name for name in REPLICAS if name != leader)
     with create_client(cluster.path) as client:
         cluster.pause_node(silent)
         shift = request_shift(client)
-        # This takes the status timeout, by when the leader has noticed the silence.
-        assert cluster.get_node_status(silent) == {}
+        with mock.patch("cerise.cluster.admin_client._TIMEOUT_SECONDS", silence_seconds):
+            assert cluster.get_node_status(silent) == {}
         cluster.restart_node(leader)
         cluster.kill_node(follower)
         cluster.start_node(follower)

@@ -158,10 +158,12 @@ def check_booking_through_renewals(site):
     assert datetime.fromisoformat(listed["expiry"]).timestamp() >= expiry
 
 
+@pytest.mark.exclusive
 def test_daemon_books_through_renewals_and_a_kill(cluster, tmp_path):
     check_booking_through_renewals(SiteProcess(cluster, tmp_path, 1))
 
 
+@pytest.mark.exclusive
 def test_site_recovers_from_an_operator_outage_and_from_a_revocation(cluster, tmp_path):
     site = SiteProcess(cluster, tmp_path, 2)
     with site.run_daemon():

@@ -52,6 +52,12 @@ class _Faults:
         grid.simulation.call_later(generator.choice([0.1, 0.3, 0.7]), self._heal_network)
         grid.simulation.call_later(generator.uniform(0, 0.2), self._end_shift, shift)
 
+    def handle_acceptance(self, shift):
+        """A committed response is sent after the first check that `handle_last_vote` schedules."""
+        if not self._grid.has_early_responses:
+            self.counts["committed_responses"] += 1
+            self._grid.simulation.call_later(0.001, self._check_export, shift)
+
     def _heal_network(self):
         self._is_faulty = False
         self._network.heal()
@@ -164,6 +170,7 @@ def run_random_scenario(seed, has_early_responses=True):
         grid.simulation.network.local_latency_seconds = (0.0005, 0.002)[seed // 2 % 2]
         faults = _Faults(grid)
         grid.handle_last_vote = faults.handle_last_vote
+        grid.handle_acceptance = faults.handle_acceptance
         generate_requests(grid, faults.end_seconds, is_flexible=seed % 4 >= 2)
         faults.cancel_undecided_shifts()
         # A forced recovery repeats events.

@@ -1,6 +1,7 @@
 """Several regions of real replicas in the simulator, with the checks that hold for any run."""
 
 import contextlib
+import sys
 from collections import Counter
 from functools import partial
 from operator import attrgetter
@@ -67,6 +68,8 @@ class SimulatedGrid:
         self.attesting_room = ControlRoom(self, "attesting-room") if has_attestations else None
         # Called with the source's state and a shift, as a leader appends the shift's last vote.
         self.handle_last_vote = (lambda _machine, _shift: None) if has_early_responses else None
+        # Called with a shift as its first `accepted` is sent.
+        self.handle_acceptance = lambda _shift: None
         self._recovered_regions = set()
         self._digests = {}
         self._settlement = SettlementChecker()
@@ -137,7 +140,9 @@ class SimulatedGrid:
         """Note the log time of each first `accepted`."""
         for id_low in responses["id_low"][responses["status"] == Status.ACCEPTED].tolist():
             shift = self.history.shifts[id_low]
-            shift.response_time_ms = shift.response_time_ms or replica.leader.get_time_ms()
+            if not shift.response_time_ms:
+                shift.response_time_ms = replica.leader.get_time_ms()
+                self.handle_acceptance(shift)
 
     def check_agreement(self, replica):
         """Compare the replica's state with that of the first replica to apply the same entry."""
@@ -169,7 +174,9 @@ class SimulatedGrid:
         # Answers that the lost log has already sent arrive before the recovery begins.
         self.simulation.run_for(4 * self.simulation.network.local_latency_seconds)
         survivor.restore_old_disk(old_disk)
+        old_records = _read_records(survivor)
         survivor.force_recover(decode_commit_record)
+        _check_truncation(old_records, survivor)
         survivor.start()
         group.checker.discard_entries_after(survivor.raft.state.log.base.log_index)
         for node in group.nodes:
@@ -250,6 +257,26 @@ class SimulatedGrid:
         )
         if self.attesting_room is not None:
             check_attestations(self.history.shifts, self.list_newest_machines())
+
+
+def _read_records(node):
+    """Return the records on the stopped node's disk, by log index."""
+    log = node.disk.load_log(sys.maxsize).log
+    records, _ = log.get_records(log.first_cached_index, sys.maxsize)
+    return dict(enumerate(records, log.first_cached_index))
+
+
+def _check_truncation(old_records, survivor):
+    """The other checks excuse whatever a recovery loses, also if the surviving disk had it."""
+    payloads = [record.payload for record in old_records.values() if record.payload]
+    commit_indexes = [x.commit_index for x in map(decode_commit_record, payloads) if x is not None]
+    records = _read_records(survivor)
+    # A log that ends before its snapshot restarts after it.
+    first_index = min(records, default=0)
+    last_index = max(commit_indexes or old_records, default=0)
+    for log_index, record in old_records.items():
+        if first_index <= log_index <= last_index:
+            assert records.get(log_index) == record, f"the recovery dropped entry {log_index}"
 
 
 def _has_corrupt_file(node):

@@ -131,7 +131,7 @@ def check_acceptance_is_applied_before_its_answer(grid):
         node.sync_seconds = 0.01
     shift = grid.request_shift(NORTH, SOUTH, 1)
     grid.simulation.run_until(lambda: shift.is_running)
-    assert len(grid.get_machine(NORTH).select_pending_shifts()) == 0
+    assert len(grid.get_machine(NORTH).select_pending_shifts()) == 0, "answered before its commit"
     statuses = view_records(export_shifts(grid).rows, SHIFT_DTYPE)["status"]
     assert statuses.tolist() == [Status.ACCEPTED], "an export lacks a shift"
 
@@ -229,6 +229,11 @@ def test_answer_follows_the_commit(check_case, active_version):
     check_case(SimulatedGrid(0, active_version=active_version))
 
 
+def test_answer_before_the_commit_is_caught():
+    with pytest.raises(AssertionError, match="answered before its commit"):
+        check_acceptance_is_applied_before_its_answer(SimulatedGrid(0, has_early_responses=True))
+
+
 def test_new_leader_refuses_a_shift_whose_participant_is_cut_off():
     grid = SimulatedGrid(0)
     shift = lose_votes(grid)
@@ -287,7 +292,10 @@ def test_forced_recovery_loses_only_a_replacement_that_no_peer_has_heard_of(
 @pytest.mark.parametrize("has_early_responses", [False, True])
 @pytest.mark.parametrize("seed", [0, 3, 4, 6])
 def test_promises_hold_when_last_votes_are_lost(seed, has_early_responses):
-    assert run_random_scenario(seed, has_early_responses)["last_votes"] > 0
+    counts = run_random_scenario(seed, has_early_responses)
+
+    assert counts["last_votes"] and counts["checked_exports"]
+    assert has_early_responses or counts["committed_responses"]
 
 
 def test_promises_hold_when_votes_are_deferred(monkeypatch):

@@ -1,12 +1,13 @@
 """An inherited hold is settled, and each feed has each of its events once and in order."""
 
+import numba
 import pytest
 from msgspec.structs import replace
 
 from cerise.protocol.codes import Kind, Status
 from cerise.protocol.control import ReadEvents, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE, view_records
-from cerise.reservations.kernels.inheritance import inherit_holds
+from cerise.reservations.kernels.inheritance import inherit_holds, stop_counting_votes
 from cerise.reservations.queries.jobs import create_job
 from tests.reservations.exports import check_totals, read_export
 from tests.reservations.recovery import force_recovery, recover_without_loss, resend_records
@@ -114,7 +115,13 @@ def test_recovered_participant_repeats_the_power_that_it_granted():
         assert read_export(region.machine)[request["id_low"].item()].status == Status.REVOKED
 
 
-def test_ending_of_a_restored_inherited_hold_is_settled_once():
+@numba.njit
+def stop_counting_votes_of_first_row(state):
+    stop_counting_votes(state, state.table.rows[0])
+
+
+@pytest.mark.parametrize("stops_counting_votes", [False, True])
+def test_ending_of_a_restored_inherited_hold_is_settled_once(stops_counting_votes):
     """A report adds the acceptance to an ended hold, whose last vote follows a snapshot."""
     grid = ScriptedGrid()
     north, _, south = grid.regions
@@ -132,6 +139,9 @@ def test_ending_of_a_restored_inherited_hold_is_settled_once():
     call = ReadEvents(filter=ShiftFilter(), cursor=0)
     first_page = create_job(north.machine, call)()
 
+    if stops_counting_votes:
+        # The last vote of this script is a yes, which does not call the subroutine.
+        stop_counting_votes_of_first_row(north.machine.arrays)
     resend_records(grid)
 
     second_page = create_job(north.machine, replace(call, cursor=first_page.next_cursor))()

@@ -7,6 +7,7 @@ from cerise.protocol.control import ListShifts, SetLimit
 from cerise.protocol.records import SHIFT_DTYPE, view_records
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.line_service import serve_change
+from cerise.reservations.state.batch import decode_commit_record
 from tests.reservations.exports import read_export
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
 from tests.reservations.support import (
@@ -144,6 +145,21 @@ def test_every_disk_keeps_a_decision_that_is_50_ms_old(grid, slot):
     recover_north(grid, survivor)
 
     assert grid.get_machine(NORTH).get_register("refused_count") == 1
+
+
+def test_planted_truncation_of_a_committed_entry_is_caught(grid):
+    def decode_lower_index(payload):
+        record = decode_commit_record(payload)
+        return record._replace(commit_index=record.commit_index - 1)
+
+    request_running_shift(grid)
+    grid.simulation.run_for(0.2)
+    survivor = grid.groups[NORTH].get_leader()
+    force_recover = survivor.force_recover
+    survivor.force_recover = lambda _decoder: force_recover(decode_lower_index)
+
+    with pytest.raises(AssertionError, match="the recovery dropped entry"):
+        recover_north(grid, survivor)
 
 
 def stop_other_follower(grid):
