@@ -7,6 +7,6 @@
 - **Failed attempt.** Dropping the entries' log time too left an isolated region without a confirmed clock, if the last committed entry had no time. An empty entry now keeps it.
 - **Rejected on paper.** Another merge rule would have to remove an ending from rows, totals and the event feed, and cannot work if no peer has the refusal. A commit index in the end marker would be missing from backups.
 - **Cost.** An integer in each entry, and at most one empty entry for each 10 ms in a region with little traffic. A recovery also loses the entries that committed just before the disk's last write. Their shifts come back from the other regions, or are revoked and hold their lines.
-- **Open.** A disk or backup from before version 5 has no commit index, so it is applied whole. The old shift then reads `replaced`, and holds its lines until its site acknowledges. See the expected failures in `tests/reservations/test_uncommitted_entries.py`.
+- **Older disks.** A disk or backup from before version 5 has no commit index, so it is applied whole. Its endings are [verified by the rebuild](bug-uncommitted-ending-of-older-disk.md).
 - **A replaced test.** `test_new_leader_with_a_backlog_refuses_nothing` drew sync times of 40 to 160 ms, which can add up to more than the failover timeout of 450 ms. It failed 12 of 300 seeds without the added entries and 16 with them, and now failed its own. It uses their mean of 100 ms and ten seeds instead.
 - **Tests.** `tests/reservations/simulation/test_uncommitted_suffix.py` and `tests/reservations/test_commit_records.py`.

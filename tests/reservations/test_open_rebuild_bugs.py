@@ -16,7 +16,6 @@ from tests.reservations.test_several_recoveries import is_rebuilding
 from tests.reservations.test_uncommitted_entries import Survivor, collect_votes
 
 
-@mark_known_issue("KR8: a participant takes a repeated ending for one that it has counted")
 def test_participant_counts_an_undelivered_ending_that_a_rebuild_repeats():
     grid = ScriptedGrid()
     north, central, _ = grid.regions
@@ -27,6 +26,42 @@ def test_participant_counts_an_undelivered_ending_that_a_rebuild_repeats():
     expected = read_totals(north.machine, direction=CENTRAL_TO_SOUTH)
 
     recover_without_loss(grid, north)
+
+    assert read_totals(central.machine, direction=CENTRAL_TO_SOUTH) == expected
+
+
+def test_participant_counts_an_ending_whose_resend_arrives_after_retention():
+    grid = ScriptedGrid()
+    north, central, _ = grid.regions
+    north.submit(book_running_shift(grid, is_commit_delivered=True), Kind.CANCEL)
+    expected = read_totals(north.machine, direction=CENTRAL_TO_SOUTH)
+    force_recovery(north, north.take_snapshot())
+    resend_records(grid, excluded=[central])
+    for _ in range(12):
+        advance_days(grid, 1)
+
+    resend_records(grid)
+
+    for _ in range(2):
+        for region in grid.regions:
+            assert read_totals(region.machine, direction=CENTRAL_TO_SOUTH) == expected
+            region.restore_snapshot(region.take_snapshot())
+        recover_without_loss(grid, north)
+
+
+@mark_known_issue("KR8: a source with unverified endings sends no totals")
+def test_participant_counts_an_undelivered_ending_of_a_version_4_disk():
+    grid = ScriptedGrid()
+    north, central, _ = grid.regions
+    north.submit(book_running_shift(grid, is_commit_delivered=True), Kind.CANCEL)
+    grid.exchange_messages(excluded=[central])
+    for _ in range(12):
+        advance_days(grid, 1)
+    with Survivor(north) as survivor:
+        expected = read_totals(north.machine, direction=CENTRAL_TO_SOUTH)
+
+    survivor.force_recovery()
+    resend_records(grid)
 
     assert read_totals(central.machine, direction=CENTRAL_TO_SOUTH) == expected
 

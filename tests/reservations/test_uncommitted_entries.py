@@ -3,9 +3,15 @@
 That takes a disk from before cluster version 5, whose entries record no commit index.
 """
 
+from unittest.mock import patch
+
+import numpy as np
 import pytest
 
 from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.control import ReadEvents, ShiftFilter
+from cerise.protocol.records import SHIFT_DTYPE
+from cerise.reservations.queries.jobs import create_job
 from tests.reservations.exports import check_totals, read_export
 from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
@@ -30,6 +36,8 @@ class Survivor:
         return self
 
     def __exit__(self, *_):
+        with patch("tests.reservations.scripted.FORMAT_VERSION", 4):
+            self._region.commit()
         self._snapshot = self._region.take_snapshot()
         self._contents = dict(self._region.files.contents)
         self._region.restore_snapshot(self._committed)
@@ -213,7 +221,6 @@ def test_uncommitted_acceptance_of_a_refused_shift_is_not_settled(is_cancelled):
     assert grid.count_open_shifts() == 0
 
 
-@pytest.mark.xfail(reason="the earlier ending wins", raises=AssertionError, strict=True)
 def test_committed_time_replaces_that_of_an_uncommitted_cancellation():
     grid = ScriptedGrid()
     north, _, south = grid.regions
@@ -230,7 +237,6 @@ def test_committed_time_replaces_that_of_an_uncommitted_cancellation():
     assert read_export(north.machine) == expected
 
 
-@pytest.mark.xfail(reason="no merge removes an ending", raises=AssertionError, strict=True)
 def test_uncommitted_acceptance_of_a_refused_replacement_keeps_the_old_shift():
     grid = ScriptedGrid()
     north, _, south = grid.regions
@@ -246,3 +252,112 @@ def test_uncommitted_acceptance_of_a_refused_replacement_keeps_the_old_shift():
     resend_records(grid)
 
     assert north.get_status(base) == Status.ACCEPTED
+
+
+@pytest.mark.xfail(reason="version 4 removes no ending", raises=AssertionError, strict=True)
+def test_version_4_rebuild_keeps_the_base_of_a_refused_replacement():
+    with patch("tests.reservations.scripted.FORMAT_VERSION", 4):
+        test_uncommitted_acceptance_of_a_refused_replacement_keeps_the_old_shift()
+
+
+def check_agreement(grid, request):
+    assert grid.count_open_shifts() == 0
+    shift_id = request["id_low"].item()
+    expected = read_export(grid.regions[0].machine)[shift_id]
+    for region in grid.regions * 2:
+        assert read_export(region.machine)[shift_id] == expected
+        page = create_job(region.machine, ReadEvents(filter=ShiftFilter(), cursor=0))()
+        events = np.frombuffer(page.rows, SHIFT_DTYPE)
+        if expected.status == Status.ACCEPTED:
+            assert not events[events["id_low"] == shift_id]["ended_timestamp"].any()
+        check_totals(region.machine)
+        region.restore_snapshot(region.take_snapshot())
+
+
+@pytest.mark.parametrize("lost_request", [None, Kind.CANCEL, Kind.RESERVE])
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_withdrawn_replacement_leaves_the_committed_settlement(lost_request, is_interrupted):
+    grid = ScriptedGrid()
+    north, central, south = grid.regions
+    window = {"start_interval": START_INTERVAL, "interval_count": 6}
+    base = grid.book_shift(north, south, 300_000, **window)
+    replacement = grid.create_request(SOUTH, 1000, replaces=base, **window)
+    north.submit(replacement)
+    with Survivor(north) as survivor:
+        collect_votes(grid)
+    north.time_out(replacement)
+    grid.exchange_messages()
+    grid.time_ms += 60_000
+    if lost_request == Kind.RESERVE:
+        grid.book_shift(north, central, 2000, replaces=base, **window)
+    if lost_request is not None:
+        grid.decide(north, base, Kind.CANCEL)
+    base_id = base["id_low"].item()
+    expected = read_export(north.machine)[base_id], list_reserved_kw(grid)
+    north.revocations.clear()
+
+    survivor.force_recovery()
+    assert north.submit(base, Kind.CANCEL)["reason"] == Reason.REBUILDING
+    if is_interrupted:
+        resend_records(grid, excluded=[south])
+        force_recovery(north, north.take_snapshot())
+
+    for _ in range(2):
+        resend_records(grid)
+        grid.decide(north, replacement, Kind.ACKNOWLEDGE_REVOCATION)
+        check_agreement(grid, base)
+        assert (read_export(north.machine)[base_id], list_reserved_kw(grid)) == expected
+        force_recovery(north, north.take_snapshot())
+    if lost_request is None:
+        assert base_id not in [revocation["id_low"] for revocation in north.revocations]
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+@pytest.mark.parametrize("is_reported", [False, True])
+@pytest.mark.parametrize("is_transit_recovered", [False, True])
+def test_uncontradicted_ending_reaches_every_region(is_replaced, is_reported, is_transit_recovered):
+    grid = ScriptedGrid()
+    north, central, south = grid.regions
+    central_backup = central.take_snapshot()
+    base = grid.book_shift(north, south, 300_000)
+    with Survivor(north) as survivor:
+        if is_replaced:
+            north.submit(grid.create_request(SOUTH, 1000, replaces=base))
+            collect_votes(grid)
+        else:
+            north.submit(base, Kind.CANCEL)
+        if is_reported:
+            north.send_to(south)
+        expected = read_export(north.machine)[base["id_low"].item()]
+    grid.time_ms += 60_000
+
+    survivor.force_recovery()
+    if is_transit_recovered:
+        force_recovery(central, central_backup)
+    resend_records(grid)
+
+    status = Status.REVOKED if is_replaced else Status.CANCELLED
+    assert read_export(central.machine)[base["id_low"].item()] == expected._replace(status=status)
+    if is_replaced:
+        grid.decide(north, base, Kind.ACKNOWLEDGE_REVOCATION)
+    check_agreement(grid, base)
+
+
+def test_activation_finishes_a_cancellation_that_a_version_4_rebuild_left_without_a_route():
+    with patch("tests.reservations.scripted.FORMAT_VERSION", 4):
+        grid = ScriptedGrid()
+        north, _, south = grid.regions
+        request = grid.create_request(SOUTH, 300_000)
+        with Survivor(north) as survivor:
+            north.submit(request, Kind.CANCEL)
+        grid.decide(north, request)
+        survivor.force_recovery()
+        resend_records(grid)
+        assert north.get_status(request) == Status.CANCELLING
+
+    grid.exchange_messages()
+
+    response = north.submit(request, Kind.LOOKUP)
+    assert response[["status", "destination"]].item() == (Status.CANCELLED, south.index)
+    assert not any(list_reserved_kw(grid))
+    check_agreement(grid, request)

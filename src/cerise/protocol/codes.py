@@ -43,6 +43,7 @@ class Kind(IntEnum):
     # The shift is accepted, or revoked and unacknowledged. An unknown one is booked if it fits.
     RESTORE = 36
     # To every region, after a forced recovery: end this replaced shift, and report it if known.
+    # With Reason.NONE, cancel it instead.
     REPLACED = 37
     # An attestation record, for the event feed.
     ATTESTATION = 38

@@ -63,13 +63,15 @@ REGISTERS_DTYPE = np.dtype(
         ("deletion_lag_end_ms", "<i8"),
         # The region's own shifts that have a `missing_vote_mask`.
         ("inherited_count", "<i8"),
-        # The registers of version 5 have one bit for each peer (`markers.py`).
+        # The masks of version 5 have one bit for each peer (`markers.py`).
         # Its REPORTS_FINISHED has not arrived.
         ("unreported_mask", "<i8"),
         # It was sent REPORTS_FINISHED, but not yet RESEND_FINISHED.
         ("unfinished_mask", "<i8"),
         # It was added after a rebuild, perhaps for the second time, and has not finished resending.
         ("added_mask", "<i8"),
+        # While a disk from before version 5 is rebuilt, its last timestamp. Otherwise 0.
+        ("unverified_timestamp", "<i8"),
     ]
 )
 VERSION_4_REGISTER_COUNT = REGISTERS_DTYPE.fields["unreported_mask"][1] // 8  # type: ignore[index]

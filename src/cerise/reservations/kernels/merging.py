@@ -64,6 +64,7 @@ def read_outcome(state: State, peer: int, message: Record) -> Outcome:
     record, terms = view_as_outcome(message), state.outboxes.received_terms[peer]
     is_released = record.kind == Kind.RELEASE or record.kind == Kind.REPORT_RELEASE
     # A cancellation releases the shift when it ends it.
+    is_released |= record.kind == Kind.REPLACED and record.reason == Reason.NONE
     default_offset = max(record.ending_offset_ms + 0, 1) if is_released else NO_RELEASE_OFFSET
     return Outcome(
         record.acceptance_offset_ms + 0,
@@ -127,7 +128,8 @@ def adopt_booking(state: State, shift: Record, peer: int, message: Record) -> bo
     has changed.
     """
     is_refused = shift.status == Status.REFUSED
-    if state.registers[0].entry_version < CLUSTER_VERSION_5 or was_accepted(shift):
+    has_accepted_booking = was_accepted(shift) and shift.power_kw != 0
+    if state.registers[0].entry_version < CLUSTER_VERSION_5 or has_accepted_booking:
         return False
     if not (is_refused or _has_other_booking(shift, message)):
         return False

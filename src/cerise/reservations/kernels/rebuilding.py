@@ -9,7 +9,7 @@ from typing import Any
 
 from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
-from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.capacity import CheckResult
 from cerise.reservations.kernels.effects import (
@@ -25,10 +25,16 @@ from cerise.reservations.kernels.effects import (
     start_message,
     view_as_outcome,
 )
-from cerise.reservations.kernels.layout import State
+from cerise.reservations.kernels.layout import Key, State
 from cerise.reservations.kernels.ledger import set_status
 from cerise.reservations.kernels.markers import get_restoring_mask
-from cerise.reservations.kernels.memory import Record, clear_record, copy_prefix, get_address
+from cerise.reservations.kernels.memory import (
+    Record,
+    clear_record,
+    copy_prefix,
+    create_record_cast,
+    get_address,
+)
 from cerise.reservations.kernels.merging import (
     Outcome,
     adopt_booking,
@@ -42,6 +48,7 @@ from cerise.reservations.kernels.replacement import load_base
 from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
     find_hop,
+    get_id_time_ms,
     has_waiter,
     is_holding,
     is_in_doubt,
@@ -49,9 +56,21 @@ from cerise.reservations.kernels.shifts import (
     is_replacement,
     was_accepted,
 )
-from cerise.reservations.kernels.source_times import get_acceptance_offset, get_replacement_offset
+from cerise.reservations.kernels.source_times import (
+    get_acceptance_offset,
+    get_ending_offset,
+    get_replacement_offset,
+)
 from cerise.reservations.kernels.table import StoreCall, call_store, find_live_row, load_row
-from cerise.reservations.records import ATTESTATION_STATUS, NO_RELEASE_OFFSET
+from cerise.reservations.kernels.unverified_endings import (
+    has_unverified_ending,
+    send_without_ending,
+    verify_ending,
+    withdraw_ending,
+)
+from cerise.reservations.records import ATTESTATION_STATUS, NO_RELEASE_OFFSET, TOTAL_MESSAGE_DTYPE
+
+_view_as_total = create_record_cast(TOTAL_MESSAGE_DTYPE)
 
 
 @compile_loop_kernel
@@ -61,6 +80,30 @@ def revoke_undecided_shifts(state: State, keys: Records) -> None:
         shift = state.table.rows[find_live_row(state.table, key, key.source)]
         if is_in_doubt(shift) or state.registers[0].entry_version < CLUSTER_VERSION_5:
             revoke_shift(state, shift, Reason.REGION_RECOVERED.value)
+
+
+@compile_loop_kernel
+def send_unverified_endings(state: State, rows: Records) -> None:
+    """Send those unverified endings of `rows` that no report has contradicted."""
+    for shift in rows:
+        if has_unverified_ending(state, shift):
+            repeat_to_participants(state, shift)
+
+
+@compile_loop_kernel
+def broadcast_routeless_cancellations(state: State, keys: Records) -> None:
+    """Have the peers release and report each CANCELLING shift of `keys` that has no booking.
+
+    A rebuild before cluster version 5 adds a reported acceptance to a tombstone, but no route.
+    """
+    for key in keys:
+        shift = state.table.rows[find_live_row(state.table, key, key.source)]
+        if shift.power_kw == 0:
+            shift_key = Key(shift.id_high, shift.id_low, shift.site_key)
+            _broadcast_ending(state, shift_key, Reason.NONE.value, get_ending_offset(shift))
+            if get_id_time_ms(shift) // INTERVAL_MS < state.registers[0].retention_floor_interval:
+                # The peers may have forgotten it.
+                set_status(state, shift, Status.CANCELLED.value, 0)
 
 
 @compile_subroutine
@@ -76,7 +119,9 @@ def _send_outcome(state: State, participant: int, shift: Record) -> None:
         kind = Kind.ATTESTATION.value
     else:
         is_revoked = shift.status == Status.REVOKED and tracks_releases(state)
-        if is_revoked or was_accepted(shift) or not is_holding(shift):
+        if has_unverified_ending(state, shift):
+            send_without_ending(state, participant, shift)
+        elif is_revoked or was_accepted(shift) or not is_holding(shift):
             repeat_outcome(state, participant, shift)
         return
     send_shift(state, participant, shift, kind)
@@ -150,6 +195,7 @@ def apply_report(state: State, participant: int, report: Record) -> None:
     is_adopted = (is_rebuilding or outcome.acceptance_offset_ms != 0) and adopt_booking(
         state, shift, participant, report
     )
+    verify_ending(state, shift, outcome.ending_offset_ms)
     has_changed = _merge_at_source(state, shift, outcome, had_waiter)
     if is_adopted and not has_changed and shift.ended_timestamp != 0:
         _publish_outcome(state, shift, had_waiter, shift.status == Status.REVOKED)
@@ -199,14 +245,35 @@ def _publish_outcome(state: State, shift: Record, had_waiter: bool, was_revoked:
 
 
 @compile_subroutine
+def _was_refused(state: State, shift: Record) -> Any:
+    """Return whether the accepted `shift` has the ending of `revoke_refused_shift`."""
+    return (
+        state.registers[0].entry_version >= CLUSTER_VERSION_5
+        and shift.reason == Reason.REGION_RECOVERED
+        and get_ending_offset(shift) == get_acceptance_offset(shift)
+    )
+
+
+@compile_subroutine
 def _restore_replacement(state: State, replacement: Record) -> None:
     """End the base of an accepted replacement. The base's route may not have heard of it."""
     region, ending_offset = state.registers[0].region, get_replacement_offset(replacement)
     base_index = load_base(state, replacement, region)
-    if base_index >= 0:
+    if _was_refused(state, replacement):
+        if base_index >= 0:
+            base = state.table.rows[base_index]
+            is_replaced = base.reason == Reason.REPLACED and has_unverified_ending(state, base)
+            if is_replaced and get_ending_offset(base) == ending_offset:
+                withdraw_ending(state, base)
+    elif base_index >= 0:
         base = state.table.rows[base_index]
+        had_waiter = has_waiter(base)
+        is_replaced = base.reason == Reason.REPLACED and has_unverified_ending(state, base)
+        if is_replaced and get_ending_offset(base) < ending_offset:
+            # No shift is replaced twice, so the earlier replacement never committed.
+            withdraw_ending(state, base)
         outcome = Outcome(0, ending_offset, Reason.REPLACED.value, 0, False, 0, NO_RELEASE_OFFSET)
-        _merge_at_source(state, base, outcome, has_waiter(base))
+        _merge_at_source(state, base, outcome, had_waiter)
     else:
         _broadcast_replacement(state, replacement)
 
@@ -214,25 +281,32 @@ def _restore_replacement(state: State, replacement: Record) -> None:
 @compile_cold_subroutine
 def _broadcast_replacement(state: State, replacement: Record) -> None:
     """Have every region that stores the base of `replacement` end it and report it."""
-    ending_offset = get_replacement_offset(replacement)
+    key = Key(replacement.replaced_id_high, replacement.replaced_id_low, replacement.site_key)
+    _broadcast_ending(state, key, Reason.REPLACED.value, get_replacement_offset(replacement))
+
+
+@compile_cold_subroutine
+def _broadcast_ending(state: State, key: Key, reason: int, ending_offset: Any) -> None:
     for peer in range(len(state.outboxes.streams)):
         if peer != state.registers[0].region:
             message = start_message(state, peer)
             clear_record(message)
-            message.id_high = replacement.replaced_id_high
-            message.id_low = replacement.replaced_id_low
-            message.site_key = replacement.site_key
+            message.id_high = key.id_high
+            message.id_low = key.id_low
+            message.site_key = key.site_key
             message.kind = Kind.REPLACED.value
-            message.reason = Reason.REPLACED.value
+            message.reason = reason
             view_as_outcome(message).ending_offset_ms = ending_offset
             finish_message(state, peer, message)
 
 
 @compile_cold_subroutine
 def apply_replaced(state: State, source: int, message: Record) -> None:
-    """End a shift whose replacement its source had lost, and report it again."""
+    """End a shift whose replacement or booking its source had lost, and report it again."""
     row_index, outcome = load_row(state, message, source), read_outcome(state, source, message)
-    if row_index >= 0 and merge_outcome(state, state.table.rows[row_index], outcome):
+    if row_index < 0:
+        return
+    if merge_outcome(state, state.table.rows[row_index], outcome) or outcome.is_released:
         resend_as_participant(state, source, message)
 
 
@@ -259,9 +333,17 @@ def resend_totals(state: State, peer: int, messages: Records) -> None:
 
 @compile_cold_subroutine
 def import_total(state: State, peer: int, message: Record) -> None:
-    """Keep the total of a route that `peer` is on, if this region may have lost its own."""
-    importers = state.routing.importers
+    """Keep the total of a route that `peer` is on, if this region's own may be incomplete."""
+    registers, importers = state.registers[0], state.routing.importers
     is_source = importers[message.route[0] ^ 1] == peer
     is_on_route = is_source or find_hop(importers, message.route, peer) >= 0
-    if is_on_route and get_restoring_mask(state) >> peer & 1:
+    is_needed = is_on_route and get_restoring_mask(state) >> peer & 1 != 0
+    if registers.entry_version >= CLUSTER_VERSION_5:
+        # The reset of the source's stream may have dropped the ending of a forgotten shift.
+        is_resending = is_source and registers.unreported_mask >> peer & 1 != 0
+        interval = _view_as_total(message).interval
+        is_needed = (is_needed and interval < registers.current_interval) or (
+            is_resending and interval + 1 < registers.retention_floor_interval
+        )
+    if is_needed:
         call_store(state.table, StoreCall.IMPORT_TOTAL.value, get_address(message))

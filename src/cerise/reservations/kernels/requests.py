@@ -52,6 +52,7 @@ from cerise.reservations.kernels.terms import (
     is_retry,
     record_terms,
 )
+from cerise.reservations.kernels.unverified_endings import has_unverified_ending
 
 
 @compile_loop_kernel
@@ -118,7 +119,9 @@ def _apply_to_known_shift(state: State, request: Record, shift: Record) -> None:
     has_ended = get_end_interval(shift) <= state.registers[0].current_interval
     reason = shift.reason
     if is_unacknowledged(shift):
-        if request.kind == Kind.CANCEL or request.kind == Kind.ACKNOWLEDGE_REVOCATION:
+        is_stopped = request.kind == Kind.CANCEL or request.kind == Kind.ACKNOWLEDGE_REVOCATION
+        # While a report may still undo the replacement, the response is REBUILDING.
+        if is_stopped and not (reason == Reason.REPLACED and has_unverified_ending(state, shift)):
             complete_revocation(state, shift)
     elif request.kind == Kind.CANCEL:
         if shift.status == Status.ACCEPTED and has_ended:

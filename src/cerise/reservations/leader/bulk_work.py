@@ -9,6 +9,7 @@ from collections.abc import Callable
 import numpy as np
 from msgspec.structs import replace
 
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import (
     Records,
@@ -16,7 +17,7 @@ from cerise.protocol.records import (
     view_bytes,
 )
 from cerise.reservations.host import ReplicaHost
-from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
+from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK, Selection
 from cerise.reservations.leader.curtailment import create_curtailment_scan
 from cerise.reservations.records import (
     KEY_DTYPE,
@@ -143,11 +144,15 @@ class BulkWork:
     def _resend_totals(self, peer: int, epochs: tuple[int, int], start_interval: int) -> None:
         machine = self._machine
         # Only a region that has had a forced recovery can lack totals.
-        end_interval = machine.get_register("current_interval") if epochs[0] > 0 else 0
+        lost_end_interval = machine.get_register("current_interval") if epochs[0] > 0 else 0
+        # Any participant can lack an ending, and forget its shift before this resend arrives.
+        sends_own_totals = machine.log_version >= CLUSTER_VERSION_5
+        sends_own_totals &= machine.get_register("unverified_timestamp") == 0
+        end_interval = MAX_INTEGER if sends_own_totals else lost_end_interval
         view = machine.store.create_totals_view(
             Selection(start_interval=start_interval, end_interval=end_interval)
         )
-        floor_interval = machine.get_register("retention_floor_interval")
+        region, floor_interval = machine.region, machine.get_register("retention_floor_interval")
         directions = [
             index for index, item in enumerate(machine.configuration.directions) if peer in item[:2]
         ]
@@ -155,7 +160,8 @@ class BulkWork:
         def scan() -> list[Directive]:
             totals, next_interval = next(view.iterate_ranges())
             self._resend_positions[peer] = (epochs, next_interval)
-            shared = totals.compress(np.isin(totals["route"], directions).any(axis=1))
+            is_sent = (totals["interval"] < lost_end_interval) | (totals["source"] == region)
+            shared = totals.compress(is_sent & np.isin(totals["route"], directions).any(axis=1))
             messages = convert_totals(resolve_imports(shared), TOTAL_MESSAGE_DTYPE)
             messages["kind"] = Kind.TOTAL
             messages["has_rows"] = messages["interval"] + 1 >= floor_interval

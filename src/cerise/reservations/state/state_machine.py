@@ -42,7 +42,12 @@ from cerise.reservations.kernels.layout import (
 )
 from cerise.reservations.kernels.markers import send_change_markers, send_final_markers
 from cerise.reservations.kernels.messages import apply_messages, receive_messages
-from cerise.reservations.kernels.rebuilding import resend_totals, revoke_undecided_shifts
+from cerise.reservations.kernels.rebuilding import (
+    broadcast_routeless_cancellations,
+    resend_totals,
+    revoke_undecided_shifts,
+    send_unverified_endings,
+)
 from cerise.reservations.kernels.requests import apply_requests
 from cerise.reservations.kernels.residency import load_stored_rows
 from cerise.reservations.kernels.scanning import Selection
@@ -188,7 +193,10 @@ class StateMachine:
 
     def select_pending_shifts(self) -> Records:
         """Return a copy of the region's own undecided shifts."""
-        selection = Selection(source=self.region, status_mask=1 << Status.PENDING)
+        return self._select_own_shifts(1 << Status.PENDING)
+
+    def _select_own_shifts(self, status_mask: int) -> Records:
+        selection = Selection(source=self.region, status_mask=status_mask)
         return select_rows(self.store.live_rows, selection)
 
     def freeze_table(self, operation_count: int) -> FrozenTable:
@@ -226,7 +234,9 @@ class StateMachine:
         # The batch's own version does not tell which release the previous leader ran.
         inherits_holds = batch.starts_term and self.permits_early_responses
         first_counted_interval = self._get_first_counted_interval()
-        if self.get_register("entry_version") < CLUSTER_VERSION_5 <= batch.format_version:
+        previous_timestamp = self.get_register("timestamp")
+        starts_version_5 = self.log_version < CLUSTER_VERSION_5 <= batch.format_version
+        if starts_version_5:
             self._set_register("unreported_mask", self.get_register("rebuilding_mask"))
         self._set_register("entry_version", batch.format_version)
         if batch.configuration is not None:
@@ -246,7 +256,7 @@ class StateMachine:
         has_new_epoch = batch.epoch > self.streams.epochs[self.region]
         is_rebuilding = has_new_epoch or self.get_register("rebuilding_mask") != 0
         is_restoring = is_rebuilding or self.get_register("added_mask") != 0
-        if is_restoring:
+        if is_restoring or starts_version_5:
             # The end of the rebuild revokes undecided shifts, those of this batch included.
             operation_count += operation_count + min(
                 self.get_register("open_count"), len(self.store.live_rows)
@@ -255,6 +265,10 @@ class StateMachine:
             self._reserve_capacity(operation_count)
         if has_new_epoch:
             self._start_rebuilding(batch.epoch, previous_interval)
+        if starts_version_5:
+            self._set_register("unverified_timestamp", previous_timestamp if has_new_epoch else 0)
+            rows = sort_current_rows(self._select_own_shifts(1 << Status.CANCELLING))
+            broadcast_routeless_cancellations(self.arrays, rows)
         if batch.is_rolled_back:
             self.streams.halt_all_streams()
         self._set_register("unreachable_mask", batch.unreachable_mask)
@@ -271,6 +285,7 @@ class StateMachine:
                 self._apply_chunk(chunk, batch.deferred_sequences.get(chunk.sender))
             if is_rebuilding and self.get_register("rebuilding_mask") == 0:
                 close_loss(self.registers)
+                self._send_unverified_endings()
                 self._revoke_undecided_shifts()
             elif is_restoring and self._has_final_report(unreported_mask):
                 self._revoke_undecided_shifts()
@@ -358,6 +373,12 @@ class StateMachine:
     def _revoke_undecided_shifts(self) -> None:
         # The order of the live rows differs between replicas, and would show in the timestamps.
         revoke_undecided_shifts(self.arrays, sort_current_rows(self.select_pending_shifts()))
+
+    def _send_unverified_endings(self) -> None:
+        if self.get_register("unverified_timestamp") != 0:
+            rows = self._select_own_shifts(1 << Status.CANCELLING | 1 << Status.REVOKED)
+            send_unverified_endings(self.arrays, sort_current_rows(rows))
+            self._set_register("unverified_timestamp", 0)
 
     def _restart_stream(self, peer: int) -> None:
         self.streams.reset_stream(peer)

@@ -30,7 +30,7 @@ class TableRecords(NamedTuple):
     rows: Records
     # Copies of rows from before a forced recovery replaced their ending by an earlier one.
     superseded_rows: Records
-    # The totals that other regions have sent after this region's forced recovery.
+    # The totals that other regions have sent after a forced recovery.
     total_messages: Records
     # Copies of rows from before a forced recovery replaced their acceptance by a later one.
     superseded_acceptances: Records

@@ -52,7 +52,7 @@ TOTAL_DTYPE = np.dtype(
         ("source", "u1"),
         ("destination", "u1"),
         ("operator_index", "<u2"),
-        # 1 for another region's total, which it has sent after this region's forced recovery.
+        # 1 for another region's total, which it has sent after a forced recovery.
         ("is_imported", "u1"),
         # Reason.NONE for the total of all accepted shifts, or the reason of revoked ones.
         ("reason", "u1"),

@@ -1,0 +1,73 @@
+"""The endings on a recovered disk from before cluster version 5, which may not have committed.
+
+The source sends such an ending to no participant until one reports it, or the rebuild ends. Until
+then no other region has it, so the source can still withdraw it.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from cerise.jit import compile_cold_subroutine, compile_subroutine
+from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
+from cerise.reservations.kernels.effects import repeat_to_participants, send_shift
+from cerise.reservations.kernels.layout import State
+from cerise.reservations.kernels.ledger import set_status
+from cerise.reservations.kernels.memory import Record, get_address
+from cerise.reservations.kernels.shifts import (
+    get_attested_mask,
+    is_inherited,
+    is_unacknowledged,
+    set_limiting_line,
+    was_accepted,
+)
+from cerise.reservations.kernels.source_times import get_acceptance_offset, get_ending_offset
+from cerise.reservations.kernels.table import StoreCall, call_store
+
+
+@compile_subroutine
+def has_unverified_ending(state: State, shift: Record) -> Any:
+    """Return whether the source's `shift` has an open ending that no participant has reported."""
+    if not 0 < np.int64(shift.ended_timestamp) <= state.registers[0].unverified_timestamp:
+        return False
+    is_revoking = is_unacknowledged(shift) and get_attested_mask(shift) == 0
+    return (
+        (is_revoking or shift.status == Status.CANCELLING)
+        and shift.ending_offset_ms == 0
+        and was_accepted(shift)
+        and not is_inherited(shift)
+    )
+
+
+@compile_cold_subroutine
+def send_without_ending(state: State, participant: int, shift: Record) -> None:
+    """Send only the acceptance, so that a `participant` that lost `shift` holds its line."""
+    ended_timestamp, reason = shift.ended_timestamp, shift.reason
+    shift.ended_timestamp, shift.reason = 0, Reason.NONE.value
+    send_shift(state, participant, shift, Kind.RESTORE.value)
+    shift.ended_timestamp, shift.reason = ended_timestamp, reason
+
+
+@compile_cold_subroutine
+def withdraw_ending(state: State, shift: Record) -> None:
+    """Make a shift with an unverified ending ACCEPTED again."""
+    # The acceptance gets a new timestamp, by which this copy supersedes the sealed ones.
+    call_store(state.table, StoreCall.RECORD_SUPERSEDED_ACCEPTANCE.value, get_address(shift))
+    shift.acceptance_offset_ms = get_acceptance_offset(shift)
+    shift.ended_timestamp = shift.awaited_mask = 0
+    shift.reason = Reason.NONE.value
+    set_limiting_line(shift, NO_DIRECTION, 0, 0)
+    set_status(state, shift, Status.ACCEPTED.value, 0)
+
+
+@compile_cold_subroutine
+def verify_ending(state: State, shift: Record, committed_offset: Any) -> None:
+    """Confirm an unverified ending at `committed_offset`, or withdraw an earlier one."""
+    if not has_unverified_ending(state, shift):
+        return
+    if get_ending_offset(shift) < committed_offset:
+        withdraw_ending(state, shift)
+    elif get_ending_offset(shift) == committed_offset:
+        shift.ending_offset_ms = committed_offset
+        shift.revision += 1
+        repeat_to_participants(state, shift)
