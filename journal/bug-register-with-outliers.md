@@ -3,6 +3,7 @@
 Case `register_with_outliers_imported`, found by an independent tester (a model). A load of 72 kW was stored as 131,118 kW.
 
 - **Cause.** A fall between a tenth of the total rise and that total was neither a correction nor a reset. An earlier fix had covered only a single low reading.
-- **Fix.** The size of the falls no longer matters if there are over ten rises for each, and a typical rise is under 0.5% of the level.
+- **Fix.** The size of the falls no longer matters if there are over ten rises for each, and the rises cross the range of the values less than three times.
+- **Failed attempt.** Comparing the rises with the level instead refused a large load that ramps up repeatedly (`ramping_load_is_refused`), and missed a new meter (`new_register_with_wrong_reading_is_load`). A second independent tester (a model) found both.
 - **Cost and limits.** A real load of that shape needs `--allow-rising`.
 - **Test.** `tests/history/test_register_outliers.py`

@@ -22,3 +22,16 @@ def test_register_with_wrong_readings_is_cumulative(indices, error_kwh):
 @pytest.mark.parametrize("growth_kwh", [0, 1, 3])
 def test_smooth_load_with_a_high_base_is_not_cumulative(growth_kwh):
     assert not is_cumulative(100_000 + HOURLY_KWH + growth_kwh * np.arange(len(HOURLY_KWH)))
+
+
+@pytest.mark.parametrize("first_kwh", [0, 500])
+def test_new_register_with_a_low_last_reading_is_cumulative(first_kwh):
+    totals = first_kwh + HOURLY_KWH.cumsum()
+    totals[-1] -= 2000
+
+    assert is_cumulative(totals)
+
+
+@pytest.mark.parametrize("period_length", [12, 24, 48])
+def test_load_that_ramps_up_repeatedly_is_not_cumulative(period_length):
+    assert not is_cumulative(10_000.0 + 20 * (np.arange(14 * 24) % period_length))

@@ -11,8 +11,9 @@ from cerise.learning.history.units import convert_to_rate, is_energy_unit
 # Pairs of a number of rises, and the largest ratio of a typical rise to the level, at which values
 # that never really fall are a register. A load can rise a few times in a row, but in larger steps.
 _THRESHOLDS = ((20, np.inf), (5, 0.01), (2, 0.001))
-# The same for the number of rises for each fall, above which falls of any size are wrong readings.
-_RARE_FALLS = ((300, np.inf), (10, 0.005))
+# Rare falls of any size are wrong readings, unless the rises cross the same range many times.
+_MIN_RISES_PER_OUTLIER = 10
+_MAX_RANGE_CROSSING_COUNT = 3
 # Corrections of estimated readings take back at most this part of the rises.
 _MAX_CORRECTED_FRACTION = 0.1
 # A load that its own register counts equals the register's rises. An idle register is far above.
@@ -32,8 +33,10 @@ def is_cumulative(values: Values) -> bool:
     if len(rises) == 0:
         return False
     total_rise, ratio = rises.sum(), np.median(rises) / values.max()
-    are_falls_rare = any(
-        len(rises) > count * len(falls) and ratio < max_ratio for count, max_ratio in _RARE_FALLS
+    value_range = np.ptp(np.quantile(values, [0.05, 0.95]))
+    are_falls_rare = len(rises) > 300 * len(falls) or (
+        len(rises) > _MIN_RISES_PER_OUTLIER * len(falls)
+        and np.median(rises) * len(rises) < _MAX_RANGE_CROSSING_COUNT * value_range
     )
     # A rollover or a new meter falls by more than a load could have risen before.
     is_reset = (falls > total_rise) | are_falls_rare
