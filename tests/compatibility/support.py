@@ -45,7 +45,7 @@ def replay_log(directory: NodeDirectory, application: Application, has_tail: boo
     """Restore the snapshot and, with `has_tail`, apply the entries after it."""
     member_directory = MemberDirectory(directory.raft_directory)
     log_store = SegmentedLog(member_directory, mock.Mock(), mock.Mock())
-    host = mock.Mock(read_clocks=lambda: (0.0, 0, 0.0))
+    host = mock.Mock(read_clocks=lambda: (0.0, 0, 0.0), get_clock_offset_ms=lambda: None)
     loop = RaftLoop(0, 3, RaftOptions(), host, log_store, member_directory, random.Random(0))
     loop.start(application)
     member = loop.member

@@ -85,6 +85,7 @@ def replace_snapshot(data: bytes) -> Editor:
         manifest = store.read_metadata()
         snapshot = store.read_snapshot(manifest)._replace(data=data)
         store.save_snapshot(manifest.epoch, manifest.position, snapshot, manifest)
+        store.delete_unnamed_files(store.read_metadata())
 
     return edit_snapshot
 

@@ -63,7 +63,7 @@ def test_member_leaves_no_dirty_page(observed_directory):
     directories = run_group(observed_directory / "cluster")
     paths = [path for directory in directories for path in directory.rglob("*") if path.is_file()]
 
-    assert {path.parent.name for path in paths} == {"log", "files"}
+    assert {path.parent.name for path in paths} == {"raft", "log", "files"}
     assert [path for path in paths if count_unsynced_pages(path)] == []
 
 

@@ -4,6 +4,7 @@ from unittest.mock import patch
 
 import pytest
 
+from cerise.protocol.codes import Kind, Status
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS, LogClock
 from tests.reservations.simulation.clock_scenario import HOUR_MS, set_clocks
 from tests.reservations.simulation.grid import SimulatedGrid
@@ -11,6 +12,7 @@ from tests.reservations.simulation.test_wrong_clocks import (
     adopt_wrong_time,
     book_shift,
     get_time_error_ms,
+    restart_nodes,
 )
 from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, NORTH
 from tests.reservations.test_known_line_issues import mark_known_issue
@@ -41,6 +43,21 @@ def test_region_that_was_ahead_serves_after_its_clocks_are_corrected(grid):
     grid.simulation.run_for(4.0)
 
     book_shift(grid)
+
+
+@mark_known_issue("regions that boot at the same wrong time confirm each other")
+def test_alliance_that_boots_with_slow_clocks_does_not_cancel_a_finished_shift(grid):
+    shift = book_shift(grid)
+    for node in grid.simulation.nodes:
+        node.crash(is_power_loss=True)
+    set_clocks(grid.simulation.nodes, -HOUR_MS)
+    restart_nodes(grid, grid.simulation.nodes, outage_seconds=3600)
+    grid.simulation.run_for(1.0)
+
+    grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_for(0.5)
+
+    assert shift.last_status not in (Status.CANCELLING, Status.CANCELLED)
 
 
 @mark_known_issue("KR18: an unreported pause looks like a wrong step of every wall clock")

@@ -22,6 +22,6 @@ def read_clock_offset_ms(directory: Path) -> int | None:
 
 
 def write_clock_offset(directory: Path, offset_ms: float) -> None:
-    """Write without a sync, because a power loss invalidates the file. May raise OSError."""
+    """May raise OSError."""
     content = f"{round(offset_ms)} {_read_boot_id()}\n".encode()
-    write_file_atomically(directory / CLOCK_OFFSET_NAME, content, is_durable=False)
+    write_file_atomically(directory / CLOCK_OFFSET_NAME, content)
