@@ -132,6 +132,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [An acknowledgement after a recovery revokes an accepted shift](bug-acknowledgement-revokes-shift-after-recovery.md)
 - [Added operators that did not run stopped training](bug-added-operators-stop-training.md)
 - [Aggregator clocks that were ahead stopped training](bug-aggregator-clocks-ahead-stop-training.md)
+- [Regions that boot with slow clocks confirm each other (open)](bug-alliance-boots-with-slow-clocks.md)
 - [An `applied` acknowledgement or attestation was lost with the leader](bug-applied-declaration-is-uncommitted.md)
 - [An attestation was applied without effect](bug-attest-applied-without-effect.md)
 - [Before activation, a silent source blocked a whole attestation](bug-attestation-blocked-before-activation.md)
@@ -173,7 +174,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A repeated curtailment counted no shifts](bug-curtailment-count-after-retry.md)
 - [A curtailment revoked a shift that fitted](bug-curtailment-revokes-fitting-shift.md)
 - [A curtailment revoked the older shift](bug-curtailment-revokes-older-shift.md)
-- [A participant that is cut off beyond retention misses an ending](bug-cut-off-participant-misses-ending.md)
+- [A participant that is cut off beyond retention missed an ending](bug-cut-off-participant-misses-ending.md)
 - [One wrong reading hid a daily register](bug-daily-register-with-dropout.md)
 - [A daily register with a gap was stored as interval energy](bug-daily-register-with-gap.md)
 - [The dashboard showed figures where it had none](bug-dashboard-figures-for-unknown-values.md)
@@ -360,6 +361,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A group whose machines were rolled back looks intact](bug-rolled-back-group-looks-intact.md)
 - [A region that had detected its rollback served its old state](bug-rolled-back-region-serves-old-state.md)
 - [Rounds starved on a busy machine](bug-rounds-starve-on-busy-machine.md)
+- [A cancellation of a lost shift stayed open](bug-routeless-cancellation-stays-open.md)
 - [Row order swapped the autumn hours](bug-row-order-swaps-autumn-hour.md)
 - [Prices in a second currency stopped the daemon](bug-second-currency-disables-site.md)
 - [A second restart released a shift that the equipment still followed](bug-second-restart-releases-running-shift.md)
@@ -403,6 +405,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Before activation, a restart did not resume training after a forced recovery](bug-unactivated-recovery-strands-model.md)
 - [An interval whose apply_command failed stays booked (given up)](bug-unapplied-interval-stays-booked.md)
 - [An uncertain replacement stayed open for 60 s](bug-uncertain-replacement-stays-open.md)
+- [A disk from before cluster version 5 imposed its uncommitted endings](bug-uncommitted-ending-of-older-disk.md)
 - [A forced recovery ended a shift whose replacement was refused](bug-uncommitted-replacement-ends-shift.md)
 - [A forced recovery billed a shift from an uncommitted vote](bug-uncommitted-vote-billed-early.md)
 - [`?preview=true` curtailed for real](bug-unknown-query-parameter-ignored.md)

@@ -183,6 +183,28 @@ def test_shift_of_an_unknown_region_keeps_its_capacity():
     assert (response["reason"], response["free_kw"]) == (Reason.CAPACITY, 100_000)
 
 
+@pytest.mark.xfail(
+    reason="no manifest in reach has the added region", raises=AssertionError, strict=True
+)
+def test_confirmation_with_an_old_manifest_overbooks_no_line():
+    grid = ScriptedGrid()
+    north, central, _ = grid.regions
+    old_alliance = grid.alliance
+    backups = [(region, region.take_snapshot()) for region in grid.regions]
+    east = add_east(grid, grid.regions)
+    grid.book_shift(east, central, 300_000)
+    grid.regions.remove(east)
+    grid.alliance = old_alliance
+    for region, backup in backups:
+        force_recovery(region, backup)
+    resend_records(grid)
+
+    confirm_direction(north, NORTH_TO_CENTRAL)
+
+    response = grid.decide(north, grid.create_request(central.index, 300_000))
+    assert response["status"] != Status.ACCEPTED
+
+
 def test_region_that_is_added_after_a_recovery_stops_no_shifts():
     grid = ScriptedGrid()
     north, central, _ = grid.regions
