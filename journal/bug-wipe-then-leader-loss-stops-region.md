@@ -1,8 +1,10 @@
-# A region stopped if its leader failed while a wiped replica refilled
+# A region stops if its leader fails while a wiped replica refills
 
-KR28, found by a review of the journal and documents (a model). Decisions once took 11 s after these two faults. The test shows that this order stopped a group, but not that it caused that run's delay.
+KR28, found by a review of the journal and documents (a model). It is given up for a fenced replica, after three attempts. An independent tester (a model) showed that the first was no fix (case `leader_loss_during_refill_stops_region`). The region decides nothing until the leader returns, and loses nothing.
 
-- **Cause.** A restarted member's vote counted only once it held its `Rejoin` itself.
-- **Fix.** It also counts if the candidate has that `Rejoin` and knows it to be committed. The candidate then has everything that the voter may have forgotten. The rule applies only while a member is absent, because a unanimous election need not wait for the download.
-- **Cost and limits.** The new leader commits nothing until the download ends, and `node resume` does nothing meanwhile. If the leader fails before the `Rejoin` commits, no fix is possible: the other two cannot tell whether it had committed an entry with the wiped disk alone.
-- **Test.** `tests/raft/test_absence.py::test_group_elects_a_leader_while_a_wiped_member_downloads`. Its first form required a commit while every chunk was withheld, which only one disk could have stored. It now requires the election then, and a commit after the download.
+- **Cause.** One of three members is fenced 0.2 s after its process ends, which is less than a real restart takes. Its `Rejoin` is appended only once it holds the fence, so its vote does not count during the download.
+- **Attempt 1, kept.** A vote counts if the candidate knows the voter's `Rejoin` to be committed. That helps only a member that was not fenced. Its test passed because it restarted the member in zero time. The new leader commits nothing until the download ends.
+- **Attempt 2.** Appending the `Rejoin` before the download passed the test. But it lost a committed entry in `run_fenced_member_recovers_by_earlier_rejoin`, and brought back [the stop after a planned restart](bug-planned-stop-ends-fence-too-early.md).
+- **Attempt 3.** Letting the follower end the fence with the fenced member's vote broke safety in `run_isolated_leader_outlives_the_fence`. The follower cannot tell a failed leader from one that is cut off, and which later relies on the fence to win without the newer entries.
+- **What a fix needs.** Five replicas, or no fencing, which lets a second member restart while one is down.
+- **Test.** `tests/raft/test_absence.py::test_group_elects_a_leader_while_a_wiped_member_downloads`, an expected failure with 1 s between the wipe and the start.

@@ -9,7 +9,7 @@ import pytest
 
 from cerise.raft.core import absence, fencing
 from cerise.raft.core.leader import Leader
-from cerise.raft.core.messages import ChunkResponse
+from cerise.raft.core.messages import Append, ChunkResponse
 from tests.raft.planted_bugs import SAFETY_VIOLATION, mutate_function
 from tests.raft.scenario import Scenario
 from tests.raft.scripting import finish_scenario
@@ -18,19 +18,26 @@ from tests.raft.test_transfer import create_idle_scenario
 from tests.simulation.events import InvariantError
 
 
-def start_delayed_download():
+def start_delayed_download(downtime_seconds):
     scenario = create_idle_scenario()
     leader, wiped, follower = scenario.list_nodes_leader_first()
     scenario.network.should_hold = lambda packet: isinstance(packet.message, ChunkResponse)
     wiped.wipe_disk()
+    scenario.run_for(downtime_seconds)
     wiped.start()
     scenario.run_for(1.0)
     return scenario, leader, follower
 
 
+FENCED_XFAIL = pytest.mark.xfail(
+    reason="KR28: the wiped member is fenced", raises=AssertionError, strict=True
+)
+
+
 @pytest.mark.parametrize("fault", ["crash", "pause"])
-def test_group_elects_a_leader_while_a_wiped_member_downloads(fault):
-    scenario, leader, follower = start_delayed_download()
+@pytest.mark.parametrize("downtime_seconds", [0.0, pytest.param(1.0, marks=FENCED_XFAIL)])
+def test_group_elects_a_leader_while_a_wiped_member_downloads(fault, downtime_seconds):
+    scenario, leader, follower = start_delayed_download(downtime_seconds)
 
     getattr(leader, fault)()
     scenario.run_for(2.0)
@@ -41,8 +48,9 @@ def test_group_elects_a_leader_while_a_wiped_member_downloads(fault):
     scenario.commit_payload(b"without the former leader")
 
 
-def test_leader_that_returns_does_not_wait_for_the_download():
-    scenario, leader, _ = start_delayed_download()
+@pytest.mark.parametrize("downtime_seconds", [0.0, 1.0])
+def test_leader_that_returns_does_not_wait_for_the_download(downtime_seconds):
+    scenario, leader, _ = start_delayed_download(downtime_seconds)
     leader.crash()
     scenario.run_for(2.0)
 
@@ -72,6 +80,57 @@ def test_fenced_member_replaces_a_stopped_one_repeatedly(stopping_index, stall_s
 
         scenario.commit_payload(b"without the stopped member %d" % index)
         finish_scenario(scenario)
+
+
+@pytest.mark.parametrize("fault", ["crash_fenced", "wipe_stopped"])
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_planned_stop_keeps_the_fence_of_a_member_that_downloads(fault, is_wiped):
+    scenario = create_idle_scenario()
+    leader, fenced, stopping = scenario.list_nodes_leader_first()
+    scenario.network.should_hold = lambda packet: (
+        isinstance(packet.message, ChunkResponse) and packet.destination == fenced.name
+    )
+    last_index = fenced.raft.state.log.last_index
+    (fenced.wipe_disk if is_wiped else fenced.crash)()
+    wait_for_fence(scenario, stopping, fenced)
+    while leader.raft.state.log.base.log_index <= last_index:
+        scenario.commit_payload(b"entry %d" % leader.raft.state.log.last_index)
+    fenced.start()
+    scenario.run_for(1.0)
+    stopping.raft.begin_stop()
+    scenario.run_until(partial(may_exit, stopping.raft))
+    (stopping.wipe_disk if fault == "wipe_stopped" else stopping.crash)()
+    scenario.run_for(4.0)
+
+    if fault == "crash_fenced":
+        fenced.crash()
+    stopping.start()
+    scenario.run_for(2.0)
+
+    assert scenario.group.get_leader() is not None
+    scenario.commit_payload(b"without the fenced member")
+    finish_scenario(scenario)
+
+
+def test_planned_stop_keeps_the_fence_of_a_wiped_member_that_needs_no_snapshot():
+    scenario, a, b, c = start_group()
+    c.wipe_disk()
+    wait_for_fence(scenario, b, c)
+    b.raft.begin_stop()
+    scenario.run_until(partial(may_exit, b.raft))
+    b.wipe_disk()
+    scenario.network.should_hold = lambda packet: (
+        isinstance(packet.message, Append) and packet.destination == c.name
+    )
+    c.start()
+    scenario.run_for(4.0)
+    assert a.raft.state.log.base.log_index == 0
+
+    b.start()
+    scenario.run_for(2.0)
+
+    assert scenario.group.get_leader() is not None
+    finish_scenario(scenario)
 
 
 def test_group_commits_after_each_restart_beside_a_hung_disk():
@@ -105,6 +164,17 @@ def run_stopping_member_outlives_the_fence():
     a.start()
     scenario.run_for(2.0)
     finish_scenario(scenario)
+
+
+def run_isolated_leader_outlives_the_fence():
+    """C returns while A is cut off; B and C commit if they can; B restarts empty beside A."""
+    scenario, a, b, c = start_group()
+    c.crash()
+    wait_for_fence(scenario, b, c)
+    isolate_only(scenario, a)
+    c.start()
+    scenario.run_for(2.0)
+    commit_then_wipe(scenario, b, a, c)
 
 
 def run_deposed_leader_appends_a_rejoin():
@@ -141,6 +211,10 @@ def run_third_member_misses_the_end_of_a_fence():
 
 
 TRAPS = [
+    (
+        run_isolated_leader_outlives_the_fence,
+        (absence._end_fence, "state.stopping_member", "(state.slot, state.incarnation_id)"),
+    ),
     (
         run_stopping_member_outlives_the_fence,
         (fencing.find_fenced_slot, "state.has_announced_stop", "False"),

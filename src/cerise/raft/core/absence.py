@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from cerise.raft.core.messages import VoteResponse
+from cerise.raft.core.messages import DiskState, VoteResponse
 from cerise.raft.core.quorum import ElectionResult
 from cerise.raft.core.state import MemberState
 
@@ -57,6 +57,11 @@ def _end_fence(
     if fenced_slot not in granted_by_slot or stopping_member is None:
         return None
     if not state.log.is_admitted(*stopping_member):
+        return None
+    # Until the fenced member has caught up, neither it nor the fence lets the stopped one rejoin.
+    fenced_vote = granted_by_slot[fenced_slot]
+    needs_snapshot = fenced_vote.last_index < state.log.base.log_index
+    if needs_snapshot or fenced_vote.disk_state is not DiskState.ESTABLISHED:
         return None
     votes = granted_by_slot.values()
     return ElectionResult(tuple(sorted((vote.slot, vote.incarnation_id) for vote in votes)))
