@@ -50,7 +50,12 @@ from cerise.reservations.kernels.rebuilding import (
     repeat_lost_vote,
     revoke_refused_shift,
 )
-from cerise.reservations.kernels.replacement import is_replaceable, load_base, pair_shifts
+from cerise.reservations.kernels.replacement import (
+    is_replaceable,
+    load_base,
+    pair_shifts,
+    restore_pair,
+)
 from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
     apply_grant,
@@ -100,8 +105,11 @@ def apply_messages(state: State, peer: int, messages: Records) -> None:
             _apply_reply(state, peer, message)
         elif message.kind == Kind.RELEASE or message.kind == Kind.RESTORE:
             _apply_source_record(state, peer, message)
+            if message.kind == Kind.RESTORE:
+                restore_pair(state, message, peer)
         elif message.kind == Kind.REPORT or message.kind == Kind.REPORT_RELEASE:
             apply_report(state, peer, message)
+            restore_pair(state, message, state.registers[0].region)
         elif message.kind == Kind.REPLACED:
             apply_replaced(state, peer, message)
         elif (

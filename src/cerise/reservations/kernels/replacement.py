@@ -5,10 +5,15 @@ from typing import Any
 import numpy as np
 
 from cerise.config.cluster_version import CLUSTER_VERSION_5
-from cerise.jit import compile_subroutine
+from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import InvalidField, Reason, Status
 from cerise.reservations.kernels.layout import Key, State
-from cerise.reservations.kernels.ledger import set_paired_shift
+from cerise.reservations.kernels.ledger import (
+    find_owned_direction,
+    holds_owned_line,
+    set_booking,
+    set_paired_shift,
+)
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.shifts import (
     get_end_interval,
@@ -16,7 +21,7 @@ from cerise.reservations.kernels.shifts import (
     is_paired,
     is_replacement,
 )
-from cerise.reservations.kernels.table import load_row
+from cerise.reservations.kernels.table import find_live_row, load_row
 
 # Until its ID is this old, a replacement is rejected if its base is not recorded.
 _MISSING_BASE_TIMEOUT_MS = 2000
@@ -81,3 +86,30 @@ def pair_shifts(state: State, base: Record, replacement: Record) -> None:
     """Make `base` the paired shift of a replacement that holds no capacity yet."""
     set_paired_shift(state, base, replacement.id_high, replacement.id_low)
     set_paired_shift(state, replacement, base.id_high, base.id_low)
+
+
+@compile_subroutine
+def _find_unpaired_direction(state: State, shift: Record) -> Any:
+    """Return the owned direction that `shift` holds, or -1 if it cannot be paired."""
+    # An `id_high` of 0 would read as having no paired shift.
+    may_pair = holds_owned_line(shift) and not is_paired(shift) and shift.id_high != 0
+    return find_owned_direction(state.ledger, shift) if may_pair else -1
+
+
+@compile_cold_subroutine
+def restore_pair(state: State, message: Record, source: int) -> None:
+    """Pair the shift that `message` has restored with its base, if both hold the same line."""
+    row_index = find_live_row(state.table, message, source)
+    if row_index < 0 or state.registers[0].entry_version < CLUSTER_VERSION_5:
+        return
+    shift = state.table.rows[row_index]
+    direction = _find_unpaired_direction(state, shift)
+    base_index = load_base(state, shift, source) if direction >= 0 else -1
+    if base_index < 0 or base_index == row_index:
+        return
+    base = state.table.rows[base_index]
+    if _find_unpaired_direction(state, base) == direction:
+        status, flags, power_kw = shift.status + 0, shift.flags + 0, shift.power_kw + 0
+        set_booking(state, shift, status, flags, np.int64(0))
+        pair_shifts(state, base, shift)
+        set_booking(state, shift, status, flags, power_kw)

@@ -132,9 +132,10 @@ def find_cold_messages(
         source = peer if message.kind < Kind.VOTE else region
         message_indexes[count] = message_indexes[count + 1] = index
         count = _add_if_cold(table, warm_timestamp, message, source, rows, count)
-        # A replaced shift lends its line to a prepare, and is ended by a report.
+        # A replaced shift lends its line to a PREPARE or RESTORE, and is ended by a report.
         terms = messages[max(index - 1, 0)]
-        is_transit = message.kind == Kind.PREPARE and message.destination != region
+        may_pair = message.kind == Kind.PREPARE or message.kind == Kind.RESTORE
+        is_transit = may_pair and message.destination != region
         if terms.kind == Kind.TERMS and terms.id_high != 0 and (is_transit or source == region):
             count = _add_if_cold(table, warm_timestamp, terms, source, rows, count)
     return count
