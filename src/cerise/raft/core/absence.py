@@ -54,7 +54,7 @@ def _end_fence(
 ) -> ElectionResult | None:
     """Readmit the fenced member if the only other one that could rely on the fence has stopped."""
     fenced_slot, stopping_member = granted_by_slot[state.slot].fenced_slot, state.stopping_member
-    if fenced_slot not in granted_by_slot or stopping_member is None:
+    if fenced_slot is None or fenced_slot not in granted_by_slot or stopping_member is None:
         return None
     if not state.log.is_admitted(*stopping_member):
         return None
