@@ -3,7 +3,7 @@
 KT31, found by a review of the journal and documents (a model). A site that may move 2 MW decided to move 2 MW beside another program's 1.5 MW.
 
 - **Cause:** The daemon listed its shifts once in each interval, at a random phase.
-- **Fix:** It also lists before each decision. If that gets no answer, it decides with the earlier listing and lists again 5 to 10 s later, which corrects the setpoints.
+- **Failed attempt:** It also listed before each decision, and again 5 to 10 s later if that got no answer. All sites decide in the same second, so this [exhausted the operator's call limit](bug-decision-listings-exhaust-call-limit.md) in plain use. It is undone.
 - **Rejected:** Requiring that listing. When 643 clients listed at once, 5 to 98 got no answer within 2 s (three runs, one client process, loaded machine), and would have booked nothing.
-- **Cost:** One more listing in each interval, and a decision up to 4 s later in an outage.
-- **Test:** `tests/site/test_external_changes.py::test_decision_counts_a_shift_that_was_booked_after_the_listing`, and the two tests after it.
+- **Given up:** The next periodic listing corrects the setpoints, at most one interval after the booking. Both shifts are booked, so no line is overloaded. Listings that are spread over time always leave such a window.
+- **Test:** `tests/site/test_external_changes.py::test_decision_counts_a_shift_that_was_booked_after_the_listing`, an expected failure.

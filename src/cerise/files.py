@@ -1,7 +1,10 @@
 """Durable file operations."""
 
 import errno
+import fcntl
 import os
+import signal
+import sys
 from collections.abc import Iterable
 from pathlib import Path
 from typing import BinaryIO
@@ -80,3 +83,20 @@ def overwrite_file_in_steps(path: Path, data: bytes) -> None:
 def is_resource_error(error: OSError) -> bool:
     """Return whether the process lacked descriptors or memory, which says nothing about a file."""
     return error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+
+
+def is_open_for_writing(path: Path) -> bool:
+    """Return whether a process has `path` open for writing, or False if that is unknown.
+
+    Linux refuses a read lease on such a file. Only the file's owner can ask for one.
+    """
+    if sys.platform != "linux":
+        return False
+    try:
+        with path.open("rb") as file:
+            # A writer that breaks the lease causes a signal. SIGIO, the default, ends the process.
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+    except OSError as error:
+        return isinstance(error, BlockingIOError)
+    return False

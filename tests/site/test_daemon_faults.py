@@ -484,3 +484,47 @@ async def test_admission_waits_neither_with_spare_time_nor_after_a_failure(
         (progress,) = await asyncio.wait_for(depot.daemon.wait_for_admissions(), 15)
 
         assert progress.is_admitted
+
+
+@pytest.mark.parametrize(
+    ("durations_seconds", "is_admitted"), [((2, 40), False), ((40, 0), False), ((2, 1), True)]
+)
+@run_in_loop
+async def test_earlier_call_does_not_confirm_a_changed_job(
+    depot, monkeypatch, durations_seconds, is_admitted
+):
+    async def run_command(_command, _path):
+        await change_event.wait()
+        await asyncio.sleep(0.2)
+        depot.seconds += next(durations, 0)
+
+    change_event, durations = asyncio.Event(), iter(durations_seconds)
+    depot.create_files(apply_command=("true",))
+    depot.seconds = 100
+    async with depot.run_daemon() as site:
+        await site.start_synchronization()
+        monkeypatch.setattr("cerise.site.apply_command.ApplyCommand.run_command", run_command)
+        for job in (create_job(15, 20, 100, 7200), create_job(15, 600, 100, 210)):
+            depot.daemon.replace_posted_jobs({"van"}, [job])
+            await depot.daemon.wait_for_plan()
+        change_event.set()
+
+        (progress,) = await depot.daemon.wait_for_admissions()
+
+        assert progress.is_admitted == is_admitted
+
+
+@run_in_loop
+async def test_revision_keeps_the_setpoint_of_an_ignored_clock_correction(depot):
+    depot.create_files()
+    depot.wall_error_seconds = 60
+    async with depot.run_daemon():
+        await follow_operator(depot, 60)
+        depot.wall_error_seconds = 0
+        await depot.post_job(create_job(10, 600, 75, 135, "bus"))
+        depot.seconds = 80
+        await follow_operator(depot, 60)
+
+        await depot.post_job(create_job(40, 50, 0, 3600))
+
+        assert depot.get_power_kw(85) == pytest.approx(600)

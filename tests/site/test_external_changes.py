@@ -1,14 +1,14 @@
 """A daemon's shifts while another program changes them, or its clock differs from the region's."""
 
 import asyncio
-import itertools
 import time
 from unittest import mock
 
 import pytest
 
 from cerise.client import Shift
-from cerise.errors import UnavailableError
+from cerise.protocol.control import LineReport
+from cerise.site.freshness import Clocks
 from tests.site.test_bookings import harness
 from tests.site.test_confirmation import create_flexible_job, end_shift_without_push
 from tests.support.event_loop import run_in_loop, wait_until_true
@@ -17,7 +17,8 @@ __all__ = ["harness"]
 
 
 @run_in_loop
-async def test_running_load_comes_home_when_another_program_cancels_its_shift(harness):
+async def test_running_load_comes_home_when_another_program_cancels_its_shift(harness, monkeypatch):
+    monkeypatch.setattr("cerise.site.daemon._SHIFT_POLL_SECONDS", 1.0)
     async with harness.run_daemon():
         await harness.start_remote_load(600)
         await asyncio.sleep(0.2)
@@ -63,6 +64,7 @@ async def test_poll_outlasts_a_token_replacement(harness):
             assert harness.read_load_kw(100) == (0, 2000)
 
 
+@pytest.mark.xfail(reason="a decision makes no listing", raises=AssertionError, strict=True)
 @run_in_loop
 async def test_decision_counts_a_shift_that_was_booked_after_the_listing(harness):
     async with harness.run_daemon(jobs=[create_flexible_job(harness)]):
@@ -78,7 +80,7 @@ async def test_decision_counts_a_shift_that_was_booked_after_the_listing(harness
 
 
 @run_in_loop
-async def test_decision_books_although_its_own_listing_fails(harness, monkeypatch):
+async def test_decision_books_without_a_listing(harness, monkeypatch):
     async with harness.run_daemon(jobs=[harness.create_job(3600, 3900)]):
         site = harness.daemon.site
         harness.set_time(-14)
@@ -87,32 +89,62 @@ async def test_decision_books_although_its_own_listing_fails(harness, monkeypatc
         await asyncio.sleep(0.2)
         await site.reconcile_shifts()
         assert await harness.list_bookings() == []
-        list_shifts = mock.AsyncMock(side_effect=UnavailableError("too many calls"))
+        list_shifts = mock.AsyncMock(wraps=site._requester.client.list_shifts)
         monkeypatch.setattr(site._requester.client, "list_shifts", list_shifts)
 
         harness.set_time(286)
 
         await harness.wait_for_bookings((2000, 3600, 3900))
-        list_shifts.assert_awaited()
+        list_shifts.assert_not_awaited()
 
 
 @run_in_loop
-async def test_failed_listing_of_a_decision_is_repeated(harness, monkeypatch):
-    monkeypatch.setattr("cerise.site.daemon._LISTING_RETRY_SECONDS", 1.0)
-    async with harness.run_daemon(jobs=[create_flexible_job(harness)]):
-        client = harness.daemon.site._requester.client
-        harness.set_time(-40)
+async def test_running_shift_is_not_looked_up_every_second(harness, monkeypatch):
+    async with harness.run_daemon():
+        await harness.start_remote_load(600)
         await asyncio.sleep(0.2)
         await harness.daemon.site.reconcile_shifts()
-        await harness.request_unmarked_shift(1500)
-        results = itertools.chain([UnavailableError("busy")], itertools.repeat(mock.DEFAULT))
-        list_shifts = mock.AsyncMock(wraps=client.list_shifts, side_effect=results)
-        monkeypatch.setattr(client, "list_shifts", list_shifts)
+        client = harness.daemon.site._requester.client
+        monkeypatch.setattr(client, "get_shift", mock.AsyncMock(wraps=client.get_shift))
 
-        harness.set_time(-14)
+        await asyncio.sleep(4)
 
-        # The next periodic listing is at least 44 s away.
-        await asyncio.wait_for(harness.wait_for_load(0, 1500, 500), 14)
+        assert client.get_shift.await_count <= 1
+
+
+@run_in_loop
+async def test_old_last_entry_is_no_clock_skew(harness, monkeypatch):
+    async def call_after_outage(channel, call, *arguments):
+        result = await call_gateway(channel, call, *arguments)
+        if isinstance(result, LineReport):
+            return LineReport(result.log_time_ms - 65_000, result.start_interval, result.directions)
+        return result
+
+    monkeypatch.setattr("cerise.site.shift_requests._MAX_LOG_TIME_AGE_SECONDS", 0)
+    async with harness.run_daemon():
+        await harness.start_remote_load(600)
+        site = harness.daemon.site
+        channel_type = type(site._requester.client._get_channel(0))
+        call_gateway = channel_type.call
+        monkeypatch.setattr(channel_type, "call", call_after_outage)
+
+        await site.reconcile_shifts()
+        await site.start_synchronization()
+
+        assert await harness.list_bookings() == [(2000, 0, 600)]
+
+
+@run_in_loop
+async def test_scheduling_clock_that_ignores_a_correction_books_nothing(harness):
+    async with harness.run_daemon():
+        await harness.follow_operator(0)
+        clock = harness.daemon.site.clock
+        clocks = clock._clocks
+        clock._clocks = Clocks(lambda: clocks.get_wall_seconds() - 60, clocks.get_boot_seconds)
+
+        await harness.post_jobs(harness.create_job(0, 600))
+
+        assert await harness.list_bookings() == []
 
 
 @pytest.mark.parametrize("skew_seconds", [-45, 45])

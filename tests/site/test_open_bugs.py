@@ -61,3 +61,17 @@ async def test_start_with_a_slow_clock_credits_no_past_time(depot, monkeypatch, 
         await depot.wait_for_power(130, 600)
 
         assert site.list_jobs()[0].delivered_kwh == pytest.approx(30)
+
+
+@pytest.mark.xfail(reason="the operator contradicts the step", raises=AssertionError, strict=True)
+@run_in_loop
+async def test_large_correction_against_the_operator_clock_leaves_a_setpoint(depot):
+    depot.create_files()
+    depot.wall_error_seconds = 3600
+    async with depot.run_daemon():
+        await follow_operator(depot, 3600)
+        depot.wall_error_seconds = 0
+
+        await depot.post_job(create_job(100, 600, 0, 7200))
+
+        assert depot.get_power_kw(20) is not None

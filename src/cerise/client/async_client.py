@@ -353,13 +353,12 @@ class AsyncClient:
         batch = events.merge_pages(self._tracker.codec, positions, pages, limit)
         return msgspec.structs.replace(batch, unavailable_regions=errors)
 
-    async def read_log_time_seconds(self, region: str) -> float:
-        """Return the log time of the region's latest entry."""
+    async def read_log_time_seconds(self, region: str) -> float | None:
+        """Return the region's present log time, or None if it reports no usable time."""
         channel = self._get_channel(await self._resolve_region_index(region))
         call = control.ListLines(interval_count=1)
-        return (
-            await channel.call(call, control.LineReport, self.timeout_seconds)
-        ).log_time_ms / 1000
+        report = await channel.call(call, control.LineReport, self.timeout_seconds)
+        return None if report.current_time_ms is None else report.current_time_ms / 1000
 
     async def scan_shifts(
         self, region: str, shift_filter: control.ShiftFilter

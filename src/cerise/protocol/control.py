@@ -173,6 +173,9 @@ class LineReport(msgspec.Struct, frozen=True):
     log_time_ms: int
     start_interval: int
     directions: list[DirectionReport]
+    # The log time of the call, whereas `log_time_ms` is that of the last entry. None if the
+    # region's time is `unknown` or `ahead`, or the leader or gateway runs 0.3.0.
+    current_time_ms: int | None = None
 
 
 class ShiftFilter(msgspec.Struct, frozen=True):

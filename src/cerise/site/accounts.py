@@ -93,8 +93,11 @@ class Accounts:
             )
         self._state.stored_kwh = self._clip_energy(stored_kwh) + self._compute_pending_charge(start)
 
-    def replace_commitments(self, commitments: list[Commitment]) -> None:
-        """Make `commitments` the load from the start of the first one."""
+    def replace_commitments(self, commitments: list[Commitment], lag_seconds: float = 0) -> None:
+        """Make `commitments` the load from the start of the first one.
+
+        Within the last two intervals, equipment that is `lag_seconds` behind keeps its setpoints.
+        """
         state, step = self._state, self._settings.interval_seconds
         start, end = commitments[0].start, commitments[-1].end
         # The commitments that leave the setpoints can no longer be applied.
@@ -108,7 +111,8 @@ class Accounts:
             else:
                 merged.append(each)
         self._add_credit(state.commitments, -1)
-        state.commitments = [each for each in merged if each.end > oldest_start]
+        retained_start = min(oldest_start, max(start - lag_seconds, end - 2 * step))
+        state.commitments = [each for each in merged if each.end > retained_start]
         self._add_credit(state.commitments, 1)
 
     def withdraw_commitments(self, start: int) -> None:

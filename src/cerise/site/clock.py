@@ -35,10 +35,15 @@ class SchedulingClock:
         lead_seconds = 0.0 if operator_offset is None else operator_offset - self._offset_seconds
         return lead_seconds if lead_seconds > CLOCK_TOLERANCE_SECONDS else 0.0
 
+    def get_ignored_step_seconds(self) -> float:
+        """Return the wall clock's lead over the scheduling time, which is 0 without a step."""
+        step_seconds = self._read_wall_offset() - self._offset_seconds
+        return step_seconds if abs(step_seconds) > CLOCK_TOLERANCE_SECONDS else 0.0
+
     def adopt_step(self) -> bool:
         """Follow a step of the wall clock unless the operator contradicts it. Return if it did."""
         operator_offset, wall_offset = self._get_operator_offset(), self._read_wall_offset()
-        if abs(wall_offset - self._offset_seconds) <= CLOCK_TOLERANCE_SECONDS or (
+        if not self.get_ignored_step_seconds() or (
             operator_offset is not None
             and abs(operator_offset - self._offset_seconds) < abs(operator_offset - wall_offset)
         ):

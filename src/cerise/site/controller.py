@@ -6,6 +6,7 @@ import itertools
 import math
 import re
 from collections.abc import Callable, Coroutine, Sequence
+from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any, Self
@@ -70,6 +71,19 @@ def _list_job_ids(commitments: list[Commitment]) -> set[int]:
     return {job_id for each in commitments for job_id in each.power_kw_by_job_id}
 
 
+@dataclass
+class _ProvisionalAdmission:
+    """An admission that a slow `apply_setpoints` would invalidate."""
+
+    time_seconds: float
+    # Whether the job is newly admitted, and not only changed.
+    is_new: bool
+    # The calls that started before the job was planned, or None until it is.
+    earlier_attempt_count: int | None = None
+    # Whether any call has ended late since the admission.
+    is_late: bool = False
+
+
 class Site:
     """Plans one site's flexible load. Use it as an async context manager.
 
@@ -122,7 +136,12 @@ class Site:
             before_retry=self._verify_used_shifts,
         )
         self._requester = ShiftRequester(
-            self._create_client(token), self._bookings, self._equipment, self._save_state, on_shift
+            self._create_client(token),
+            self._bookings,
+            self._equipment,
+            self.clock,
+            self._save_state,
+            on_shift,
         )
         self._negotiator = Negotiator(
             view=view,
@@ -141,9 +160,8 @@ class Site:
         # Whether setpoints were applied late or a shift was split, so `revise_setpoints` is due.
         self.is_behind_plan = False
         self._is_listing_due = True
-        # By job ID, the time of each admission that a slow `apply_setpoints` would invalidate,
-        # and whether the job is newly admitted and not only changed.
-        self._provisional_admissions: dict[int, tuple[float, bool]] = {}
+        # By job ID.
+        self._provisional_admissions: dict[int, _ProvisionalAdmission] = {}
         self._schedule: Schedule | None = None
         self._planning_lock = asyncio.Lock()
         self._synchronization: asyncio.Task[None] | None = None
@@ -209,11 +227,6 @@ class Site:
         return any(each.status == "unconfirmed" for each in self._state.bookings.values())
 
     @property
-    def is_listing_stale(self) -> bool:
-        """Whether `refresh_listing` got no answer, so that `reconcile_shifts` is due."""
-        return self.needs_gateway and self._requester.is_listing_stale
-
-    @property
     def has_provisional_admissions(self) -> bool:
         """Whether a job's admission depends on the duration of a running `apply_setpoints`."""
         is_applying = not (self.is_equipment_failing or self.is_equipment_current)
@@ -251,7 +264,9 @@ class Site:
         for progress in self._state.jobs:
             if progress.is_admitted and progress.job != admitted.get(progress.job_id):
                 is_new = progress.job_id not in admitted
-                self._provisional_admissions[progress.job_id] = self._get_time(), is_new
+                self._provisional_admissions[progress.job_id] = _ProvisionalAdmission(
+                    self._get_time(), is_new
+                )
         return reasons
 
     def check_jobs(self, jobs: Sequence[Job], start: int) -> None:
@@ -370,15 +385,6 @@ class Site:
             await self._reconcile_bookings(finds_orphans=True)
         self.start_synchronization()
 
-    async def refresh_listing(self) -> None:
-        """Repeat the listing of `reconcile_shifts`, which stays valid if no answer arrives.
-
-        All sites decide in the same second, so a decision must not depend on that answer.
-        """
-        async with self._planning_lock:
-            if self.needs_gateway and self._bookings.is_reconciled and not self._is_listing_due:
-                await self._requester.reconcile_bookings(is_optional=True)
-
     async def confirm_shifts(self) -> None:
         """Look up the site's shifts, and bring the load of any that is not accepted home."""
         async with self._planning_lock:
@@ -432,7 +438,8 @@ class Site:
             [
                 record_remote_power(each, self._create_setpoint(each))
                 for each in schedule.list_commitments(end)
-            ]
+            ],
+            lag_seconds=max(-self.clock.get_ignored_step_seconds(), 0),
         )
         self._confirm_robust_admissions(start)
         self._save_state()
@@ -501,15 +508,25 @@ class Site:
         ):
             job_ids = admissions.keys() & _list_job_ids(self._state.commitments)
             self._provisional_admissions = {job_id: admissions[job_id] for job_id in job_ids}
+        for admission in self._provisional_admissions.values():
+            if admission.earlier_attempt_count is None:
+                admission.earlier_attempt_count = self._equipment.attempt_count
 
     def _resolve_admissions(self, applied: list[Commitment], now: float, *, is_late: bool) -> None:
         """Repeat the provisional admissions of `applied` as if its delay had been known."""
-        earliest_starts = {}
-        for job_id in self._provisional_admissions.keys() & _list_job_ids(applied):
-            admission_time, is_new = self._provisional_admissions.pop(job_id)
-            if is_late and (delay_seconds := now - admission_time) > FAST_APPLY_SECONDS:
+        earliest_starts, job_ids = {}, _list_job_ids(applied)
+        attempt_count, is_current = self._equipment.attempt_count, self.is_equipment_current
+        for job_id, admission in list(self._provisional_admissions.items()):
+            admission.is_late |= is_late
+            earlier_count = admission.earlier_attempt_count
+            has_plan = earlier_count is not None and (attempt_count > earlier_count or is_current)
+            if not has_plan or job_id not in job_ids:
+                continue
+            del self._provisional_admissions[job_id]
+            delay_seconds = now - admission.time_seconds
+            if admission.is_late and delay_seconds > FAST_APPLY_SECONDS:
                 # The call that makes up for the delay may take as long.
-                earliest_starts[job_id] = now + delay_seconds if is_new else 0
+                earliest_starts[job_id] = now + delay_seconds if admission.is_new else 0
         if earliest_starts:
             self._workload.repeat_admissions(earliest_starts, int(now))
 

@@ -17,7 +17,7 @@ from cerise.concurrency import run_until_first
 from cerise.config.alliance import Role, load_alliance
 from cerise.config.units import format_time
 from cerise.errors import CeriseError, InputError
-from cerise.files import create_private_directory, write_file_atomically
+from cerise.files import create_private_directory, is_open_for_writing, write_file_atomically
 from cerise.identity.manifests import install_manifest
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.site.apply_command import APPLY_TIMEOUT_SECONDS, ApplyCommand
@@ -41,8 +41,11 @@ _WARM_UP_SECONDS = 2.0
 # Bounds the revisions that make up for a late `apply_command`, since each of them is late too.
 _MAX_CATCH_UP_COUNT = 2
 _LISTING_RETRY_SECONDS = 10.0
-# Bounds how long load runs under a shift that another program has cancelled.
-_SHIFT_POLL_SECONDS = 1.0
+# Bounds how long load runs under a shift that another program has cancelled. 9,000 running shifts
+# cause 900 lookups a second.
+_SHIFT_POLL_SECONDS = 10.0
+# `jobs.toml` is read although it is open for writing after this long. A writer may never close it.
+_WRITER_TIMEOUT_SECONDS = 30.0
 # A larger lead of the operator's clock is beyond the next interval, and advances no decision.
 _MAX_OPERATOR_LEAD_SECONDS = 300.0
 # The successful calls whose durations count. Their number covers about a day.
@@ -65,6 +68,9 @@ class SiteDaemon:
         self.settings = directory.load_site_settings()
         self._file_jobs = directory.load_file_jobs()
         self._saved_file_jobs: list[Job] | None = None
+        # The monotonic time until which the present writer of `jobs.toml` defers its reading.
+        self._writer_deadline: float | None = None
+        self._is_read_deferred = False
         self._posted_jobs = directory.load_posted_jobs()
         # The plan is current while these counts of input changes are equal.
         self._change_count, self._planned_change_count = 1, 0
@@ -237,7 +243,6 @@ class SiteDaemon:
                 has_setpoint = is_single or int(now) < site.decided_until
                 if has_setpoint and (is_single or self._is_decision_due(start - now, start)):
                     catch_up_count = 0
-                    await site.refresh_listing()
                     self._update_inputs(start)
                     on_decision(await site.decide_interval(start))
                     if is_single:
@@ -276,6 +281,8 @@ class SiteDaemon:
                 planned_time_ns = time_ns
                 self.request_plan()
             previous_time_ns = time_ns
+            if self._is_read_deferred and not self._defer_read():
+                self.request_plan()
             if (time_ns := _get_file_time_ns(history_path)) != history_time_ns:
                 history_time_ns = time_ns
                 self.check_history()
@@ -297,8 +304,7 @@ class SiteDaemon:
             await asyncio.sleep(_POLL_SECONDS)
             now = site.clock.get_time_seconds()
             is_connected = site.is_gateway_connected
-            needs_listing = site.has_unconfirmed_shifts or site.is_listing_stale
-            if is_connected and needs_listing and retry_time == math.inf:
+            if is_connected and site.has_unconfirmed_shifts and retry_time == math.inf:
                 retry_time = time.monotonic() + _LISTING_RETRY_SECONDS * random.uniform(0.5, 1)
             is_link_changed = is_connected != was_connected and (
                 site.has_shifts if is_connected else self._has_unstarted_remote_load()
@@ -319,9 +325,10 @@ class SiteDaemon:
             previous = now
 
     async def _poll_shifts(self) -> None:
+        await asyncio.sleep(random.uniform(0, _SHIFT_POLL_SECONDS))
         while True:
-            await asyncio.sleep(_SHIFT_POLL_SECONDS)
             await self.site.poll_running_shifts()
+            await asyncio.sleep(_SHIFT_POLL_SECONDS)
 
     def _has_unstarted_remote_load(self) -> bool:
         now, is_applied = self.site.clock.get_time_seconds(), self.site.is_equipment_current
@@ -339,9 +346,17 @@ class SiteDaemon:
         inputs = self.directory.load_inputs()
         return inputs, f"{time_ns} {inputs.stored_kwh}"
 
-    def _update_inputs(self, start: int) -> None:
-        for source in self._sources:
-            source.discard_forecasts()
+    def _defer_read(self) -> bool:
+        """Record and return whether `jobs.toml` may be incomplete, because a writer has it open."""
+        now = time.monotonic()
+        if not is_open_for_writing(self.directory.inputs_path):
+            self._writer_deadline = None
+        elif self._writer_deadline is None:
+            self._writer_deadline = now + _WRITER_TIMEOUT_SECONDS
+        self._is_read_deferred = self._writer_deadline is not None and now < self._writer_deadline
+        return self._is_read_deferred
+
+    def _read_job_file(self, start: int) -> None:
         try:
             inputs, measurement_id = self._load_inputs()
             if measurement_id != self.site.measurement_id:
@@ -357,6 +372,12 @@ class SiteDaemon:
             _logger.error("jobs_not_updated", reason=str(error))
         except OSError as error:
             _logger.error("jobs_not_saved", reason=str(error))
+
+    def _update_inputs(self, start: int) -> None:
+        for source in self._sources:
+            source.discard_forecasts()
+        if not self._defer_read():
+            self._read_job_file(start)
         try:
             jobs = self._file_jobs + self._posted_jobs
             for name, reason in self.site.replace_jobs(

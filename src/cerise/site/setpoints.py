@@ -102,6 +102,11 @@ class Equipment:
         """Whether the equipment has confirmed the present setpoints."""
         return self._applied == self._create_update()
 
+    @property
+    def attempt_count(self) -> int:
+        """The number of calls of `apply_setpoints` that have started."""
+        return self._attempt_count
+
     def may_run_shift(self, shift_id: str, booking: Booking, now: float) -> bool:
         """Return whether the equipment may run load under this shift at or after `now`."""
         if self._step_count > self._applied_step_count:

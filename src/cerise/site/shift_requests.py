@@ -14,7 +14,7 @@ from cerise.errors import AuthorizationError, CeriseError
 from cerise.learning import sites
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.site.bookings import Bookings, create_marked_id
-from cerise.site.clock import CLOCK_TOLERANCE_SECONDS
+from cerise.site.clock import CLOCK_TOLERANCE_SECONDS, SchedulingClock
 from cerise.site.freshness import get_boot_seconds
 from cerise.site.setpoints import Equipment
 from cerise.site.state import Booking, Commitment
@@ -43,36 +43,31 @@ class ShiftRequester:
         client: AsyncClient,
         bookings: Bookings,
         equipment: Equipment,
+        clock: SchedulingClock,
         save_state: Callable[[], None],
         on_shift: Callable[[Shift], None],
     ) -> None:
         self.client = client
         self._bookings = bookings
         self._equipment = equipment
+        self._clock = clock
         self._save_state = save_state
         self._on_shift = on_shift
         # By the ID of each request in progress, the shift that it replaces.
         self._replaced_ids: dict[str, str | None] = {}
-        # Whether the last listing was optional and failed, so that another one is due.
-        self.is_listing_stale = False
         # The last log time that was read, and the boot times of its request and response.
         self._log_time_sample = (0.0, -math.inf, -math.inf)
 
-    async def reconcile_bookings(self, *, is_optional: bool = False) -> None:
-        """Adopt the servers' listing, and look up the stored shifts that it does not confirm.
-
-        With `is_optional`, the previous listing stays valid if the servers do not answer.
-        """
-        bookings, self.is_listing_stale = self._bookings, False
+    async def reconcile_bookings(self) -> None:
+        """Adopt the servers' listing, and look up the stored shifts that it does not confirm."""
+        bookings = self._bookings
         try:
-            if not is_optional:
-                await self._check_clock_skew()
+            await self._check_clock_skew()
             listing = await self.client.list_shifts(bookings.region)
         except CeriseError as error:
             _logger.warning("shifts_not_listed", reason=str(error))
             bookings.is_token_refused |= isinstance(error, AuthorizationError)
-            bookings.has_listing_failed |= not is_optional
-            self.is_listing_stale = is_optional
+            bookings.has_listing_failed = True
             await self.confirm_bookings()
         else:
             for shift in bookings.adopt_listing(listing.shifts):
@@ -193,20 +188,33 @@ class ShiftRequester:
         )
 
     async def _check_clock_skew(self) -> None:
-        """Compare the wall clock with the home region's log time. A delay never counts as skew."""
+        """Compare the site's time with the home region's log time, if the region knows that."""
         bookings, now = self._bookings, get_boot_seconds()
-        if bookings.has_clock_skew or now - self._log_time_sample[2] > _MAX_LOG_TIME_AGE_SECONDS:
+        if (
+            bookings.has_clock_skew
+            or now - self._log_time_sample[2] > _MAX_LOG_TIME_AGE_SECONDS
+            or abs(self._compute_skew_seconds()) > _MAX_CLOCK_SKEW_SECONDS
+        ):
             log_seconds = await self.client.read_log_time_seconds(bookings.region)
+            if log_seconds is None:
+                return
             self._log_time_sample = (log_seconds, now, get_boot_seconds())
-        log_seconds, sent_seconds, received_seconds = self._log_time_sample
-        offset_seconds = time.time() - get_boot_seconds() - log_seconds
-        skew_seconds = max(sent_seconds + offset_seconds, min(received_seconds + offset_seconds, 0))
+        skew_seconds = self._compute_skew_seconds()
         has_skew = abs(skew_seconds) > _MAX_CLOCK_SKEW_SECONDS
         if has_skew:
             _logger.error("clock_differs_from_region", lead_seconds=round(skew_seconds))
             if not bookings.has_clock_skew:
                 self._equipment.record_clock_step()
         bookings.has_clock_skew = has_skew
+
+    def _compute_skew_seconds(self) -> float:
+        """Return the larger skew of the wall and scheduling clocks. A delay never counts."""
+        log_seconds, sent_seconds, received_seconds = self._log_time_sample
+        wall_offset = time.time() - get_boot_seconds() - log_seconds
+        offsets = (wall_offset, wall_offset - self._clock.get_ignored_step_seconds())
+        return max(
+            (max(sent_seconds + each, min(received_seconds + each, 0)) for each in offsets), key=abs
+        )
 
     def _compute_running_parts(self, now: float) -> dict[str, Booking]:
         """Return by shift ID the part of its booking under which the equipment may run load."""

@@ -109,7 +109,7 @@ def _serve_call(
             "recovery if this persists"
         )
     if isinstance(call, control.ListLines):
-        serve_line_report(machine, leader.curtailed_sites, call, reply)
+        serve_line_report(machine, leader, call, reply)
     elif isinstance(call, Query):
         _check_rebuilt(machine, "call" if isinstance(call, control.ReadEvents) else "export")
         # A listing shows an undecided shift as such, and the event feed reports it later.

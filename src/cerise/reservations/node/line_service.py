@@ -15,6 +15,7 @@ from cerise.protocol.codes import (
     Reason,
 )
 from cerise.protocol.records import Records
+from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
 from cerise.reservations.kernels.layout import CLOSED_BIT, NO_QUOTA_KW, PAST_INTERVAL_COUNT
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.leader.curtailment import (
@@ -172,17 +173,20 @@ def _create_preview(machine: StateMachine, change: control.LineChange) -> Job:
 
 
 def serve_line_report(
-    machine: StateMachine, sites: CurtailedSites, call: control.ListLines, reply: Reply
+    machine: StateMachine, leader: RegionLeader, call: control.ListLines, reply: Reply
 ) -> None:
     def finish_scan(is_read: bool) -> None:
         result: Result = UnavailableError("a file of revocations is unreadable; repeat the call")
         try:
-            result = report_lines(machine, sites, call) if is_read else result
+            if is_read:
+                report = report_lines(machine, leader.curtailed_sites, call)
+                has_time = leader.clock_state not in UNUSABLE_CLOCK_STATES
+                result = replace(report, current_time_ms=leader.get_time_ms() if has_time else None)
         except InputError as error:
             result = error
         reply(result)
 
-    sites.call_after_scan(finish_scan)
+    leader.curtailed_sites.call_after_scan(finish_scan)
 
 
 def report_lines(
