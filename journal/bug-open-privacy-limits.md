@@ -1,6 +1,6 @@
 # Two privacy bugs that were given up
 
-Found by a review of the journal and documents (a model). Two others of that review are fixed: [KT6](bug-regular-load-copy.md) and [KT11](bug-refusal-shows-another-meter.md).
+Found by a review of the journal and documents (a model). Of that review's others, [KT6](bug-regular-load-copy.md) is fixed and [KT11](bug-refusal-shows-another-meter.md) is open.
 
 ## One site can delay another's start (KT7)
 

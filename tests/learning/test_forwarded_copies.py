@@ -1,9 +1,10 @@
-"""A forwarded copy of another meter is stored, and does not train until it is confirmed."""
+"""A forwarded copy of another meter is refused, and gets no second budget."""
 
 from dataclasses import replace
 
 import pytest
 
+from cerise.errors import InputError
 from tests.learning.test_renumbered_sites import METER, OTHER_METER, Operator
 
 
@@ -23,51 +24,41 @@ def operator(tmp_path):
     return result
 
 
-@pytest.mark.parametrize("number", [2, 3])
-def test_only_the_copy_stops_training_until_it_is_confirmed(operator, number):
-    def select_days(day_count):
-        return METER.select_range(METER.first_start, METER.first_start + 86_400 * day_count)
+def test_late_upload_under_the_old_number_does_not_confirm_the_new_one(tmp_path):
+    operator = Operator(tmp_path)
+    operator.forward_readings("site-1", 0, 35)
+    operator.run_round()
+    operator.forward_readings("site-2", 35, 70)
+    operator.run_round()
 
-    for site_number in (number, 1):
-        forward_meters(operator, {site_number: select_days(50)})
-        assert operator.store.list_unconfirmed_names() == {f"site-{number}"}
-    assert operator.run_round() == 2
+    with pytest.raises(InputError, match="same readings"):
+        operator.forward_readings("site-1", 35, 38)
 
-    operator.store.confirm_meters([f"site-{number}"])
-
-    assert len(forward_meters(operator, {number: METER, 1: METER})) == number
+    operator.run_round()
+    assert operator.store.list_unconfirmed_names() == {"site-2"}
 
 
-@pytest.mark.parametrize("is_one_batch", [False, True])
-@pytest.mark.parametrize("number", [1, 3])
-def test_meters_that_exchange_site_numbers_do_not_train_under_them(operator, number, is_one_batch):
-    if not is_one_batch:
+def test_copy_is_refused_before_and_after_its_name_is_removed(operator):
+    with pytest.raises(InputError, match="same readings"):
         forward_meters(operator, {2: METER})
 
-    forward_meters(operator, {2: METER, number: OTHER_METER})
+    operator.store.remove_series(["site-2"])
 
-    assert operator.store.list_unconfirmed_names() == {"site-2", f"site-{number}"}
+    with pytest.raises(InputError, match="same readings"):
+        forward_meters(operator, {2: METER})
+    assert set(operator.store.list_training_meters()) == {"site-1"}
+
+
+@pytest.mark.parametrize("number", [1, 3])
+def test_meters_that_exchange_site_numbers_do_not_train_under_them(operator, number):
+    expected = operator.store.list_series()
+
+    with pytest.raises(InputError, match="same readings"):
+        forward_meters(operator, {2: METER, number: OTHER_METER})
+
+    assert operator.store.list_series() == expected
 
 
 def test_corrected_history_is_no_copy_of_itself(operator):
     for meter in (replace(METER, values=METER.values + 1), METER):
         assert forward_meters(operator, {1: meter}) == {"site-1", "site-2"}
-
-
-@pytest.mark.parametrize(("new_name", "expected"), [("site-1", set()), ("depot", {"depot"})])
-def test_rename_settles_a_copy_only_by_merging_it(operator, new_name, expected):
-    forward_meters(operator, {2: METER})
-
-    operator.store.rename_meter("site-2", new_name, {"site-1": 2, "site-2": 2}.get)
-    operator.run_round()
-
-    assert operator.store.list_unconfirmed_names() == expected
-
-
-def test_round_with_a_copy_does_not_wait_for_an_import(operator, monkeypatch):
-    forward_meters(operator, {2: METER})
-    operator.run_round()
-    monkeypatch.setattr("cerise.learning.history.store.LOCK_TIMEOUT_SECONDS", 0)
-
-    with operator.store.open_meter_names("IMMEDIATE"):
-        assert operator.run_round() == 2

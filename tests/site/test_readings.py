@@ -76,7 +76,7 @@ def test_bad_reading_changes_nothing(tmp_path, reading, message):
 
 
 @run_in_loop
-async def test_operator_answers_a_copy_like_the_other_sites(tmp_path):
+async def test_operator_refuses_a_copy_and_stores_the_other_sites(tmp_path):
     store = HistoryStore(tmp_path)
     receiver = ReadingReceiver(store)
     task = asyncio.create_task(receiver.run())
@@ -95,12 +95,11 @@ async def test_operator_answers_a_copy_like_the_other_sites(tmp_path):
 
     results = await asyncio.gather(*map(receiver.handle_upload, requests), return_exceptions=True)
 
-    assert [each.body for each in results] == [b"{}"] * 3
-    assert [each.name for each in store.list_series()] == ["imported", "site-0", "site-1", "site-2"]
-    assert store.list_unconfirmed_names() == {"site-0", "site-1", "site-2"}
-    for request, load in zip(requests, loads, strict=True):
-        digests = msgspec.json.decode((await receiver.handle_digests(request)).body)
-        assert digests == list(split_periods(load))
+    assert "repeat another" in str(results[1]) and "imported" not in str(results[1])
+    assert [each.name for each in store.list_series()] == ["imported", "site-0", "site-2"]
+    assert store.list_unconfirmed_names() == {"site-0", "site-2"}
+    digests = msgspec.json.decode((await receiver.handle_digests(requests[2])).body)
+    assert digests == list(split_periods(loads[2]))
     requests[0].principal.role = TokenRole.VIEWER
     with pytest.raises(AuthorizationError):
         await receiver.handle_digests(requests[0])

@@ -86,10 +86,10 @@ class DuplicateDetector:
 
     def check_duplicates(self) -> None:
         """Raise InputError if `record_chunk` has made one series a copy of another."""
-        for copy in self.find_new_copies():
+        for copy in self._find_new_copies():
             raise _create_error(*copy)
 
-    def find_new_copies(self) -> Iterator[Copy]:
+    def _find_new_copies(self) -> Iterator[Copy]:
         """Yield each period in which `record_chunk` has made one series a copy of another."""
         yield from self._find_equal_periods()
         for name, other_name, start in self._shapes.find_new_copies():

@@ -10,7 +10,6 @@ import sqlite3
 import time
 from collections.abc import Callable, Collection, Iterable
 
-from cerise.learning.history.duplicates import REPLACED_SUFFIX
 from cerise.learning.history.overlap import list_disjoint_names
 
 FORWARDED_NAME_PREFIX = "site-"
@@ -22,9 +21,6 @@ SCHEMA = (
     # Forwarded names that share no day with another meter, and names that `data confirm` settled.
     "CREATE TABLE IF NOT EXISTS disjoint (name TEXT PRIMARY KEY)",
     "CREATE TABLE IF NOT EXISTS confirmed (name TEXT PRIMARY KEY)",
-    # Forwarded names that have repeated another meter's readings. Each pair has at most one row.
-    "CREATE TABLE IF NOT EXISTS copies (name TEXT NOT NULL, other_name TEXT NOT NULL, "
-    "is_confirmed INTEGER NOT NULL, PRIMARY KEY (name, other_name))",
     # Has one row once an operator has trained on the store.
     "CREATE TABLE IF NOT EXISTS trained_by (operator_id TEXT NOT NULL)",
 )
@@ -60,23 +56,7 @@ class MeterNames:
         )
 
     def list_unconfirmed(self) -> set[str]:
-        return self._list_stored("unconfirmed") | self._list_stored("disjoint") | self.list_copies()
-
-    def list_copies(self) -> set[str]:
-        """Return the names that are unconfirmed even if the ledger has an entry for them."""
-        query = "SELECT name FROM copies JOIN series USING (name) WHERE NOT is_confirmed"
-        return {name for (name,) in self._connection.execute(query)}
-
-    def record_copies(self, pairs: Iterable[tuple[str, str]]) -> None:
-        """Make the first name of each pair unconfirmed, unless the pair is already recorded."""
-        query = "SELECT 1 FROM copies WHERE name = ? AND other_name = ?"
-        for pair in dict.fromkeys(pairs):
-            if not any(
-                self._connection.execute(query, key).fetchall() for key in (pair, pair[::-1])
-            ):
-                self._connection.execute("INSERT INTO copies VALUES (?, ?, 0)", pair)
-                # Release 0.3.0 reads only this table.
-                self.mark_unconfirmed(pair[:1])
+        return self._list_stored("unconfirmed") | self._list_stored("disjoint")
 
     def list_confirmed(self) -> set[str]:
         return self._list_stored("confirmed")
@@ -100,8 +80,6 @@ class MeterNames:
         """Record the administrator's statement that `names` are new meters."""
         self.mark_confirmed(names)
         self._connection.executemany("INSERT OR IGNORE INTO confirmed VALUES (?)", zip(names))
-        statement = "UPDATE copies SET is_confirmed = 1 WHERE name = ?"
-        self._connection.executemany(statement, zip(names))
 
     def review_overlap(self, new_names: set[str], known_names: set[str]) -> None:
         """Make `new_names` unconfirmed while they share no day with some other meter.
@@ -169,7 +147,6 @@ class MeterNames:
         if any(has_trained or not is_forwarded_name(name) for name in meter_names):
             self.record_lost_meter()
         self._forget_names(names)
-        self._delete_names(names, "copies")
 
     def record_rename(
         self, old_name: str, new_name: str, get_first_round: FirstRoundLookup
@@ -188,13 +165,6 @@ class MeterNames:
             (name for name in (old_name, new_name) if name not in taken_names), key=rank_name
         )
         self._forget_names([old_name, new_name])
-        for column in ("name", "other_name"):
-            statement = f"UPDATE OR REPLACE copies SET {column} = ? WHERE {column} = ?"
-            self._connection.execute(statement, (new_name, old_name))
-        self._connection.execute(
-            "DELETE FROM copies WHERE name = ? AND rtrim(other_name, ?) IN (name, ?)",
-            (new_name, REPLACED_SUFFIX, old_name),
-        )
         self.set_ledger_name(new_name, ledger_names.get(kept_name, kept_name))
         if kept_name in unconfirmed:
             self.mark_unconfirmed([new_name])

@@ -173,7 +173,6 @@ class HistoryStore:
         same values again changes nothing. A value that differs from the stored one raises
         InputError unless `replace_values` is set. A missing value never erases a stored one.
         A load that repeats another load's readings raises InputError unless `allow_duplicates`.
-        If `is_forwarded`, it is stored and becomes unconfirmed instead.
         A price is public only if all of its values are.
         A new load is unconfirmed unless `MeterNames` knows it to be a new meter.
         """
@@ -188,12 +187,7 @@ class HistoryStore:
                 for series in trimmed
                 if len(series.values)
             ]
-            if is_forwarded:
-                # A refusal would show the site that another meter has these readings.
-                names.record_copies(
-                    [(copy.name, copy.other_name) for copy in detector.find_new_copies()]
-                )
-            elif not allow_duplicates:
+            if not allow_duplicates:
                 detector.check_duplicates()
             names.record_additions(previous_names, is_forwarded)
             return results

@@ -57,8 +57,8 @@ class NameReview:
                 names.set_ledger_name(name, name)
                 id_by_name[name] = own_id
         unknown_names = {name for name, key in id_by_name.items() if key not in first_rounds}
-        # A name with an entry goes on with that entry's budget, unless it has another meter's data.
-        names.mark_confirmed(names.list_unconfirmed() - unknown_names - names.list_copies())
+        # A name with an entry goes on with that entry's budget.
+        names.mark_confirmed(names.list_unconfirmed() - unknown_names)
         spent_ids = {key for key, first in first_rounds.items() if first < round_number}
         operator_id, trained_by = self._membership.operator_id, names.get_trained_by()
         started_ids = {key for key, first in first_rounds.items() if first <= round_number}

@@ -158,10 +158,10 @@ class ReadingReceiver:
             if len(uploads) > 1:
                 middle = len(uploads) // 2
                 return self._store_uploads(uploads[:middle]) + self._store_uploads(uploads[middle:])
-            # The store's message is for the operator's administrator.
+            # The store's message would name another customer's meter.
             return [
                 InputError(
-                    f"{uploads[0][0].name} is stored with "
+                    f"the readings of {uploads[0][0].name} repeat another stored meter's, or have "
                     "another unit; tell the operator, or set forward_readings = false"
                 )
             ]
