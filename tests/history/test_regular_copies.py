@@ -22,3 +22,23 @@ def test_altered_copy_is_refused_and_other_regular_loads_are_not(tmp_path, copy)
 
     with pytest.raises(InputError, match="copy of 'm0'"):
         store.append_series([create_load("other", copy)])
+
+
+def test_copy_of_a_load_from_the_previous_release_is_refused(tmp_path, monkeypatch):
+    store = HistoryStore(tmp_path)
+    with monkeypatch.context() as patch:
+        patch.setattr("cerise.learning.history.shapes._hash_repeated_days", lambda chunk: iter(()))
+        store.append_series([create_load("depot", DAYS[0])])
+
+    with pytest.raises(InputError, match="copy of 'depot'"):
+        store.append_series([create_load("other", 3 * DAYS[0])])
+    store.append_series([create_load("other", DAYS[1])])
+
+
+@pytest.mark.xfail(reason="all 24 hours must agree", raises=pytest.fail.Exception, strict=True)
+def test_coarsely_rounded_copy_is_refused(tmp_path):
+    store = HistoryStore(tmp_path)
+    store.append_series([create_load("depot", DAYS[0])])
+
+    with pytest.raises(InputError, match="copy of 'depot'"):
+        store.append_series([create_load("other", DAYS[0].round())])

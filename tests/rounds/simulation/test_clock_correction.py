@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from cerise.config.training import TrainingSettings
 from cerise.raft.core.clock import PERSISTENCE_SECONDS
+from cerise.raft.driver.administrator_calls import describe_member
 from cerise.rounds.log import commands
 from cerise.rounds.log.deadlines import find_next_deadline
 from cerise.rounds.log.state import LogState
@@ -90,3 +91,12 @@ def test_round_that_was_sealed_by_a_fast_clock_keeps_its_manifest_and_gets_a_new
     apply_command(state, find_deadline().command, 400_000)
 
     assert find_deadline() == (520, commands.ExpireRound(1))
+
+
+def test_status_advises_no_recovery_after_a_correction(alliance):
+    restart_aggregators(alliance, DAY_MS)
+    restart_aggregators(alliance, 0)
+
+    for node in alliance.group.nodes:
+        status = describe_member(node.raft)
+        assert (status["has_leader"], status["clock"], status["action"]) == (True, "ahead", None)

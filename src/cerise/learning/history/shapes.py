@@ -10,6 +10,7 @@ import hashlib
 import sqlite3
 from collections import defaultdict
 from collections.abc import Iterator
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -97,6 +98,7 @@ class ShapeIndex:
         self._connection = connection
         # By chunk start and series name: the windows from before the transaction.
         self._previous_windows: defaultdict[int, dict[str, bytes]] = defaultdict(dict)
+        self._reindexed_starts: set[int] = set()
 
     def record_chunk(self, chunk: Series) -> None:
         """Store the windows of `chunk`, which holds all of the stored chunk's values."""
@@ -108,6 +110,24 @@ class ShapeIndex:
             "INSERT OR REPLACE INTO shapes VALUES (?, ?, ?)",
             (*key, compute_windows(chunk).tobytes()),
         )
+        if chunk.first_start not in self._reindexed_starts and any(_hash_repeated_days(chunk)):
+            self._reindexed_starts.add(chunk.first_start)
+            self._recompute_empty_rows(chunk)
+
+    def _recompute_empty_rows(self, chunk: Series) -> None:
+        """Index the regular loads in the period of `chunk`, for which 0.3.0 stored no windows."""
+        for name, data in self._connection.execute(
+            'SELECT name, "values" FROM shapes JOIN chunks USING (name, start) '
+            "WHERE start = ? AND length(windows) = 0",
+            (chunk.first_start,),
+        ):
+            values = np.frombuffer(data, "<f8")
+            step_seconds = (chunk.end - chunk.first_start) // len(values)
+            windows = compute_windows(replace(chunk, interval_seconds=step_seconds, values=values))
+            self._connection.execute(
+                "UPDATE shapes SET windows = ? WHERE start = ? AND name = ?",
+                (windows.tobytes(), chunk.first_start, name),
+            )
 
     def find_new_copies(self) -> Iterator[tuple[str, str, int]]:
         """Yield (changed series, other series, chunk start) for pairs that have become copies."""

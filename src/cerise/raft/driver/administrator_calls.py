@@ -56,6 +56,9 @@ def describe_member(member: RaftMember) -> dict[str, object]:
     action = _RESUME_ACTION if status.needs_resumption else None
     if status.leader_slot is not None:
         action = _ACTION_BY_CLOCK_STATE.get(status.clock_state)
+        if status.clock_state == "ahead" and not member.clock.has_peer_groups:
+            # No group can rebuild the aggregators' log, and they resume without a command.
+            action = None
         if status.is_recovering and status.commit_index < status.durable_index == status.last_index:
             action = _REJOIN_ACTION
     if status.is_disk_stalled:
