@@ -5,5 +5,5 @@
 - **Cause.** The detection only halted streams.
 - **Fix.** Until the forced recovery, the leader rejects every call, and every request that names an ID from before the detection. Its status names that action.
 - **Failed attempt.** Rejecting new IDs too left them without the refusal that a halted stream promises.
-- **Cost and limit.** The region lists nothing meanwhile. An accepted ID still reads as new if its site's clock was ahead by more than the time from the request to the detection. Before cluster version 5 the log does not record which side lost data, so a new leader must hear from the peer again.
+- **Cost and limit.** The region lists nothing meanwhile. [IDs that are ahead](bug-rolled-back-region-refuses-accepted-id.md) and [revocations](bug-rolled-back-region-lists-old-revocations.md) needed further fixes. Before cluster version 5 the log does not record which side lost data, so a new leader must hear from the peer again.
 - **Test.** `tests/reservations/simulation/test_rollback.py::test_region_that_knows_of_its_rollback_serves_no_old_state`

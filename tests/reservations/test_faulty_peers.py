@@ -8,7 +8,7 @@ from cerise.protocol.control import SetLimit
 from cerise.protocol.records import view_bytes
 from cerise.reservations.records import MESSAGE_DTYPE, OUTCOME_MESSAGE_DTYPE
 from cerise.reservations.state.batch import Chunk
-from tests.reservations.recovery import confirm_direction, force_recovery, resend_records
+from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import (
     CENTRAL,
@@ -100,7 +100,6 @@ def test_own_recovery_restores_a_shift_over_the_limit_and_curtails_it(grid):
 
     force_recovery(central, snapshot)
     resend_records(grid)
-    confirm_direction(central, CENTRAL_TO_SOUTH)
     resend_records(grid)
 
     assert central.get_reserved_kw(CENTRAL_TO_SOUTH) == 20

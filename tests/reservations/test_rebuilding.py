@@ -339,7 +339,6 @@ def test_shift_that_needs_a_lost_increase_of_the_limit_is_curtailed(grid):
     force_recovery(central, snapshot)
     resend_records(grid)
 
-    confirm_direction(central, CENTRAL_TO_SOUTH)
     central.run_bulk_work()
 
     response = central.submit(request, Kind.LOOKUP)[["status", "reason"]]

@@ -5,6 +5,7 @@ import pytest
 from cerise.errors import UnavailableError
 from cerise.protocol.codes import Status
 from cerise.protocol.control import ListLines, ReadTotals, ScanShifts, SetLimit
+from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.metrics import describe_replica
 from tests.reservations.simulation.grid import SimulatedGrid
@@ -58,12 +59,23 @@ def roll_back_north(grid, disks):
     grid.simulation.run_for(2)
 
 
+def request_shift_with_id_ahead(grid, offset_ms):
+    shift = grid.create_shift(NORTH, SOUTH, 300_000)
+    shift.request["id_high"] += offset_ms << 16
+    grid.submit(shift)
+    grid.simulation.run_for(1)
+    return shift
+
+
 def check_lost_limit_is_not_exceeded(grid):
     grid.simulation.network.heal()
     grid.simulation.run_for(1)
     shift = grid.request_shift(NORTH, SOUTH, 300_000)
     grid.simulation.run_for(1)
-    assert shift.statuses == {Status.REFUSED}
+    # The lost log may have admitted this ID, but none beyond its admission window.
+    assert shift.last_status == Status.REJECTED
+    assert shift.statuses <= {Status.REJECTED}
+    assert request_shift_with_id_ahead(grid, 59_500).statuses == {Status.REFUSED}
 
     survivor = grid.groups[NORTH].get_leader()
     grid.force_recovery(NORTH, survivor, survivor.copy_disk())
@@ -151,3 +163,57 @@ def test_region_that_knows_of_its_rollback_serves_no_old_state(seed, active_vers
     grid.force_recovery(NORTH, leader, leader.copy_disk())
     grid.simulation.run_for(5)
     assert shift.last_status == Status.ACCEPTED
+
+
+def test_rolled_back_region_refuses_no_accepted_id_that_is_ahead(grid):
+    disks = copy_disks(grid)
+    shift = request_shift_with_id_ahead(grid, 55_000)
+    assert shift.statuses == {Status.ACCEPTED}
+    roll_back_north(grid, disks)
+
+    for _ in range(2):
+        grid.submit(shift)
+        grid.simulation.run_for(1)
+        assert shift.last_status == Status.REJECTED
+        grid.groups[NORTH].get_leader().restart()
+        grid.simulation.run_for(1)
+
+
+@pytest.mark.parametrize("active_version", [4, 5])
+@pytest.mark.parametrize("is_detected_late", [False, True])
+def test_revocations_are_incomplete_from_a_rollback_until_the_rebuild_ends(
+    monkeypatch, active_version, is_detected_late
+):
+    def record_frame(host, gateway_index, kind, payload):
+        is_marker = kind in (FrameKind.REVOCATIONS, FrameKind.RESET_REVOCATIONS) and not payload
+        if host._region == NORTH and is_marker:
+            is_complete_by_gateway[gateway_index] = kind == FrameKind.REVOCATIONS
+        send_frame(host, gateway_index, kind, payload)
+
+    def check_gateways(*, is_complete):
+        grid.simulation.run_for(3)
+        assert set(is_complete_by_gateway.values()) == {is_complete}
+
+    grid = SimulatedGrid(0, lines=TRIANGLE, active_version=active_version)
+    host_type = type(grid.groups[NORTH].get_leader().application.host)
+    send_frame, is_complete_by_gateway = host_type.send_to_gateway, {}
+    monkeypatch.setattr(host_type, "send_to_gateway", record_frame)
+    disks = copy_disks(grid)
+    grid.request_shift(NORTH, SOUTH, 300_000)
+    grid.simulation.run_for(1)
+    if is_detected_late:
+        partition_north(grid, CENTRAL, SOUTH)
+    roll_back_north(grid, disks)
+    grid.simulation.network.heal()
+    check_gateways(is_complete=False)
+
+    grid.groups[NORTH].get_leader().restart()
+    check_gateways(is_complete=False)
+
+    partition_north(grid, SOUTH)
+    survivor = grid.groups[NORTH].get_leader()
+    grid.force_recovery(NORTH, survivor, survivor.copy_disk())
+    check_gateways(is_complete=False)
+
+    grid.simulation.network.heal()
+    check_gateways(is_complete=True)

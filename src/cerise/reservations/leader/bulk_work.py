@@ -18,7 +18,7 @@ from cerise.protocol.records import (
 )
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK, Selection
-from cerise.reservations.leader.curtailment import create_curtailment_scan
+from cerise.reservations.leader.curtailment import create_victim_scan
 from cerise.reservations.records import (
     KEY_DTYPE,
     TOTAL_MESSAGE_DTYPE,
@@ -90,7 +90,8 @@ class BulkWork:
             return
         scans = []
         for direction in machine.lines.initial_limits_kw:
-            if scan := create_curtailment_scan(machine, direction):
+            excess_kw = machine.lines.compute_excess_kw(direction)
+            if scan := create_victim_scan(machine, direction, excess_kw):
                 scans.append(scan)
         if scans:
             self._start_scan(lambda: _plan_curtailment(scans))

@@ -18,7 +18,6 @@ from cerise.reservations.kernels.planning import select_victims, spare_victims
 from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK, Selection
 from cerise.reservations.kernels.source_times import move_times_to_timestamps
 from cerise.reservations.records import VICTIM_DTYPE, join_rows
-from cerise.reservations.state.losses import get_rebuild_timestamp
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.view import StoreView
 
@@ -72,39 +71,6 @@ def create_victim_scan(
         return join_records(groups[::-1], VICTIM_DTYPE)
 
     return find_victims
-
-
-def create_curtailment_scan(machine: StateMachine, direction: int) -> Callable[[], Records] | None:
-    """Like `create_victim_scan`, for the shifts that the leader must revoke now.
-
-    An unconfirmed direction may exceed a limit only because a forced recovery lost its increase. So
-    it curtails only for a change with `curtail`, and no shift that was accepted after that change.
-    """
-    lines = machine.lines
-    excess_kw = lines.compute_excess_kw(direction)
-    if not (lines.is_unconfirmed(direction) and np.any(excess_kw > 0)):
-        return create_victim_scan(machine, direction, excess_kw)
-    timestamps = lines.compute_curtailment_timestamps(direction) * (excess_kw > 0)
-    times_ms, first_interval = timestamps >> TIMESTAMP_COUNTER_BITS, lines.current_interval
-    # A change since the rebuild follows every acceptance, even if the source's clock was ahead.
-    rebuild_ms = get_rebuild_timestamp(machine.registers) >> TIMESTAMP_COUNTER_BITS
-    times_ms[times_ms >= max(rebuild_ms, 1)] = MAX_INTEGER
-    scan = create_victim_scan(
-        machine, direction, np.where(times_ms, excess_kw, excess_kw.clip(max=0))
-    )
-    if scan is None:
-        return None
-
-    def find_older_victims() -> Records:
-        victims = scan()
-        accepted_ms = (victims["rank"] + np.uint64(1)).astype(np.int64) >> TIMESTAMP_COUNTER_BITS
-        is_due = np.zeros(len(victims), np.bool_)
-        for time_ms in np.unique(times_ms[times_ms > 0]):
-            intervals = first_interval + np.flatnonzero(times_ms == time_ms)
-            is_due |= (accepted_ms <= time_ms) & mark_overlapping_shifts(victims, intervals)
-        return victims.compress(is_due)
-
-    return find_older_victims
 
 
 def mark_overlapping_shifts(shifts: Records, intervals: ArrayLike) -> NDArray[np.bool_]:

@@ -122,8 +122,8 @@ class RegionLeader:
         # If no other entry has recorded the commit of the last operations by this time, one is due.
         self._commit_record_deadline_seconds = math.inf
         self.commit_records = CommitRecords(raft, self._entry_version >= CLUSTER_VERSION_5)
-        # The log time at which this leader first applied an entry and knew of a rollback.
-        self._rollback_time_ms = math.inf
+        # The latest ID time that a rolled-back log can have admitted, once this leader knows of it.
+        self._lost_id_ceiling_ms = math.inf
         self.update_alliance(alliance)
 
     def update_alliance(self, alliance: Alliance) -> None:
@@ -219,12 +219,12 @@ class RegionLeader:
         return bytes(view_bytes(requests.compress(is_new)))
 
     def _mark_later_ids(self, records: Records) -> NDArray[np.bool_]:
-        """Return for each record whether its ID follows the rollback, and is certain to be refused.
+        """Return for each record whether its ID is too late for the lost log, and will be refused.
 
         Before cluster version 5 only one stream halts, so no ID is.
         """
         are_all_halted = self._machine.region in self._machine.streams.halted_regions
-        return np.asarray(are_all_halted & (records["id_high"] >> 16 >= self._rollback_time_ms))
+        return np.asarray(are_all_halted & (records["id_high"] >> 16 > self._lost_id_ceiling_ms))
 
     def _is_leading(self) -> bool:
         return self._raft.is_leader and self._raft.term == self.term
@@ -376,7 +376,7 @@ class RegionLeader:
             self._time_out_shifts(self._revocations.take_ended_rows())
             if directive := self._bulk_work.take_directive(now):
                 self._directives.append(directive)
-        self._revocations.send_next_rows()
+        self._revocations.send_next_rows(is_rolled_back=self.detect_rollback())
         self._cold_requests.handle_tick()
         self._run_tick_callbacks(is_leading=True)
         for cold_messages in self._cold_messages.values():
@@ -482,7 +482,8 @@ class RegionLeader:
         response_counts = outputs.response_counts.tolist()
         outputs.response_counts.fill(0)
         if is_rolled_back := self.is_rolled_back():
-            self._rollback_time_ms = min(self._rollback_time_ms, self.get_time_ms())
+            ceiling_ms = self.get_time_ms() + 1000 * self._configuration.admission_window_seconds
+            self._lost_id_ceiling_ms = min(self._lost_id_ceiling_ms, ceiling_ms)
         if len(revocations) > 0:
             revocations = view_records(bytes(view_bytes(revocations)), revocations.dtype)
         for gateway_index, count in enumerate(response_counts):

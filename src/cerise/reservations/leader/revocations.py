@@ -80,22 +80,30 @@ class Revocations:
         self._expiry: _Scan | None = None
         self._checked_interval = -1
         self._is_rebuilding = machine.get_register("rebuilding_mask") != 0
+        self._is_complete = True
 
     def track_rebuild(self) -> None:
         """Call after each entry. The end of a rebuild sends the revocations that it withheld."""
         is_rebuilding = self._machine.get_register("rebuilding_mask") != 0
         if self._is_rebuilding and not is_rebuilding:
-            for gateway_index in range(len(self._machine.outputs.responses)):
-                self.synchronize_gateway(gateway_index)
+            self._synchronize_all_gateways()
         self._is_rebuilding = is_rebuilding
+
+    def _synchronize_all_gateways(self) -> None:
+        for gateway_index in range(len(self._machine.outputs.responses)):
+            self.synchronize_gateway(gateway_index)
 
     def synchronize_gateway(self, gateway_index: int) -> None:
         """Replace the gateway's set, from the next pass on."""
         self._replay_gateway_indexes.discard(gateway_index)
         self._waiting_gateway_indexes.add(gateway_index)
 
-    def send_next_rows(self) -> None:
-        """Call once a tick."""
+    def send_next_rows(self, *, is_rolled_back: bool) -> None:
+        """Call once a tick. A set that may lack lost revocations gets no final empty frame."""
+        is_complete = not (is_rolled_back or self._is_rebuilding)
+        if is_complete != self._is_complete:
+            self._is_complete = is_complete
+            self._synchronize_all_gateways()
         if self._waiting_gateway_indexes and not self._replay_gateway_indexes:
             self._replay_gateway_indexes = self._waiting_gateway_indexes
             self._waiting_gateway_indexes = set()
@@ -112,7 +120,8 @@ class Revocations:
                 FrameKind.REVOCATIONS, view_bytes(convert_to_public(rows, RESPONSE_DTYPE))
             )
         if self._replay.is_finished:
-            self._send_frame(FrameKind.REVOCATIONS, b"")
+            if is_complete:
+                self._send_frame(FrameKind.REVOCATIONS, b"")
             self._replay, self._replay_gateway_indexes = None, set()
 
     def take_ended_rows(self) -> Records:

@@ -226,15 +226,6 @@ class OwnedLines:
                     is_over[start:end] = False
         return change_ids
 
-    def compute_curtailment_timestamps(self, direction: int) -> NDArray[np.int64]:
-        """Return, from the current interval on, when the limit was set with `curtail`, or 0."""
-        timestamps = np.zeros(FUTURE_INTERVAL_COUNT, np.int64)
-        for record in self.records.values():
-            if isinstance(record.change, SetLimit) and record.change.direction == direction:
-                start, end = (max(each - self.current_interval, 0) for each in _get_range(record))
-                timestamps[start:end] = record.timestamp if record.change.curtail else 0
-        return timestamps
-
     def list_recycled_curtailment_ids(self, direction: int) -> set[str]:
         """Return the IDs of the curtailments of intervals that may not have ended but have no cell.
 

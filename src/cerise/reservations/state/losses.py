@@ -29,11 +29,6 @@ def close_loss(registers: np.void) -> None:
     registers["losses"][0, 2] = registers["timestamp"]
 
 
-def get_rebuild_timestamp(registers: np.void) -> int:
-    """Return the timestamp at which the last rebuild ended, or 0 during a rebuild."""
-    return int(registers["losses"][0, 2])
-
-
 def compute_unexpirable_id_time_ms(registers: np.void) -> int:
     """Return the ID time up to which no revocation may expire yet, or 0.
 
