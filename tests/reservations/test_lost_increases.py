@@ -1,11 +1,12 @@
 """Previews match the curtailment after a forced recovery has lost an increase of a limit."""
 
 from cerise.protocol.codes import Status
-from cerise.protocol.control import SetLimit
+from cerise.protocol.control import ConfirmLimits, SetLimit
 from cerise.reservations.node.line_service import _create_preview
 from tests.reservations.recovery import confirm_direction, force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import CENTRAL_TO_SOUTH, create_change
+from tests.reservations.test_known_line_issues import mark_known_issue
 
 
 def test_changes_of_an_unconfirmed_direction_revoke_only_the_previewed_shifts():
@@ -38,3 +39,20 @@ def test_changes_of_an_unconfirmed_direction_revoke_only_the_previewed_shifts():
 
     confirm_direction(central, CENTRAL_TO_SOUTH)
     assert list_revoked_ids() - revoked_ids == previewed_ids
+
+
+@mark_known_issue("the status of a confirmation ignores the excess of the confirmed limits")
+def test_confirmation_is_pending_while_a_revoked_shift_exceeds_the_limit():
+    grid = ScriptedGrid()
+    _, central, south = grid.regions
+    snapshot = central.take_snapshot()
+    central.commit(changes=[create_change(SetLimit, limit_kw=500_000)])
+    grid.book_shift(central, south, 500_000)
+    force_recovery(central, snapshot)
+    resend_records(grid)
+    central.run_bulk_work()
+
+    lines = central.machine.lines
+    change = create_change(ConfirmLimits, recovery_epoch=lines.get_recovery_epoch())
+    result = lines.evaluate_change(change, central.machine.get_register("timestamp"))
+    assert result.status == "pending"
