@@ -5,7 +5,7 @@ from datetime import datetime
 import pytest
 
 from cerise.errors import InputError
-from cerise.protocol.events import get_start_positions
+from cerise.protocol.events import FeedPosition, get_start_positions
 
 
 def test_since_takes_a_datetime_as_it_takes_its_text() -> None:
@@ -14,7 +14,9 @@ def test_since_takes_a_datetime_as_it_takes_its_text() -> None:
     timestamps = get_start_positions(2, None, datetime.fromisoformat(text))
 
     assert (
-        timestamps == get_start_positions(2, None, text) == [((1_893_506_400_123 << 20) - 1, 0)] * 2
+        timestamps
+        == get_start_positions(2, None, text)
+        == [FeedPosition((1_893_506_400_123 << 20) - 1)] * 2
     )
     with pytest.raises(InputError, match=r"since=.* has no time zone"):
         get_start_positions(2, None, datetime(2030, 1, 1))

@@ -5,12 +5,14 @@ import functools
 import time
 from unittest import mock
 
+import msgspec
 import pytest
 
 from cerise.errors import UnavailableError
 from cerise.gateway.services import MAX_CONCURRENT_SITE_CALL_COUNT, GatewayServices
 from cerise.gateway.site_connection import SiteConnection
-from cerise.protocol.control import ReadEvents
+from cerise.identity.principal import TokenRole
+from cerise.protocol.control import LineReport, ListLines, ReadEvents
 from cerise.protocol.wire import SiteFrame, encode_frame
 from cerise.runtime.context import NodeContext
 from tests.support.clusters import create_cluster, issue_test_token
@@ -67,3 +69,20 @@ async def test_one_sites_frames_delay_no_other_site(tmp_path):
     await wait_until_true(lambda: len(site_indexes) == len(connections))
 
     assert site_indexes.index(1) < 10
+
+
+@pytest.mark.parametrize("role", list(TokenRole))
+@run_in_loop
+async def test_line_report_requests_sites_only_for_roles_that_see_them(tmp_path, role):
+    cluster = create_cluster(tmp_path)
+    with mock.patch("cerise.gateway.services.ReplicaGroup"):
+        context = NodeContext(cluster.get_node_directory("north-gateway-0"))
+        services = GatewayServices(context, lambda: None, lambda: None)
+    call_leader = mock.AsyncMock(return_value=msgspec.msgpack.encode(LineReport(0, 0, [])))
+    services.replicas.call_leader = call_leader
+    principal = services.verifier.verify_signature(issue_test_token(cluster))
+
+    await services.execute_call(msgspec.structs.replace(principal, role=role), ListLines())
+
+    expected = role in (TokenRole.OPERATOR, TokenRole.CONTROL)
+    call_leader.assert_awaited_once_with(ListLines(include_sites=expected))

@@ -29,9 +29,9 @@ def read_event(grid, cursor=None, **fields):
     return merge_pages(ShiftCodec(grid.alliance.topology), positions, pages, 1)
 
 
-def book_retained_shift(grid, region, power_kw):
+def book_retained_shift(grid, region, power_kw, start_interval=DISTANT_INTERVAL):
     grid.book_shift(
-        grid.regions[region], grid.regions[SOUTH], power_kw, start_interval=DISTANT_INTERVAL
+        grid.regions[region], grid.regions[SOUTH], power_kw, start_interval=start_interval
     )
     grid.regions[region].take_snapshot()
 
@@ -127,3 +127,40 @@ def test_acceptance_leaves_the_feed_with_its_cancellation():
 
     assert event.shift.power_kw == 2
     assert not read_event(grid, event.cursor).events
+
+
+def create_replica_grid(deleted_powers_kw):
+    """Return a grid with a fixed log, sealed so that the given shifts' endings are deleted."""
+    grid = create_grid()
+    _, central, south = grid.regions
+    first = grid.book_shift(central, south, 1)
+    grid.time_ms += 1000
+    second = grid.book_shift(central, south, 2)
+    for power_kw, shift in ((2, second), (1, first)):
+        book_retained_shift(grid, CENTRAL, 9, START_INTERVAL + 30)
+        grid.time_ms += 1000
+        grid.decide(central, shift, Kind.CANCEL)
+        if power_kw in deleted_powers_kw:
+            central.take_snapshot()
+    book_retained_shift(grid, CENTRAL, 9, START_INTERVAL + 30)
+    delete_past_rows(grid)
+    return grid
+
+
+def test_cursor_is_refused_by_a_replica_that_deleted_another_ending():
+    (event,) = read_event(create_replica_grid([1])).events
+    assert (event.shift.power_kw, event.shift.status) == (2, "accepted")
+
+    with pytest.raises(InputError, match="were deleted"):
+        read_event(create_replica_grid([2]), event.cursor)
+
+
+def test_cursor_omits_the_same_shifts_on_a_replica_that_deleted_fewer():
+    batch, grid = read_event(create_replica_grid([1])), create_replica_grid([])
+    powers_kw = []
+    while batch.events:
+        powers_kw.append(batch.events[0].shift.power_kw)
+        batch = read_event(grid, batch.cursor)
+
+    assert powers_kw == [2, 9, 2, 9, 9]
+    assert "-" not in batch.cursor

@@ -19,7 +19,7 @@ from cerise.protocol.lines import LineStatus, describe_lines
 
 # An attempt gets half of this, which must exceed the 0.5 s that a gateway waits for a replica.
 _TIMEOUT_SECONDS = 2.0
-_LIST_LINES = ListLines(start_interval=None, interval_count=HORIZON_INTERVAL_COUNT + 1)
+_LIST_LINES = ListLines(interval_count=HORIZON_INTERVAL_COUNT + 1, include_sites=False)
 
 _Result = TypeVar("_Result")
 # None if the gateway did not respond.

@@ -104,6 +104,11 @@ def _redact_record(record: ChangeRecord) -> ChangeRecord:
     return replace(record, change=replace(record.change, change_id="", actor="", reason=""))
 
 
+def may_see_sites(principal: Principal) -> bool:
+    """Return whether `redact_report` can leave any `unacknowledged_site_keys` for `principal`."""
+    return principal.role in (TokenRole.CONTROL, TokenRole.OPERATOR)
+
+
 def redact_report(
     principal: Principal, topology: Topology, report: DirectionReport
 ) -> DirectionReport:

@@ -5,7 +5,7 @@ ranges are half-open. A region answers only for the line directions that it owns
 """
 
 import struct
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -140,6 +140,8 @@ class ListLines(Call, frozen=True, kw_only=True):
 
     start_interval: int | None = None
     interval_count: int = 12
+    # The gateway sets it. If false, `unacknowledged_site_keys` may be outdated, which saves a scan.
+    include_sites: bool = True
 
 
 class DirectionReport(msgspec.Struct, frozen=True):
@@ -207,6 +209,19 @@ class ListShifts(ScanShifts, frozen=True, kw_only=True):
     """Like ScanShifts, for the shifts that hold capacity and whose window has not passed."""
 
 
+class DeletionMark(NamedTuple):
+    """Upper bounds of the deleted shifts and refusals that a reader of events started without.
+
+    Replicas delete different files, so each bound can be higher on another replica.
+    """
+
+    shift_timestamp: int = 0
+    shift_id_time_ms: int = 0
+    shift_end_interval: int = 0
+    refusal_timestamp: int = 0
+    refusal_id_time_ms: int = 0
+
+
 class ReadEvents(Call, frozen=True, kw_only=True):
     """Read transitions with a timestamp above `cursor`, in timestamp order. Returns EventPage.
 
@@ -220,7 +235,7 @@ class ReadEvents(Call, frozen=True, kw_only=True):
     cursor: int | None = 0
     limit: int = MAX_PAGE_ROW_COUNT
     # None from release 0.3.0, which returns no mark, and so starts after the last deleted event.
-    deletion_mark: int | None = None
+    deletion_mark: DeletionMark | None = None
 
 
 class ReadTotals(Call, frozen=True, kw_only=True):
@@ -285,9 +300,9 @@ class EventPage(msgspec.Struct, frozen=True):
     terms: bytes = b""
     # By row index, the line direction that an attestation has freed. The row reads as revoked.
     attested_directions: dict[int, int] = {}
-    # For the next call. It grows with each deletion, and is 0 if no deleted event follows the
-    # call's cursor. Release 0.3.0 sends none.
-    deletion_mark: int | None = None
+    # For the next call. Its bounds are 0 if no omitted event follows the call's cursor.
+    # Release 0.3.0 sends none.
+    deletion_mark: DeletionMark | None = None
 
 
 class GetStatus(Call, frozen=True, kw_only=True):

@@ -12,7 +12,7 @@ from cerise.config.topology import MAX_REGION_COUNT
 from cerise.config.units import parse_time_seconds
 from cerise.errors import InputError
 from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS
-from cerise.protocol.control import EventPage, ReadEvents, ShiftFilter
+from cerise.protocol.control import DeletionMark, EventPage, ReadEvents, ShiftFilter
 from cerise.protocol.lines import get_timestamp_time, split_site_key
 from cerise.protocol.shifts import Shift, ShiftCodec, get_unix_seconds
 from cerise.protocol.terms import ShiftTerms, decode_terms
@@ -20,8 +20,9 @@ from cerise.protocol.wire import RESPONSE_RECORD, ShiftResponse
 
 _CURSOR_PREFIX = "v1"
 _NUMBER_PATTERN = "([0-7][0-9a-f]{15}|[0-9a-f]{1,15})"
+_MARK_PATTERN = f"(-{_NUMBER_PATTERN}){{{len(DeletionMark._fields)}}}"
 _CURSOR_PATTERN = (
-    rf"{_CURSOR_PREFIX}(\.{_NUMBER_PATTERN}(-{_NUMBER_PATTERN})?){{1,{MAX_REGION_COUNT}}}"
+    rf"{_CURSOR_PREFIX}(\.{_NUMBER_PATTERN}({_MARK_PATTERN})?){{1,{MAX_REGION_COUNT}}}"
 )
 _MAX_TIMESTAMP = 2**63 - 1
 # The layout of `records.SHIFT_DTYPE`: an answer, `decided_timestamp` and `ended_timestamp`.
@@ -54,7 +55,7 @@ class FeedPosition(NamedTuple):
     """A reader's position in one region's feed."""
 
     timestamp: int = 0
-    deletion_mark: int = 0
+    deletion_mark: DeletionMark = DeletionMark()
 
     def create_call(self, shift_filter: ShiftFilter, limit: int) -> ReadEvents:
         return ReadEvents(
@@ -68,7 +69,8 @@ class FeedPosition(NamedTuple):
 def format_cursor(positions: list[FeedPosition]) -> str:
     """Return the cursor that holds one position for each region."""
     parts = (
-        f"{timestamp:x}-{mark:x}" if mark else f"{timestamp:x}" for timestamp, mark in positions
+        "-".join(f"{number:x}" for number in (timestamp, *(mark if any(mark) else ())))
+        for timestamp, mark in positions
     )
     return ".".join([_CURSOR_PREFIX, *parts])
 
@@ -92,7 +94,8 @@ def get_start_positions(
             f"cursor={cursor[:64]!r} is not a {_CURSOR_PREFIX} cursor; pass the cursor of an event"
         )
     parts = [] if cursor is None else cursor.split(".")[1:]
-    positions = [FeedPosition(*(int(text, 16) for text in part.split("-"))) for part in parts]
+    numbers = ([int(text, 16) for text in part.split("-")] for part in parts)
+    positions = [FeedPosition(timestamp, DeletionMark(*bounds)) for timestamp, *bounds in numbers]
     return positions + [FeedPosition()] * (region_count - len(positions))
 
 
@@ -119,7 +122,8 @@ def merge_pages(
 
     def advance_position(region_index: int, timestamp: int) -> None:
         timestamp = max(timestamp, positions[region_index].timestamp)
-        positions[region_index] = FeedPosition(timestamp, pages[region_index].deletion_mark or 0)
+        deletion_mark = pages[region_index].deletion_mark or DeletionMark()
+        positions[region_index] = FeedPosition(timestamp, deletion_mark)
 
     for region_index, page in pages.items():
         if page.deletion_mark is not None:

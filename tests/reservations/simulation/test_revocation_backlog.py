@@ -96,3 +96,14 @@ def test_line_report_names_the_current_sites_of_sealed_revocations(grid):
     call_leader(grid, create_change(AcknowledgeSite, site_key=1))
 
     assert list_site_keys() == [2]
+
+
+def test_line_report_without_sites_awaits_no_scan(grid):
+    grid.request_shift(CENTRAL, SOUTH, 5)
+    grid.simulation.run_for(0.5)
+    curtail_line(grid)
+
+    with patch.object(SimulatedHost, "run_job"):
+        report = call_leader(grid, ListLines(include_sites=False))
+
+    assert [record.pending for record in report.directions[-1].changes] == [True]

@@ -186,7 +186,7 @@ def serve_line_report(
             result = error
         reply(result)
 
-    leader.curtailed_sites.call_after_scan(finish_scan)
+    leader.curtailed_sites.call_after_scan(finish_scan, call.include_sites)
 
 
 def report_lines(

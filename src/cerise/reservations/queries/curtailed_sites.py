@@ -32,10 +32,17 @@ class CurtailedSites:
         self._callbacks: list[Callable[[bool], None]] = []
         self._is_scanning = False
 
-    def call_after_scan(self, callback: Callable[[bool], None]) -> None:
-        """Call back with True once `list_site_keys` is current, or with False if a read fails."""
-        self._callbacks.append(callback)
-        self._start_scan()
+    def call_after_scan(self, callback: Callable[[bool], None], include_sites: bool) -> None:
+        """Call back with True once `list_site_keys` is current, or with False if a read fails.
+
+        Without `include_sites`, scan only if the sites determine whether a change is pending.
+        """
+        lines = self._machine.lines
+        if include_sites or any(map(lines.list_recycled_curtailment_ids, lines.initial_limits_kw)):
+            self._callbacks.append(callback)
+            self._start_scan()
+        else:
+            callback(True)
 
     def list_site_keys(self, direction: int) -> list[int]:
         store = self._machine.store

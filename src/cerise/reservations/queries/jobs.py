@@ -157,28 +157,32 @@ def _create_events_job(
     selection = selection._replace(
         after_timestamp=timestamp if call.cursor is None else call.cursor
     )
-    deletion_mark: int | None = 0
-    deleted_timestamp = 0
+    mark = call.deletion_mark or control.DeletionMark()
+    if selection.after_timestamp >= max(mark.shift_timestamp, mark.refusal_timestamp):
+        mark = control.DeletionMark()
+    returns_mark = True
     if zone := machine.store.find_deleted_zone(selection):
-        selection, deleted_timestamp = _exclude_deleted_shifts(machine, selection)
-        deletion_mark = _compute_deletion_mark(machine, selection)
-        if call.cursor != 0 and deletion_mark > (call.deletion_mark or 0):
+        own_mark = _compute_deletion_mark(machine, selection)
+        if call.cursor == 0:
+            mark = own_mark
+        elif any(own_bound > bound for own_bound, bound in zip(own_mark, mark, strict=True)):
             raise InputError(
                 "events after this cursor were deleted after their retention; there is data from "
                 f"{_format_time_after(zone.max_timestamp)}, so pass that or a later time as since"
             )
         # A gateway of release 0.3.0 refuses a cursor with a deletion mark.
         if call.deletion_mark is None or machine.log_version < CLUSTER_VERSION_5:
-            deletion_mark = None
+            returns_mark = False
             selection = selection._replace(after_timestamp=zone.max_timestamp)
+    selection = _exclude_deleted_shifts(machine, selection, mark)
     old_timestamp = machine.store.file_set.max_unfiltered_timestamp
     is_wide = selection.operator_index == ANY and machine.store.has_many_live_rows
     if is_wide and selection.after_timestamp < old_timestamp:
         selection = selection._replace(last_timestamp=old_timestamp)
     limit = min(call.limit, control.MAX_PAGE_ROW_COUNT)
     view = machine.store.create_view(selection)
-    read_page = partial(read_events, view, timestamp, limit, deleted_timestamp)
-    return lambda: replace(read_page(), deletion_mark=deletion_mark)
+    read_page = partial(read_events, view, timestamp, limit, mark.shift_timestamp)
+    return lambda: replace(read_page(), deletion_mark=mark if returns_mark else None)
 
 
 def _find_all_deletions(machine: StateMachine, selection: Selection, mask: int) -> Zone | None:
@@ -188,27 +192,31 @@ def _find_all_deletions(machine: StateMachine, selection: Selection, mask: int) 
     )
 
 
-def _exclude_deleted_shifts(machine: StateMachine, selection: Selection) -> tuple[Selection, int]:
-    """Return the selection and `deleted_timestamp` with which `read_events` omits deleted shifts.
+def _exclude_deleted_shifts(
+    machine: StateMachine, selection: Selection, mark: control.DeletionMark
+) -> Selection:
+    """Return the selection with which `read_events` omits the shifts within `mark`.
 
-    A file can outlast the one with the last copy of a shift. Only rows within the deleted zone are
-    omitted, so the deletion mark refuses every cursor that would skip them.
+    A file can outlast the one with the last copy of a shift, and a replica can have shifts that
+    the reader's first replica had deleted.
     """
-    if (zone := _find_all_deletions(machine, selection, ~REFUSED_MASK)) is None:
-        return selection, 0
     retained = machine.select_retained()
-    selection = selection._replace(
-        refusal_floor_ms=min(retained.refusal_floor_ms, zone.max_id_time_ms + 1),
-        retention_floor_interval=min(retained.retention_floor_interval, zone.end_interval + 1),
+    return selection._replace(
+        refusal_floor_ms=min(retained.refusal_floor_ms, mark.shift_id_time_ms + 1),
+        retention_floor_interval=min(
+            retained.retention_floor_interval, mark.shift_end_interval + 1
+        ),
     )
-    return selection, zone.max_timestamp
 
 
-def _compute_deletion_mark(machine: StateMachine, selection: Selection) -> int:
-    """Return a positive number that grows as shifts or refusals of `selection` are deleted."""
-    zones = (
-        _find_all_deletions(machine, selection, mask) for mask in (REFUSED_MASK, ~REFUSED_MASK)
-    )
-    return 1 + sum(
-        (zone.max_timestamp >> TIMESTAMP_COUNTER_BITS) + zone.end_interval for zone in zones if zone
+def _compute_deletion_mark(machine: StateMachine, selection: Selection) -> control.DeletionMark:
+    """Return the bounds of the shifts and refusals of `selection` that this replica has deleted."""
+    shifts = _find_all_deletions(machine, selection, ~REFUSED_MASK) or Zone()
+    refusals = _find_all_deletions(machine, selection, REFUSED_MASK) or Zone()
+    return control.DeletionMark(
+        shifts.max_timestamp,
+        shifts.max_id_time_ms,
+        shifts.end_interval,
+        refusals.max_timestamp,
+        refusals.max_id_time_ms,
     )
