@@ -36,3 +36,27 @@ def test_another_client_does_not_acknowledge_a_marked_shift(trigger):
 def test_random_id_never_has_the_mark():
     with mock.patch("os.urandom", side_effect=[bytes.fromhex("00000000ce415e5d0000"), bytes(10)]):
         assert "ce415e5d" not in create_shift_id()
+
+
+async def replace_marked_shift(shift_id):
+    """Return the count of acknowledgements that a client sends while no daemon runs."""
+    acknowledge = mock.AsyncMock(return_value=[Shift(shift_id, "revoked")])
+    handler = RevocationHandler(None, acknowledge)
+    successor = Shift(create_shift_id(), "accepted", source="north")
+    handler.confirm_replacement(("north", shift_id), successor)
+    await handler.close(1)
+    return acknowledge.await_count
+
+
+def test_replacement_of_a_marked_shift_reports_the_held_capacity(caplog):
+    shift_id = create_marked_id()
+    asyncio.run(replace_marked_shift(shift_id))
+
+    assert f"{shift_id} holds capacity" in caplog.text
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a client cannot tell that the daemon's load stopped"
+)
+def test_replaced_shift_of_a_stopped_daemon_is_acknowledged():
+    assert asyncio.run(replace_marked_shift(create_marked_id())) == 1

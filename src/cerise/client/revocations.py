@@ -176,11 +176,16 @@ class RevocationHandler:
             self.start_task(ResultDelivery, self._poll_deliveries)
 
     async def wait_for_replacements(
-        self, timeout_seconds: float, successor_keys: Collection[ShiftKey] | None = None
+        self,
+        timeout_seconds: float,
+        successor_keys: Collection[ShiftKey] | None = None,
+        *,
+        includes_postponed: bool = False,
     ) -> None:
         """Wait until the shifts that `successor_keys` replaced are acknowledged.
 
         By default, wait for every replaced shift that does not depend on another process.
+        With `includes_postponed`, wait for every replaced shift.
         """
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
@@ -188,7 +193,8 @@ class RevocationHandler:
                 keys = [
                     key
                     for key, successor_key in self._successors.items()
-                    if successor_key in (successor_keys or ())
+                    if includes_postponed
+                    or successor_key in (successor_keys or ())
                     or (successor_keys is None and key not in self._postponed_keys)
                 ]
                 for key in keys:
@@ -206,7 +212,7 @@ class RevocationHandler:
         """Acknowledge the replaced shifts, and cancel everything else."""
         self.callback = None
         self._follow_event_loop()
-        await self.wait_for_replacements(timeout_seconds)
+        await self.wait_for_replacements(timeout_seconds, includes_postponed=True)
         for _, shift_id in self._successors:
             _logger.warning("the replaced shift %s may still hold capacity; cancel it", shift_id)
         await cancel_tasks([*self._tasks.values(), *self._workers])
@@ -264,8 +270,22 @@ class RevocationHandler:
     async def _await_filter(
         self, result: Awaitable[bool], callback: RevocationCallback, shift: Shift
     ) -> None:
-        if await result:
-            self._queue_callback(callback, shift)
+        while True:
+            try:
+                # In this task, a failing TaskGroup would look like a cancellation by `close`.
+                if await asyncio.ensure_future(result):
+                    self._queue_callback(callback, shift)
+                return
+            except (Exception, asyncio.CancelledError):
+                if (task := asyncio.current_task()) and task.cancelling():
+                    raise
+                _logger.exception("revocation_filter failed for shift %s; retrying", shift.id)
+                result = self._repeat_filter(shift)
+
+    async def _repeat_filter(self, shift: Shift) -> bool:
+        await asyncio.sleep(_RETRY_SECONDS)
+        result = self._revocation_filter(shift)
+        return await result if inspect.isawaitable(result) else result
 
     def _queue_callback(self, callback: RevocationCallback, shift: Shift) -> None:
         self._follow_event_loop()
@@ -327,7 +347,12 @@ class RevocationHandler:
         if len(self._known_keys) > _MAX_KNOWN_COUNT:
             self._known_keys.popitem(last=False)
         if has_daemon_mark(key[1]) and not self._is_site_daemon:
-            self._successors.pop(key, None)
+            if self._successors.pop(key, None):
+                _logger.warning(
+                    "the replaced shift %s holds capacity until the site daemon acknowledges it; "
+                    "if the daemon and its load have stopped, cancel that shift",
+                    key[1],
+                )
             self._signal.notify_waiters()
             return
         keys = self._unacknowledged_by_source.setdefault(key[0], {})
