@@ -13,6 +13,7 @@ from cerise.client import AsyncClient, Shift, ShiftRequest
 from cerise.errors import AuthorizationError, CeriseError
 from cerise.learning import sites
 from cerise.protocol.codes import INTERVAL_SECONDS
+from cerise.protocol.shifts import has_daemon_mark
 from cerise.site.bookings import Bookings, create_marked_id
 from cerise.site.clock import CLOCK_TOLERANCE_SECONDS, SchedulingClock
 from cerise.site.freshness import get_boot_seconds
@@ -70,11 +71,17 @@ class ShiftRequester:
             bookings.has_listing_failed = True
             await self.confirm_bookings()
         else:
+            unmarked_ids = []
             for shift in bookings.adopt_listing(listing.shifts):
+                if not has_daemon_mark(shift.id):
+                    # Any client of the site may acknowledge it, so it must carry no load.
+                    bookings.by_id[shift.id].status = "abandoned"
+                    unmarked_ids.append(shift.id)
                 self._on_shift(shift)
             await self.confirm_bookings(
                 {shift.id for shift in listing.shifts if shift.status == "accepted"}
             )
+            await self._replace_unmarked(unmarked_ids)
 
     async def confirm_bookings(self, confirmed_ids: Collection[str] = ()) -> None:
         """Look up the stored shifts outside `confirmed_ids`. One without an answer carries no load.
@@ -147,9 +154,7 @@ class ShiftRequester:
         else:
             parts = bookings.compute_used_parts(commitments, since)
             covers_load = equipment.is_current
-        # A replacement must not start in an interval that ends while it is being requested.
-        latest_arrival = int(now + self.client.timeout_seconds)
-        earliest_start = latest_arrival // INTERVAL_SECONDS * INTERVAL_SECONDS
+        earliest_start = self._compute_earliest_start(now)
         requests = []
         for shift_id, booking in list(bookings.by_id.items()):
             if booking.status != "accepted" or booking.end <= since or bookings.is_token_refused:
@@ -162,15 +167,7 @@ class ShiftRequester:
                 and earliest_start <= max(now, part.start)
                 and (covers_load or not equipment.may_run_shift(shift_id, booking, now))
             ):
-                request = ShiftRequest(
-                    id=create_marked_id(),
-                    source=bookings.region,
-                    destination=part.region,
-                    power_kw=part.power_kw,
-                    start=_convert_time(max(part.start, earliest_start)),
-                    end=_convert_time(part.end),
-                    replaces=shift_id,
-                )
+                request = self._create_replacement(shift_id, part, earliest_start)
                 # No setpoint may use the rest meanwhile. After a refusal, a listing restores it.
                 booking.start, booking.end, booking.power_kw = part.start, part.end, part.power_kw
                 bookings.by_id[request.id] = part
@@ -185,6 +182,37 @@ class ShiftRequester:
             for shift_id, booking in self._bookings.by_id.items()
             if booking.status == "abandoned"
             and not self._equipment.may_run_shift(shift_id, booking, now)
+        )
+
+    async def _replace_unmarked(self, shift_ids: Iterable[str]) -> None:
+        """Move the remaining capacity of the adopted `shift_ids` to shifts with marked IDs."""
+        by_id, requests = self._bookings.by_id, []
+        earliest_start = self._compute_earliest_start(self._clock.get_time_seconds())
+        for shift_id in shift_ids:
+            booking = by_id[shift_id]
+            start = max(booking.start, earliest_start)
+            if booking.status != "revoked" and start < booking.end:
+                part = Booking(booking.region, start, booking.end, booking.power_kw)
+                requests.append(self._create_replacement(shift_id, part, earliest_start))
+                by_id[requests[-1].id] = part
+        if requests:
+            await self._send_requests(requests)
+
+    def _compute_earliest_start(self, now: float) -> int:
+        """A replacement must not start in an interval that ends while it is being requested."""
+        return int(now + self.client.timeout_seconds) // INTERVAL_SECONDS * INTERVAL_SECONDS
+
+    def _create_replacement(
+        self, shift_id: str, part: Booking, earliest_start: int
+    ) -> ShiftRequest:
+        return ShiftRequest(
+            id=create_marked_id(),
+            source=self._bookings.region,
+            destination=part.region,
+            power_kw=part.power_kw,
+            start=_convert_time(max(part.start, earliest_start)),
+            end=_convert_time(part.end),
+            replaces=shift_id,
         )
 
     async def _check_clock_skew(self) -> None:
