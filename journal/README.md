@@ -132,6 +132,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [An acknowledgement after a recovery revokes an accepted shift](bug-acknowledgement-revokes-shift-after-recovery.md)
 - [Added operators that did not run stopped training](bug-added-operators-stop-training.md)
 - [Aggregator clocks that were ahead stopped training](bug-aggregator-clocks-ahead-stop-training.md)
+- [Aggregators advised a forced recovery after a clock correction](bug-aggregator-status-advises-recovery.md)
 - [Regions that boot with slow clocks confirm each other (open)](bug-alliance-boots-with-slow-clocks.md)
 - [An `applied` acknowledgement or attestation was lost with the leader](bug-applied-declaration-is-uncommitted.md)
 - [An attestation was applied without effect](bug-attest-applied-without-effect.md)
@@ -151,6 +152,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A key replacement never spread from the new node](bug-carried-replacement-never-spreads.md)
 - [A gradient on a checkpoint could enter an ordinary sum](bug-checkpoint-gradient-in-ordinary-sum.md)
 - [The child of a closed parent never acknowledged](bug-child-of-closed-parent-never-acknowledges.md)
+- [A client acknowledged a shift that the daemon had adopted](bug-client-acknowledges-adopted-shift.md)
 - [A client beside the site daemon acknowledged the daemon's shift](bug-client-acknowledges-daemon-shift.md)
 - [Accept clock ranges across a clock change](bug-clock-ranges-read-as-offsets.md)
 - [`close` left other threads' calls blocked](bug-close-hangs-concurrent-calls.md)
@@ -171,6 +173,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Different corrupt pages of totals were never repaired](bug-corrupt-totals-never-repaired.md)
 - [A gateway of 0.3.0 refused the event cursor of an upgraded one](bug-cursor-refused-during-upgrade.md)
 - [A cursor skipped another region's deleted events](bug-cursor-skips-deleted-events.md)
+- [After a change of leader, an event cursor skipped a cancellation](bug-cursor-skips-ending-after-leader-change.md)
 - [A repeated curtailment counted no shifts](bug-curtailment-count-after-retry.md)
 - [A curtailment revoked a shift that fitted](bug-curtailment-revokes-fitting-shift.md)
 - [A curtailment revoked the older shift](bug-curtailment-revokes-older-shift.md)
@@ -186,11 +189,13 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [The dashboard did not show each node's version](bug-dashboard-omits-versions.md)
 - [The dashboard opened for a revoked token while the cluster was stopped](bug-dashboard-opens-for-revoked-token.md)
 - [The dashboard took its p99 from one gateway of each region](bug-dashboard-reads-one-gateway.md)
+- [The listings before a decision exhausted the operator's call limit](bug-decision-listings-exhaust-call-limit.md)
 - [A decision omitted a shift that another program had just booked](bug-decision-omits-recent-shift.md)
 - [A default token outlived its predecessor's revocation](bug-default-token-outlives-revocation.md)
 - [A departed node's directory blocked `member install`](bug-departed-operator-blocks-install.md)
 - [A departure just after a key generation stopped training](bug-departure-voids-key-epoch.md)
 - [A dry run invalidated a backup](bug-dry-run-invalidates-backup.md)
+- [An earlier apply_command confirmed a changed job's admission](bug-earlier-call-confirms-changed-job.md)
 - [An early decision started a cancelled shift](bug-early-decision-starts-cancelled-shift.md)
 - [A cancellation with the body `{}` got 413](bug-empty-object-too-large.md)
 - [Running operators ignored `[training] enabled = true`](bug-enabled-training-not-adopted.md)
@@ -201,6 +206,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [`export --at` omitted held shifts](bug-export-at-omits-held-shifts.md)
 - [An export omitted an added region](bug-export-omits-added-region.md)
 - [Failing callbacks blocked the others](bug-failing-callbacks-starve-others.md)
+- [One exception in a coroutine filter dropped a revocation](bug-failing-coroutine-filter-drops-revocation.md)
 - [Failing trainers formed the gradient quorum](bug-failing-trainers-expose-operator.md)
 - [Trainers that started to fail left one gradient in a sum](bug-failing-trainers-leave-lone-gradient.md)
 - [A site stays on its local policy after a fast clock is corrected](bug-fast-clock-costs-two-models.md)
@@ -232,6 +238,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A follower with a hung disk made the leader keep 16 GiB of log](bug-hung-follower-holds-log.md)
 - [A hung trainer leaked one model in every round](bug-hung-trainer-leaks-models.md)
 - [An idle worker ran the callback and could not exit](bug-idle-worker-callback-blocks-exit.md)
+- [An ignored clock correction dropped the running setpoint](bug-ignored-clock-correction-drops-setpoints.md)
 - [An inactive tariff register dropped readings](bug-inactive-tariff-register-drops-readings.md)
 - [`--include-refused` hid retained events](bug-include-refused-hides-events.md)
 - [An interrupted `member apply` could not be repeated](bug-interrupted-apply-cannot-repeat.md)
@@ -249,6 +256,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A late departure of a signer without an update voided a model](bug-leaver-without-update-voids-model.md)
 - [A flipped bit in the ledger granted a second budget](bug-ledger-bit-flip-refunds-budget.md)
 - [A limit reads `applied` if the region and its caller are both ahead](bug-limit-applied-when-caller-is-ahead.md)
+- [During a backlog, line reports made other sites' listings fail](bug-line-reports-starve-site-listings.md)
 - [`line show` named the sites of the previous call](bug-line-show-names-stale-sites.md)
 - [A large listing pinned the gateway's memory](bug-listing-pins-gateway-memory.md)
 - [The listings of all sites were never measured](bug-listings-of-all-sites-unmeasured.md)
@@ -289,6 +297,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Pipelined batches overloaded an idle gateway](bug-pipelined-batches-overload-idle-gateway.md)
 - [Pipelined shift requests missed the deadline](bug-pipelined-requests-miss-deadline.md)
 - [A follower's planned restart just after its leader went silent stopped the group](bug-planned-stop-after-leader-loss.md)
+- [A planned stop ended the fence of a replica that was still downloading](bug-planned-stop-ends-fence-too-early.md)
 - [One posted job ended the daemon at every start](bug-posted-job-prevents-daemon-start.md)
 - [Posted or imported readings did not revise the plan](bug-posted-readings-do-not-revise-plan.md)
 - [Posted readings changed intervals that they did not cover](bug-posted-readings-rewrite-history.md)
@@ -300,6 +309,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A raised limit started early](bug-raised-limit-starts-early.md)
 - [Some exceptions ended the delivery of revocations](bug-raising-callback-not-repeated.md)
 - [A read error stopped every replay that needed the page](bug-read-error-stops-replay.md)
+- [After a rebuild, a line held the sum of a shift and its replacement](bug-rebuild-adds-replacement-to-old-shift.md)
 - [A rebuild waits for every other region](bug-rebuild-needs-every-region.md)
 - [A rebuild pushed the revocation of a cancelled shift](bug-rebuild-revokes-cancelled-shift.md)
 - [A rebuild settles a replaced shift for too long](bug-rebuild-settles-replaced-shift-late.md)
@@ -313,10 +323,11 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A forced recovery loses decisions that no other region had received](bug-recovery-loses-unreported-decisions.md)
 - [A recovery from backups older than a line overloaded it](bug-recovery-omits-added-line.md)
 - [A client that was entered again dropped revocations](bug-reentered-client-drops-revocations.md)
-- [The refusal of a copy showed a site that another meter had its readings](bug-refusal-shows-another-meter.md)
+- [The refusal of a copy shows a site that another meter has its readings](bug-refusal-shows-another-meter.md)
 - [A refused limit was applied later](bug-refused-limit-applied-later.md)
 - [A refused limit with a partial interval was applied later](bug-refused-partial-limit-applied-later.md)
 - [A region whose log time is ahead needs a rebuild](bug-region-ahead-needs-rebuild.md)
+- [A site with a correct clock cancelled its shifts after an outage](bug-region-outage-reads-as-clock-skew.md)
 - [A lifetime register with one high reading was imported as a load](bug-register-with-outliers.md)
 - [A scaled copy of a regular load got a second budget](bug-regular-load-copy.md)
 - [A site's new token was already revoked](bug-reissued-site-token-is-revoked.md)
@@ -334,6 +345,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A renumbered site with daily gaps got a second budget](bug-renumbered-sparse-site-second-budget.md)
 - [Repeated single runs credited intervals that they dropped](bug-repeated-once-credits-dropped-interval.md)
 - [`member approve --replace` kept the stolen key](bug-replace-keeps-stolen-key.md)
+- [A replaced shift of a stopped daemon stays held](bug-replaced-daemon-shift-stays-held.md)
 - [A replaced node's directory blocked the others](bug-replaced-node-blocks-install.md)
 - [A replaced operator got revoked default tokens](bug-replaced-operator-gets-revoked-tokens.md)
 - [A transit line counted a replacement twice](bug-replacement-counts-twice-after-attestation.md)
@@ -355,11 +367,15 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [`token revoke --id` refused the issuer's name in another case](bug-revoke-id-operator-case.md)
 - [A revoked token completed a request](bug-revoked-token-completes-request.md)
 - [Rewriting `jobs.toml` took away an admission](bug-rewritten-job-file-loses-admission.md)
+- [A waiting job took an admission while `jobs.toml` was rewritten](bug-rewritten-job-file-yields-to-waiting-job.md)
 - [A region that had detected its rollback booked another line above a lost limit](bug-rollback-halts-one-stream.md)
 - [A region missed a rollback that a peer could have shown](bug-rollback-hidden-by-later-messages.md)
 - [A rollback of a region's disks lost a limit undetected](bug-rollback-loses-limit-undetected.md)
 - [A group whose machines were rolled back looks intact](bug-rolled-back-group-looks-intact.md)
+- [A rolled-back region listed its old revocations as complete](bug-rolled-back-region-lists-old-revocations.md)
+- [A rolled-back region refused an accepted shift whose ID was ahead](bug-rolled-back-region-refuses-accepted-id.md)
 - [A region that had detected its rollback served its old state](bug-rolled-back-region-serves-old-state.md)
+- [A coarsely rounded copy of a regular load is stored](bug-rounded-regular-copy-is-stored.md)
 - [Rounds starved on a busy machine](bug-rounds-starve-on-busy-machine.md)
 - [A cancellation of a lost shift stayed open](bug-routeless-cancellation-stays-open.md)
 - [Row order swapped the autumn hours](bug-row-order-swaps-autumn-hour.md)
@@ -391,6 +407,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A region stopped if a replica stalled during another one's planned stop](bug-stall-during-planned-stop.md)
 - [Read headers that name a start as interval starts](bug-start-header-read-as-end.md)
 - [Stated intervals were ignored](bug-stated-interval-is-ignored.md)
+- [A stored copy of forwarded readings got a second budget](bug-stored-copy-second-budget.md)
 - [`subscribe` refused an added region](bug-subscribe-refuses-added-region.md)
 - [An abandoned apply_command moved load after the acknowledgement](bug-surviving-apply-command-overloads-line.md)
 - [A callback that failed in a TaskGroup was not repeated](bug-task-group-callback-not-repeated.md)
@@ -408,6 +425,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A disk from before cluster version 5 imposed its uncommitted endings](bug-uncommitted-ending-of-older-disk.md)
 - [A forced recovery ended a shift whose replacement was refused](bug-uncommitted-replacement-ends-shift.md)
 - [A forced recovery billed a shift from an uncommitted vote](bug-uncommitted-vote-billed-early.md)
+- [An unconfirmed line revoked other shifts than its previews listed](bug-unconfirmed-curtailment-differs-from-preview.md)
 - [`?preview=true` curtailed for real](bug-unknown-query-parameter-ignored.md)
 - [A shift that only read `unknown` was billed, and exports waited](bug-unknown-shift-billed-early.md)
 - [A corrupt file made a running node ignore revocations](bug-unparsable-file-keeps-revoked-token.md)
@@ -417,10 +435,12 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A node started with a corrupt manifest](bug-unverified-manifest.md)
 - [An upgrade exposed the last operator of 0.3.0](bug-upgrade-exposes-last-operator.md)
 - [The rolling upgrade test failed for four hours in every 36](bug-upgrade-test-time-of-day.md)
+- [A regular load that 0.3.0 had imported could be copied](bug-upgraded-store-misses-regular-copy.md)
 - [The fault checker excused more than the faults explain](bug-weakened-checks.md)
 - [Every region of a route loses the same shift](bug-whole-route-loses-shift.md)
-- [A region stopped if its leader failed while a wiped replica refilled](bug-wipe-then-leader-loss-stops-region.md)
+- [A region stops if its leader fails while a wiped replica refills](bug-wipe-then-leader-loss-stops-region.md)
 - [A worker's replacement acknowledged a shift of the program's earlier run](bug-worker-acknowledges-inherited-shift.md)
+- [A worker's `close()` skipped the acknowledgement of its replacement](bug-worker-close-skips-acknowledgement.md)
 - [An ended worker's shift outside the home region was revoked unnoticed](bug-worker-region-has-no-subscriber.md)
 - [A worker's second replacement was refused](bug-worker-second-replacement-refused.md)
 - [With exactly 10 holders, a wrong public-key share stopped training for an epoch](bug-wrong-key-share-with-ten-holders.md)
