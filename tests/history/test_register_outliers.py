@@ -35,3 +35,15 @@ def test_new_register_with_a_low_last_reading_is_cumulative(first_kwh):
 @pytest.mark.parametrize("period_length", [12, 24, 48])
 def test_load_that_ramps_up_repeatedly_is_not_cumulative(period_length):
     assert not is_cumulative(10_000.0 + 20 * (np.arange(14 * 24) % period_length))
+
+
+@pytest.mark.parametrize("idle_hour_counts", [(696, 0), (0, 696)])
+def test_mostly_idle_register_with_a_wrong_reading_is_cumulative(idle_hour_counts):
+    totals = 123_456 + np.pad(HOURLY_KWH[:24], idle_hour_counts).cumsum()
+    totals[300] += 2000
+
+    assert is_cumulative(totals)
+
+
+def test_two_steep_ramps_are_not_cumulative():
+    assert not is_cumulative(100.0 + 20 * (np.arange(48) % 24))

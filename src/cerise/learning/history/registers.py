@@ -13,6 +13,7 @@ from cerise.learning.history.units import convert_to_rate, is_energy_unit
 _THRESHOLDS = ((20, np.inf), (5, 0.01), (2, 0.001))
 # Rare falls of any size are wrong readings, unless the rises cross the same range many times.
 _MIN_RISES_PER_OUTLIER = 10
+_MAX_OUTLIER_RISE_RATIO = 0.01
 _MAX_RANGE_CROSSING_COUNT = 3
 # Corrections of estimated readings take back at most this part of the rises.
 _MAX_CORRECTED_FRACTION = 0.1
@@ -33,9 +34,10 @@ def is_cumulative(values: Values) -> bool:
     if len(rises) == 0:
         return False
     total_rise, ratio = rises.sum(), np.median(rises) / values.max()
-    value_range = np.ptp(np.quantile(values, [0.05, 0.95]))
+    value_range = np.ptp(np.quantile(values[1:][steps > 0], [0.05, 0.95]))
     are_falls_rare = len(rises) > 300 * len(falls) or (
         len(rises) > _MIN_RISES_PER_OUTLIER * len(falls)
+        and ratio < _MAX_OUTLIER_RISE_RATIO
         and np.median(rises) * len(rises) < _MAX_RANGE_CROSSING_COUNT * value_range
     )
     # A rollover or a new meter falls by more than a load could have risen before.
