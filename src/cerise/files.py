@@ -1,11 +1,12 @@
 """Durable file operations."""
 
+import contextlib
 import errno
 import fcntl
 import os
 import signal
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
@@ -85,18 +86,20 @@ def is_resource_error(error: OSError) -> bool:
     return error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 
-def is_open_for_writing(path: Path) -> bool:
-    """Return whether a process has `path` open for writing, or False if that is unknown.
+@contextlib.contextmanager
+def exclude_writers(path: Path) -> Iterator[bool]:
+    """Yield whether a process has `path` open for writing. If none has, new ones wait for the exit.
 
-    Linux refuses a read lease on such a file. Only the file's owner can ask for one.
+    This takes a Linux read lease, which only the file's owner can do. Otherwise it yields False.
     """
-    if sys.platform != "linux":
-        return False
-    try:
-        with path.open("rb") as file:
-            # A writer that breaks the lease causes a signal. SIGIO, the default, ends the process.
-            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
-            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
-    except OSError as error:
-        return isinstance(error, BlockingIOError)
-    return False
+    with contextlib.ExitStack() as stack:
+        has_writer = False
+        if sys.platform == "linux":
+            try:
+                file = stack.enter_context(path.open("rb"))
+                # A new writer causes a signal. SIGIO, the default, ends the process.
+                fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+                fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+            except OSError as error:
+                has_writer = isinstance(error, BlockingIOError)
+        yield has_writer

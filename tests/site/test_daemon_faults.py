@@ -528,3 +528,29 @@ async def test_revision_keeps_the_setpoint_of_an_ignored_clock_correction(depot)
         await depot.post_job(create_job(40, 50, 0, 3600))
 
         assert depot.get_power_kw(85) == pytest.approx(600)
+
+
+@pytest.mark.parametrize(
+    ("duration_seconds", "energy_kwh", "is_admitted"), [(40, 15, False), (20, 8, True)]
+)
+@run_in_loop
+async def test_slow_call_counts_although_the_total_power_is_unchanged(
+    depot, monkeypatch, duration_seconds, energy_kwh, is_admitted
+):
+    async def run_command(_command, _path):
+        await asyncio.sleep(0.2)
+        depot.seconds = 100 + duration_seconds
+
+    depot.create_files(apply_command=("true",))
+    depot.seconds = 100
+    async with depot.run_daemon() as site:
+        await depot.post_job(create_job(1200, 600, 0, 28_800, "bus"))
+        monkeypatch.setattr("cerise.site.apply_command.ApplyCommand.run_command", run_command)
+        depot.daemon.replace_posted_jobs({"van"}, [create_job(energy_kwh, 600, 100, 210)])
+
+        jobs = await depot.daemon.wait_for_admissions()
+
+        assert [each.is_admitted for each in jobs] == [True, is_admitted]
+        if is_admitted:
+            expected_kwh = pytest.approx(energy_kwh)
+            await depot.wait_until(lambda: site.list_jobs()[1].delivered_kwh == expected_kwh)

@@ -184,3 +184,22 @@ async def test_failed_command_that_started_the_load_keeps_its_interval_booked(ha
         harness.set_time(50)
 
         await harness.wait_for_bookings((2000, 0, 300))
+
+
+@run_in_loop
+async def test_correction_ends_the_skew_although_the_region_reports_no_time(harness, monkeypatch):
+    async with harness.run_daemon():
+        await harness.start_remote_load(600)
+        site = harness.daemon.site
+        with monkeypatch.context() as patch:
+            clock = mock.Mock(time=lambda: time.time() + 45)
+            patch.setattr("cerise.site.shift_requests.time", clock)
+            await site.reconcile_shifts()
+            read_log_time = mock.AsyncMock(return_value=None)
+            monkeypatch.setattr(site._requester.client, "read_log_time_seconds", read_log_time)
+            await harness.post_jobs(harness.create_job(0, 600))
+            await harness.wait_for_bookings()
+
+        await harness.post_jobs(harness.create_job(0, 600))
+
+        assert await harness.list_bookings() == [(2000, 0, 600)]

@@ -1,11 +1,13 @@
 """What the daemon makes of the moment at which `jobs.toml` is written."""
 
 import asyncio
+import concurrent.futures
 
 import pytest
 
 from cerise.learning.history.series import SeriesKind
 from cerise.site.daemon import SiteDaemon
+from cerise.site.directory import SiteDirectory
 from tests.site.test_accounts import create_job, stopped_cluster
 from tests.site.test_daemon_faults import depot
 from tests.support.event_loop import run_in_loop
@@ -81,3 +83,64 @@ async def test_file_that_stays_open_is_read_after_a_timeout(depot, monkeypatch):
             depot.write_job(create_job(900, 600, 0, 7200))
 
             await depot.wait_until(site.list_jobs)
+
+
+@run_in_loop
+async def test_writer_after_a_timeout_has_its_own_timeout(depot, monkeypatch):
+    depot.create_files()
+    path = depot.directory.inputs_path
+    async with depot.run_daemon() as site:
+        with monkeypatch.context() as patch, path.open("a"):
+            patch.setattr("cerise.site.daemon._WRITER_TIMEOUT_SECONDS", 0.3)
+            depot.write_job(create_job(900, 600, 0, 7200))
+            await depot.wait_until(site.list_jobs)
+            await depot.daemon.wait_for_plan()
+        await asyncio.sleep(0.2)
+
+        with path.open("w"):
+            depot.daemon.request_plan()
+            await depot.daemon.wait_for_plan()
+
+            assert [each.is_admitted for each in site.list_jobs()] == [True]
+
+
+@run_in_loop
+async def test_writer_cannot_truncate_the_file_between_the_check_and_the_read(depot, monkeypatch):
+    def load_inputs_during_write(directory):
+        monkeypatch.setattr(SiteDirectory, "load_inputs", load_inputs)
+        futures.append(executor.submit(directory.inputs_path.open, "w"))
+        concurrent.futures.wait(futures, timeout=0.5)
+        return load_inputs(directory)
+
+    depot.create_files()
+    depot.write_job(create_job(900, 600, 0, 7200))
+    load_inputs, futures = SiteDirectory.load_inputs, []
+    async with depot.run_daemon() as site:
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            monkeypatch.setattr(SiteDirectory, "load_inputs", load_inputs_during_write)
+            depot.daemon.request_plan()
+            await depot.daemon.wait_for_plan()
+
+        with futures[0].result():
+            assert [each.is_admitted for each in site.list_jobs()] == [True]
+
+
+@pytest.mark.parametrize("event", ["close", "timeout", "decision_due"])
+@run_in_loop
+async def test_single_run_waits_for_a_writer_and_then_reads_the_file(depot, monkeypatch, event):
+    if event == "timeout":
+        monkeypatch.setattr("cerise.site.daemon._WRITER_TIMEOUT_SECONDS", 2)
+    depot.create_files()
+    daemon, decisions = SiteDaemon(depot.directory, depot.clocks), []
+    with depot.directory.inputs_path.open("w") as file:
+        task = asyncio.create_task(daemon.run(decisions.append, is_single=True))
+        await asyncio.sleep(0.3)
+        depot.write_job(create_job(50, 600, 300, 600))
+        if event == "close":
+            file.close()
+        elif event == "decision_due":
+            depot.seconds = 286
+
+        await asyncio.wait_for(task, 20)
+
+    assert decisions[0].setpoint.job_power_kw == {"van": pytest.approx(600)}

@@ -31,14 +31,18 @@ def _iterate_hours(
             yield commitment, seconds / 3600
 
 
+def _have_equal_values(first: dict[int | None, float], second: dict[int | None, float]) -> bool:
+    """Compare powers or energies by job ID. The key None has the site's total."""
+    return first.keys() == second.keys() and all(
+        math.isclose(value, second[key], rel_tol=_POWER_TOLERANCE) for key, value in first.items()
+    )
+
+
 def _have_equal_power(first: Commitment, second: Commitment) -> bool:
     first_kw, second_kw = (
         {None: each.power_kw, **each.power_kw_by_job_id} for each in (first, second)
     )
-    return first_kw.keys() == second_kw.keys() and all(
-        math.isclose(value, second_kw[key], rel_tol=_POWER_TOLERANCE)
-        for key, value in first_kw.items()
-    )
+    return _have_equal_values(first_kw, second_kw)
 
 
 def _truncate_commitments(commitments: list[Commitment], end: int) -> list[Commitment]:
@@ -145,14 +149,16 @@ class Accounts:
 
     def is_applied_as_decided(self, now: float) -> bool:
         """Return whether `settle_energy(now)` would find the decided powers in the applied ones."""
-        decided_kwh, applied_kwh = (
-            sum(
-                hours * each.power_kw
-                for each, hours in _iterate_hours(timeline, self._state.accounted_until, int(now))
-            )
-            for timeline in (self._state.commitments, self._state.applied)
+        state = self._state
+        decided, applied = (
+            list(_iterate_hours(timeline, state.accounted_until, int(now)))
+            for timeline in (state.commitments, state.applied)
         )
-        return math.isclose(decided_kwh, applied_kwh, rel_tol=_POWER_TOLERANCE)
+        decided_kwh, applied_kwh = (
+            {None: sum(hours * each.power_kw for each, hours in parts), **self._sum_by_job(parts)}
+            for parts in (decided, applied)
+        )
+        return _have_equal_values(decided_kwh, applied_kwh)
 
     def _add_credit(self, commitments: list[Commitment], sign: int, end: float = math.inf) -> None:
         state = self._state

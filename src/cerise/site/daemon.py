@@ -17,7 +17,7 @@ from cerise.concurrency import run_until_first
 from cerise.config.alliance import Role, load_alliance
 from cerise.config.units import format_time
 from cerise.errors import CeriseError, InputError
-from cerise.files import create_private_directory, is_open_for_writing, write_file_atomically
+from cerise.files import create_private_directory, exclude_writers, write_file_atomically
 from cerise.identity.manifests import install_manifest
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.site.apply_command import APPLY_TIMEOUT_SECONDS, ApplyCommand
@@ -233,6 +233,8 @@ class SiteDaemon:
             if self.view.alliance.topology.training.enabled:
                 remaining_seconds = self._get_next_start() - site.clock.get_time_seconds()
                 await site.follower.wait_for_first_poll(min(_WARM_UP_SECONDS, remaining_seconds))
+            if is_single:
+                await self._wait_for_writer()
             while True:
                 await site.align_with_clock()
                 now = site.clock.get_time_seconds()
@@ -243,7 +245,7 @@ class SiteDaemon:
                 has_setpoint = is_single or int(now) < site.decided_until
                 if has_setpoint and (is_single or self._is_decision_due(start - now, start)):
                     catch_up_count = 0
-                    self._update_inputs(start)
+                    self._update_inputs(start, can_defer=not is_single)
                     on_decision(await site.decide_interval(start))
                     if is_single:
                         if not site.is_equipment_failing:
@@ -281,8 +283,10 @@ class SiteDaemon:
                 planned_time_ns = time_ns
                 self.request_plan()
             previous_time_ns = time_ns
-            if self._is_read_deferred and not self._defer_read():
-                self.request_plan()
+            if self._writer_deadline is not None and not self._poll_writer():
+                if self._is_read_deferred:
+                    self.request_plan()
+                self._is_read_deferred = False
             if (time_ns := _get_file_time_ns(history_path)) != history_time_ns:
                 history_time_ns = time_ns
                 self.check_history()
@@ -346,19 +350,32 @@ class SiteDaemon:
         inputs = self.directory.load_inputs()
         return inputs, f"{time_ns} {inputs.stored_kwh}"
 
-    def _defer_read(self) -> bool:
-        """Record and return whether `jobs.toml` may be incomplete, because a writer has it open."""
+    def _record_writer(self, has_writer: bool) -> bool:
+        """Return whether `jobs.toml` has a writer whose timeout has not expired."""
         now = time.monotonic()
-        if not is_open_for_writing(self.directory.inputs_path):
+        if not has_writer:
             self._writer_deadline = None
         elif self._writer_deadline is None:
             self._writer_deadline = now + _WRITER_TIMEOUT_SECONDS
-        self._is_read_deferred = self._writer_deadline is not None and now < self._writer_deadline
-        return self._is_read_deferred
+        return self._writer_deadline is not None and now < self._writer_deadline
 
-    def _read_job_file(self, start: int) -> None:
+    def _poll_writer(self) -> bool:
+        with exclude_writers(self.directory.inputs_path) as has_writer:
+            return self._record_writer(has_writer)
+
+    async def _wait_for_writer(self) -> None:
+        """Wait for a writer of `jobs.toml`, at most until the next interval's decision is due."""
+        get_time, step = self.site.clock.get_time_seconds, self.settings.interval_seconds
+        while self._poll_writer() and -get_time() % step > DECISION_LEAD_SECONDS:
+            await asyncio.sleep(_POLL_SECONDS)
+
+    def _read_job_file(self, start: int, *, can_defer: bool) -> None:
         try:
-            inputs, measurement_id = self._load_inputs()
+            with exclude_writers(self.directory.inputs_path) as has_writer:
+                self._is_read_deferred = self._record_writer(has_writer) and can_defer
+                if self._is_read_deferred:
+                    return
+                inputs, measurement_id = self._load_inputs()
             if measurement_id != self.site.measurement_id:
                 # The measurement precedes the rest of the running setpoint.
                 measurement_time = min(start, self.site.get_revision_start())
@@ -373,11 +390,10 @@ class SiteDaemon:
         except OSError as error:
             _logger.error("jobs_not_saved", reason=str(error))
 
-    def _update_inputs(self, start: int) -> None:
+    def _update_inputs(self, start: int, *, can_defer: bool = True) -> None:
         for source in self._sources:
             source.discard_forecasts()
-        if not self._defer_read():
-            self._read_job_file(start)
+        self._read_job_file(start, can_defer=can_defer)
         try:
             jobs = self._file_jobs + self._posted_jobs
             for name, reason in self.site.replace_jobs(

@@ -224,9 +224,11 @@ class ShiftRequester:
             or abs(self._compute_skew_seconds()) > _MAX_CLOCK_SKEW_SECONDS
         ):
             log_seconds = await self.client.read_log_time_seconds(bookings.region)
-            if log_seconds is None:
+            if log_seconds is not None:
+                self._log_time_sample = (log_seconds, now, get_boot_seconds())
+            elif not bookings.has_clock_skew:
+                # The previous sample can end a skew, but not start one.
                 return
-            self._log_time_sample = (log_seconds, now, get_boot_seconds())
         skew_seconds = self._compute_skew_seconds()
         has_skew = abs(skew_seconds) > _MAX_CLOCK_SKEW_SECONDS
         if has_skew:
