@@ -86,3 +86,7 @@ async def test_line_report_requests_sites_only_for_roles_that_see_them(tmp_path,
 
     expected = role in (TokenRole.OPERATOR, TokenRole.CONTROL)
     call_leader.assert_awaited_once_with(ListLines(include_sites=expected))
+
+    call = ListLines(include_sites=False)
+    await services.execute_call(msgspec.structs.replace(principal, role=role), call)
+    call_leader.assert_awaited_with(call)

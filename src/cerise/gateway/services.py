@@ -119,7 +119,7 @@ class GatewayServices:
             authorization.require_staff_role(principal)
             return msgspec.msgpack.encode(await self._fetch_health())
         if isinstance(call, ListLines):
-            include_sites = authorization.may_see_sites(principal)
+            include_sites = call.include_sites and authorization.may_see_sites(principal)
             call = msgspec.structs.replace(call, include_sites=include_sites)
             report = msgspec.msgpack.decode(await self.replicas.call_leader(call), type=LineReport)
             directions = [

@@ -188,6 +188,7 @@ def test_revocations_are_incomplete_from_a_rollback_until_the_rebuild_ends(
         is_marker = kind in (FrameKind.REVOCATIONS, FrameKind.RESET_REVOCATIONS) and not payload
         if host._region == NORTH and is_marker:
             is_complete_by_gateway[gateway_index] = kind == FrameKind.REVOCATIONS
+            marker_kinds.add(kind)
         send_frame(host, gateway_index, kind, payload)
 
     def check_gateways(*, is_complete):
@@ -197,6 +198,7 @@ def test_revocations_are_incomplete_from_a_rollback_until_the_rebuild_ends(
     grid = SimulatedGrid(0, lines=TRIANGLE, active_version=active_version)
     host_type = type(grid.groups[NORTH].get_leader().application.host)
     send_frame, is_complete_by_gateway = host_type.send_to_gateway, {}
+    marker_kinds = set()
     monkeypatch.setattr(host_type, "send_to_gateway", record_frame)
     disks = copy_disks(grid)
     grid.request_shift(NORTH, SOUTH, 300_000)
@@ -212,8 +214,10 @@ def test_revocations_are_incomplete_from_a_rollback_until_the_rebuild_ends(
 
     partition_north(grid, SOUTH)
     survivor = grid.groups[NORTH].get_leader()
+    marker_kinds.clear()
     grid.force_recovery(NORTH, survivor, survivor.copy_disk())
     check_gateways(is_complete=False)
+    assert marker_kinds == {FrameKind.RESET_REVOCATIONS}
 
     grid.simulation.network.heal()
     check_gateways(is_complete=True)

@@ -376,7 +376,9 @@ class RegionLeader:
             self._time_out_shifts(self._revocations.take_ended_rows())
             if directive := self._bulk_work.take_directive(now):
                 self._directives.append(directive)
-        self._revocations.send_next_rows(is_rolled_back=self.detect_rollback())
+        # Until its first batch, a recovered region's state does not show the recovery.
+        is_rebuild_due = self._machine.streams.get_own_epoch() < self._raft.epoch
+        self._revocations.send_next_rows(is_rolled_back=is_rebuild_due or self.detect_rollback())
         self._cold_requests.handle_tick()
         self._run_tick_callbacks(is_leading=True)
         for cold_messages in self._cold_messages.values():
