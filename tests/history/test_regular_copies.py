@@ -1,5 +1,7 @@
 """Copies of a load that repeats every day."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -42,3 +44,19 @@ def test_coarsely_rounded_copy_is_refused(tmp_path):
 
     with pytest.raises(InputError, match="copy of 'depot'"):
         store.append_series([create_load("other", DAYS[0].round())])
+
+
+def test_copy_of_a_partly_regular_load_from_the_previous_release_is_refused(tmp_path, monkeypatch):
+    store = HistoryStore(tmp_path)
+    load = create_load("depot", DAYS[0])
+    irregular_days = replace(load, first_start=load.end, values=DAYS[1:19].ravel())
+    earlier_days = replace(irregular_days, first_start=load.first_start - 18 * 86_400)
+    with monkeypatch.context() as patch:
+        patch.setattr("cerise.learning.history.shapes._hash_repeated_days", lambda chunk: iter(()))
+        store.append_series([earlier_days, load, irregular_days])
+
+    # The first refusal rolls the new index back, and the second uses the committed one.
+    for day_index in (20, 21):
+        with pytest.raises(InputError, match="copy of 'depot'"):
+            store.append_series([create_load("other", 3 * DAYS[0])])
+        store.append_series([create_load(f"m{day_index}", DAYS[day_index])])

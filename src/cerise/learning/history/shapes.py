@@ -112,14 +112,20 @@ class ShapeIndex:
         )
         if chunk.first_start not in self._reindexed_starts and any(_hash_repeated_days(chunk)):
             self._reindexed_starts.add(chunk.first_start)
-            self._recompute_empty_rows(chunk)
+            self._recompute_outdated_rows(chunk)
 
-    def _recompute_empty_rows(self, chunk: Series) -> None:
-        """Index the regular loads in the period of `chunk`, for which 0.3.0 stored no windows."""
+    def _recompute_outdated_rows(self, chunk: Series) -> None:
+        """Index the regular days in the period of `chunk`, for which 0.3.0 stored no windows.
+
+        All rows are recomputed once for each period, and later only the empty ones.
+        """
+        self._connection.execute("CREATE TABLE IF NOT EXISTS reindexed (start INTEGER PRIMARY KEY)")
+        statement = "INSERT OR IGNORE INTO reindexed VALUES (?)"
+        is_first_pass = self._connection.execute(statement, (chunk.first_start,)).rowcount == 1
         for name, data in self._connection.execute(
             'SELECT name, "values" FROM shapes JOIN chunks USING (name, start) '
-            "WHERE start = ? AND length(windows) = 0",
-            (chunk.first_start,),
+            "WHERE start = ? AND (? OR length(windows) = 0)",
+            (chunk.first_start, is_first_pass),
         ):
             values = np.frombuffer(data, "<f8")
             step_seconds = (chunk.end - chunk.first_start) // len(values)
