@@ -62,3 +62,18 @@ def test_meters_that_exchange_site_numbers_do_not_train_under_them(operator, num
 def test_corrected_history_is_no_copy_of_itself(operator):
     for meter in (replace(METER, values=METER.values + 1), METER):
         assert forward_meters(operator, {1: meter}) == {"site-1", "site-2"}
+
+
+@pytest.mark.parametrize(("meter", "expected"), [(METER, {"site-2"}), (OTHER_METER, set())])
+def test_partial_day_confirms_a_new_number_only_if_the_readings_differ(tmp_path, meter, expected):
+    operator = Operator(tmp_path)
+    operator.forward_readings("site-1", 0, 35)
+    operator.run_round()
+    operator.forward_readings("site-2", 35, 70, meter)
+    operator.run_round()
+    start = METER.first_start + 35 * 86_400
+    end = start + -start % 86_400 + 20 * 3600  # 20 hours into the next UTC day
+
+    forward_meters(operator, {1: METER.select_range(start, end)})
+
+    assert operator.store.list_unconfirmed_names() == expected

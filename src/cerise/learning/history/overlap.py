@@ -14,6 +14,13 @@ _CHUNK_DAY_COUNT = 28
 _MIN_DAY_COVERAGE = 0.75
 
 
+def _find_partial_copies(days: NDArray[np.float32], day: NDArray[np.float32]) -> NDArray[np.bool_]:
+    """Return a mask of the rows of `days` that differ from `day`, but only in their gaps."""
+    is_missing, is_equal = np.isnan(days) | np.isnan(day), days == day
+    has_other_gaps = (np.isnan(days) != np.isnan(day)).any(axis=1)
+    return np.asarray(has_other_gaps & is_equal.any(axis=1) & (is_equal | is_missing).all(axis=1))
+
+
 def list_disjoint_names(
     connection: sqlite3.Connection, new_names: Collection[str], known_names: Collection[str]
 ) -> list[str]:
@@ -23,6 +30,8 @@ def list_disjoint_names(
     For a sparse load, which covers no day, each day with a reading counts, except its first and
     last if it has others. It is ignored only if it has no reading, or is too short to train. It
     also shares a day with any load that has a reading on each of its days.
+    A day on which two loads differ only in their gaps is not shared: its fingerprints differ,
+    although the meter may be the same.
     """
     if not new_names:
         return []
@@ -33,23 +42,52 @@ def list_disjoint_names(
         if name in index_by_name:
             starts_by_index[index_by_name[name]].append(start)
 
-    def read_coverage(name: str, start: int) -> NDArray[np.float64]:
-        """Return the fraction with readings of each day of the chunk at `start`."""
-        coverage = np.zeros(_CHUNK_DAY_COUNT)
+    def read_values(name: str, start: int) -> NDArray[np.float64]:
+        """Return the chunk at `start`, with a row for each day."""
         query = 'SELECT "values" FROM chunks WHERE name = ? AND start = ?'
         for (data,) in connection.execute(query, (name, start)):
-            is_present = np.isfinite(np.frombuffer(data, "<f8")).reshape(_CHUNK_DAY_COUNT, -1)
-            coverage[:] = is_present.mean(axis=1)
-        return coverage
+            return np.frombuffer(data, "<f8").reshape(_CHUNK_DAY_COUNT, -1)
+        return np.full((_CHUNK_DAY_COUNT, 24), np.nan)
 
     @functools.cache
-    def read_covered_days(start: int) -> NDArray[np.int64]:
-        """Return a bit for each day of the chunk at `start`, for each name."""
-        masks = np.zeros(len(index_by_name), np.int64)
+    def read_hourly_means(index: int, start: int) -> NDArray[np.float32]:
+        hours = read_values(names[index], start).reshape(_CHUNK_DAY_COUNT, 24, -1)
+        return np.asarray(hours.mean(axis=2), np.float32)
+
+    def read_coverage(name: str, start: int) -> NDArray[np.float64]:
+        """Return the fraction with readings of each day of the chunk at `start`."""
+        return np.asarray(np.isfinite(read_values(name, start)).mean(axis=1))
+
+    @functools.cache
+    def read_day_masks(start: int) -> NDArray[np.int64]:
+        """Return each name's covered (row 0) and complete (row 1) days at `start`, as bits."""
+        masks = np.zeros((2, len(index_by_name)), np.int64)
         for name, index in index_by_name.items():
-            is_covered = read_coverage(name, start) >= _MIN_DAY_COVERAGE
-            masks[index] = is_covered @ (1 << np.arange(_CHUNK_DAY_COUNT))
+            is_covered = read_coverage(name, start) >= [[_MIN_DAY_COVERAGE], [1.0]]
+            masks[:, index] = is_covered @ (1 << np.arange(_CHUNK_DAY_COUNT))
         return masks
+
+    def read_covered_days(start: int) -> NDArray[np.int64]:
+        return read_day_masks(start)[0, :]
+
+    def clear_overlapping(index: int, is_disjoint: NDArray[np.bool_]) -> None:
+        """Clear `is_disjoint` for each load that shares a day with the load at `index`."""
+        for _, masks in map(read_day_masks, starts_by_index[index]):
+            is_disjoint &= (masks & masks[index]) == 0
+            if not is_disjoint.any():
+                return
+        for start in starts_by_index[index]:
+            masks = read_covered_days(start)
+            masks = masks & masks[index]
+            if not masks[is_disjoint].any():
+                continue
+            for day_index in range(_CHUNK_DAY_COUNT):
+                if others := np.flatnonzero(is_disjoint & (masks >> day_index & 1)).tolist():
+                    days = np.array([read_hourly_means(each, start)[day_index] for each in others])
+                    day = read_hourly_means(index, start)[day_index]
+                    is_disjoint[others] = _find_partial_copies(days, day)
+                    if not is_disjoint.any():
+                        return
 
     sparse_days_by_name: dict[str, set[tuple[int, int]]] = {}
 
@@ -89,10 +127,7 @@ def list_disjoint_names(
         if index < len(known_names) or not include_load(name):
             continue
         is_disjoint = is_accepted.copy()
-        for masks in map(read_covered_days, starts_by_index[index]):
-            is_disjoint &= (masks & masks[index]) == 0
-            if not is_disjoint.any():
-                break
+        clear_overlapping(index, is_disjoint)
         is_accepted[index] = all(
             is_sparse_subset(name, names[each]) or is_sparse_subset(names[each], name)
             for each in np.flatnonzero(is_disjoint)
