@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from cerise.client import Client, LimitChange
 from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import Role, load_alliance
 from cerise.identity.tokens import TokenRole
@@ -151,6 +152,32 @@ def test_commands_name_an_unfinished_rebuild_as_the_cause(tmp_path: Path) -> Non
         for command in (("shift", "export"), ("events",)):
             options = ("--cluster", cluster.path, "--from", "north", "--timeout", "10s")
             assert "rebuilding its bookings" in run_cerise(*command, *options, exit_code=4).stderr
+
+
+@pytest.mark.xfail(
+    reason="an incomplete list is withheld whole", raises=pytest.fail.Exception, strict=True
+)
+def test_stalled_rebuild_lists_the_known_revocations(tmp_path: Path) -> None:
+    names = [f"north-replica-{index}" for index in range(3)]
+    with run_cluster(tmp_path / "grid", TOPOLOGY) as cluster:
+        token = issue_test_token(cluster)
+        with Client(cluster.alliance, token, timeout_seconds=30) as client:
+            shift = request_shift(client)
+        control_token = issue_test_token(cluster, TokenRole.CONTROL, OWNER_INDEX)
+        with Client(cluster.alliance, control_token, timeout_seconds=30) as client:
+            client.change_line("north-south", "north", LimitChange(limit_kw=0, curtail=True))
+        wait_until(lambda: call_api(cluster, token, "GET", "/v1/revocations")[1].get("shifts"))
+        cluster.kill_node(*names, *(f"west-replica-{index}" for index in range(3)))
+        for name in names[1:]:
+            shutil.rmtree(cluster.get_node_directory(name).data_directory)
+        run_cerise("node", "force-recover", cluster.get_node_directory(names[0]).path, "--confirm")
+        for name in names:
+            cluster.start_node(name, wait=False)
+        path = f"/v1/shifts/{shift.id}"
+        wait_until(lambda: call_api(cluster, token, "GET", path)[1].get("status") == "revoked")
+
+        if not call_api(cluster, token, "GET", "/v1/revocations")[1].get("shifts"):
+            pytest.fail(f"the list omits the revoked shift {shift.id}")
 
 
 @pytest.mark.parametrize("keeps_gateways", [True, False])

@@ -1,11 +1,18 @@
 """Previews match the curtailment after a forced recovery has lost an increase of a limit."""
 
+import pytest
+
 from cerise.protocol.codes import Status
 from cerise.protocol.control import ConfirmLimits, SetLimit
 from cerise.reservations.node.line_service import _create_preview
-from tests.reservations.recovery import confirm_direction, force_recovery, resend_records
+from tests.reservations.recovery import (
+    confirm_direction,
+    force_recovery,
+    recover_without_loss,
+    resend_records,
+)
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
-from tests.reservations.support import CENTRAL_TO_SOUTH, create_change
+from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, NORTH, create_change
 from tests.reservations.test_known_line_issues import mark_known_issue
 
 
@@ -56,3 +63,17 @@ def test_confirmation_is_pending_while_a_revoked_shift_exceeds_the_limit():
     change = create_change(ConfirmLimits, recovery_epoch=lines.get_recovery_epoch())
     result = lines.evaluate_change(change, central.machine.get_register("timestamp"))
     assert result.status == "pending"
+
+
+@pytest.mark.parametrize("source", [NORTH, CENTRAL])
+def test_pending_curtailment_continues_before_the_confirmation(source):
+    grid = ScriptedGrid()
+    _, central, south = grid.regions
+    request = grid.book_shift(grid.regions[source], south, 400)
+    central.commit(changes=[create_change(SetLimit, limit_kw=100, curtail=True)])
+    grid.time_ms += 1000
+
+    recover_without_loss(grid, central)
+    resend_records(grid)
+
+    assert grid.regions[source].get_status(request) == Status.REVOKED

@@ -187,10 +187,14 @@ class ShiftRequester:
     async def _replace_unmarked(self, shift_ids: Iterable[str]) -> None:
         """Move the remaining capacity of the adopted `shift_ids` to shifts with marked IDs."""
         by_id, requests = self._bookings.by_id, []
-        earliest_start = self._compute_earliest_start(self._clock.get_time_seconds())
+        now = self._clock.get_time_seconds()
+        earliest_start = self._compute_earliest_start(now)
         for shift_id in shift_ids:
             booking = by_id[shift_id]
             start = max(booking.start, earliest_start)
+            if start > booking.start and self._equipment.may_run_shift(shift_id, booking, now):
+                # The omitted interval may not have ended. The shift is cancelled after its load.
+                continue
             if booking.status != "revoked" and start < booking.end:
                 part = Booking(booking.region, start, booking.end, booking.power_kw)
                 requests.append(self._create_replacement(shift_id, part, earliest_start))
