@@ -131,6 +131,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Acknowledged revocations were listed again](bug-acknowledged-revocation-returns.md)
 - [An acknowledgement after a recovery revokes an accepted shift](bug-acknowledgement-revokes-shift-after-recovery.md)
 - [Added operators that did not run stopped training](bug-added-operators-stop-training.md)
+- [A clock correction that is adopted late credits time that never ran (given up)](bug-adopted-correction-credits-future-time.md)
 - [Aggregator clocks that were ahead stopped training](bug-aggregator-clocks-ahead-stop-training.md)
 - [Aggregators advised a forced recovery after a clock correction](bug-aggregator-status-advises-recovery.md)
 - [Regions that boot with slow clocks confirm each other (open)](bug-alliance-boots-with-slow-clocks.md)
@@ -150,6 +151,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A rebuilt region exported `cancelled` shifts as `cancelling`](bug-cancelled-shift-returns-to-cancelling.md)
 - [Overload outlasts a burst if all clients ignore their pauses](bug-careless-clients-prolong-overload.md)
 - [A key replacement never spread from the new node](bug-carried-replacement-never-spreads.md)
+- [A changed job stays admitted when every apply_command becomes slow (open)](bug-changed-job-ignores-call-duration.md)
 - [A gradient on a checkpoint could enter an ordinary sum](bug-checkpoint-gradient-in-ordinary-sum.md)
 - [The child of a closed parent never acknowledged](bug-child-of-closed-parent-never-acknowledges.md)
 - [A client acknowledged a shift that the daemon had adopted](bug-client-acknowledges-adopted-shift.md)
@@ -189,6 +191,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [The dashboard did not show each node's version](bug-dashboard-omits-versions.md)
 - [The dashboard opened for a revoked token while the cluster was stopped](bug-dashboard-opens-for-revoked-token.md)
 - [The dashboard took its p99 from one gateway of each region](bug-dashboard-reads-one-gateway.md)
+- [The dashboard's line report waited for a scan](bug-dashboard-report-still-scans.md)
 - [The listings before a decision exhausted the operator's call limit](bug-decision-listings-exhaust-call-limit.md)
 - [A decision omitted a shift that another program had just booked](bug-decision-omits-recent-shift.md)
 - [A default token outlived its predecessor's revocation](bug-default-token-outlives-revocation.md)
@@ -200,8 +203,10 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A cancellation with the body `{}` got 413](bug-empty-object-too-large.md)
 - [Running operators ignored `[training] enabled = true`](bug-enabled-training-not-adopted.md)
 - [An ENTSO-E time such as 14.30 was read as 14:00](bug-entsoe-fractional-time.md)
+- [An unchanged total power hid a slow apply_command](bug-equal-power-hides-slow-call.md)
 - [The feed omitted a retained shift's events](bug-events-of-retained-shift-lost.md)
 - [Meters that exchanged site numbers trained on each other's budgets](bug-exchanged-site-numbers.md)
+- [One writer's expired timeout applied to the next writer](bug-expired-writer-timeout-persists.md)
 - [`export --at` listed a shift on a line that it had left](bug-export-at-lists-attested-shift.md)
 - [`export --at` omitted held shifts](bug-export-at-omits-held-shifts.md)
 - [An export omitted an added region](bug-export-omits-added-region.md)
@@ -245,6 +250,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [An interrupted attestation became `applied` without its rest](bug-interrupted-attestation-reads-applied.md)
 - [An interrupted call acknowledged a replaced shift](bug-interrupted-replacement-acknowledged.md)
 - [An isolated region adopted slow clocks after an outage](bug-isolated-region-adopts-slow-clocks.md)
+- [A writer truncated `jobs.toml` between the check and the read](bug-job-file-rewrite-race.md)
 - [A killed backup left private keys in a hidden directory](bug-killed-backup-leaves-keys.md)
 - [A daily register, hour 25 and a production column were misread](bug-known-import-misreads.md)
 - [An operator's lead of over 300 s released a running interval](bug-large-operator-lead-unbooks-load.md)
@@ -289,6 +295,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [An outdated authority reactivated an operator](bug-outdated-authority-reactivates-operator.md)
 - [Days in two files of an archive were stored twice](bug-overlapping-nem12-members-are-added.md)
 - [A parent acknowledged a live worker's shift while its callback ran](bug-parent-acknowledges-worker-shift.md)
+- [Part of a day under an old site number gave the new number a second budget](bug-partial-day-grants-second-budget.md)
 - [A shift stayed at full power for its last interval](bug-partly-used-shift-stays-booked.md)
 - [Log time stays behind after an unreported pause of all machines](bug-paused-alliance-stays-behind.md)
 - [A forced recovery moved the time of an acceptance or a cancellation](bug-paused-leader-moves-acceptance.md)
@@ -310,12 +317,14 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Some exceptions ended the delivery of revocations](bug-raising-callback-not-repeated.md)
 - [A read error stopped every replay that needed the page](bug-read-error-stops-replay.md)
 - [After a rebuild, a line held the sum of a shift and its replacement](bug-rebuild-adds-replacement-to-old-shift.md)
+- [A stalled rebuild hides known revocations from a polling site (open)](bug-rebuild-hides-known-revocations.md)
 - [A rebuild waits for every other region](bug-rebuild-needs-every-region.md)
 - [A rebuild pushed the revocation of a cancelled shift](bug-rebuild-revokes-cancelled-shift.md)
 - [A rebuild settles a replaced shift for too long](bug-rebuild-settles-replaced-shift-late.md)
 - [A reconnected site started load under a revoked shift](bug-reconnected-site-starts-revoked-shift.md)
 - [A recovered apply_command started a released shift](bug-recovered-command-starts-released-shift.md)
 - [A recovered round log reported a published round as aborted](bug-recovered-log-reports-published-round-aborted.md)
+- [A recovered region briefly listed its old revocations as complete](bug-recovered-region-lists-old-revocations.md)
 - [Cancellations erased a recovered total](bug-recovered-total-drops-after-cancellation.md)
 - [Two recoveries settled a shift twice](bug-recoveries-count-old-shifts-twice.md)
 - [A forced recovery dropped a limit or an acceptance that its disk had](bug-recovery-drops-confirmed-entries.md)
@@ -385,11 +394,13 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A short retention turned merging off](bug-short-retention-stops-merging.md)
 - [Lowering interval_minutes withdrew the running setpoint](bug-shorter-interval-drops-setpoints.md)
 - [A transient fault suspended an honest operator](bug-single-failure-blames-operator.md)
+- [`site run --once` ignored an open `jobs.toml`](bug-single-run-ignores-open-job-file.md)
 - [`site run --once` dated `stored_kwh` at the next interval](bug-single-run-misdates-stored-energy.md)
 - [A site with a wrong clock ran remote load outside its booking](bug-site-clock-skew-runs-unbooked-load.md)
 - [A power loss could lose a site's new directories](bug-site-directories-not-synced.md)
 - [Hints of site shares stalled the leader of a full line](bug-site-hints-stall-leader.md)
 - [A new site share ignored earlier shifts](bug-site-share-ignores-earlier-shifts.md)
+- [A corrected clock still counted as skewed through a gateway of 0.3.0](bug-skew-persists-with-old-gateway.md)
 - [One slow aggregator aborted every round](bug-slow-aggregator-stops-training.md)
 - [A slow apply_command made an admitted job late](bug-slow-apply-makes-admitted-job-late.md)
 - [A snapshot download collapsed on a slow link](bug-slow-link-stalls-snapshot-download.md)
@@ -435,6 +446,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A node started with a corrupt manifest](bug-unverified-manifest.md)
 - [An upgrade exposed the last operator of 0.3.0](bug-upgrade-exposes-last-operator.md)
 - [The rolling upgrade test failed for four hours in every 36](bug-upgrade-test-time-of-day.md)
+- [A partly regular load that 0.3.0 had imported could be copied](bug-upgraded-store-misses-partly-regular-copy.md)
 - [A regular load that 0.3.0 had imported could be copied](bug-upgraded-store-misses-regular-copy.md)
 - [The fault checker excused more than the faults explain](bug-weakened-checks.md)
 - [Every region of a route loses the same shift](bug-whole-route-loses-shift.md)
