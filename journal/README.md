@@ -132,6 +132,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [An acknowledgement after a recovery revokes an accepted shift](bug-acknowledgement-revokes-shift-after-recovery.md)
 - [Added operators that did not run stopped training](bug-added-operators-stop-training.md)
 - [A clock correction that is adopted late credits time that never ran (given up)](bug-adopted-correction-credits-future-time.md)
+- [A daemon cancels a begun shift instead of adopting it (open)](bug-adoption-cancels-started-shift.md)
 - [Aggregator clocks that were ahead stopped training](bug-aggregator-clocks-ahead-stop-training.md)
 - [Aggregators advised a forced recovery after a clock correction](bug-aggregator-status-advises-recovery.md)
 - [Regions that boot with slow clocks confirm each other (open)](bug-alliance-boots-with-slow-clocks.md)
@@ -387,15 +388,18 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A coarsely rounded copy of a regular load is stored](bug-rounded-regular-copy-is-stored.md)
 - [Rounds starved on a busy machine](bug-rounds-starve-on-busy-machine.md)
 - [A cancellation of a lost shift stayed open](bug-routeless-cancellation-stays-open.md)
+- [A rebuild under cluster version 4 leaves a revocation without a route (open)](bug-routeless-revocation.md)
 - [Row order swapped the autumn hours](bug-row-order-swaps-autumn-hour.md)
 - [Prices in a second currency stopped the daemon](bug-second-currency-disables-site.md)
 - [A second restart released a shift that the equipment still followed](bug-second-restart-releases-running-shift.md)
 - [One site's cancellations blocked a stream](bug-shared-id-half.md)
+- [A short register with a wrong reading is imported as a load (open)](bug-short-register-is-load.md)
 - [A short retention turned merging off](bug-short-retention-stops-merging.md)
 - [Lowering interval_minutes withdrew the running setpoint](bug-shorter-interval-drops-setpoints.md)
 - [A transient fault suspended an honest operator](bug-single-failure-blames-operator.md)
 - [`site run --once` ignored an open `jobs.toml`](bug-single-run-ignores-open-job-file.md)
 - [`site run --once` dated `stored_kwh` at the next interval](bug-single-run-misdates-stored-energy.md)
+- [`site run --once` reads a half-written `jobs.toml` (open)](bug-single-run-reads-truncated-job-file.md)
 - [A site with a wrong clock ran remote load outside its booking](bug-site-clock-skew-runs-unbooked-load.md)
 - [A power loss could lose a site's new directories](bug-site-directories-not-synced.md)
 - [Hints of site shares stalled the leader of a full line](bug-site-hints-stall-leader.md)

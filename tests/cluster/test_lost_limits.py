@@ -209,7 +209,9 @@ def test_confirmation_awaits_a_region_that_no_backup_has(tmp_path, keeps_gateway
                     shutil.rmtree(directory.data_directory)
             for name in names:
                 cluster.start_node(name, wait=False)
-            cluster.wait_for_leader(NORTH_INDEX)
+            leader_path = cluster.get_node_directory(cluster.wait_for_leader(NORTH_INDEX)).path
+            # Two restored regions of three do not confirm each other's clocks.
+            run_cerise("node", "confirm-time", leader_path, "now")
 
             options = ("--cluster", cluster.path, "--from", "north", "--timeout", "3s")
             command = ("line", "confirm", "west-north", *options)

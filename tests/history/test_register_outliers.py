@@ -47,3 +47,11 @@ def test_mostly_idle_register_with_a_wrong_reading_is_cumulative(idle_hour_count
 
 def test_two_steep_ramps_are_not_cumulative():
     assert not is_cumulative(100.0 + 20 * (np.arange(48) % 24))
+
+
+@pytest.mark.xfail(reason="its rises are over 1% of its level", raises=AssertionError, strict=True)
+def test_short_register_with_a_wrong_reading_is_cumulative():
+    totals = HOURLY_KWH[:60].cumsum()
+    totals[-1] -= 1000
+
+    assert is_cumulative(totals)

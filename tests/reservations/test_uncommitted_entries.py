@@ -361,3 +361,27 @@ def test_activation_finishes_a_cancellation_that_a_version_4_rebuild_left_withou
     assert response[["status", "destination"]].item() == (Status.CANCELLED, south.index)
     assert not any(list_reserved_kw(grid))
     check_agreement(grid, request)
+
+
+@pytest.mark.xfail(
+    reason="activation repairs only CANCELLING rows", raises=AssertionError, strict=True
+)
+def test_activation_restores_the_route_of_a_revocation_from_a_version_4_rebuild():
+    with patch("tests.reservations.scripted.FORMAT_VERSION", 4):
+        grid = ScriptedGrid()
+        north, central, _ = grid.regions
+        request = grid.create_request(SOUTH, 300_000)
+        with Survivor(north) as survivor:
+            grid.time_ms += 5000
+            north.submit(request, Kind.CANCEL)
+            grid.time_ms -= 5000
+        grid.decide(north, request)
+        grid.book_shift(north, central, 1000, replaces=request)
+        grid.time_ms += 6000
+        survivor.force_recovery()
+        resend_records(grid)
+
+    grid.exchange_messages()
+
+    response = north.submit(request, Kind.LOOKUP)
+    assert response[["status", "destination"]].item() == (Status.REVOKED, SOUTH)

@@ -34,11 +34,7 @@ async def test_adopted_shift_is_replaced_by_a_marked_one(harness):
         assert load.shift_id == shift.id
 
 
-@pytest.mark.parametrize(
-    ("now", "may_run", "is_replaced"), [(100, True, True), (310, False, True), (310, True, False)]
-)
-@run_in_loop
-async def test_adoption_releases_no_interval_whose_load_may_run(now, may_run, is_replaced):
+async def is_replaced_on_adoption(now, may_run):
     requester = ShiftRequester(
         client=mock.Mock(timeout_seconds=2),
         bookings=mock.Mock(region="north", by_id={"old": Booking("south", 0, 900, 2000)}),
@@ -51,7 +47,21 @@ async def test_adoption_releases_no_interval_whose_load_may_run(now, may_run, is
     with mock.patch.object(requester, "_send_requests") as send_requests:
         await requester._replace_unmarked(["old"])
 
-    assert send_requests.called == is_replaced
+    return send_requests.called
+
+
+@pytest.mark.parametrize(
+    ("now", "may_run", "is_replaced"), [(100, True, True), (310, False, True), (310, True, False)]
+)
+@run_in_loop
+async def test_adoption_releases_no_interval_whose_load_may_run(now, may_run, is_replaced):
+    assert await is_replaced_on_adoption(now, may_run) == is_replaced
+
+
+@pytest.mark.xfail(reason="every begun shift is cancelled", raises=AssertionError, strict=True)
+@run_in_loop
+async def test_adoption_replaces_a_begun_shift_in_the_middle_of_an_interval():
+    assert await is_replaced_on_adoption(450, may_run=True)
 
 
 @pytest.mark.xfail(

@@ -144,3 +144,17 @@ async def test_single_run_waits_for_a_writer_and_then_reads_the_file(depot, monk
         await asyncio.wait_for(task, 20)
 
     assert decisions[0].setpoint.job_power_kw == {"van": pytest.approx(600)}
+
+
+@pytest.mark.xfail(reason="a due decision reads the file anyway", raises=KeyError, strict=True)
+@run_in_loop
+async def test_single_run_keeps_the_jobs_of_a_file_that_is_being_rewritten(depot):
+    depot.create_files()
+    depot.write_job(create_job(50, 600, 300, 600))
+    await SiteDaemon(depot.directory, depot.clocks).run(lambda _: None, is_single=True)
+    depot.seconds, decisions = 286, []
+
+    with depot.directory.inputs_path.open("w"):
+        await SiteDaemon(depot.directory, depot.clocks).run(decisions.append, is_single=True)
+
+    assert decisions[0].setpoint.job_power_kw["van"] == pytest.approx(600)
