@@ -243,6 +243,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A restarted replica could not rejoin while another one's disk hung](bug-hung-disk-blocks-rejoin.md)
 - [A follower with a hung disk made the leader keep 16 GiB of log](bug-hung-follower-holds-log.md)
 - [A hung trainer leaked one model in every round](bug-hung-trainer-leaks-models.md)
+- [An idle or slightly different day grants a second budget (open)](bug-idle-day-grants-second-budget.md)
 - [An idle worker ran the callback and could not exit](bug-idle-worker-callback-blocks-exit.md)
 - [An ignored clock correction dropped the running setpoint](bug-ignored-clock-correction-drops-setpoints.md)
 - [An inactive tariff register dropped readings](bug-inactive-tariff-register-drops-readings.md)

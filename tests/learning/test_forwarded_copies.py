@@ -77,3 +77,20 @@ def test_partial_day_confirms_a_new_number_only_if_the_readings_differ(tmp_path,
     forward_meters(operator, {1: METER.select_range(start, end)})
 
     assert operator.store.list_unconfirmed_names() == expected
+
+
+@pytest.mark.xfail(reason="only equal values mark a copy", raises=AssertionError, strict=True)
+def test_partial_day_with_one_different_reading_confirms_no_new_number(tmp_path):
+    operator = Operator(tmp_path)
+    operator.forward_readings("site-1", 0, 35)
+    operator.run_round()
+    operator.forward_readings("site-2", 35, 70)
+    operator.run_round()
+    start = METER.first_start + 35 * 86_400
+    late_upload = METER.select_range(start, start + -start % 86_400 + 20 * 3600)
+    values = late_upload.values.copy()
+    values[-1] *= 1.01
+
+    forward_meters(operator, {1: replace(late_upload, values=values)})
+
+    assert operator.store.list_unconfirmed_names() == {"site-2"}
