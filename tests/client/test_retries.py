@@ -12,7 +12,7 @@ import pytest
 from cerise.client import AsyncClient, Shift, ShiftRequest
 from cerise.client.revocations import RevocationHandler
 from cerise.cluster.local import LocalCluster
-from cerise.errors import InputError
+from cerise.errors import InputError, UnavailableError
 from cerise.identity.tls import NodeTls
 from cerise.protocol import wire
 from cerise.protocol.codes import Flag, InvalidField, Kind, Reason, Status
@@ -73,6 +73,10 @@ class ScriptedConnection:
             self._stream.write(encode_frame(SiteFrame.GOAWAY))
             response = encode_frame(SiteFrame.ANSWERS, self._create_response(request, ACCEPTED))
             asyncio.get_running_loop().call_later(0.3, self._stream.write, response)
+        elif step == "fail the call":
+            failure = msgspec.json.encode(wire.Failure(wire.FailureCode.UNAVAILABLE, "rebuilding"))
+            header = request[: wire.CALL_HEADER.size]
+            self._stream.write(encode_frame(SiteFrame.CALL_ERROR, header + failure))
         elif step == "accept late":
             response = encode_frame(SiteFrame.ANSWERS, self._create_response(request, ACCEPTED))
             asyncio.get_running_loop().call_later(0.3, self._stream.write, response)
@@ -322,3 +326,14 @@ def test_malformed_request_fails_before_its_batch_is_sent(
         return received
 
     assert run_script(cluster, [ACCEPTED], use) == []
+
+
+@pytest.mark.parametrize("fault", ["silence", "disconnect"])
+def test_last_attempt_of_a_call_does_not_hide_the_gateways_error(cluster, fault):
+    with pytest.raises(UnavailableError, match="earlier: rebuilding"):
+        run_script(
+            cluster,
+            ["fail the call", fault],
+            lambda client, _: client.read_events(source="north"),
+            timeout_seconds=1,
+        )

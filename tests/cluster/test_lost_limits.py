@@ -150,7 +150,7 @@ def test_commands_name_an_unfinished_rebuild_as_the_cause(tmp_path: Path) -> Non
         cluster.wait_for_leader(NORTH_INDEX)
 
         for command in (("shift", "export"), ("events",)):
-            options = ("--cluster", cluster.path, "--from", "north", "--timeout", "10s")
+            options = ("--cluster", cluster.path, "--from", "north", "--timeout", "2s")
             assert "rebuilding its bookings" in run_cerise(*command, *options, exit_code=4).stderr
 
 

@@ -217,7 +217,7 @@ async def test_manifest_without_the_authoritys_signature_is_not_adopted(
 
 
 def test_command_stores_the_newer_manifest(replacement: Replacement, stale_directory: Path) -> None:
-    arguments = ("--cluster", stale_directory, "--token", replacement.token, "--timeout", "10s")
+    arguments = ("--cluster", stale_directory, "--token", replacement.token, "--timeout", "2s")
 
     # No replica runs, so the listing itself fails.
     run_cerise("line", "list", *arguments, exit_code=4)

@@ -163,16 +163,23 @@ class RegionChannel:
         request = msgspec.msgpack.encode(call)
         deadline = time.monotonic() + timeout_seconds
         failure_count = 0
+        # The gateways' errors, which a timeout or a closed connection must not replace.
+        causes: list[str] = []
         self.connect()
         while True:
             try:
                 async with self._call_slots:
                     result = await self._call_once(request, deadline)
+                if isinstance(result, CeriseError):
+                    causes.append(str(result))
+                    raise result
                 return msgspec.msgpack.decode(result, type=result_type)
-            except UnavailableError:
+            except UnavailableError as error:
                 failure_count += 1
                 delay_seconds = compute_backoff_seconds(failure_count, self._random)
                 if time.monotonic() + delay_seconds >= deadline or not self._pool.is_running:
+                    if earlier := [cause for cause in causes if cause != str(error)]:
+                        raise UnavailableError(f"{error} (earlier: {earlier[-1]})") from None
                     raise
                 await asyncio.sleep(delay_seconds)
 
@@ -234,7 +241,7 @@ class RegionChannel:
             raise pool.error.with_traceback(None)
         return pool.primary
 
-    async def _call_once(self, request: bytes, deadline: float) -> bytes:
+    async def _call_once(self, request: bytes, deadline: float) -> bytes | CeriseError:
         link = await self._wait_for_link(deadline)
         # Half of the time stays for another gateway, in case this one is paused.
         region = self._tracker.alliance.topology.regions[self._region_index]
@@ -255,8 +262,6 @@ class RegionChannel:
             error = UnavailableError(f"{link.gateway.name} did not respond within {seconds:.3g} s")
             self._session.handle_close(link, error, time.monotonic())
             raise self._pool.error.with_traceback(None)
-        if isinstance(result, CeriseError):
-            raise result
         return result
 
     def _request_manifest(self, link: Link) -> None:

@@ -84,18 +84,20 @@ class ReplicaGroup:
         """Return the encoded result of `call`, repeating it across leader changes."""
         request = msgspec.msgpack.encode(call)
         deadline = time.monotonic() + CALL_TIMEOUT_SECONDS
-        cause = "there is no leader"
+        # The last attempt may end with the deadline or a leader change, which explains nothing.
+        causes = []
         refusal_count = 0
         while (remaining_seconds := deadline - time.monotonic()) > 0:
             if (leader := self._leader) is not None:
                 try:
                     return await self._call_until_leader_changes(leader, request, deadline)
                 except UnavailableError as error:
-                    cause = str(error)
+                    causes.append(str(error))
                 refusal_count = refusal_count + 1 if leader is self._leader else 0
                 if refusal_count == _MAX_REFUSAL_COUNT:
                     break
             await asyncio.sleep(min(_CALL_RETRY_SECONDS, remaining_seconds))
+        cause = "; then ".join(dict.fromkeys(causes)) or "there is no leader"
         region = self._context.alliance.topology.regions[self._context.node.region_index]
         raise UnavailableError(f"region {region.name} did not answer: {cause}; retry later")
 

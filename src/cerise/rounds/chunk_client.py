@@ -65,14 +65,15 @@ async def upload_chunks(
         call = protocol.PutChunk(bucket, digests[chunk_index], memoryview(chunks[chunk_index]))
 
         async def store_copy() -> None:
-            reason = "too few are connected"
+            reasons = []
             for slot in candidates:
                 try:
                     await links.call_slot(slot, call, None)
                 except CeriseError as error:
-                    reason = str(error)
+                    reasons.append(str(error))
                 else:
                     return
+            reason = "; ".join(dict.fromkeys(reasons)) or "too few are connected"
             raise UnavailableError(f"cannot store a chunk on {copy_count} aggregators: {reason}")
 
         await run_all(*(store_copy() for _ in range(copy_count - len(stored))))

@@ -95,7 +95,8 @@ class AggregatorLinks:
     ) -> Any:
         """Return the leader's result, retrying across leader changes until the timeout."""
         retry_seconds = _MIN_RETRY_SECONDS
-        reason = ""
+        # By slot, because the followers' errors would replace the leader's.
+        reasons: dict[int, str] = {}
         try:
             async with asyncio.timeout(timeout_seconds):
                 while True:
@@ -103,13 +104,14 @@ class AggregatorLinks:
                         try:
                             result = await self.call_slot(slot, call, result_type)
                         except UnavailableError as error:
-                            reason = str(error)
+                            reasons[slot] = str(error)
                         else:
                             self._leader_slot = slot
                             return result
                     await asyncio.sleep(retry_seconds)
                     retry_seconds = min(2 * retry_seconds, _MAX_RETRY_SECONDS)
         except TimeoutError:
+            reason = "; ".join(dict.fromkeys(reasons.values()))
             raise UnavailableError(
                 f"the round log did not answer within timeout_seconds={timeout_seconds:g} "
                 f"({reason or self._links[0].last_error}); check `cerise cluster status`"

@@ -27,6 +27,7 @@ from cerise.reservations.state.validation import check_regions_restored
 
 _TICKS_PER_OUTCOME_SCAN = 5
 _MAX_OUTCOME_TICK_COUNT = 100
+_REBUILD_CAUSE = "the region is rebuilding its bookings from the other regions"
 ROLLBACK_ACTION = "the region's log has lost committed entries; run `cerise node force-recover`"
 
 
@@ -38,19 +39,27 @@ def handle_call(replica: Replica, call: control.ControlCall, reply: Reply) -> No
 
     def serve_call(is_current: bool) -> None:
         try:
-            if (
-                not is_current
-                or replica.leader is None
-                or replica.machine.configuration.revision < 0
-                # Until its first batch, a recovered region's state does not show the recovery.
-                or replica.machine.streams.get_own_epoch() < replica.raft.epoch
-            ):
+            if not is_current or replica.leader is None:
                 raise UnavailableError("this replica is not the leader; repeat the call")
+            _check_first_batch(replica)
             _serve_call(replica.machine, replica.leader, call, reply)
         except (InputError, UnavailableError) as error:
             reply(error)
 
     replica.raft.request_read(serve_call)
+
+
+def _check_first_batch(replica: Replica) -> None:
+    """Until its first batch, a region's state shows neither its configuration nor a recovery."""
+    if replica.machine.streams.get_own_epoch() < replica.raft.epoch:
+        cause = _REBUILD_CAUSE
+    elif replica.machine.configuration.revision < 0:
+        cause = "the region is starting"
+    else:
+        return
+    if replica.raft.get_clock_state() == "unknown":
+        cause += ", and its time is not confirmed yet (see `cerise cluster status`)"
+    raise UnavailableError(f"{cause}; repeat the call")
 
 
 def _find_rejection_cause(replica: Replica) -> str:
@@ -201,9 +210,7 @@ def _check_caller_time(time_ms: int, change: control.SetLimit) -> None:
 
 def _check_rebuilt(machine: StateMachine, action: str) -> None:
     if machine.get_register("rebuilding_mask") != 0:
-        raise UnavailableError(
-            f"the region is rebuilding its bookings from the other regions; repeat the {action}"
-        )
+        raise UnavailableError(f"{_REBUILD_CAUSE}; repeat the {action}")
 
 
 def _identify_caller(shift_filter: control.ShiftFilter) -> Caller:
