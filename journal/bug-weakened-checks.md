@@ -71,4 +71,15 @@ A third reviewer (a model) compared the simulator and its tests with release 0.3
 | The export check 1 ms after the last vote preceded a committed response, and was skipped. In seed 0 it followed 1 of 41 acceptances within 2 ms | It also runs 1 ms after the response, for 47 of 47 |
 | `test_answer_follows_the_commit` had no planted bug | `test_answer_before_the_commit_is_caught` |
 | A fixture had stretched the silence in `test_second_replica_restarts_beside_a_silent_one` from 1 to 8 s | It runs with both |
-| A stall of a few seconds could fail two tests with 6 s tokens, the benchmark's shards, three commands with `--timeout 2s` and the caption tests' client | The first three tests run alone. The commands get 10 s and the client 30 s, with the same assertions |
+| A stall of a few seconds could fail two tests with 6 s tokens, the benchmark's shards, three commands with `--timeout 2s` and the caption tests' client | The first three tests run alone. Longer timeouts for the others were undone |
+
+## Checks that the fixes had weakened
+
+A fourth reviewer (a model) found these. No restored check showed a bug.
+
+| Gap | Repair |
+| --- | --- |
+| Three commands had a timeout of 10 s, and the caption tests' client one of 30 s | They have 2 s and the default again. The [one known failure](bug-error-hides-its-cause.md) was the product's |
+| The rollback tests recorded no exports | Each that forces a recovery compares all regions' exports, also with those from before the rollback |
+| The tests of corrected aggregator clocks and of a departed signer ran only at cluster version 5 | At version 4, activation must resume training, and the departure must stop no later round |
+| The fixture of a newer snapshot ran the product's deletion of unnamed files before the comparison | It overwrites the data file, as in 0.3.0, and deletes nothing |

@@ -111,7 +111,7 @@ def test_nearly_full_disk_sheds_requests_and_keeps_the_shifts(cluster: LocalClus
                     "--to",
                     "south",
                 ),
-                *("--power", "1MW", "--start", "+1h", "--duration", "5m", "--timeout", "10s"),
+                *("--power", "1MW", "--start", "+1h", "--duration", "5m", "--timeout", "2s"),
                 exit_code=4,
             )
         finally:

@@ -84,8 +84,8 @@ def replace_snapshot(data: bytes) -> Editor:
         store = SnapshotStore(MemberDirectory(path))
         manifest = store.read_metadata()
         snapshot = store.read_snapshot(manifest)._replace(data=data)
-        store.save_snapshot(manifest.epoch, manifest.position, snapshot, manifest)
-        store.delete_unnamed_files(store.read_metadata())
+        # Without `previous`, the data file is overwritten, so no obsolete one remains.
+        store.save_snapshot(manifest.epoch, manifest.position, snapshot, previous=None)
 
     return edit_snapshot
 

@@ -72,7 +72,7 @@ def book_shift(cluster, source, destination, power_mw, start):
         start=start,
         end=start + timedelta(hours=1),
     )
-    with Client(cluster.path, issue_test_token(cluster), timeout_seconds=30) as client:
+    with Client(cluster.path, issue_test_token(cluster)) as client:
         assert client.request_shift(request).status == "accepted"
 
 

@@ -50,13 +50,23 @@ def roll_back_north(grid, disks):
     for node, disk in zip(group.nodes, disks, strict=True):
         node.restore_old_disk(disk)
     group.checker.check_leader = group.checker.check_entry = lambda *_: None
-    grid.check_agreement = grid._settlement.record_exports = lambda *_: ()
+    grid.check_agreement = lambda _: None
     for gateway in grid.gateways[NORTH]:
         # A real gateway accepts a lower term once its leader has disconnected.
         gateway._leadership = (-1, -1)
     for node in group.nodes:
         node.start()
     grid.simulation.run_for(2)
+
+
+def record_exports_before_rollback(grid):
+    """The recovery must restore these exports, which north no longer has when it begins."""
+    grid._settlement.record_exports(grid.list_newest_machines(), NORTH)
+    grid._settlement.record_exports = lambda *_: ()
+
+
+def check_exports(grid):
+    grid._settlement.check_exports(grid.list_newest_machines())
 
 
 def request_shift_with_id_ahead(grid, offset_ms):
@@ -84,6 +94,7 @@ def check_lost_limit_is_not_exceeded(grid):
     shift = grid.request_shift(NORTH, SOUTH, 1)
     grid.simulation.run_for(1)
     assert shift.statuses == {Status.ACCEPTED}
+    check_exports(grid)
 
 
 @pytest.mark.parametrize("change_count", [1, 2])
@@ -147,6 +158,7 @@ def test_region_that_knows_of_its_rollback_serves_no_old_state(seed, active_vers
     disks = copy_disks(grid)
     shift = grid.request_shift(NORTH, SOUTH, 300_000)
     grid.simulation.run_for(1)
+    record_exports_before_rollback(grid)
     roll_back_north(grid, disks)
     leader, results = grid.groups[NORTH].get_leader(), []
 
@@ -163,6 +175,7 @@ def test_region_that_knows_of_its_rollback_serves_no_old_state(seed, active_vers
     grid.force_recovery(NORTH, leader, leader.copy_disk())
     grid.simulation.run_for(5)
     assert shift.last_status == Status.ACCEPTED
+    check_exports(grid)
 
 
 def test_rolled_back_region_refuses_no_accepted_id_that_is_ahead(grid):
@@ -203,6 +216,7 @@ def test_revocations_are_incomplete_from_a_rollback_until_the_rebuild_ends(
     disks = copy_disks(grid)
     grid.request_shift(NORTH, SOUTH, 300_000)
     grid.simulation.run_for(1)
+    record_exports_before_rollback(grid)
     if is_detected_late:
         partition_north(grid, CENTRAL, SOUTH)
     roll_back_north(grid, disks)
@@ -221,3 +235,4 @@ def test_revocations_are_incomplete_from_a_rollback_until_the_rebuild_ends(
 
     grid.simulation.network.heal()
     check_gateways(is_complete=True)
+    check_exports(grid)

@@ -1,5 +1,6 @@
 """Training resumes after departures and after a forced recovery of the round log."""
 
+import contextlib
 import shutil
 
 import pytest
@@ -12,6 +13,7 @@ from cerise.rounds.certificates import verify_model_certificate
 from cerise.rounds.operator import certifier, contributor
 from cerise.rounds.operator.checkpoints import CheckpointStore, Vote
 from cerise.rounds.roster import create_roster
+from cerise.rounds.signing import VerificationError
 from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
 from tests.rounds.simulation.manifests import ManifestUpdates
 from tests.rounds.simulation.scenario import wait_for_model, wait_for_progress
@@ -189,7 +191,9 @@ def test_restarted_operators_refuse_an_older_model(monkeypatch):
             assert status["model_round"] == newest.round_number
 
 
-def test_late_departure_of_a_signer_without_an_update_keeps_the_model_valid(monkeypatch):
+@contextlib.contextmanager
+def remove_signer_without_an_update(monkeypatch, active_version):
+    """Yield the alliance and a model that needs the signature of operator 0, which has left."""
     create_upload, certify_model = contributor.create_upload, certifier.certify_model
 
     def upload_unless_first(session):
@@ -203,13 +207,24 @@ def test_late_departure_of_a_signer_without_an_update_keeps_the_model_valid(monk
     monkeypatch.setattr(certifier, "certify_model", certify_unless_last)
     updates = ManifestUpdates(monkeypatch)
     with simulate_alliance(0, 3, 11) as alliance:
-        alliance.manifest = replace(alliance.manifest, active_version=5)
+        alliance.manifest = replace(alliance.manifest, active_version=active_version)
         model = alliance.checker.model_by_round[wait_for_model(alliance)]
-
         set_members(alliance, updates, range(1, 11), {0: -2})
-
-        assert verify_model_certificate(model.certificate, create_roster(alliance.manifest))
         monkeypatch.setattr(certifier, "certify_model", certify_model)
+        yield alliance, model
+
+
+def test_version_4_trains_on_after_the_late_departure_of_a_signer_without_an_update(monkeypatch):
+    with remove_signer_without_an_update(monkeypatch, 4) as (alliance, model):
+        # Without member lists, the signature may date from after the departure.
+        with pytest.raises(VerificationError):
+            verify_model_certificate(model.certificate, create_roster(alliance.manifest))
+        assert wait_for_publication(alliance).contributor_indexes == tuple(range(1, 11))
+
+
+def test_late_departure_of_a_signer_without_an_update_keeps_the_model_valid(monkeypatch):
+    with remove_signer_without_an_update(monkeypatch, 5) as (alliance, model):
+        assert verify_model_certificate(model.certificate, create_roster(alliance.manifest))
         alliance.operators[1].restore_disk({})
         alliance.operators[1].start()
         assert wait_for_publication(alliance).contributor_indexes == tuple(range(1, 11))
