@@ -1,16 +1,21 @@
 """A node in a container, beside a stalled log collector, or with a corrupt or expired file."""
 
+import asyncio
 import contextlib
+import json
 import os
 import signal
 import subprocess
 import sys
 import time
+import urllib.request
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 import cerise
+from cerise.runtime.admin import start_admin_server
 from cerise.runtime.context import NodeContext
 from cerise.runtime.lock import check_data_owner, claim_data_directory
 from cerise.runtime.monitor import NodeMonitor
@@ -75,6 +80,21 @@ def test_node_is_not_ready_once_its_certificate_expires(tmp_path: Path, monkeypa
     monkeypatch.setattr(time, "time", lambda: later_seconds)
 
     assert not context.is_ready()
+
+
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_status_has_an_action_for_an_expired_certificate(tmp_path: Path, is_expired: bool) -> None:
+    context = NodeContext(create_cluster(tmp_path).get_node_directory(NAME))
+    context.node = replace(context.node, admin_port=0)
+    context.certificate_expiry_seconds = time.time() + (-1 if is_expired else 3600)
+
+    async def fetch_status() -> dict:
+        async with await start_admin_server(context) as server:
+            url = f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}/status"
+            with await asyncio.to_thread(urllib.request.urlopen, url) as response:
+                return await asyncio.to_thread(json.load, response)
+
+    assert ("member install" in asyncio.run(fetch_status()).get("action", "")) == is_expired
 
 
 def test_version_option() -> None:

@@ -52,6 +52,11 @@ async def start_admin_server(context: NodeContext) -> asyncio.Server:
                 f"refusing {', '.join(names)}, which do not speak cluster version "
                 f"{context.alliance.active_version}; upgrade them to release {__version__}"
             )
+        if context.is_certificate_expired:
+            status["action"] = (
+                "the certificate has expired by this machine's clock; if that is right, run "
+                "`cerise member renew`, and then `cerise member install` on this machine"
+            )
         return Response(msgspec.json.encode(status, enc_hook=str))
 
     handlers = {
