@@ -1,0 +1,51 @@
+"""The source's only running follower has a slow disk."""
+
+import pytest
+
+from cerise.protocol.codes import Status
+from cerise.reservations.leader.pipelining import Pipeline
+from tests.reservations.simulation.grid import SimulatedGrid
+from tests.reservations.support import NORTH, SOUTH
+
+
+@pytest.mark.parametrize(("sync_seconds", "gap_seconds"), [(0.03, 0.005), (0.04, 0.313)])
+def test_acceptances_are_timely_beside_a_dead_and_a_slow_follower(sync_seconds, gap_seconds):
+    grid = SimulatedGrid(0)
+    group = grid.groups[NORTH]
+    dead, slow = (node for node in group.nodes if node is not group.get_leader())
+    dead.crash()
+    slow._draw_sync_seconds = lambda: sync_seconds
+    grid.simulation.run_for(2.0)
+
+    shifts = []
+    for _ in range(40):
+        shifts.append(grid.request_shift(NORTH, SOUTH, 1))
+        grid.simulation.run_for(gap_seconds)
+    grid.simulation.run_for(0.5)
+
+    assert {shift.last_status for shift in shifts} == {Status.ACCEPTED}
+    assert sum(shift.answer_seconds < 0.2 for shift in shifts) >= 36
+    dead.start()
+    grid.check_final_state()
+
+
+@pytest.mark.parametrize(
+    ("commit_seconds", "byte_count", "is_full"),
+    [
+        ([0.04] * 4, 1000, True),
+        ([0.04] * 4, 256 << 10, False),
+        ([0.04] * 4 + [0.003], 1000, False),
+        ([1.0], 1000, False),
+    ],
+)
+def test_pipelining_stops_only_for_lasting_slow_commits(commit_seconds, byte_count, is_full):
+    pipeline, now = Pipeline(), 0.0
+    for seconds in commit_seconds:
+        pipeline.record_proposal(byte_count, now)
+        now += seconds
+        pipeline.record_commit(now)
+    assert not pipeline.is_full
+
+    pipeline.record_proposal(byte_count, now)
+
+    assert pipeline.is_full == is_full
