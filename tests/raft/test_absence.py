@@ -133,6 +133,34 @@ def test_planned_stop_keeps_the_fence_of_a_wiped_member_that_needs_no_snapshot()
     finish_scenario(scenario)
 
 
+@pytest.mark.parametrize("rank", [0, 1])
+@pytest.mark.parametrize("has_second_failure", [False, True])
+def test_member_restarts_while_a_formerly_fenced_one_replays_the_log(rank, has_second_failure):
+    scenario, *running, replaying = start_group()
+    replaying.crash()
+    wait_for_fence(scenario, running[1], replaying)
+    fence_index = running[0].raft.state.log.last_index
+    for index in range(12):
+        scenario.commit_payload(b"<%d>" % index + bytes(200_000))
+    scenario.network.should_hold = lambda packet: (
+        isinstance(packet.message, Append)
+        and packet.destination == replaying.name
+        and bool(packet.message.records)
+        and packet.message.previous_index > fence_index
+    )
+    replaying.start()
+    scenario.run_until(lambda: not fencing.may_rely_on_fence(running[1].raft.state, replaying.slot))
+    assert replaying.raft.is_recovering
+    if has_second_failure:
+        replaying.crash()
+        scenario.run_for(1.0)
+
+    running[rank].restart()
+    scenario.run_for(2.0)
+
+    scenario.commit_payload(b"without the replaying member")
+
+
 def test_group_commits_after_each_restart_beside_a_hung_disk():
     scenario = Scenario()
     _, restarted, hung = scenario.list_nodes_leader_first()
@@ -145,6 +173,73 @@ def test_group_commits_after_each_restart_beside_a_hung_disk():
         scenario.commit_payload(b"without the hung disk %d" % index)
     hung.is_disk_stalled = False
     finish_scenario(scenario)
+
+
+def test_group_elects_a_leader_after_its_restart_beside_a_hung_disk() -> None:
+    scenario = Scenario()
+    leader, _, hung = scenario.list_nodes_leader_first()
+    hung.is_disk_stalled = True
+    scenario.commit_payload(b"without the hung disk")
+
+    leader.restart()
+    scenario.run_for(10.0)
+
+    assert scenario.group.get_leader() is not None
+
+
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("fault", ["crash", "wipe_disk"])
+def test_group_commits_after_restarts_of_any_role_beside_a_hung_disk(fault, seed):
+    scenario = Scenario(seed)
+    scenario.start_load()
+    hung = scenario.nodes[seed % 3]
+    hung.is_disk_stalled = True
+    scenario.run_for(2.0)
+    for index, rank in enumerate((0, 1, 0)):
+        node = [each for each in scenario.list_nodes_leader_first() if each is not hung][rank]
+        getattr(node, fault)()
+        scenario.run_for(0.5)
+        node.start()
+        scenario.run_for(2.0)
+        scenario.commit_payload(b"without the hung disk %d" % index)
+    # It forgets every term since its disk hung.
+    hung.crash(is_power_loss=True)
+    hung.is_disk_stalled = False
+    finish_scenario(scenario)
+
+
+def test_unwritten_entry_of_a_hung_disk_blocks_no_election():
+    scenario = Scenario()
+    leader, follower, hung = scenario.list_nodes_leader_first()
+    hung.is_disk_stalled = True
+    scenario.commit_payload(b"without the hung disk")
+    scenario.run_for(0.02)
+    isolate_only(scenario, follower)
+    leader.application.propose(b"never committed")
+    scenario.run_until(lambda: hung.raft.state.log.last_index > follower.raft.state.log.last_index)
+
+    leader.wipe_disk()
+    scenario.run_for(0.1)
+    scenario.network.held_packets.clear()
+    scenario.network.heal()
+    leader.start()
+
+    scenario.commit_payload(b"after the election")
+
+
+@pytest.mark.parametrize("is_third_member_running", [False, True])
+def test_in_memory_vote_needs_every_member_and_a_durable_majority(is_third_member_running):
+    scenario = Scenario()
+    leader, candidate, hung = scenario.list_nodes_leader_first()
+    leader.is_disk_stalled = hung.is_disk_stalled = True
+    leader.application.propose(b"never committed")
+    scenario.run_for(0.05)
+    if not is_third_member_running:
+        leader.crash()
+
+    for _ in range(500):
+        scenario.run_for(0.01)
+        assert candidate.raft.core.leader is None
 
 
 def run_stopping_member_outlives_the_fence():

@@ -29,19 +29,6 @@ async def test_corrupt_sole_survivor_keeps_its_log(group: RealGroup, _path: Path
     assert last_index > 0
 
 
-@pytest.mark.xfail(reason="KR24: a hung disk stores no vote", raises=AssertionError, strict=True)
-def test_group_elects_a_leader_after_its_restart_beside_a_hung_disk() -> None:
-    scenario = Scenario()
-    leader, _, hung = scenario.list_nodes_leader_first()
-    hung.is_disk_stalled = True
-    scenario.commit_payload(b"without the hung disk")
-
-    leader.restart()
-    scenario.run_for(10.0)
-
-    assert scenario.group.get_leader() is not None
-
-
 @pytest.mark.xfail(reason="KT41: old disks look intact", raises=AssertionError, strict=True)
 def test_group_whose_disks_were_rolled_back_elects_no_leader() -> None:
     scenario = Scenario()

@@ -158,6 +158,53 @@ def test_isolated_region_that_boots_with_slow_clocks_waits_for_the_time(grid, re
     assert get_clock_state(grid) == "synchronized"
 
 
+@pytest.mark.parametrize("node_index", range(9))
+def test_one_machine_without_a_reboot_objects_to_slow_clocks(grid, node_index):
+    shift, nodes = book_shift(grid), grid.simulation.nodes
+    for node in nodes:
+        node.crash(is_power_loss=node is not nodes[node_index])
+    set_clocks(nodes, -HOUR_MS)
+    restart_nodes(grid, nodes, outage_seconds=3600)
+    grid.simulation.run_for(1.0)
+
+    grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_for(0.5)
+    assert shift.last_status == Status.REJECTED
+
+    set_clocks(nodes, 0)
+    grid.simulation.run_for(1.0)
+    assert shift.last_status == Status.ACCEPTED
+
+
+def test_running_region_does_not_follow_regions_that_boot_with_slow_clocks(grid):
+    nodes = grid.groups[CENTRAL].nodes + grid.groups[SOUTH].nodes
+    for node in nodes:
+        node.crash(is_power_loss=True)
+    set_clocks(grid.simulation.nodes, -HOUR_MS)
+    restart_nodes(grid, nodes)
+    grid.simulation.run_for(4.0)
+
+    assert [get_clock_state(grid, x) for x in range(3)] == ["provisional", "unknown", "unknown"]
+
+
+def test_alliance_that_restarts_after_an_unreported_pause_catches_up(grid):
+    set_clocks(grid.simulation.nodes, 3 * HOUR_MS)
+    restart_nodes(grid, grid.simulation.nodes)
+
+    assert abs(get_time_error_ms(grid) - 3 * HOUR_MS) < 1000
+
+
+def test_confirmation_overrules_saved_times_that_are_ahead(grid):
+    for offset_ms in (DAY_MS, 0):
+        set_clocks(grid.simulation.nodes, offset_ms)
+        restart_nodes(grid, grid.simulation.nodes)
+
+    assert confirm_time(grid, CENTRAL)
+    grid.simulation.run_for(1.0)
+
+    assert {get_clock_state(grid, region) for region in range(3)} == {"ahead"}
+
+
 @pytest.mark.parametrize("slot", range(3))
 def test_one_machine_without_a_reboot_verifies_a_quick_restart(grid, slot):
     nodes = grid.groups[NORTH].nodes

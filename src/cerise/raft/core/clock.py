@@ -9,6 +9,8 @@ only correct its drift. It steps to a member's wall clock by one of three rules:
    time by its monotonic clock (`compare_wall_clocks`).
 3. An administrator confirms that time (`confirm_by_operator`).
 
+A machine that has not rebooted also objects, like a running clock, to wall clocks that are slow.
+
 The rules keep a group available. No line limit depends on them (journal/log-time.md).
 """
 
@@ -62,7 +64,7 @@ def _count_readings(
 
 
 def _is_time_confirmed(
-    time_ms: float, tolerance_ms: float, readings: Sequence[ClockReading]
+    time_ms: float, tolerance_ms: float, readings: Sequence[ClockReading], has_own_objection: bool
 ) -> bool:
     """Whether most other groups confirm `time_ms`. `readings` has an item for each of them.
 
@@ -74,7 +76,7 @@ def _is_time_confirmed(
     )
     if known_count:
         return 2 * (known_count + unconfirmed_count) >= len(readings)
-    return objection_count == 0 and 2 * unconfirmed_count > len(readings)
+    return not (objection_count or has_own_objection) and 2 * unconfirmed_count > len(readings)
 
 
 class LogClock:
@@ -98,8 +100,8 @@ class LogClock:
         self._wall_samples: dict[int, tuple[float, float]] = {}
         # The same for the wall clocks of a majority, since they began to disagree with this clock.
         self._disagreement: tuple[float, float] | None = None
-        # By slot: its `is_wall_time_verified` for the sample in `_wall_samples`.
-        self._is_verified_by_slot: dict[int, bool] = {}
+        # By slot: its `get_saved_time_ms` at the time of the sample in `_wall_samples`.
+        self._saved_time_ms_by_slot: dict[int, int] = {}
 
     def get_time_ms(self, now: float) -> int:
         """Return the Unix time, or 0 while it is unknown."""
@@ -130,18 +132,15 @@ class LogClock:
         self._offset_ms, self.step_count = offset_ms, step_count
         self._disagreement = None
 
-    def is_wall_time_verified(self, now: float, wall_time_ms: int) -> bool:
-        """Whether `wall_time_ms` matches the last known time plus the monotonic time since then."""
-        return (
-            self.saved_offset_ms is not None
-            and abs(wall_time_ms - 1000 * now - self.saved_offset_ms) <= MAX_TIME_ERROR_MS
-        )
+    def get_saved_time_ms(self, now: float) -> int:
+        """Return the last known time plus the monotonic time since then, or 0 after a reboot."""
+        return 0 if self.saved_offset_ms is None else int(1000 * now + self.saved_offset_ms)
 
     def record_wall_time(
-        self, now: float, slot: int, wall_time_ms: int, is_verified: bool = False
+        self, now: float, slot: int, wall_time_ms: int, saved_time_ms: int = 0
     ) -> None:
         if now >= self._stale_input_end_time:
-            self._is_verified_by_slot[slot] = is_verified
+            self._saved_time_ms_by_slot[slot] = saved_time_ms
             self._wall_samples[slot] = wall_time_ms - 1000 * now, now
 
     def compare_wall_clocks(self, now: float, log_time_ms: int) -> None:
@@ -175,6 +174,8 @@ class LogClock:
 
     def get_reading(self, now: float) -> ClockReading:
         if self._offset_ms is None and (offsets_ms := self._list_wall_offsets_ms(now)):
+            if (saved_ms := self._find_later_saved_offset_ms(now, offsets_ms[0])) is not None:
+                return ClockReading(int(1000 * now + saved_ms))
             return ClockReading(0, int(1000 * now + offsets_ms[0]))
         return ClockReading(self.get_time_ms(now))
 
@@ -200,7 +201,8 @@ class LogClock:
             # A group that is closer to this clock than to the wall clocks confirms no step.
             offsets_ms, tolerance_ms = [majority_ms], min(tolerance_ms, abs(step_ms) / 2)
         for offset_ms in offsets_ms:
-            if _is_time_confirmed(1000 * now + offset_ms, tolerance_ms, readings):
+            is_slow = self._find_later_saved_offset_ms(now, offset_ms) is not None
+            if _is_time_confirmed(1000 * now + offset_ms, tolerance_ms, readings, is_slow):
                 self._step_clock(offset_ms)
                 return
 
@@ -251,13 +253,29 @@ class LogClock:
             return []
         return [offsets_ms.pop(-majority_count), *offsets_ms]
 
+    def _list_saved_samples(self, now: float) -> list[tuple[float, float]]:
+        """Return (wall offset, saved offset) in ms for each live member that has not rebooted."""
+        return [
+            (wall_ms, saved_time_ms - 1000 * sample_time)
+            for slot, (wall_ms, sample_time) in self._wall_samples.items()
+            if (saved_time_ms := self._saved_time_ms_by_slot[slot])
+            and now - sample_time < _SAMPLE_LIFETIME_SECONDS
+        ]
+
     def _has_verified_sample(self, now: float, offset_ms: float) -> bool:
         return any(
-            self._is_verified_by_slot[slot]
-            and now - sample_time < _SAMPLE_LIFETIME_SECONDS
-            and abs(sample_ms - offset_ms) <= 2 * AGREEMENT_MS
-            for slot, (sample_ms, sample_time) in self._wall_samples.items()
+            abs(wall_ms - saved_ms) <= MAX_TIME_ERROR_MS
+            and abs(wall_ms - offset_ms) <= 2 * AGREEMENT_MS
+            for wall_ms, saved_ms in self._list_saved_samples(now)
         )
+
+    def _find_later_saved_offset_ms(self, now: float, offset_ms: float) -> float | None:
+        """Return a live member's saved offset if all of those show `offset_ms` to be slow.
+
+        An earlier one shows nothing, because an unreported pause stops the monotonic clock.
+        """
+        saved_ms = min((each for _, each in self._list_saved_samples(now)), default=-math.inf)
+        return saved_ms if saved_ms - offset_ms > MAX_TIME_ERROR_MS else None
 
     def _has_disagreed_for(self, now: float, duration_seconds: float) -> bool:
         return self._disagreement is not None and now - self._disagreement[1] >= duration_seconds

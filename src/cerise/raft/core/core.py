@@ -322,6 +322,8 @@ class RaftCore:
                 # The leader is silent and this log is newer, so waiting only delays its win.
                 self.election_deadline = state.now
         response = election.create_vote_response(state, True, is_granted, request.incarnation_id)
+        if state.is_disk_stalled:
+            response = election.convert_to_in_memory_vote(response)
         state.outbox.append((request.slot, response))
 
     def _handle_vote_request(self, request: VoteRequest) -> None:
@@ -335,6 +337,8 @@ class RaftCore:
         response = election.create_vote_response(state, False, True, request.incarnation_id)
         # It is sent once the vote is on disk.
         self._pending_vote = request.slot, response
+        if state.is_disk_stalled:
+            state.outbox.append((request.slot, election.convert_to_in_memory_vote(response)))
 
     def _refuse_vote(self, slot: int, incarnation_id: int) -> None:
         response = election.create_vote_response(self.state, True, False, incarnation_id)
@@ -357,7 +361,7 @@ class RaftCore:
 
     def _finish_campaign(self, campaign: Campaign, election_result: ElectionResult) -> None:
         state = self.state
-        votes = campaign.granted_by_slot
+        votes = campaign.get_votes()
         if campaign.is_pre_vote:
             # A recovering voter grants only a request that names its incarnation ID.
             self._start_campaign(False, {slot: vote.incarnation_id for slot, vote in votes.items()})

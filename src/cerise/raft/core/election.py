@@ -28,12 +28,20 @@ def create_vote_response(
         state.clock.get_time_ms(state.now),
         fenced_slot,
         state.log.last_index,
+        saved_time_ms=state.clock.get_saved_time_ms(state.now),
     )
+
+
+def convert_to_in_memory_vote(response: VoteResponse) -> VoteResponse:
+    return replace(response, is_granted=False, is_granted_in_memory=response.is_granted)
 
 
 def is_log_current(state: MemberState, request: VoteRequest) -> bool:
     """Whether the candidate's log is at least as up to date as this member's."""
-    return (request.last_term, request.last_index) >= (state.log.last_term, state.log.last_index)
+    log = state.log
+    # A stalled member cannot campaign with its unwritten entries, and has not acknowledged them.
+    index = max(log.durable_index, state.commit_index) if state.is_disk_stalled else log.last_index
+    return (request.last_term, request.last_index) >= (log.get_term(index) or 0, index)
 
 
 def outranks_candidate(state: MemberState, request: VoteRequest) -> bool:
@@ -76,6 +84,7 @@ class Campaign:
         self.granted_by_slot = {
             state.slot: create_vote_response(state, is_pre_vote, True, state.incarnation_id)
         }
+        self._in_memory_vote_by_slot: dict[int, VoteResponse] = {}
         for slot in state.peer_slots:
             self.send_request(slot)
 
@@ -100,12 +109,25 @@ class Campaign:
         state = self._state
         # A vote for an earlier incarnation compared a log that this disk may no longer hold.
         if (
-            response.is_granted
-            and response.is_pre_vote == self.is_pre_vote
+            response.is_pre_vote == self.is_pre_vote
             and response.candidate_incarnation_id == state.incarnation_id
             and (self.is_pre_vote or response.term == state.hard_state.term)
         ):
-            self.granted_by_slot[response.slot] = response
+            if response.is_granted:
+                self.granted_by_slot[response.slot] = response
+            elif response.is_granted_in_memory:
+                # Like a recovering member, the voter is no part of an ordinary majority.
+                self._in_memory_vote_by_slot[response.slot] = replace(response, is_recovering=True)
+
+    def get_votes(self) -> dict[int, VoteResponse]:
+        """Return by slot the votes that count, which includes in-memory ones only if all vote.
+
+        Every running process then remembers the term, and as in any election most disks have it.
+        """
+        votes = self._in_memory_vote_by_slot | self.granted_by_slot
+        if len(votes) == self._state.member_count < 2 * len(self.granted_by_slot):
+            return votes
+        return self.granted_by_slot
 
     def get_election_result(self) -> ElectionResult | None:
         state = self._state
@@ -113,7 +135,7 @@ class Campaign:
         if not self.is_pre_vote and not state.is_hard_state_durable:
             return None
         return tally_votes(
-            self.granted_by_slot,
+            self.get_votes(),
             state.slot,
             state.member_count,
             state.log,

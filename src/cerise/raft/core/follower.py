@@ -101,7 +101,7 @@ class Follower:
             state.is_stopping,
             state.is_slow,
             state.health,
-            state.clock.is_wall_time_verified(state.now, state.wall_time_ms),
+            state.clock.get_saved_time_ms(state.now),
         )
         state.outbox.append((self.leader_slot, response))
 

@@ -98,7 +98,9 @@ class Leader:
             is_cached = state.log.first_cached_index <= vote.last_index < self.first_index
             if is_cached and vote.slot != state.slot:
                 self.progress_by_slot[vote.slot].next_index = vote.last_index + 1
-            state.clock.record_wall_time(state.now, vote.slot, vote.wall_time_ms)
+            state.clock.record_wall_time(
+                state.now, vote.slot, vote.wall_time_ms, vote.saved_time_ms
+            )
             if state.clock.get_time_ms(state.now) == 0:
                 state.clock.follow_clock(state.now, vote.clock_time_ms, 0)
         self._check_clock()
@@ -175,7 +177,7 @@ class Leader:
         progress.is_eligible, progress.is_stopping = message.is_eligible, message.is_stopping
         progress.is_slow, progress.health = message.is_slow, message.health
         state.clock.record_wall_time(
-            state.now, message.slot, message.wall_time_ms, message.is_wall_time_verified
+            state.now, message.slot, message.wall_time_ms, message.saved_time_ms
         )
         if message.read_sequence > progress.read_sequence:
             progress.read_sequence = message.read_sequence
@@ -496,8 +498,8 @@ class Leader:
     def _check_clock(self) -> None:
         state, clock = self._state, self._state.clock
         self._clock_check_time = state.now + _CLOCK_CHECK_SECONDS
-        is_verified = clock.is_wall_time_verified(state.now, state.wall_time_ms)
-        clock.record_wall_time(state.now, state.slot, state.wall_time_ms, is_verified)
+        saved_time_ms = clock.get_saved_time_ms(state.now)
+        clock.record_wall_time(state.now, state.slot, state.wall_time_ms, saved_time_ms)
         clock.compare_wall_clocks(state.now, state.log.last_time_ms)
         if state.options.confirms_own_clock:
             clock.confirm_by_majority(state.now, state.log.last_time_ms)

@@ -117,6 +117,10 @@ class VoteResponse(BaseMessage, tag=2, frozen=True):
     fenced_slot: Count | None = None
     # Where the winner's first Append should start. It is a hint, which that Append verifies.
     last_index: Count = 0
+    # Replaces `is_granted` while the voter's disk is stalled, so release 0.3.0 reads a refusal.
+    is_granted_in_memory: bool = False
+    # `LogClock.get_saved_time_ms`. Release 0.3.0 ignores and omits it.
+    saved_time_ms: Count = 0
 
 
 class Append(BaseMessage, tag=3, frozen=True):
@@ -153,8 +157,8 @@ class AppendResponse(BaseMessage, tag=4, frozen=True):
     is_slow: bool = False
     # None from release 0.3.0, which ignores this field.
     health: Health | None = None
-    # `LogClock.is_wall_time_verified` for `wall_time_ms`. Release 0.3.0 ignores this field too.
-    is_wall_time_verified: bool = False
+    # `LogClock.get_saved_time_ms`. Release 0.3.0 ignores this field too.
+    saved_time_ms: Count = 0
 
 
 class TimeoutNow(BaseMessage, tag=5, frozen=True):

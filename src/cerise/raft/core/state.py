@@ -54,6 +54,7 @@ class MemberState:
         self.durable_hard_state = hard_state
         self.commit_index = log.base.log_index
         self.is_eligible = True
+        self.is_disk_stalled = False
         self.is_stopping = False
         self.stop_time = -math.inf
         # Whether the machine is too slow to keep the leadership, or to take it from a slow one.

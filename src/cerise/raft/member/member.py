@@ -64,7 +64,7 @@ class RaftMember:
         self._has_storage = True
         self.next_tick_time = self._next_apply_time = 0.0
         self._next_proposal_time = self._next_input_time = 0.0
-        self._is_proposal_requested = self._is_disk_stalled = self._is_applying = False
+        self._is_proposal_requested = self._is_applying = False
         self._write: LogWrite | None = None
         self._write_start_time = self._write_seconds = 0.0
         self._write_count = 0
@@ -193,7 +193,7 @@ class RaftMember:
             is_leader=self.is_leader,
             leader_slot=self.leader_slot,
             is_recovering=state.is_recovering,
-            is_disk_stalled=self._is_disk_stalled,
+            is_disk_stalled=state.is_disk_stalled,
             disk_state=state.hard_state.disk_state.name.lower(),
             needs_resumption=self.core.needs_resumption(),
             clock_state=self.get_clock_state(),
@@ -247,12 +247,12 @@ class RaftMember:
         """Run the checks that are too slow for every step. Call it from `next_tick_time` on."""
         core, state, now = self.core, self.state, self.state.now
         self.next_tick_time = now + _TICK_HEARTBEATS * self._options.heartbeat_seconds
-        self._is_disk_stalled = (
+        state.is_disk_stalled = (
             self._write is not None
             and now - self._write_start_time > self._options.disk_stall_seconds
         )
         is_abstaining = now < self._snapshots.abstention_end_time
-        core.may_campaign = not (state.is_stopping or self._is_disk_stalled or is_abstaining)
+        core.may_campaign = not (state.is_stopping or state.is_disk_stalled or is_abstaining)
         state.is_eligible = (
             core.may_campaign
             and has_free_disk
@@ -269,7 +269,7 @@ class RaftMember:
         if state.is_stopping:
             leader.check_members()
         # A successor would measure the absent member's silence from its own election.
-        awaits_fence = state.is_stopping and leader.is_fence_pending and not self._is_disk_stalled
+        awaits_fence = state.is_stopping and leader.is_fence_pending and not state.is_disk_stalled
         if not awaits_fence and (not core.may_campaign or leader.has_better_successor()):
             leader.resign()
         if leader.may_continue():
