@@ -90,6 +90,21 @@ def test_site_resumes_on_the_other_gateway_after_a_pause(pause_ms, min_accepted_
     assert gateway.frame_counts[SiteFrame.REQUESTS] < 15
 
 
+@pytest.mark.xfail(reason="a pause covers every gateway", raises=AssertionError, strict=True)
+def test_one_overloaded_gateway_rejects_nothing_beside_a_healthy_one():
+    network = Network("ab")
+    (site,) = network.connect_sites(1)
+    gateway = site.get_gateways()[0]
+    gateway.outcome, gateway.decision_seconds, gateway.pause_ms = OVERLOADED, 0.001, 500
+
+    for _ in range(40):
+        site.submit_requests()
+        network.advance_time(0.05)
+    network.advance_time(0.2)
+
+    assert Counter(site.statuses.values()) == {Status.ACCEPTED: 40}
+
+
 def test_second_overloaded_gateway_gets_no_further_requests():
     network = Network("ab")
     (site,) = network.connect_sites(1)
