@@ -49,9 +49,19 @@ def test_two_steep_ramps_are_not_cumulative():
     assert not is_cumulative(100.0 + 20 * (np.arange(48) % 24))
 
 
-@pytest.mark.xfail(reason="its rises are over 1% of its level", raises=AssertionError, strict=True)
 def test_short_register_with_a_wrong_reading_is_cumulative():
     totals = HOURLY_KWH[:60].cumsum()
     totals[-1] -= 1000
 
     assert is_cumulative(totals)
+
+
+@pytest.mark.parametrize("count", [24, 48, 72, 96])
+@pytest.mark.parametrize("first_kwh", [0, 500])
+def test_short_register_is_cumulative_wherever_it_falls(count, first_kwh):
+    totals = first_kwh + HOURLY_KWH[:count].cumsum()
+    for index in range(count):
+        for factor in (0.1, 0.5, 2, 10):
+            assert is_cumulative(np.where(np.arange(count) == index, factor * totals, totals))
+        # The meter is exchanged for one that shows 300 kWh.
+        assert is_cumulative(np.append(totals[:index], totals[index:] - totals[index] + 300))

@@ -22,13 +22,15 @@ _MIN_IDLE_LEVEL_RATIO = 4
 _MIN_RISES_PER_RESET = 5
 # Values in the shortest day, at the coarsest resolution.
 _MIN_DAY_LENGTH = 23
+# Values in a day of 60, 30 and 15 minutes each.
+_DAY_LENGTHS = (24, 48, 96)
 
 
 def is_cumulative(values: Values) -> bool:
     """Return whether `values` only rise, apart from pauses, corrections, dropouts and resets."""
     if _resets_periodically(values):
         return True
-    values = values[values > 0]
+    readings, values = values, values[values > 0]
     steps = np.diff(values)
     rises, falls = steps[steps > 0], -steps[steps < 0]
     if len(rises) == 0:
@@ -37,7 +39,7 @@ def is_cumulative(values: Values) -> bool:
     value_range = np.ptp(np.quantile(values[1:][steps > 0], [0.05, 0.95]))
     are_falls_rare = len(rises) > 300 * len(falls) or (
         len(rises) > _MIN_RISES_PER_OUTLIER * len(falls)
-        and ratio < _MAX_OUTLIER_RISE_RATIO
+        and (ratio < _MAX_OUTLIER_RISE_RATIO or not _repeats_daily(readings))
         and np.median(rises) * len(rises) < _MAX_RANGE_CROSSING_COUNT * value_range
     )
     # A rollover or a new meter falls by more than a load could have risen before.
@@ -45,6 +47,14 @@ def is_cumulative(values: Values) -> bool:
     if falls[~is_reset].sum() > _MAX_CORRECTED_FRACTION * total_rise:
         return False
     return any(len(rises) >= count and ratio < max_ratio for count, max_ratio in _THRESHOLDS)
+
+
+def _repeats_daily(values: Values) -> bool:
+    """Return whether `values` span two days or more, and each equals that of the previous day."""
+    return any(
+        len(values) >= 2 * length and np.allclose(values[length:], values[:-length])
+        for length in _DAY_LENGTHS
+    )
 
 
 def _resets_periodically(values: Values) -> bool:
