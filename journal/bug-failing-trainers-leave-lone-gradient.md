@@ -12,6 +12,8 @@
   After a timeout the default trainer may take half of the time that is left for the encryption.
 - **Failed attempt.** The operator first called its custom trainer on a synthetic site, and withheld its gradient if that failed. This missed failures on sampled sites, and the call
   used the sample's time. Correct but slow trainers then timed out, and caused the same leak without any fault (`probe_consumes_trainer_timeout`, found by another tester). It was undone.
+- **Second failed attempt.** A threshold of e^1 instead of e^5, with 10 operators of 200 sites, decrypted 3 of 200 simulated onsets instead of 45. It aborted 11.5% of healthy rounds instead of 1.6%,
+  and 38% instead of 55% learned. At e^-1 none was decrypted, and 20% learned. Neither was kept.
 - **Given up.** If the default trainers of most operators time out in one round, or their sites stop, the test can miss it: 22% of onsets with 10 operators of 200 sites, against 54% before.
   Such an operator sends exactly what a working one sends for an empty sample. Any output that marks both reveals whether a site was sampled, and any threshold on
   the noised counts that refuses all such rounds refuses the healthy ones of that size too. A much larger minimum size would bound the rate, and stop smaller alliances from learning; it was not built.

@@ -67,20 +67,7 @@ def test_counts_of_small_operators_show_the_failure_of_default_trainers():
     assert measure_rates(10, 200, "isolated", 4000).decrypted < 0.02
 
 
-@pytest.mark.parametrize(
-    "clipping",
-    [
-        "cerise",
-        pytest.param(
-            "trainer",
-            marks=pytest.mark.xfail(
-                reason="A batch's sum does not show which of its sites have no gradient.",
-                raises=AssertionError,
-                strict=True,
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("clipping", ["cerise", "trainer"])
 def test_trainer_that_returns_zeros_counts_no_site(monkeypatch, clipping):
     def return_zeros(parameters, *_):
         return {name: np.zeros_like(array) for name, array in parameters.items()}

@@ -25,7 +25,8 @@ class TrainerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """`clipping` has no default, because it decides whose code the privacy guarantee rests on.
 
     With "cerise" the function is called once per example and Cerise clips each result. With
-    "trainer" it is called on batches, which is faster, and must clip each example itself.
+    "trainer" it must clip each example itself, and is called on batches unless there is privacy
+    noise.
     """
 
     function: str
@@ -77,18 +78,26 @@ class CheckedTrainer:
         is_gradient_required: bool = False,
     ) -> NamedArrays:
         """With `is_gradient_required`, an example's zero or non-finite gradient is an error."""
-        example_count = len(examples.inputs)
-        if clip_norm is None or self._settings.clipping == "trainer":
-            gradients = self._call_function(parameters, examples, clip_norm)
-            norm = _compute_norm(gradients)
+        # A batch's sum does not show which of its examples have no gradient.
+        if not is_gradient_required and (clip_norm is None or self._settings.clipping == "trainer"):
+            gradients, norm = self._compute_batch(parameters, examples, clip_norm)
             if math.isfinite(norm):
-                if clip_norm is not None and norm > _NORM_TOLERANCE * clip_norm * example_count:
-                    raise InputError(
-                        f"{self._settings.function} did not clip each example to "
-                        f'clip_norm={clip_norm}; correct it or set clipping = "cerise"'
-                    )
                 return gradients
         return self._sum_finite_gradients(parameters, examples, clip_norm, is_gradient_required)
+
+    def _compute_batch(
+        self, parameters: NamedArrays, examples: Examples, clip_norm: float | None
+    ) -> tuple[NamedArrays, float]:
+        """Return the function's result and its norm, which `clip_norm` must bound if finite."""
+        gradients = self._call_function(parameters, examples, clip_norm)
+        norm = _compute_norm(gradients)
+        max_norm = math.inf if clip_norm is None else clip_norm * len(examples.inputs)
+        if math.isfinite(norm) and norm > _NORM_TOLERANCE * max_norm:
+            raise InputError(
+                f"{self._settings.function} did not clip each example to "
+                f'clip_norm={clip_norm}; correct it or set clipping = "cerise"'
+            )
+        return gradients, norm
 
     def _sum_finite_gradients(
         self,
@@ -99,11 +108,12 @@ class CheckedTrainer:
     ) -> NamedArrays:
         """Skip non-finite gradients. Failing the round would reveal that one was sampled."""
         totals = {name: np.zeros_like(array) for name, array in parameters.items()}
+        is_clipped_by_trainer = is_gradient_required and self._settings.clipping == "trainer"
+        trainer_clip_norm = clip_norm if is_clipped_by_trainer else None
         skipped_count = 0
         for index in range(len(examples.inputs)):
             example = examples.select_rows(index, index + 1)
-            gradients = self._call_function(parameters, example, None)
-            norm = _compute_norm(gradients)
+            gradients, norm = self._compute_batch(parameters, example, trainer_clip_norm)
             if not math.isfinite(norm):
                 if is_gradient_required:
                     raise InputError(f"{self._settings.function} returned NaN or infinity")
