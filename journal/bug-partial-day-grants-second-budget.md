@@ -5,5 +5,5 @@
 - **Cause.** A day with 75% coverage counted as compared, but a fingerprint includes the day's gaps, so the duplicate check saw two different days.
 - **Fix.** Loads with no complete day in common are compared by their hourly means. A day on which they differ only in their gaps is not shared, so the new name stays unconfirmed.
 - **Cost.** One comparison for each such pair of loads; the time was not measured. Different meters that agree in all their common hours, as idle ones do, need `data confirm`.
-- **Limits.** From reading the code: a partial day still counts if it is scaled or rounded or has no complete hour in common, and the rule for a sparse load whose days are a subset of another's compares no values.
+- **Limits.** This missed idle and altered days, and [was replaced](bug-idle-day-grants-second-budget.md).
 - **Test.** `tests/learning/test_forwarded_copies.py::test_partial_day_confirms_a_new_number_only_if_the_readings_differ`

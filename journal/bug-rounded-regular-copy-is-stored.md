@@ -1,7 +1,8 @@
 # A coarsely rounded copy of a regular load is stored
 
-`rounded_regular_copy_is_stored`, found by an independent tester (a model). Five of five copies, rounded to about 1% of the peak, were stored. It is open: there was no time for an attempt.
+`rounded_regular_copy_is_stored`, found by an independent tester (a model). Five of five copies, rounded to about 1% of the peak, were stored. Such a copy is now [unconfirmed](bug-idle-day-grants-second-budget.md), so it gets no budget. Refusing it was given up.
 
 - **Cause.** All 24 quantized hours must agree, and each day repeats the same mismatch.
-- **What a fix needs.** Comparing normalized profiles with a tolerance instead of by hash.
+- **Failed attempt.** With 16, 9 and 8 quantization steps instead of 31, the check found 64, 107 and 98 of 200 rounded copies instead of 18.
+- **Only considered.** Refusing profiles within a tolerance would also refuse similar meters, whose sites could then forward nothing.
 - **Test.** `tests/history/test_regular_copies.py::test_coarsely_rounded_copy_is_refused`, an expected failure.

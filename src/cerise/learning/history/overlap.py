@@ -1,4 +1,4 @@
-"""Finds loads that have no day in common, so that the duplicate check cannot compare them."""
+"""Finds loads whose days in common do not show that they are different meters."""
 
 import functools
 import sqlite3
@@ -8,17 +8,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.learning.features import EXAMPLE_HOURS
+from cerise.learning.history.directions import DirectionIndex
 
 _CHUNK_DAY_COUNT = 28
 # Above a half, so that two successive files cannot both cover the day on which they meet.
 _MIN_DAY_COVERAGE = 0.75
-
-
-def _find_partial_copies(days: NDArray[np.float32], day: NDArray[np.float32]) -> NDArray[np.bool_]:
-    """Return a mask of the rows of `days` that differ from `day`, but only in their gaps."""
-    is_missing, is_equal = np.isnan(days) | np.isnan(day), days == day
-    has_other_gaps = (np.isnan(days) != np.isnan(day)).any(axis=1)
-    return np.asarray(has_other_gaps & is_equal.any(axis=1) & (is_equal | is_missing).all(axis=1))
 
 
 def list_disjoint_names(
@@ -30,8 +24,8 @@ def list_disjoint_names(
     For a sparse load, which covers no day, each day with a reading counts, except its first and
     last if it has others. It is ignored only if it has no reading, or is too short to train. It
     also shares a day with any load that has a reading on each of its days.
-    A day on which two loads differ only in their gaps is not shared: its fingerprints differ,
-    although the meter may be the same.
+    Shared days count only if `DirectionIndex` tells the two loads apart, because the duplicate
+    check misses idle, incomplete and altered copies.
     """
     if not new_names:
         return []
@@ -49,46 +43,29 @@ def list_disjoint_names(
             return np.frombuffer(data, "<f8").reshape(_CHUNK_DAY_COUNT, -1)
         return np.full((_CHUNK_DAY_COUNT, 24), np.nan)
 
-    @functools.cache
     def read_hourly_means(index: int, start: int) -> NDArray[np.float32]:
-        hours = read_values(names[index], start).reshape(_CHUNK_DAY_COUNT, 24, -1)
-        return np.asarray(hours.mean(axis=2), np.float32)
+        hours = read_values(names[index], start).reshape(_CHUNK_DAY_COUNT * 24, -1)
+        return np.asarray(hours.mean(axis=1), np.float32)
 
     def read_coverage(name: str, start: int) -> NDArray[np.float64]:
         """Return the fraction with readings of each day of the chunk at `start`."""
         return np.asarray(np.isfinite(read_values(name, start)).mean(axis=1))
 
     @functools.cache
-    def read_day_masks(start: int) -> NDArray[np.int64]:
-        """Return each name's covered (row 0) and complete (row 1) days at `start`, as bits."""
-        masks = np.zeros((2, len(index_by_name)), np.int64)
-        for name, index in index_by_name.items():
-            is_covered = read_coverage(name, start) >= [[_MIN_DAY_COVERAGE], [1.0]]
-            masks[:, index] = is_covered @ (1 << np.arange(_CHUNK_DAY_COUNT))
-        return masks
-
     def read_covered_days(start: int) -> NDArray[np.int64]:
-        return read_day_masks(start)[0, :]
+        """Return each name's covered days in the chunk at `start`, as bits."""
+        is_covered = np.array([read_coverage(name, start) >= _MIN_DAY_COVERAGE for name in names])
+        return np.asarray(is_covered @ (1 << np.arange(_CHUNK_DAY_COUNT)))
 
     def clear_overlapping(index: int, is_disjoint: NDArray[np.bool_]) -> None:
         """Clear `is_disjoint` for each load that shares a day with the load at `index`."""
-        for _, masks in map(read_day_masks, starts_by_index[index]):
+        for masks in map(read_covered_days, starts_by_index[index]):
             is_disjoint &= (masks & masks[index]) == 0
             if not is_disjoint.any():
                 return
-        for start in starts_by_index[index]:
-            masks = read_covered_days(start)
-            masks = masks & masks[index]
-            if not masks[is_disjoint].any():
-                continue
-            for day_index in range(_CHUNK_DAY_COUNT):
-                if others := np.flatnonzero(is_disjoint & (masks >> day_index & 1)).tolist():
-                    days = np.array([read_hourly_means(each, start)[day_index] for each in others])
-                    day = read_hourly_means(index, start)[day_index]
-                    is_disjoint[others] = _find_partial_copies(days, day)
-                    if not is_disjoint.any():
-                        return
 
+    directions = DirectionIndex(starts_by_index, read_hourly_means)
+    is_sparse = np.zeros(len(names), np.bool_)
     sparse_days_by_name: dict[str, set[tuple[int, int]]] = {}
 
     def list_reading_days(name: str) -> set[tuple[int, int]]:
@@ -113,6 +90,7 @@ def list_disjoint_names(
         # Training rounds both ends of a load outward to whole hours.
         if not connection.execute(query, (name, 3600 * (EXAMPLE_HOURS - 2))).fetchone():
             return False
+        is_sparse[index] = True
         sparse_days_by_name[name] = list_reading_days(name)
         days = sorted(sparse_days_by_name[name])
         for start, day_index in days[1:-1] or days:
@@ -131,7 +109,7 @@ def list_disjoint_names(
         is_accepted[index] = all(
             is_sparse_subset(name, names[each]) or is_sparse_subset(names[each], name)
             for each in np.flatnonzero(is_disjoint)
-        )
+        ) and directions.is_distinct(index, np.flatnonzero(is_accepted), is_sparse)
         if not is_accepted[index]:
             disjoint_names.append(name)
     return disjoint_names
