@@ -11,3 +11,7 @@ Found by CI. During a rebuild, `shift export` ended with "this replica is not th
 - **Cost.** Longer error messages.
 - **Tests.** `test_call_errors.py` in `tests/reservations/simulation`, `tests/gateway` and `tests/rounds`, and
   `tests/client/test_retries.py::test_last_attempt_of_a_call_does_not_hide_the_gateways_error`.
+
+`node confirm-time` asked each member once, and reported any failure as "no leader", also during a change of leader. A developer
+(a model) found that by reading. It now retries for 5 s and lists each member's error:
+`tests/cluster/test_wrong_clocks.py::test_confirmation_follows_a_change_of_leader`.

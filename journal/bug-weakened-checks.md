@@ -83,3 +83,16 @@ A fourth reviewer (a model) found these. No restored check showed a bug.
 | The rollback tests recorded no exports | Each that forces a recovery compares all regions' exports, also with those from before the rollback |
 | The tests of corrected aggregator clocks and of a departed signer ran only at cluster version 5 | At version 4, activation must resume training, and the departure must stop no later round |
 | The fixture of a newer snapshot ran the product's deletion of unnamed files before the comparison | It overwrites the data file, as in 0.3.0, and deletes nothing |
+| `tests/site/test_shifts.py` gave the site a timeout of 30 s | It has the shipped 2 s, and runs alone. That took 73 s on a busy machine |
+
+## Failures that had been closed without a cause
+
+Each ran once, with 64 faults of every kind, on six shared cores at a load average of 40 to 125.
+
+| Run | Result |
+| --- | --- |
+| Seed 1105, which had published no model for 120 s | No violation, and 46 published rounds |
+| Seed 1103 at 6,000 requests a second, which had never been repeated | No violation in 3.1 million requests |
+
+The README example's `refused (timeout)` still has no proven cause, but a cold start is unlikely. At the default timers, the first
+request of two new clusters took 36 and 37 ms, and the eight later ones 20 to 51 ms.

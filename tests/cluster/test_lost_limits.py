@@ -167,6 +167,8 @@ def test_stalled_rebuild_lists_the_known_revocations(tmp_path: Path) -> None:
         with Client(cluster.alliance, control_token, timeout_seconds=30) as client:
             client.change_line("north-south", "north", LimitChange(limit_kw=0, curtail=True))
         wait_until(lambda: call_api(cluster, token, "GET", "/v1/revocations")[1].get("shifts"))
+        # A follower's disk may not have the revocation yet.
+        names.sort(key=cluster.wait_for_leader(NORTH_INDEX).__ne__)
         cluster.kill_node(*names, *(f"west-replica-{index}" for index in range(3)))
         for name in names[1:]:
             shutil.rmtree(cluster.get_node_directory(name).data_directory)

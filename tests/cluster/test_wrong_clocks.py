@@ -1,5 +1,6 @@
 """Real nodes whose wall clocks are set to wrong times."""
 
+import itertools
 import os
 import shutil
 import time
@@ -9,7 +10,7 @@ import pytest
 
 from cerise.bench.faults.hooks import STARTUP_DIRECTORY, Switch, map_switches
 from cerise.client import Client, LimitChange
-from cerise.cluster import local
+from cerise.cluster import local, recovery
 from cerise.config.units import format_time
 from cerise.errors import UnavailableError
 from cerise.identity.credentials import load_default_token
@@ -88,6 +89,8 @@ def test_isolated_region_needs_a_confirmation_only_after_a_reboot(tmp_path, monk
         restart_replicas()
         wait_until(is_synchronized)
 
+        # A running replica could overwrite the file.
+        cluster.kill_node(*REPLICAS)
         for directory in directories:
             content = f"{read_clock_offset_ms(directory)} previous-boot-id\n"
             (directory / CLOCK_OFFSET_NAME).write_text(content)
@@ -157,3 +160,17 @@ def test_region_is_rebuilt_after_an_operator_confirmed_a_wrong_time(cluster, mon
             "30s",
         )
         assert request_shift(client).status == "accepted"
+
+
+def test_confirmation_follows_a_change_of_leader(tmp_path, monkeypatch):
+    directory = create_cluster(tmp_path).get_node_directory(REPLICAS[0])
+    call_member = mock.AsyncMock(side_effect=[*[UnavailableError("not the leader")] * 3, True])
+    monkeypatch.setattr(recovery, "_call_member", call_member)
+    monkeypatch.setattr(recovery, "time", mock.Mock(monotonic=itertools.count().__next__))
+
+    recovery.confirm_group_time(directory, time.time())
+
+    assert call_member.call_count == 4
+    call_member.side_effect = UnavailableError("timeout")
+    with pytest.raises(UnavailableError, match="north-replica-1: timeout"):
+        recovery.confirm_group_time(directory, time.time())

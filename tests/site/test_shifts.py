@@ -30,6 +30,9 @@ from tests.site.support import AdjustableClocks
 from tests.support.clusters import issue_test_token, run_cerise, run_cerise_json
 from tests.support.event_loop import run_in_loop, wait_until_true
 
+# Beside other tests' clusters, a response can exceed the site's SHIFT_TIMEOUT_SECONDS.
+pytestmark = pytest.mark.exclusive
+
 PRICES = {"north": 100.0, "central": 50.0, "south": 10.0}
 _test_numbers = itertools.count(1)
 
@@ -110,12 +113,6 @@ class Harness:
                 if status.intervals[0].booked_kw + status.intervals[0].held_kw == expected_kw:
                     return
                 await asyncio.sleep(0.05)
-
-
-@pytest.fixture(autouse=True)
-def extend_shift_timeout(monkeypatch: pytest.MonkeyPatch) -> None:
-    """A stall must not turn an answer into a timeout. The tests of outages undo this."""
-    monkeypatch.setattr("cerise.site.controller.SHIFT_TIMEOUT_SECONDS", 30.0)
 
 
 @pytest.fixture
@@ -233,10 +230,7 @@ async def test_shift_on_an_old_disk_is_used_only_if_it_still_stands(
 
 
 @run_in_loop
-async def test_site_that_starts_during_an_outage_runs_at_home(
-    harness: Harness, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.undo()
+async def test_site_that_starts_during_an_outage_runs_at_home(harness: Harness) -> None:
     cluster = harness.cluster
     names = [node.name for node in cluster.alliance.list_nodes(Role.REPLICA, 0)]
     async with harness.create_site() as site:
@@ -252,10 +246,7 @@ async def test_site_that_starts_during_an_outage_runs_at_home(
 
 
 @run_in_loop
-async def test_unanswered_shift_runs_at_home_and_is_cancelled(
-    harness: Harness, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    monkeypatch.undo()
+async def test_unanswered_shift_runs_at_home_and_is_cancelled(harness: Harness) -> None:
     cluster = harness.cluster
     names = [node.name for node in cluster.alliance.list_nodes(Role.REPLICA, 0)]
     async with harness.create_site() as site:

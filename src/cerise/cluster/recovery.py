@@ -28,6 +28,7 @@ from cerise.runtime.lock import check_data_owner, lock_node_directory
 from cerise.transport import open_connection
 
 _CALL_TIMEOUT_SECONDS = 5.0
+_LEADER_TIMEOUT_SECONDS = 5.0
 _POLL_SECONDS = 0.05
 
 
@@ -35,11 +36,21 @@ def confirm_group_time(directory: NodeDirectory, time_seconds: float) -> None:
     """Tell the leader of the node's group that the clocks that show `time_seconds` are right."""
     context = NodeContext(directory)
     call = ConfirmTime(int(1000 * time_seconds))
-    for member in _list_members(context):
-        with contextlib.suppress(UnavailableError):
-            asyncio.run(_call_member(context, member, call))
-            return
-    raise UnavailableError(f"the group of {context.node.name} has no leader; start its members")
+    deadline = time.monotonic() + _LEADER_TIMEOUT_SECONDS
+    cause_by_name = {}
+    # The leadership can pass to a member that was already asked.
+    while time.monotonic() < deadline:
+        for member in _list_members(context):
+            try:
+                asyncio.run(_call_member(context, member, call))
+                return
+            except UnavailableError as error:
+                cause_by_name[member.name] = f"{member.name}: {error}"
+        time.sleep(_POLL_SECONDS)
+    raise UnavailableError(
+        f"the group of {context.node.name} has no leader that responds "
+        f"({'; '.join(cause_by_name.values())}); start its members"
+    )
 
 
 def resume_group(directory: NodeDirectory) -> bool:
