@@ -15,6 +15,7 @@ import click
 from cerise.cli.common import cluster_option, format_option
 from cerise.client import AsyncClient
 from cerise.config.alliance import Alliance, load_alliance
+from cerise.config.layout import ClusterDirectory
 from cerise.config.units import format_time, parse_duration_seconds, parse_time_seconds
 from cerise.errors import AuthorizationError, InputError, UnknownNameError
 from cerise.identity.credentials import load_default_token
@@ -63,6 +64,17 @@ class ClusterAccess:
                 with contextlib.suppress(AuthorizationError):
                     tokens.append(self.find_token(role, owner_index=index))
         return tokens or [self.find_token(role)]
+
+    def list_departed_operators(self, role: TokenRole) -> list[int]:
+        """Return the operators whose stored token `list_tokens` omits because they have left."""
+        if self._token is not None or self._operator_index is not None:
+            return []
+        directory = ClusterDirectory(self._directory)
+        return [
+            index
+            for index, operator in enumerate(self.topology.operators)
+            if not operator.active and directory.get_token_path(operator.name, role).exists()
+        ]
 
     def create_client(self, token: str) -> AsyncClient:
         client = AsyncClient(self._directory, token, timeout_seconds=self._timeout_seconds)

@@ -8,6 +8,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, BinaryIO, NamedTuple
 
@@ -20,7 +21,7 @@ from cerise.cli.common import is_json_selected, print_result
 from cerise.client import AsyncClient, export
 from cerise.client.export import ExportQuery
 from cerise.client.settlement import SUMMARY_SCHEMA, EnergySummary
-from cerise.errors import InputError
+from cerise.errors import AuthorizationError, InputError
 from cerise.identity.principal import TokenRole
 from cerise.protocol.control import ShiftPage
 from cerise.protocol.lines import select_directions
@@ -35,28 +36,63 @@ class _Scan(NamedTuple):
     token: str
     region_index: int
     direction: int | None
+    query: ExportQuery
 
 
-def _plan_scans(access: ClusterAccess, line: str | None, source: str | None) -> list[_Scan]:
+def _plan_line_scan(access: ClusterAccess, direction: int, query: ExportQuery) -> _Scan:
+    owned = access.topology.get_direction(direction)
+    token = access.find_token(TokenRole.CONTROL, owner_index=owned.owner_index)
+    return _Scan(token, owned.source, direction, query)
+
+
+def _plan_departed_scans(
+    access: ClusterAccess, operator_index: int, region_index: int, query: ExportQuery
+) -> list[_Scan]:
+    """A departed operator has no valid token, so the owner of each shift's first line reads it."""
+    message = (
+        f"operator {access.topology.operators[operator_index].name!r} has left, so only line "
+        "owners can read its shifts (--operator exports one active operator instead)"
+    )
+    if query.include_refused:
+        raise AuthorizationError(f"{message}: they cannot read all of its refusals")
+    query = replace(query, operator_index=operator_index, source_index=region_index)
+    try:
+        return [
+            _plan_line_scan(access, index, query)
+            for index, direction in enumerate(access.topology.list_directions())
+            if direction.source == region_index
+        ]
+    except AuthorizationError as error:
+        raise AuthorizationError(f"{message}: {error}") from None
+
+
+def _plan_scans(
+    access: ClusterAccess,
+    query: ExportQuery,
+    line: str | None,
+    source: str | None,
+    departed_indexes: list[int],
+) -> list[_Scan]:
     topology = access.topology
     if line is None:
         regions = (
             range(len(topology.regions)) if source is None else [topology.get_region_index(source)]
         )
         tokens = access.list_tokens(TokenRole.OPERATOR)
-        return [_Scan(token, region_index, None) for region_index in regions for token in tokens]
-    scans = []
-    for direction in select_directions(topology, line, source):
-        owned = topology.get_direction(direction)
-        token = access.find_token(TokenRole.CONTROL, owner_index=owned.owner_index)
-        scans.append(_Scan(token, owned.source, direction))
-    return scans
+        scans = []
+        for region_index in regions:
+            scans += [_Scan(token, region_index, None, query) for token in tokens]
+            for operator_index in departed_indexes:
+                scans += _plan_departed_scans(access, operator_index, region_index, query)
+        return scans
+    directions = select_directions(topology, line, source)
+    return [_plan_line_scan(access, direction, query) for direction in directions]
 
 
 async def _run_scans(
     access: ClusterAccess,
     plan_scans: Callable[[], list[_Scan]],
-    run_scan: Callable[[AsyncClient, str, int | None], Awaitable[None]],
+    run_scan: Callable[[AsyncClient, str, int | None, ExportQuery], Awaitable[None]],
 ) -> None:
     """Call `run_scan(client, region, direction)` for each scan, a few at a time in each region.
 
@@ -68,7 +104,8 @@ async def _run_scans(
 
     async def start_scan(scan: _Scan) -> None:
         async with semaphores[scan.region_index], access.create_client(scan.token) as client:
-            await run_scan(client, access.topology.regions[scan.region_index].name, scan.direction)
+            region = access.topology.regions[scan.region_index].name
+            await run_scan(client, region, scan.direction, scan.query)
             access.adopt_alliance(client.alliance)
 
     finished_scans: set[_Scan] = set()
@@ -79,20 +116,21 @@ async def _run_scans(
 
 async def _scan_pages(
     access: ClusterAccess,
-    query: ExportQuery,
     plan_scans: Callable[[], list[_Scan]],
-    consume: Callable[[ShiftCodec, ShiftPage], None],
+    consume: Callable[[ExportQuery, ShiftCodec, ShiftPage], None],
 ) -> None:
     """Pass each page to `consume` on one thread, while the next ones arrive."""
     loop = asyncio.get_running_loop()
 
-    async def run_scan(client: AsyncClient, region: str, direction: int | None) -> None:
+    async def run_scan(
+        client: AsyncClient, region: str, direction: int | None, query: ExportQuery
+    ) -> None:
         previous: asyncio.Future[None] | None = None
         async for page in client.scan_pages(region, query.create_filter(direction)):
             if previous is not None:
                 await previous
             codec = ShiftCodec(client.alliance.topology)
-            previous = loop.run_in_executor(executor, consume, codec, page)
+            previous = loop.run_in_executor(executor, consume, query, codec, page)
         if previous is not None:
             await previous
 
@@ -164,20 +202,22 @@ def run_export(
         raise InputError(
             "--summary excludes --at, --since and --include-refused; pass --start and --end"
         )
-    plan_scans = functools.partial(_plan_scans, access, line, source)
+    # Listed once, so that an operator that leaves during the export is not scanned twice.
+    departed_indexes = access.list_departed_operators(TokenRole.OPERATOR)
+    plan_scans = functools.partial(_plan_scans, access, query, line, source, departed_indexes)
     # An unknown name or a missing token fails before anything is written.
     plan_scans()
     with _open_writer(
         output_path, SUMMARY_SCHEMA if is_summary else export.SHIFT_SCHEMA
     ) as write_table:
 
-        def consume_page(codec: ShiftCodec, page: ShiftPage) -> None:
-            if len(table := query.create_table(codec, page)) > 0:
+        def consume_page(scan_query: ExportQuery, codec: ShiftCodec, page: ShiftPage) -> None:
+            if len(table := scan_query.create_table(codec, page)) > 0:
                 write_table(table)
 
         if is_summary:
-            summary = EnergySummary(query)
+            summary = EnergySummary()
             asyncio.run(_run_scans(access, plan_scans, summary.add_region))
             write_table(summary.create_table(access.topology))
         else:
-            asyncio.run(_scan_pages(access, query, plan_scans, consume_page))
+            asyncio.run(_scan_pages(access, plan_scans, consume_page))

@@ -77,6 +77,9 @@ class ExportQuery:
     include_refused: bool = False
     # Only the shifts that were decided or ended at or after this time.
     since: datetime | None = None
+    # Only the shifts of this operator, and of this source region.
+    operator_index: int | None = None
+    source_index: int | None = None
 
     def create_filter(self, direction: int | None) -> ShiftFilter:
         """Return the conditions that a replica can apply."""
@@ -85,6 +88,7 @@ class ExportQuery:
         if self.moment is not None and start_interval is not None:
             end_interval = start_interval + 1
         return ShiftFilter(
+            operator_index=self.operator_index,
             direction=direction,
             start_interval=start_interval,
             end_interval=end_interval,
@@ -140,6 +144,8 @@ class ExportQuery:
             moment_ms = _convert_to_ms(self.moment, 0)
             held_end_ms = np.maximum(end_ms, np.minimum(released_ms, window_end_ms))
             is_selected = was_accepted & (start_ms <= moment_ms) & (moment_ms < held_end_ms)
+        if self.source_index is not None:
+            is_selected &= rows["source"] == self.source_index
         return is_selected, self._measure_energy(rows, start_ms, end_ms) * was_accepted
 
     def _measure_energy(

@@ -14,6 +14,7 @@ from cerise.config.topology import Topology
 from cerise.errors import InputError
 from cerise.protocol.changes import convert_to_interval
 from cerise.protocol.codes import SITE_INDEX_BITS
+from cerise.protocol.control import RouteTotal, ShiftFilter
 from cerise.protocol.lines import get_operator_name
 from cerise.protocol.shifts import get_interval_start
 
@@ -35,28 +36,33 @@ SUMMARY_SCHEMA = pa.schema(
 class EnergySummary:
     """Shift counts and MWh by operator, source and destination."""
 
-    def __init__(self, query: ExportQuery) -> None:
-        self._query = query
+    def __init__(self) -> None:
         # The values from `shift_count` on that add up to each row.
         self._parts: dict[tuple[int, int, int], list[tuple[float, ...]]] = defaultdict(list)
 
-    async def add_region(self, client: AsyncClient, region: str, direction: int | None) -> None:
+    async def add_region(
+        self, client: AsyncClient, region: str, direction: int | None, query: ExportQuery
+    ) -> None:
         """Add the region's own shifts, or those on its `direction`, that the client may read.
 
         Totals cover whole intervals. An interval that the period cuts needs its shifts.
         """
-        query = self._query
+
+        async def read_totals(shift_filter: ShiftFilter) -> list[RouteTotal]:
+            totals = await client.read_totals(region, shift_filter)
+            return [total for total in totals if query.source_index in (None, total.source)]
+
         outer = query.create_filter(direction)
         inner = msgspec.structs.replace(
             outer,
             start_interval=convert_to_interval("start", query.start, round_up=True),
             end_interval=convert_to_interval("end", query.end, round_up=False),
         )
-        totals = await client.read_totals(region, outer)
+        totals = await read_totals(outer)
         for total in totals:
             key = (total.operator_index, total.source, total.destination)
             self._parts[key].append((total.shift_count, 0, 0, 0, 0))
-        for total in totals if inner == outer else await client.read_totals(region, inner):
+        for total in totals if inner == outer else await read_totals(inner):
             key = (total.operator_index, total.source, total.destination)
             self._parts[key].append(
                 (0, total.energy_mwh, total.cancelled_mwh, total.replaced_mwh, total.held_mwh)
@@ -66,13 +72,17 @@ class EnergySummary:
             inner.end_interval if outer.end_interval != inner.end_interval else None,
         }
         for interval in filter(None, cut_intervals):
-            await self._add_cut_interval(client, region, direction, interval)
+            await self._add_cut_interval(client, region, direction, query, interval)
 
     async def _add_cut_interval(
-        self, client: AsyncClient, region: str, direction: int | None, interval: int
+        self,
+        client: AsyncClient,
+        region: str,
+        direction: int | None,
+        query: ExportQuery,
+        interval: int,
     ) -> None:
         start, end = get_interval_start(interval), get_interval_start(interval + 1)
-        query = self._query
         query = replace(
             query, start=max(start, query.start or start), end=min(end, query.end or end)
         )
