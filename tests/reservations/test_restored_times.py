@@ -29,6 +29,13 @@ def grid():
     return ScriptedGrid()
 
 
+@pytest.fixture(params=[4, 5])
+def entry_version(request, monkeypatch):
+    """Only before version 5 can a site end a shift during a rebuild."""
+    monkeypatch.setattr("tests.reservations.scripted.FORMAT_VERSION", request.param)
+    return request.param
+
+
 def exchange_later(grid):
     """Deliver the messages after a delay, so that each region applies them at another time."""
     grid.time_ms += 1000
@@ -129,7 +136,7 @@ def test_acceptance_that_only_the_last_region_reports_is_restored(grid, has_hold
 
 
 @pytest.mark.parametrize("outage_ms", [5000, 12 * INTERVAL_MS - 1500, 20 * INTERVAL_MS])
-def test_cancellation_during_the_rebuild_keeps_the_lost_acceptance(grid, outage_ms):
+def test_cancellation_during_the_rebuild_keeps_the_lost_acceptance(entry_version, grid, outage_ms):
     north, _, south = grid.regions
     request = grid.create_request(SOUTH, 10_000, START_INTERVAL, interval_count=30)
     north.submit(request)
@@ -146,6 +153,11 @@ def test_cancellation_during_the_rebuild_keeps_the_lost_acceptance(grid, outage_
     for region in grid.regions:
         region.take_snapshot()
     resend_records(grid)
+    if entry_version == 5:
+        assert north.get_last_response(request)["reason"] == Reason.REBUILDING
+        north.submit(request, Kind.CANCEL)
+        expected[1] = ("cancelled", grid.time_ms)
+        exchange_later(grid)
 
     assert list_events(grid, north, cursors[NORTH]) == expected
     for export in read_exports(grid):
@@ -154,7 +166,7 @@ def test_cancellation_during_the_rebuild_keeps_the_lost_acceptance(grid, outage_
 
 
 @pytest.mark.parametrize("kind", [Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION, Kind.REVOKE])
-def test_lost_cancellation_replaces_an_ending_during_the_rebuild(grid, kind):
+def test_lost_cancellation_replaces_an_ending_during_the_rebuild(entry_version, grid, kind):
     north, central, south = grid.regions
     request = book_running_shift(grid)
     snapshot = north.take_snapshot()

@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,
@@ -110,10 +111,25 @@ def _may_have_lost_revocation(state: State, shift: Record) -> bool:
 
 
 @compile_subroutine
+def _may_repeat_lost_ending(state: State, request: Record, shift: Record) -> bool:
+    """Return whether `request` would end a shift whose ending a peer may still report."""
+    registers = state.registers[0]
+    if registers.rebuilding_mask == 0 or registers.entry_version < CLUSTER_VERSION_5:
+        return False
+    if request.kind == Kind.ACKNOWLEDGE_REVOCATION:
+        return _may_have_lost_revocation(state, shift)
+    has_no_ending = shift.status == Status.ACCEPTED or shift.status == Status.PENDING
+    return bool(request.kind == Kind.CANCEL and has_no_ending)
+
+
+@compile_subroutine
 def _apply_to_known_shift(state: State, request: Record, shift: Record) -> None:
     is_tombstone = shift.power_kw == 0
     if request.kind == Kind.RESERVE and not (is_tombstone or is_retry(request, shift)):
         _reject_invalid(state, request, InvalidField.ID_CONFLICT.value)
+        return
+    if _may_repeat_lost_ending(state, request, shift):
+        respond_without_shift(state, request, Status.REJECTED.value, Reason.REBUILDING.value, 0)
         return
     had_waiter = has_waiter(shift)
     has_ended = get_end_interval(shift) <= state.registers[0].current_interval

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from cerise.config.cluster_version import MIN_CLUSTER_VERSION
 from cerise.reservations.records import MESSAGE_DTYPE
-from cerise.reservations.state.batch import Chunk, ReceiverState, StreamFrame
+from cerise.reservations.state.batch import Chunk, ReceiverState, StreamFrame, StreamProgress
 
 NO_LEADERSHIP = (-1, -1)
 _MAX_BUFFERED_BYTE_COUNT = 32 << 20
@@ -27,6 +27,7 @@ class Inbox:
         # What the peer's latest known leader last sent, and that leader's (epoch, term).
         self.latest_chunk: Chunk | None = None
         self.receiver_state: ReceiverState | None = None
+        self.progress: StreamProgress | None = None
         self.leadership = NO_LEADERSHIP
         self.leader_slot = -1
         # The highest `StreamFrame.log_version` so far.
@@ -43,6 +44,7 @@ class Inbox:
         leadership = (chunk.epochs[0], frame.term)
         if leadership >= self.leadership:
             self.latest_chunk, self.receiver_state = chunk, frame.receiver_state
+            self.progress = frame.progress
             self.leadership = leadership
             self.leader_slot = slot
             self.last_contact_seconds = now_seconds

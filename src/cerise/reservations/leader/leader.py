@@ -19,7 +19,7 @@ from cerise.protocol.records import (
     view_records,
 )
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind
-from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
+from cerise.raft.core.clock import MAX_TIME_ERROR_MS, UNUSABLE_CLOCK_STATES
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels.planning import add_route_hints
@@ -127,6 +127,8 @@ class RegionLeader:
         self.commit_records = CommitRecords(raft, self._entry_version >= CLUSTER_VERSION_5)
         # The latest ID time that a rolled-back log can have admitted, once this leader knows of it.
         self._lost_id_ceiling_ms = math.inf
+        # No line export whose pages this leader serves has started later.
+        self.export_start_seconds = host.get_monotonic_seconds()
         self.update_alliance(alliance)
 
     def update_alliance(self, alliance: Alliance) -> None:
@@ -160,6 +162,27 @@ class RegionLeader:
         if will_inherit and len(machine.select_pending_shifts()) > 0:
             return True
         return machine.get_register("inherited_count") > 0
+
+    def record_export_start(self) -> None:
+        self.export_start_seconds = self._host.get_monotonic_seconds()
+
+    def is_reachable(self, peer: int) -> bool:
+        return not self._unreachable_mask >> peer & 1
+
+    def find_lagging_peers(self, seconds: float) -> dict[int, float]:
+        """Return the peers whose messages up to the monotonic time `seconds` may be unapplied.
+
+        The value is a log time of the peer before which all of them are applied.
+        """
+        # The two regions' times can be wrong in opposite directions.
+        offset_ms = self.get_time_ms() - 2 * MAX_TIME_ERROR_MS
+        now, complete_ms_by_peer = self._host.get_monotonic_seconds(), {}
+        for peer in range(len(self._epochs)):
+            channel = self.channels.get(peer)
+            complete_seconds = -math.inf if channel is None else channel.complete_seconds
+            if peer != self._machine.region and complete_seconds < seconds:
+                complete_ms_by_peer[peer] = offset_ms - (now - complete_seconds) * 1000
+        return complete_ms_by_peer
 
     def detect_rollback(self) -> bool:
         """Return whether the region's log has lost entries, or else this leader is deposed."""

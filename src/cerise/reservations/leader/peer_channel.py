@@ -12,7 +12,13 @@ from cerise.reservations.leader.inbox import NO_LEADERSHIP, Inbox
 from cerise.reservations.records import (
     MESSAGE_DTYPE,
 )
-from cerise.reservations.state.batch import Chunk, ReceiverState, StreamFrame, encode_stream_frame
+from cerise.reservations.state.batch import (
+    Chunk,
+    ReceiverState,
+    StreamFrame,
+    StreamProgress,
+    encode_stream_frame,
+)
 from cerise.reservations.state.state_machine import StateMachine
 
 _HEARTBEAT_SECONDS = 0.02
@@ -84,6 +90,10 @@ class PeerChannel:
         self._send_seconds = self._election_seconds = float("-inf")
         # (sequence, send time) of the one message whose acknowledgement is being timed.
         self._sample: tuple[int, float] | None = None
+        # This region has applied every message that the peer had committed by this time.
+        self.complete_seconds = float("-inf")
+        # (sequence, time): `complete_seconds` becomes the time once the sequence is reached.
+        self._checkpoint: tuple[int, float] | None = None
 
     @property
     def backlog_count(self) -> int:
@@ -148,6 +158,7 @@ class PeerChannel:
             self._send_chunk(self._inbox.leader_slot, 0, _NO_MESSAGES, 0, hints)
 
     def handle_tick(self, now: float) -> None:
+        self._advance_complete_time()
         if self._next_sequence == self._acknowledged_sequence:
             self._progress_seconds = now
         elif (
@@ -194,6 +205,30 @@ class PeerChannel:
             and streams.load_messages(peer, end - 1, self._host)
             and streams.read_messages(peer, end - 1, end)[1] != state.running_hash
         )
+
+    def _advance_complete_time(self) -> None:
+        self._checkpoint = self._checkpoint or self._read_checkpoint()
+        if self._checkpoint is None:
+            return
+        sequence, seconds = self._checkpoint
+        deferred_sequences = self._streams.deferred_units[self._peer]
+        is_applied = next(iter(deferred_sequences), self._received_sequence) >= sequence
+        # After a reset of the stream, the peer's resend replaces the dropped messages.
+        if is_applied and not self._machine.get_register("unreported_mask") >> self._peer & 1:
+            self.complete_seconds, self._checkpoint = max(self.complete_seconds, seconds), None
+
+    def _read_checkpoint(self) -> tuple[int, float] | None:
+        inbox = self._inbox
+        chunk, state, progress = inbox.latest_chunk, inbox.receiver_state, inbox.progress
+        if chunk is None or chunk.epochs != self.epochs:
+            return None
+        if state is None or progress is None:
+            # Release 0.3.0 shows only how far it has sent, and not even that in a frame of hints.
+            is_hint = chunk.end_sequence < self._received_sequence
+            return None if is_hint else (chunk.end_sequence, inbox.last_contact_seconds)
+        if progress.echoed_ms is None or state.leadership != (self._epoch, self._term):
+            return None
+        return progress.next_sequence, progress.echoed_ms / 1000
 
     def _read_positions(self) -> None:
         positions = self._streams.get_positions(self._peer)
@@ -256,5 +291,11 @@ class PeerChannel:
             messages,
         )
         state = ReceiverState(self._received_hash, self._inbox.leadership)
-        frame = StreamFrame(self._term, chunk, hints, None, self._machine.log_version, state)
+        progress = StreamProgress(
+            self._next_sequence,
+            int(self._host.get_monotonic_seconds() * 1000),
+            None if self._inbox.progress is None else self._inbox.progress.sent_ms,
+        )
+        version = self._machine.log_version
+        frame = StreamFrame(self._term, chunk, hints, None, version, state, progress)
         return self._host.send_to_peer(self._peer, slot, encode_stream_frame(frame))

@@ -1,6 +1,5 @@
 """Serves the calls of `cerise.protocol.control` on one replica."""
 
-from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
@@ -11,6 +10,7 @@ from cerise.protocol import control
 from cerise.protocol.codes import INTERVAL_MS
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS, UNUSABLE_CLOCK_STATES
 from cerise.reservations.leader.leader import RegionLeader
+from cerise.reservations.node.line_exports import serve_line_export
 from cerise.reservations.node.line_service import (
     check_not_invalid,
     prepare_change,
@@ -20,13 +20,11 @@ from cerise.reservations.node.line_service import (
 )
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.node.stopped_loads import report_invalid_change
-from cerise.reservations.queries.jobs import Query, create_job, select_undecided_shifts
+from cerise.reservations.queries.jobs import Query, create_job
 from cerise.reservations.queries.scheduler import Caller, Reply
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.validation import check_regions_restored
 
-_TICKS_PER_OUTCOME_SCAN = 5
-_MAX_OUTCOME_TICK_COUNT = 100
 _REBUILD_CAUSE = "the region is rebuilding its bookings from the other regions"
 ROLLBACK_ACTION = "the region's log has lost committed entries; run `cerise node force-recover`"
 
@@ -118,6 +116,7 @@ def _serve_call(
             "recovery if this persists"
         )
     if isinstance(call, control.ListLines):
+        _check_rebuilt(machine, "call")
         serve_line_report(machine, leader, call, reply)
     elif isinstance(call, Query):
         _check_rebuilt(machine, "call" if isinstance(call, control.ReadEvents) else "export")
@@ -129,16 +128,16 @@ def _serve_call(
                 "repeat the export once the other regions are reachable"
             )
 
-        def add_query() -> None:
+        def add_query(send_result: Reply) -> None:
             caller = _identify_caller(call.filter)
             # The result may show an acceptance whose response still waits.
-            delayed_reply = partial(reply_after_commit_record, leader, reply)
+            delayed_reply = partial(reply_after_commit_record, leader, send_result)
             leader.queries.add_query(caller, lambda: create_job(machine, call), delayed_reply)
 
-        if is_export and call.filter.direction is not None and not call.cursor:
-            _await_outcomes(machine, leader, call.filter, add_query, reply)
+        if is_export and call.filter.direction is not None:
+            serve_line_export(machine, leader, call, add_query, reply)
         else:
-            add_query()
+            add_query(reply)
     elif isinstance(call, control.LineChange):
         if leader.clock_state in UNUSABLE_CLOCK_STATES:
             raise UnavailableError(
@@ -159,39 +158,6 @@ def _serve_call(
         _check_rebuilt(machine, "change")
         check_regions_restored(call, machine)
         serve_change(machine, leader, change, reply)
-
-
-def _await_outcomes(
-    machine: StateMachine,
-    leader: RegionLeader,
-    shift_filter: control.ShiftFilter,
-    add_query: Callable[[], None],
-    reply: Reply,
-) -> None:
-    """Call `add_query` once no shift that its source may have accepted by now is undecided here."""
-
-    def list_keys() -> set[tuple[int, ...]]:
-        rows = select_undecided_shifts(machine, shift_filter)
-        return set(rows[["id_high", "id_low", "site_key", "source"]].tolist())
-
-    def check_outcomes(tick_count: int, is_leading: bool) -> None:
-        if not is_leading or tick_count > _MAX_OUTCOME_TICK_COUNT:
-            reply(
-                UnavailableError(
-                    "the line's region awaits the outcome of shifts that may have been accepted; "
-                    "repeat the export once their source regions are reachable"
-                )
-            )
-            return
-        if tick_count % _TICKS_PER_OUTCOME_SCAN == 0:
-            awaited_keys.intersection_update(list_keys())
-        if awaited_keys:
-            leader.call_at_next_tick(partial(check_outcomes, tick_count + 1))
-        else:
-            add_query()
-
-    awaited_keys = list_keys()
-    check_outcomes(1, is_leading=True)
 
 
 def _check_caller_time(time_ms: int, change: control.SetLimit) -> None:

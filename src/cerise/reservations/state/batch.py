@@ -104,6 +104,16 @@ class ReceiverState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     leadership: tuple[int, int]
 
 
+class StreamProgress(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Tells a frame's receiver which messages the sender had committed after a time of its own."""
+
+    next_sequence: int
+    # The sender's monotonic time.
+    sent_ms: int
+    # The latest `sent_ms` from the receiver's leader of `ReceiverState.leadership`.
+    echoed_ms: int | None
+
+
 class StreamFrame(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """From a region's leader to the replicas of another region."""
 
@@ -115,8 +125,9 @@ class StreamFrame(msgspec.Struct, frozen=True, array_like=True, gc=False):
     clock: ClockReading | None = None
     # The version of the sender's log. The receiver logs the chunk under that or a later one.
     log_version: int = FIRST_CLUSTER_VERSION
-    # Release 0.3.0 ignores and omits it.
+    # Release 0.3.0 ignores and omits these.
     receiver_state: ReceiverState | None = None
+    progress: StreamProgress | None = None
 
 
 class Directive(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -1,0 +1,129 @@
+"""A region gives no result that a message which it still lacks may contradict."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from cerise.errors import UnavailableError
+from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.control import (
+    ListLines,
+    ReadEvents,
+    ReadTotals,
+    ScanShifts,
+    SetLimit,
+    ShiftFilter,
+)
+from cerise.protocol.records import SHIFT_DTYPE
+from cerise.reservations.leader import peer_channel
+from cerise.reservations.state.batch import encode_stream_frame
+from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
+from tests.reservations.simulation.test_line_changes import call_leader, create_booked_grid
+from tests.reservations.support import (
+    CENTRAL,
+    CENTRAL_TO_SOUTH,
+    NORTH,
+    NORTH_TO_CENTRAL,
+    SOUTH,
+    create_change,
+)
+
+LINE = ShiftFilter(direction=CENTRAL_TO_SOUTH)
+
+
+def isolate_replicas(grid, region):
+    grid.simulation.network.isolate(grid.groups[region].node_names)
+
+
+@pytest.mark.parametrize("is_release_0_3", [False, True])
+@pytest.mark.parametrize("kind", [Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION])
+def test_transit_export_fails_until_it_has_the_ending(kind, is_release_0_3, monkeypatch):
+    def encode_old_frame(frame):
+        return encode_stream_frame(replace(frame, progress=None))
+
+    if is_release_0_3:
+        monkeypatch.setattr(peer_channel, "encode_stream_frame", encode_old_frame)
+    grid, shift = create_booked_grid()
+    if kind == Kind.ACKNOWLEDGE_REVOCATION:
+        call_leader(grid, create_change(SetLimit, limit_kw=0, curtail=True))
+        grid.simulation.run_for(1)
+    grid.simulation.network.partition(
+        grid.groups[NORTH].node_names, grid.groups[CENTRAL].node_names, True
+    )
+    grid.history.stop_load(shift)
+    grid.submit(shift, kind)
+    grid.simulation.run_for(0.05)
+
+    for call in (ReadTotals(filter=LINE), ScanShifts(filter=LINE)):
+        assert isinstance(call_leader(grid, call), UnavailableError)
+    grid.simulation.network.heal()
+    grid.simulation.run_for(1)
+    own_totals = call_leader(grid, ReadTotals(), region=NORTH).totals
+    assert call_leader(grid, ReadTotals(filter=LINE)).totals == own_totals != []
+
+
+def test_transit_export_needs_only_the_sources_of_its_shifts():
+    grid, _ = create_booked_grid()
+    isolate_replicas(grid, SOUTH)
+    assert call_leader(grid, ReadTotals(filter=LINE)).totals
+    assert call_leader(grid, ScanShifts(filter=LINE)).rows
+
+
+def test_transit_export_serves_a_period_before_the_partition():
+    grid = SimulatedGrid(0)
+    grid.request_shift(NORTH, SOUTH, 300, START_INTERVAL)
+    while grid.get_current_interval() == START_INTERVAL:
+        grid.simulation.run_for(1)
+    grid.simulation.run_for(62)
+    isolate_replicas(grid, NORTH)
+    past = replace(LINE, end_interval=START_INTERVAL + 1)
+    assert call_leader(grid, ReadTotals(filter=past)).totals
+    assert call_leader(grid, ScanShifts(filter=LINE)).rows
+
+
+def start_stalled_rebuild(grid, survivor, old_disk):
+    isolate_replicas(grid, CENTRAL)
+    grid.force_recovery(NORTH, survivor, old_disk)
+    grid.simulation.run_for(3)
+    assert grid.get_machine(NORTH).get_register("rebuilding_mask") == 1 << CENTRAL
+
+
+def test_lines_are_listed_only_after_the_rebuild():
+    grid = SimulatedGrid(0)
+    survivor = grid.groups[NORTH].nodes[0]
+    old_disk = survivor.copy_disk()
+    grid.request_shift(NORTH, CENTRAL, 300)
+    grid.simulation.run_for(0.5)
+    start_stalled_rebuild(grid, survivor, old_disk)
+
+    call = ListLines(start_interval=START_INTERVAL + 2, interval_count=1)
+    assert isinstance(call_leader(grid, call, region=NORTH), UnavailableError)
+    grid.simulation.network.heal()
+    grid.simulation.run_for(3)
+    assert call_leader(grid, call, region=NORTH).directions[0].booked_kw == [300]
+
+
+@pytest.mark.parametrize("kind", [Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION])
+def test_request_during_a_rebuild_adds_no_second_ending(kind):
+    grid = SimulatedGrid(0)
+    grid.acknowledges_revocations = False
+    survivor = grid.groups[NORTH].nodes[0]
+    shift = grid.request_shift(NORTH, CENTRAL, 300)
+    grid.simulation.run_for(0.5)
+    old_disk = survivor.copy_disk()
+    change = create_change(SetLimit, NORTH_TO_CENTRAL, limit_kw=0, curtail=True)
+    call_leader(grid, change, region=NORTH)
+    grid.simulation.run_for(1)
+    start_stalled_rebuild(grid, survivor, old_disk)
+
+    grid.history.stop_load(shift)
+    grid.submit(shift, kind)
+    grid.simulation.run_for(1)
+    assert shift.last_status == Status.REJECTED
+    grid.simulation.network.heal()
+    grid.simulation.run_for(3)
+    page = call_leader(grid, ReadEvents(cursor=0), region=NORTH)
+    events = np.frombuffer(page.rows, SHIFT_DTYPE)[["status", "reason"]].tolist()
+    assert set(events) == {(Status.ACCEPTED, Reason.NONE), (Status.REVOKED, Reason.CURTAILED)}
+    assert Status.CANCELLING not in shift.statuses
+    assert grid.get_machine(NORTH).get_register("open_count") == 0
