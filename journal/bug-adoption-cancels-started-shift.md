@@ -1,7 +1,8 @@
-# A daemon cancels a begun shift instead of adopting it (open)
+# A daemon cancels a begun shift instead of adopting it
 
 Case `adoption_cancels_started_shift`, found on real processes by an independent tester (a model). The job then ran at home.
 
-- **Cause.** The [fix for a released running interval](bug-client-acknowledges-adopted-shift.md) covers every shift from an earlier interval. It stays, because that bug could overload a line.
-- **Not attempted.** Limiting the rule to the clock tolerance around an interval's start.
-- **Test.** `tests/site/test_adopted_shifts.py::test_adoption_replaces_a_begun_shift_in_the_middle_of_an_interval`, an expected failure.
+- **Cause.** The [fix for a released running interval](bug-client-acknowledges-adopted-shift.md) cancelled every shift from an earlier interval.
+- **Fix.** The shift is replaced at once if the site's clock and the log time are both 10 s into the interval. Otherwise it stays booked, and is replaced once its load is home.
+- **Cost.** A plan waits up to 5 s for `apply_command`. After a slower call, the next listing replaces the shift, which for `--once` is in a later run.
+- **Test.** `tests/site/test_adopted_shifts.py::test_begun_shift_is_replaced_once_its_load_is_home` and `test_single_run_adopts_a_begun_shift`.

@@ -1,10 +1,13 @@
 """The daemon runs adopted capacity under its own mark, which no other client acknowledges."""
 
+import asyncio
 from unittest import mock
 
 import pytest
 
+from cerise.errors import UnavailableError
 from cerise.protocol.shifts import has_daemon_mark
+from cerise.site.daemon import SiteDaemon
 from cerise.site.shift_requests import ShiftRequester
 from cerise.site.state import Booking
 from tests.site.test_bookings import Harness
@@ -34,52 +37,111 @@ async def test_adopted_shift_is_replaced_by_a_marked_one(harness):
         assert load.shift_id == shift.id
 
 
-async def is_replaced_on_adoption(now, may_run):
+async def is_replaced_on_adoption(now, may_run, log_seconds=None):
+    booking = Booking("south", 0, 900, 2000, "unconfirmed")
     requester = ShiftRequester(
         client=mock.Mock(timeout_seconds=2),
-        bookings=mock.Mock(region="north", by_id={"old": Booking("south", 0, 900, 2000)}),
+        bookings=mock.Mock(region="north", by_id={"old": booking}),
         equipment=mock.Mock(may_run_shift=lambda *_: may_run),
         clock=mock.Mock(get_time_seconds=lambda: now),
         save_state=mock.Mock(),
         on_shift=mock.Mock(),
     )
+    if log_seconds is not None:
+        requester._log_time_sample = (log_seconds, 0, 0)
 
     with mock.patch.object(requester, "_send_requests") as send_requests:
-        await requester._replace_unmarked(["old"])
+        await requester.replace_unmarked(["old"])
 
+    assert send_requests.called or booking.status == "unconfirmed"
     return send_requests.called
 
 
 @pytest.mark.parametrize(
-    ("now", "may_run", "is_replaced"), [(100, True, True), (310, False, True), (310, True, False)]
+    ("now", "log_seconds", "may_run", "is_replaced"),
+    [
+        (100, None, True, True),
+        (310, None, False, True),
+        (310, None, True, False),
+        (450, None, True, False),
+        (450, 290, True, False),
+        (309, 309, True, False),
+        (299, 450, True, False),
+    ],
 )
 @run_in_loop
-async def test_adoption_releases_no_interval_whose_load_may_run(now, may_run, is_replaced):
-    assert await is_replaced_on_adoption(now, may_run) == is_replaced
+async def test_adoption_releases_no_interval_whose_load_may_run(
+    now, log_seconds, may_run, is_replaced
+):
+    assert await is_replaced_on_adoption(now, may_run, log_seconds) == is_replaced
 
 
-@pytest.mark.xfail(reason="every begun shift is cancelled", raises=AssertionError, strict=True)
 @run_in_loop
 async def test_adoption_replaces_a_begun_shift_in_the_middle_of_an_interval():
-    assert await is_replaced_on_adoption(450, may_run=True)
+    assert await is_replaced_on_adoption(450, may_run=True, log_seconds=450)
 
 
-@pytest.mark.xfail(
-    reason="only a newly adopted shift is replaced", raises=pytest.fail.Exception, strict=True
-)
+@pytest.mark.parametrize("is_command_failing", [False, True])
 @run_in_loop
-async def test_shift_that_was_adopted_before_the_upgrade_is_replaced(harness):
+async def test_begun_shift_is_replaced_once_its_load_is_home(
+    harness, monkeypatch, is_command_failing
+):
+    monkeypatch.setattr("cerise.site.daemon._LISTING_RETRY_SECONDS", 0.5)
+    # Only a replacement can get capacity, as on a closed line.
+    monkeypatch.setattr("cerise.site.negotiation.MAX_REQUEST_ROUND_COUNT", 0)
+    unmarked = await harness.request_unmarked_shift(2000)
+    harness.set_time(301)
+    if is_command_failing:
+        harness.failure_path.touch()
+
+    async with harness.run_daemon(jobs=[harness.create_job(0, 600)], adopt_unmarked_shifts=True):
+        if is_command_failing:
+            assert [shift.id for shift in await harness.list_shifts()] == [unmarked.id]
+            harness.failure_path.unlink()
+
+        await harness.wait_for_bookings((2000, 300, 600))
+        await harness.wait_for_load(590, 0, 2000)
+
+
+@run_in_loop
+async def test_single_run_adopts_a_begun_shift(harness, monkeypatch):
+    monkeypatch.setattr("cerise.site.controller.FAST_APPLY_SECONDS", 60)
+    monkeypatch.setattr("cerise.site.negotiation.MAX_REQUEST_ROUND_COUNT", 0)
+    harness.set_time(301)
+    async with harness.run_daemon(jobs=[harness.create_job(0, 600)], adopt_unmarked_shifts=True):
+        await harness.daemon.site.start_synchronization()
     await harness.request_unmarked_shift(2000)
+
+    daemon = SiteDaemon(harness.daemon.directory, harness.clocks.create_clocks())
+    await asyncio.wait_for(daemon.run(lambda _: None, is_single=True), 60)
+
+    await harness.wait_for_bookings((2000, 300, 600))
+
+
+@pytest.mark.parametrize("is_listing_failing", [False, True])
+@run_in_loop
+async def test_shift_that_was_adopted_before_the_upgrade_is_replaced(harness, is_listing_failing):
+    unmarked = await harness.request_unmarked_shift(2000)
     # Release 0.3.0 stores an adopted shift as it stores a marked one.
-    with mock.patch("cerise.site.shift_requests.has_daemon_mark", return_value=True) as has_mark:
+    with (
+        mock.patch("cerise.site.bookings.has_daemon_mark", return_value=True),
+        mock.patch("cerise.site.shift_requests.has_daemon_mark", return_value=True),
+    ):
         jobs = [harness.create_job(0, 600)]
         async with harness.run_daemon(jobs=jobs, adopt_unmarked_shifts=True):
             harness.set_time(-14)
             await harness.wait_for_load(0, 0, 2000)
-            has_mark.side_effect = has_daemon_mark
+    assert [shift.id for shift in await harness.list_shifts()] == [unmarked.id]
+    harness.set_time(20)
+    if is_listing_failing:
+        error = UnavailableError("too many calls")
+        with mock.patch("cerise.client.AsyncClient.list_shifts", side_effect=error):
+            async with harness.run_daemon():
+                assert not harness.daemon.site.get_setpoints()[-1].remote_loads
 
-            await harness.daemon.site.reconcile_shifts()
+    async with harness.run_daemon():
+        (load,) = harness.daemon.site.get_setpoints()[-1].remote_loads
 
-            shifts = await harness.list_shifts()
-    if not all(has_daemon_mark(shift.id) for shift in shifts):
-        pytest.fail("load runs under an unmarked shift")
+        assert has_daemon_mark(load.shift_id)
+        await harness.wait_for_bookings((2000, 0, 600))
+        assert [shift.id for shift in await harness.list_shifts()] == [load.shift_id]

@@ -16,16 +16,24 @@ from tests.support.event_loop import run_in_loop, wait_until_true
 __all__ = ["harness"]
 
 
+@pytest.mark.parametrize(("poll_seconds", "timeout_seconds"), [(None, 11), (1.0, 2)])
 @run_in_loop
-async def test_running_load_comes_home_when_another_program_cancels_its_shift(harness, monkeypatch):
-    monkeypatch.setattr("cerise.site.daemon._SHIFT_POLL_SECONDS", 1.0)
+async def test_running_load_comes_home_when_another_program_cancels_its_shift(
+    harness, monkeypatch, poll_seconds, timeout_seconds
+):
+    """`poll_seconds` None checks the daemon's own period against the documented 10 s."""
+    if poll_seconds is not None:
+        monkeypatch.setattr("cerise.site.daemon._SHIFT_POLL_SECONDS", poll_seconds)
+    # The first poll precedes the cancellation, and the periodic listing is at 240 s.
+    phases = mock.Mock(uniform=lambda low, high: high if low else 0)
+    monkeypatch.setattr("cerise.site.daemon.random", phases)
     async with harness.run_daemon():
         await harness.start_remote_load(600)
         await asyncio.sleep(0.2)
         await harness.daemon.site.reconcile_shifts()
 
         await end_shift_without_push(harness)
-        await asyncio.sleep(2)
+        await asyncio.sleep(timeout_seconds)
 
         assert harness.read_load_kw(100) == (2000, 0)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+from unittest import mock
 
 import pytest
 
@@ -125,7 +126,7 @@ async def test_writer_cannot_truncate_the_file_between_the_check_and_the_read(de
             assert [each.is_admitted for each in site.list_jobs()] == [True]
 
 
-@pytest.mark.parametrize("event", ["close", "timeout", "decision_due"])
+@pytest.mark.parametrize("event", ["close", "timeout"])
 @run_in_loop
 async def test_single_run_waits_for_a_writer_and_then_reads_the_file(depot, monkeypatch, event):
     if event == "timeout":
@@ -138,23 +139,40 @@ async def test_single_run_waits_for_a_writer_and_then_reads_the_file(depot, monk
         depot.write_job(create_job(50, 600, 300, 600))
         if event == "close":
             file.close()
-        elif event == "decision_due":
-            depot.seconds = 286
 
         await asyncio.wait_for(task, 20)
 
     assert decisions[0].setpoint.job_power_kw == {"van": pytest.approx(600)}
 
 
-@pytest.mark.xfail(reason="a due decision reads the file anyway", raises=KeyError, strict=True)
+@pytest.mark.parametrize("end_seconds", [290, 310])
+@pytest.mark.parametrize("event", ["close", "timeout"])
 @run_in_loop
-async def test_single_run_keeps_the_jobs_of_a_file_that_is_being_rewritten(depot):
+async def test_single_run_keeps_the_jobs_of_a_file_that_is_being_rewritten(
+    depot, monkeypatch, event, end_seconds
+):
+    clock = mock.Mock(monotonic=lambda: 0)
+    monkeypatch.setattr("cerise.site.daemon.time", clock)
     depot.create_files()
     depot.write_job(create_job(50, 600, 300, 600))
     await SiteDaemon(depot.directory, depot.clocks).run(lambda _: None, is_single=True)
-    depot.seconds, decisions = 286, []
+    depot.daemon, decisions = SiteDaemon(depot.directory, depot.clocks), []
 
-    with depot.directory.inputs_path.open("w"):
-        await SiteDaemon(depot.directory, depot.clocks).run(decisions.append, is_single=True)
+    with depot.directory.inputs_path.open("w") as file:
+        depot.task = asyncio.create_task(depot.daemon.run(decisions.append, is_single=True))
+        await asyncio.sleep(0.3)
+        depot.seconds = 286
+        await depot.wait_until(lambda: decisions)
+        assert decisions[0].setpoint.job_power_kw["van"] == pytest.approx(600)
 
-    assert decisions[0].setpoint.job_power_kw["van"] == pytest.approx(600)
+        depot.seconds = end_seconds
+        depot.write_job(create_job(25, 300, 300, 600, "bus"))
+        if event == "close":
+            file.close()
+        else:
+            clock.monotonic = lambda: 30
+        await asyncio.wait_for(depot.task, 20)
+
+    assert len(decisions) == 1
+    assert depot.daemon.site.get_setpoints()[-1].job_power_kw == {"bus": pytest.approx(300)}
+    assert depot.get_power_kw(max(end_seconds, 300)) == pytest.approx(300)

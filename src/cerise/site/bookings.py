@@ -21,6 +21,11 @@ def create_marked_id() -> str:
     return add_daemon_mark(create_shift_id())
 
 
+def record_acceptance(shift_id: str, booking: Booking) -> None:
+    """Let `booking` carry load, unless its ID is unmarked: any client may acknowledge that."""
+    booking.status = "accepted" if has_daemon_mark(shift_id) else "unconfirmed"
+
+
 def _create_booking(shift: Shift) -> Booking:
     start, end = (int(time.timestamp()) if time else 0 for time in (shift.start, shift.end))
     return Booking(shift.destination or "", start, end, shift.power_kw or 0)
@@ -72,7 +77,7 @@ class Bookings:
                     self._unmarked.append(listed)
             elif shift.status == "accepted":
                 if stored is None or stored.status in ("accepted", "unconfirmed"):
-                    listed.status = "accepted"
+                    record_acceptance(shift.id, listed)
                     self.by_id[shift.id] = listed
                     adopted += [shift] if stored is None else []
             elif shift.status == "unknown":

@@ -453,7 +453,12 @@ class Site:
         # Without movable load, a data center still looks once for the shifts of a lost disk.
         finds_orphans &= self.settings.kind == "data_center" and not self._bookings.is_reconciled
         if self.needs_gateway or finds_orphans:
-            await self._requester.reconcile_bookings()
+            deferred_ids = await self._requester.reconcile_bookings()
+            if deferred_ids and not self.is_equipment_failing:
+                # This brings their load home. After a timeout, the next listing replaces them.
+                publication = self._start_task(self._publish_setpoints())
+                await asyncio.wait([publication], timeout=FAST_APPLY_SECONDS)
+                await self._requester.replace_unmarked(deferred_ids)
             await self._requester.cancel_abandoned(self._get_time())
             self._connect_client()
 

@@ -245,9 +245,10 @@ class SiteDaemon:
                 has_setpoint = is_single or int(now) < site.decided_until
                 if has_setpoint and (is_single or self._is_decision_due(start - now, start)):
                     catch_up_count = 0
-                    self._update_inputs(start, can_defer=not is_single)
+                    self._update_inputs(start)
                     on_decision(await site.decide_interval(start))
                     if is_single:
+                        await self._revise_after_writer(start)
                         if not site.is_equipment_failing:
                             synchronization = site.start_synchronization()
                             await asyncio.wait([synchronization], timeout=APPLY_TIMEOUT_SECONDS)
@@ -369,10 +370,20 @@ class SiteDaemon:
         while self._poll_writer() and -get_time() % step > DECISION_LEAD_SECONDS:
             await asyncio.sleep(_POLL_SECONDS)
 
-    def _read_job_file(self, start: int, *, can_defer: bool) -> None:
+    async def _revise_after_writer(self, interval_start: int) -> None:
+        """Revise a single decision that was due while `jobs.toml` had a writer."""
+        while self._is_read_deferred:
+            _logger.warning("job_file_has_writer", reason="the setpoints will be revised")
+            while self._poll_writer():
+                await asyncio.sleep(_POLL_SECONDS)
+            start = max(interval_start, self.site.get_revision_start())
+            self._update_inputs(start)
+            await self.site.revise_setpoints(start)
+
+    def _read_job_file(self, start: int) -> None:
         try:
             with exclude_writers(self.directory.inputs_path) as has_writer:
-                self._is_read_deferred = self._record_writer(has_writer) and can_defer
+                self._is_read_deferred = self._record_writer(has_writer)
                 if self._is_read_deferred:
                     return
                 inputs, measurement_id = self._load_inputs()
@@ -390,10 +401,10 @@ class SiteDaemon:
         except OSError as error:
             _logger.error("jobs_not_saved", reason=str(error))
 
-    def _update_inputs(self, start: int, *, can_defer: bool = True) -> None:
+    def _update_inputs(self, start: int) -> None:
         for source in self._sources:
             source.discard_forecasts()
-        self._read_job_file(start, can_defer=can_defer)
+        self._read_job_file(start)
         try:
             jobs = self._file_jobs + self._posted_jobs
             for name, reason in self.site.replace_jobs(

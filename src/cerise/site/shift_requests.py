@@ -14,7 +14,7 @@ from cerise.errors import AuthorizationError, CeriseError
 from cerise.learning import sites
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.shifts import has_daemon_mark
-from cerise.site.bookings import Bookings, create_marked_id
+from cerise.site.bookings import Bookings, create_marked_id, record_acceptance
 from cerise.site.clock import CLOCK_TOLERANCE_SECONDS, SchedulingClock
 from cerise.site.freshness import get_boot_seconds
 from cerise.site.setpoints import Equipment
@@ -59,8 +59,11 @@ class ShiftRequester:
         # The last log time that was read, and the boot times of its request and response.
         self._log_time_sample = (0.0, -math.inf, -math.inf)
 
-    async def reconcile_bookings(self) -> None:
-        """Adopt the servers' listing, and look up the stored shifts that it does not confirm."""
+    async def reconcile_bookings(self) -> list[str]:
+        """Adopt the servers' listing, and look up the stored shifts that it does not confirm.
+
+        Return the IDs that `replace_unmarked` has deferred.
+        """
         bookings = self._bookings
         try:
             await self._check_clock_skew()
@@ -70,18 +73,12 @@ class ShiftRequester:
             bookings.is_token_refused |= isinstance(error, AuthorizationError)
             bookings.has_listing_failed = True
             await self.confirm_bookings()
-        else:
-            unmarked_ids = []
-            for shift in bookings.adopt_listing(listing.shifts):
-                if not has_daemon_mark(shift.id):
-                    # Any client of the site may acknowledge it, so it must carry no load.
-                    bookings.by_id[shift.id].status = "abandoned"
-                    unmarked_ids.append(shift.id)
-                self._on_shift(shift)
-            await self.confirm_bookings(
-                {shift.id for shift in listing.shifts if shift.status == "accepted"}
-            )
-            await self._replace_unmarked(unmarked_ids)
+            return []
+        for shift in bookings.adopt_listing(listing.shifts):
+            self._on_shift(shift)
+        accepted_ids = [shift.id for shift in listing.shifts if shift.status == "accepted"]
+        await self.confirm_bookings(set(accepted_ids))
+        return await self.replace_unmarked(accepted_ids)
 
     async def confirm_bookings(self, confirmed_ids: Collection[str] = ()) -> None:
         """Look up the stored shifts outside `confirmed_ids`. One without an answer carries no load.
@@ -184,23 +181,33 @@ class ShiftRequester:
             and not self._equipment.may_run_shift(shift_id, booking, now)
         )
 
-    async def _replace_unmarked(self, shift_ids: Iterable[str]) -> None:
-        """Move the remaining capacity of the adopted `shift_ids` to shifts with marked IDs."""
-        by_id, requests = self._bookings.by_id, []
+    async def replace_unmarked(self, accepted_ids: Iterable[str]) -> list[str]:
+        """Move the remaining capacity of the adopted `accepted_ids` to shifts with marked IDs.
+
+        Return the deferred IDs, whose replacement would omit an interval in which load may run.
+        """
+        by_id, requests, deferred_ids = self._bookings.by_id, [], []
         now = self._clock.get_time_seconds()
         earliest_start = self._compute_earliest_start(now)
-        for shift_id in shift_ids:
-            booking = by_id[shift_id]
-            start = max(booking.start, earliest_start)
-            if start > booking.start and self._equipment.may_run_shift(shift_id, booking, now):
-                # The omitted interval may not have ended. The shift is cancelled after its load.
+        # The site's clock alone may be ahead of the equipment's by any amount.
+        min_equipment_time = min(now, self._log_time_sample[0]) - CLOCK_TOLERANCE_SECONDS
+        for shift_id in accepted_ids:
+            booking = by_id.get(shift_id)
+            if booking is None or booking.status != "unconfirmed" or has_daemon_mark(shift_id):
                 continue
-            if booking.status != "revoked" and start < booking.end:
+            start = max(booking.start, earliest_start)
+            may_run = self._equipment.may_run_shift(shift_id, booking, now)
+            if may_run and start > max(booking.start, min_equipment_time):
+                deferred_ids.append(shift_id)
+                continue
+            booking.status = "abandoned"
+            if start < booking.end:
                 part = Booking(booking.region, start, booking.end, booking.power_kw)
                 requests.append(self._create_replacement(shift_id, part, earliest_start))
                 by_id[requests[-1].id] = part
         if requests:
             await self._send_requests(requests)
+        return deferred_ids
 
     def _compute_earliest_start(self, now: float) -> int:
         """A replacement must not start in an interval that ends while it is being requested."""
@@ -310,7 +317,7 @@ class ShiftRequester:
         if "revoked" in (response.status, booking.status):
             booking.status = "revoked"
         elif response.status == "accepted" and is_lookup:
-            booking.status = "accepted"
+            record_acceptance(shift_id, booking)
         elif _is_conclusive(response):
             del self._bookings.by_id[shift_id]
         elif is_lookup:

@@ -40,8 +40,8 @@ class Commitment(msgspec.Struct, frozen=True):
 class Booking(msgspec.Struct):
     """A shift that the site has requested. Only `accepted` lets load leave the site.
 
-    `unconfirmed` may be accepted and is looked up. `abandoned` is cancelled. `revoked` is kept so
-    that a repeated revocation is recognized.
+    `unconfirmed` may be accepted and is looked up, or replaced if its ID is unmarked. `abandoned`
+    is cancelled. `revoked` is kept so that a repeated revocation is recognized.
     """
 
     region: str
