@@ -267,7 +267,8 @@ def compute_steps(rows: Records, accepted: tuple[int, int], ended: tuple[int, in
         block.counts[0] = 0
         for row in rows[start : start + _BLOCK_ROW_COUNT]:
             prefetch_record(get_record_at(rows, get_address(row), _BLOCK_ROW_COUNT))
-            if was_accepted(row) and not row.is_excluded_from_totals:
+            # An empty window has no total, so its `start_count` would go to the next route.
+            if was_accepted(row) and row.interval_count != 0 and not row.is_excluded_from_totals:
                 _add_row(block, row, accepted, ended)
         used_count += _insert_steps(slots, steps[: block.counts[0]])
     return slots[: _compact_slots(slots)]
