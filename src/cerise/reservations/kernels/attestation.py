@@ -15,7 +15,12 @@ import numpy as np
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Kind, Status
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.effects import send_message, send_to_participants, view_as_outcome
+from cerise.reservations.kernels.effects import (
+    send_message,
+    send_revocation_update,
+    send_to_participants,
+    view_as_outcome,
+)
 from cerise.reservations.kernels.layout import Key, State
 from cerise.reservations.kernels.ledger import find_owned_direction, set_status, take_timestamp
 from cerise.reservations.kernels.markers import get_restoring_mask
@@ -93,7 +98,7 @@ def _attest_line(state: State, shift: Record, hop: Any) -> None:
     set_status(state, shift, Status.REVOKED.value, flags)
     if attested_mask == (1 << count_hops(shift.route)) - 1:
         finish_hold(state, shift)
-    send_to_participants(state, shift, Kind.RESTORE.value)
+    send_revocation_update(state, shift, Kind.RESTORE.value)
     if attested_mask != known_mask:
         _create_record(state, shift, hop)
 

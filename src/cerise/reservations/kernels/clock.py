@@ -51,6 +51,17 @@ def advance_log_time(
         registers.retention_floor_interval,
         (deletion_time_ms - 1000 * retention_seconds) // INTERVAL_MS,
     )
+    if registers.rebuilding_mask == 0:
+        # A backup's age counts as a step, but no report has corrected what a peer has forgotten.
+        registers.refusal_floor_ms = max(
+            registers.refusal_floor_ms,
+            min(registers.reported_refusal_floor_ms, time_ms - 1000 * refusal_retention_seconds),
+        )
+        floor_interval = (time_ms - 1000 * retention_seconds) // INTERVAL_MS
+        registers.retention_floor_interval = max(
+            registers.retention_floor_interval,
+            min(registers.reported_retention_floor_interval, floor_interval),
+        )
 
 
 @compile_loop_kernel

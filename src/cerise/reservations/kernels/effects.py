@@ -21,6 +21,7 @@ from cerise.reservations.kernels.shifts import (
     get_attested_mask,
     has_release_offset,
     is_flexible,
+    is_forgotten,
     is_holding,
     is_inherited,
     is_unacknowledged,
@@ -158,6 +159,15 @@ def send_to_participants(state: State, shift: Record, kind: int) -> None:
 
 
 @compile_subroutine
+def send_revocation_update(state: State, shift: Record, kind: int) -> None:
+    """Send `kind` to the participants of `shift`, whose revocation was sent before."""
+    flags = REPEATED_OUTCOME_FLAG * (state.registers[0].entry_version >= CLUSTER_VERSION_5)
+    for hop in range(count_hops(shift.route)):
+        participant = state.routing.importers[shift.route[hop]] + 0
+        _send_flagged_shift(state, participant, shift, kind, flags)
+
+
+@compile_subroutine
 def set_requester(record: Record, request: Record) -> None:
     """Address an answer, or a row's later answer, to `request`."""
     record.kind = request.kind
@@ -193,6 +203,9 @@ def is_revocation_withheld(state: State, shift: Record) -> Any:
 def _may_be_outdated(state: State, shift: Record) -> Any:
     """Return whether a report that the rebuild awaits may change the shift's decision."""
     if shift.status == Status.REFUSED or is_revocation_withheld(state, shift):
+        return True
+    refusal_floor_ms = state.registers[0].reported_refusal_floor_ms
+    if is_forgotten(shift, refusal_floor_ms, state.registers[0].reported_retention_floor_interval):
         return True
     for hop in range(count_hops(shift.route)):
         if state.registers[0].rebuilding_mask >> state.routing.importers[shift.route[hop]] & 1:

@@ -1,21 +1,43 @@
 """Counts an ending that reaches a participant after it has forgotten the shift.
 
-That happens if the participant was cut off from the source for longer than retention.
+That happens if the participant was cut off from the source for longer than retention. A source
+that was recovered from a backup of that age sends outdated records of such shifts instead.
 """
 
 from typing import Any
 
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.jit import compile_cold_subroutine
 from cerise.protocol.codes import INTERVAL_MS, TIMESTAMP_COUNTER_BITS
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.markers import get_restoring_mask
 from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.merging import Outcome
+from cerise.reservations.kernels.merging import Outcome, is_past_retention
 from cerise.reservations.kernels.shifts import get_last_timestamp, was_accepted
+from cerise.reservations.kernels.source_times import convert_to_offset
 from cerise.reservations.kernels.table import find_live_row
 
 # Precedes every table and event cursor, so an acceptance with it is not counted or reported again.
 _COUNTED_TIMESTAMP = 1
+
+
+@compile_cold_subroutine
+def _compute_floor_timestamp(state: State) -> Any:
+    return state.registers[0].retention_floor_interval * INTERVAL_MS << TIMESTAMP_COUNTER_BITS
+
+
+@compile_cold_subroutine
+def may_undo_forgotten_outcome(state: State, source: int, message: Record, outcome: Outcome) -> Any:
+    """Return whether the repeated `outcome` may lack an ending or release of a forgotten row.
+
+    That is so unless its own release is past retention too. A later one may repeat a lost release.
+    """
+    return (
+        state.registers[0].entry_version >= CLUSTER_VERSION_5
+        and get_restoring_mask(state) >> source & 1 == 0
+        and is_past_retention(state, message)
+        and outcome.release_offset_ms >= convert_to_offset(message, _compute_floor_timestamp(state))
+    )
 
 
 @compile_cold_subroutine
@@ -29,7 +51,7 @@ def find_late_row(state: State, key: Record, source: int) -> Any:
     if row_index < 0 or registers.entry_version < 4:
         return -1
     shift = state.table.rows[row_index]
-    floor_timestamp = registers.retention_floor_interval * INTERVAL_MS << TIMESTAMP_COUNTER_BITS
+    floor_timestamp = _compute_floor_timestamp(state)
     return row_index if was_accepted(shift) and get_last_timestamp(shift) >= floor_timestamp else -1
 
 

@@ -72,6 +72,9 @@ REGISTERS_DTYPE = np.dtype(
         ("added_mask", "<i8"),
         # While a disk from before version 5 is rebuilt, its last timestamp. Otherwise 0.
         ("unverified_timestamp", "<i8"),
+        # The highest floors of the peers in a rebuild. Their reports omit the shifts below these.
+        ("reported_refusal_floor_ms", "<i8"),
+        ("reported_retention_floor_interval", "<i8"),
     ]
 )
 VERSION_4_REGISTER_COUNT = REGISTERS_DTYPE.fields["unreported_mask"][1] // 8  # type: ignore[index]

@@ -7,6 +7,8 @@ regions, and only for their first, so regions that rebuild at once cannot block 
 
 from typing import Any
 
+import numpy as np
+
 from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.config.topology import MAX_REGION_COUNT
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
@@ -31,6 +33,9 @@ def _send_marker(state: State, peer: int, kind: int, region_count: int) -> None:
     if kind == Kind.LINE_CHANGED:
         # Otherwise a change after a rollback would restore the running hash of a lost one.
         message.id_high = state.registers[0].log_time_ms
+    elif kind == Kind.REPORTS_FINISHED:
+        message.id_high = state.registers[0].refusal_floor_ms
+        message.id_low = state.registers[0].retention_floor_interval
     finish_message(state, peer, message)
 
 
@@ -68,6 +73,16 @@ def send_change_markers(state: State) -> None:
 @compile_cold_subroutine
 def apply_marker(state: State, peer: int, marker: Record) -> None:
     registers = state.registers[0]
+    if get_restoring_mask(state) >> peer & 1:
+        # Only REPORTS_FINISHED has the peer's floors. In the other marker these fields are 0.
+        registers.reported_refusal_floor_ms = max(
+            registers.reported_refusal_floor_ms,
+            min(np.int64(marker.id_high), registers.log_time_ms),
+        )
+        registers.reported_retention_floor_interval = max(
+            registers.reported_retention_floor_interval,
+            min(np.int64(marker.id_low), registers.current_interval),
+        )
     # A peer that finished its resend in version 4 sends only RESEND_FINISHED.
     registers.unreported_mask &= ~(1 << peer)
     if marker.kind == Kind.RESEND_FINISHED:

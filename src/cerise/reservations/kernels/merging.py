@@ -101,10 +101,16 @@ def _copy_booking(state: State, shift: Record, peer: int, message: Record) -> No
     shift.power_kw, shift.destination = message.power_kw, message.destination
     shift.start_interval, end_interval = unpack_window(view_as_outcome(message))
     shift.interval_count = end_interval - shift.start_interval
+    shift.is_excluded_from_totals = is_past_retention(state, message)
+
+
+@compile_subroutine
+def is_past_retention(state: State, message: Record) -> Any:
+    """Return whether this region may have forgotten the shift of the outcome `message`."""
     registers = state.registers[0]
-    shift.is_excluded_from_totals = (
-        end_interval < registers.retention_floor_interval
-        and get_id_time_ms(shift) < registers.refusal_floor_ms
+    return (
+        unpack_window(view_as_outcome(message))[1] < registers.retention_floor_interval
+        and get_id_time_ms(message) < registers.refusal_floor_ms
     )
 
 

@@ -22,7 +22,11 @@ from cerise.reservations.kernels.effects import (
     view_as_reply,
 )
 from cerise.reservations.kernels.inheritance import count_inherited_vote, follow_inheritance
-from cerise.reservations.kernels.late_endings import count_late_ending, find_late_row
+from cerise.reservations.kernels.late_endings import (
+    count_late_ending,
+    find_late_row,
+    may_undo_forgotten_outcome,
+)
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import find_owned_direction, set_booking, set_status
 from cerise.reservations.kernels.markers import apply_marker, get_restoring_mask
@@ -224,11 +228,15 @@ def _apply_source_record(state: State, source: int, message: Record) -> None:
         and state.registers[0].entry_version >= 4
         and get_restoring_mask(state) >> source & 1 != 0
     )
-    if row_index < 0 and (outcome.acceptance_offset_ms != 0 or is_lost_hold):
+    is_missing = row_index < 0 and (outcome.acceptance_offset_ms != 0 or is_lost_hold)
+    has_new_ending = outcome.ending_offset_ms != 0 and not outcome_flags & REPEATED_OUTCOME_FLAG
+    if is_missing and (
+        has_new_ending or not may_undo_forgotten_outcome(state, source, message, outcome)
+    ):
         if message.kind == Kind.RESTORE and not _admit_restored_shift(state, source, message):
             return
         row_index = insert_lost_shift(state, source, message, source)
-        if outcome.ending_offset_ms != 0 and not outcome_flags & REPEATED_OUTCOME_FLAG:
+        if has_new_ending:
             count_late_ending(state, state.table.rows[row_index], outcome)
     if row_index >= 0:
         shift = state.table.rows[row_index]

@@ -9,6 +9,7 @@ from cerise.reservations.kernels.choices import has_other_choice
 from cerise.reservations.kernels.effects import (
     announce_revocation,
     respond_to_waiter,
+    send_revocation_update,
     send_to_participants,
 )
 from cerise.reservations.kernels.layout import State
@@ -128,11 +129,15 @@ def revoke_shift(state: State, shift: Record, reason: int) -> None:
 @compile_subroutine
 def complete_revocation(state: State, shift: Record) -> None:
     """Release an unacknowledged REVOKED shift, which its site has stopped or which has ended."""
-    if shift.status != Status.REVOKED:
+    was_revoked = shift.status == Status.REVOKED
+    if not was_revoked:
         start_hold(state, shift)
     set_status(state, shift, Status.REVOKED.value, 0)
     finish_hold(state, shift)
-    send_to_participants(state, shift, Kind.RELEASE.value)
+    if was_revoked:
+        send_revocation_update(state, shift, Kind.RELEASE.value)
+    else:
+        send_to_participants(state, shift, Kind.RELEASE.value)
     announce_revocation(state, shift)
 
 

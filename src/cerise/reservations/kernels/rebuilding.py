@@ -337,7 +337,8 @@ def import_total(state: State, peer: int, message: Record) -> None:
     registers, importers = state.registers[0], state.routing.importers
     is_source = importers[message.route[0] ^ 1] == peer
     is_on_route = is_source or find_hop(importers, message.route, peer) >= 0
-    is_needed = is_on_route and get_restoring_mask(state) >> peer & 1 != 0
+    is_restoring = get_restoring_mask(state) >> peer & 1 != 0
+    is_needed = is_on_route and is_restoring
     if registers.entry_version >= CLUSTER_VERSION_5:
         # The reset of the source's stream may have dropped the ending of a forgotten shift.
         is_resending = is_source and registers.unreported_mask >> peer & 1 != 0
@@ -345,5 +346,7 @@ def import_total(state: State, peer: int, message: Record) -> None:
         is_needed = (is_needed and interval < registers.current_interval) or (
             is_resending and interval + 1 < registers.retention_floor_interval
         )
-    if is_needed:
+    if is_needed and is_restoring:
         call_store(state.table, StoreCall.IMPORT_TOTAL.value, get_address(message))
+    elif is_needed:
+        call_store(state.table, StoreCall.IMPORT_TOTAL_WITHOUT_LOSS.value, get_address(message))

@@ -54,6 +54,8 @@ class StoreCall(IntEnum):
     RECORD_SUPERSEDED_ROW = 1
     IMPORT_TOTAL = 2
     RECORD_SUPERSEDED_ACCEPTANCE = 3
+    # IMPORT_TOTAL in a region that has lost no rows, whatever the sender has forgotten.
+    IMPORT_TOTAL_WITHOUT_LOSS = 4
 
 
 @compile_subroutine

@@ -287,6 +287,8 @@ class StateMachine:
                 close_loss(self.registers)
                 self._send_unverified_endings()
                 self._revoke_undecided_shifts()
+                # The requests of this batch need the floors that the peers have reported.
+                self._advance_time(time_ms)
             elif is_restoring and self._has_final_report(unreported_mask):
                 self._revoke_undecided_shifts()
             for directive in batch.directives:

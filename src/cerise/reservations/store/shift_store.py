@@ -254,6 +254,10 @@ class ShiftStore:
             self._superseded_acceptances += ctypes.string_at(argument, ROW_DTYPE.itemsize)
         elif call == kernels.StoreCall.IMPORT_TOTAL:
             self._total_messages += ctypes.string_at(argument, TOTAL_MESSAGE_DTYPE.itemsize)
+        elif call == kernels.StoreCall.IMPORT_TOTAL_WITHOUT_LOSS:
+            message = bytearray(ctypes.string_at(argument, TOTAL_MESSAGE_DTYPE.itemsize))
+            np.frombuffer(message, TOTAL_MESSAGE_DTYPE)["has_rows"] = 1
+            self._total_messages += message
         else:
             self.blocking_read_count += 1
             try:
