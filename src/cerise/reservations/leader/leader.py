@@ -32,7 +32,6 @@ from cerise.reservations.leader.inbox import Inbox
 from cerise.reservations.leader.intake import Intake
 from cerise.reservations.leader.peer_channel import FULL_CHUNK_BYTE_COUNT, PeerChannel, is_awaited
 from cerise.reservations.leader.peer_clocks import PeerClocks
-from cerise.reservations.leader.pipelining import Pipeline
 from cerise.reservations.leader.revocations import Revocations
 from cerise.reservations.leader.search_queues import SearchQueues
 from cerise.reservations.leader.stored_rows import ColdDirectives, RowReader
@@ -91,8 +90,6 @@ class RegionLeader:
             machine, settings.prepare_timeout_ms / 1000, host.get_monotonic_seconds()
         )
         self._has_proposed = self._has_applied = False
-        self._pipeline = Pipeline()
-        self._is_proposal_deferred = False
         self._bulk_work = BulkWork(machine, host)
         self._revocations = Revocations(machine, host)
         self._reader = reader = RowReader(machine, host)
@@ -302,8 +299,7 @@ class RegionLeader:
 
     def take_proposal(self) -> bytes | None:
         """Close the open batch."""
-        self._is_proposal_deferred = self._pipeline.is_full
-        if self.clock_state == "unknown" or self._is_proposal_deferred:
+        if self.clock_state == "unknown":
             return None
         include_empty, self._is_periodic_entry_due = self._is_periodic_entry_due, False
         self._message_deadline_seconds = self._commit_record_deadline_seconds = math.inf
@@ -351,9 +347,7 @@ class RegionLeader:
         )
         self._changes, self._invalid_changes = [], []
         self._has_proposed = True
-        payload = encode_batch(batch)
-        self._pipeline.record_proposal(len(payload), now)
-        return payload
+        return encode_batch(batch)
 
     def deliver_results(self, batch: Batch, change_results: list[ChangeResult]) -> None:
         """Answer the gateways and start the timeouts of a batch that has just been applied."""
@@ -380,9 +374,6 @@ class RegionLeader:
         if batch.commit_index != 0 and has_operations:
             self._commit_record_deadline_seconds = self._host.get_monotonic_seconds() + TICK_SECONDS
         self._has_applied = True
-        self._pipeline.record_commit(self._host.get_monotonic_seconds())
-        if self._is_proposal_deferred:
-            self._raft.request_proposal()
 
     def send_stream_messages(self) -> None:
         """Send what the entries that were just applied have put in the outboxes."""
