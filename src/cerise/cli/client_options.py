@@ -56,14 +56,14 @@ class ClusterAccess:
                 return load_default_token(self._directory, self.alliance, role, operator_index)
         return load_default_token(self._directory, self.alliance, last_role, operator_index)
 
-    def list_tokens(self, role: TokenRole) -> list[str]:
-        """Return the selected token, or else that of every operator in the directory."""
-        tokens = []
+    def list_tokens(self, role: TokenRole) -> list[tuple[int | None, str]]:
+        """Return (None, the selected token), or else each operator's index and stored token."""
+        tokens: list[tuple[int | None, str]] = []
         if self._token is None and self._operator_index is None:
             for index in range(len(self.topology.operators)):
                 with contextlib.suppress(AuthorizationError):
-                    tokens.append(self.find_token(role, owner_index=index))
-        return tokens or [self.find_token(role)]
+                    tokens.append((index, self.find_token(role, owner_index=index)))
+        return tokens or [(None, self.find_token(role))]
 
     def list_departed_operators(self, role: TokenRole) -> list[int]:
         """Return the operators whose stored token `list_tokens` omits because they have left."""

@@ -8,9 +8,9 @@ import sys
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import replace
+from dataclasses import dataclass, field, replace
 from pathlib import Path
-from typing import Any, BinaryIO, NamedTuple
+from typing import Any, BinaryIO
 
 import pyarrow as pa
 import pyarrow.csv
@@ -29,14 +29,18 @@ from cerise.protocol.shifts import ShiftCodec
 
 MAX_JSON_ROW_COUNT = 100_000
 _SCANS_PER_REGION = 3
+_KEY_COLUMNS = ["id", "operator", "site_index", "source"]
 _SUFFIXES = (".csv", ".parquet")
 
 
-class _Scan(NamedTuple):
-    token: str
+@dataclass(frozen=True)
+class _Scan:
+    # A renewed token, or that of a line's new owner, reads the same shifts.
+    token: str = field(compare=False)
     region_index: int
     direction: int | None
     query: ExportQuery
+    operator_index: int | None = None
 
 
 def _plan_line_scan(access: ClusterAccess, direction: int, query: ExportQuery) -> _Scan:
@@ -48,7 +52,10 @@ def _plan_line_scan(access: ClusterAccess, direction: int, query: ExportQuery) -
 def _plan_departed_scans(
     access: ClusterAccess, operator_index: int, region_index: int, query: ExportQuery
 ) -> list[_Scan]:
-    """A departed operator has no valid token, so the owner of each shift's first line reads it."""
+    """A departed operator has no valid token, so the owner of each shift's first line reads it.
+
+    At `query.moment`, a revoked shift may hold only a later line, so every line is read.
+    """
     message = (
         f"operator {access.topology.operators[operator_index].name!r} has left, so only line "
         "owners can read its shifts (--operator exports one active operator instead)"
@@ -60,7 +67,7 @@ def _plan_departed_scans(
         return [
             _plan_line_scan(access, index, query)
             for index, direction in enumerate(access.topology.list_directions())
-            if direction.source == region_index
+            if direction.source == region_index or query.moment is not None
         ]
     except AuthorizationError as error:
         raise AuthorizationError(f"{message}: {error}") from None
@@ -81,7 +88,7 @@ def _plan_scans(
         tokens = access.list_tokens(TokenRole.OPERATOR)
         scans = []
         for region_index in regions:
-            scans += [_Scan(token, region_index, None, query) for token in tokens]
+            scans += [_Scan(token, region_index, None, query, index) for index, token in tokens]
             for operator_index in departed_indexes:
                 scans += _plan_departed_scans(access, operator_index, region_index, query)
         return scans
@@ -210,9 +217,15 @@ def run_export(
     with _open_writer(
         output_path, SUMMARY_SCHEMA if is_summary else export.SHIFT_SCHEMA
     ) as write_table:
+        written_keys: set[tuple[Any, ...]] = set()
 
         def consume_page(scan_query: ExportQuery, codec: ShiftCodec, page: ShiftPage) -> None:
-            if len(table := scan_query.create_table(codec, page)) > 0:
+            table = scan_query.create_table(codec, page)
+            if query.moment is not None and scan_query.operator_index in departed_indexes:
+                keys = list(zip(*table.select(_KEY_COLUMNS).to_pydict().values(), strict=True))
+                table = table.filter(pa.array([x not in written_keys for x in keys], pa.bool_()))
+                written_keys.update(keys)
+            if len(table) > 0:
                 write_table(table)
 
         if is_summary:
