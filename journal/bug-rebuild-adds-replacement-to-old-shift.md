@@ -5,5 +5,6 @@ Case `rebuild_adds_replacement_to_old_shift`, a part of KR12, shown by an indepe
 - **Cause.** Only a request or a prepare paired the two shifts. The rebuild restored each one alone, in the source and in transit regions.
 - **Fix.** From cluster version 5, a reported or restored replacement is paired with its base if both hold the same line and neither is paired.
 - **Cost.** A transit region also looks up the base when it hears that a replacement is revoked. The time was not measured.
-- **Open.** Shifts are resent in ID order. If the replacement's ID precedes its base's, the line can still hold the sum until the acknowledgement. That refuses shifts but overloads no line. Resending the base first should fix it; there was no time to try.
-- **Tests.** `tests/reservations/test_rebuilt_replacements.py`. The open case is an expected failure of `test_rebuild_pairs_a_replacement_whose_id_precedes_its_base`.
+- **ID order.** Shifts are resent in ID order, so a replacement with an earlier ID than its base stayed unpaired. The leader now also resends such a base just before its replacement, to the regions of the base's route.
+- **Open.** That is not enough if the ID also precedes that of the base's own base, which the transit region's backup still holds. The line then holds the sum until the acknowledgement. That refuses shifts but overloads no line. Pairing after the rebuild should fix it, and was not built. Expected failures of `test_rebuild_pairs_a_chain_in_any_id_order`.
+- **Tests.** `tests/reservations/test_rebuilt_replacements.py`.

@@ -1,11 +1,14 @@
 """After a forced recovery, a line again holds the larger of a shift and its replacement."""
 
+from itertools import permutations
+
 import pytest
 
 from cerise.protocol.codes import Kind, Status
+from tests.reservations.exports import read_export
 from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import ScriptedGrid
-from tests.reservations.support import CENTRAL, NORTH, SOUTH
+from tests.reservations.support import CENTRAL, NORTH, NORTH_TO_CENTRAL, SOUTH
 from tests.reservations.test_replacement import START, get_reserved_kw, restart_regions
 
 
@@ -43,12 +46,7 @@ def test_rebuilt_line_holds_the_larger_shift(lost_indexes, is_base_lost, is_base
     assert grid.count_open_shifts() == 0
 
 
-BASE_ORDER_XFAIL = pytest.mark.xfail(
-    reason="the base is restored after its replacement", raises=AssertionError, strict=True
-)
-
-
-@pytest.mark.parametrize("lost_index", [NORTH, pytest.param(CENTRAL, marks=BASE_ORDER_XFAIL)])
+@pytest.mark.parametrize("lost_index", [NORTH, CENTRAL])
 def test_rebuild_pairs_a_replacement_whose_id_precedes_its_base(lost_index):
     grid = ScriptedGrid(limit_kw=400)
     north, _, south = grid.regions
@@ -57,6 +55,54 @@ def test_rebuild_pairs_a_replacement_whose_id_precedes_its_base(lost_index):
     replacement = grid.create_request(SOUTH, 300, replaces=grid.book_shift(north, south, 250))
     replacement["id_high"] = earlier_id_high
     assert grid.decide(north, replacement)["status"] == Status.ACCEPTED
+
+    rebuild_regions(grid, snapshots)
+
+    assert get_reserved_kw(grid) == 300
+
+
+@pytest.mark.parametrize("lost_index", [NORTH, CENTRAL, SOUTH])
+@pytest.mark.parametrize("base_destination", [CENTRAL, SOUTH])
+@pytest.mark.parametrize("destination", [CENTRAL, SOUTH])
+def test_later_base_is_restored_only_on_its_route(lost_index, base_destination, destination):
+    grid = ScriptedGrid(limit_kw=400)
+    north = grid.regions[NORTH]
+    snapshots = {lost_index: grid.regions[lost_index].take_snapshot()}
+    earlier_id_high = grid.create_request(SOUTH, 300)["id_high"]
+    base = grid.book_shift(north, grid.regions[base_destination], 250)
+    replacement = grid.create_request(destination, 300, replaces=base)
+    replacement["id_high"] = earlier_id_high
+    assert grid.decide(north, replacement)["status"] == Status.ACCEPTED
+    expected = [read_export(region.machine) for region in grid.regions]
+    restart_regions(grid)
+
+    rebuild_regions(grid, snapshots)
+
+    assert north.get_reserved_kw(NORTH_TO_CENTRAL, START) == 300
+    assert [read_export(region.machine) for region in grid.regions] == expected
+    grid.decide(north, base, Kind.ACKNOWLEDGE_REVOCATION)
+    assert grid.count_open_shifts() == 0
+
+
+@pytest.mark.parametrize("lost_indexes", [[NORTH], [CENTRAL], [NORTH, CENTRAL]], ids=str)
+@pytest.mark.parametrize("id_order", list(permutations(range(3))), ids=str)
+@pytest.mark.parametrize("surviving_count", range(3))
+def test_rebuild_pairs_a_chain_in_any_id_order(lost_indexes, id_order, surviving_count, request):
+    if id_order[2] == 0 and surviving_count > 0 and CENTRAL in lost_indexes:
+        reason = "the base is still paired with its own base, whose release is resent later"
+        request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
+    grid = ScriptedGrid(limit_kw=400)
+    north = grid.regions[NORTH]
+    id_highs = [grid.create_request(SOUTH, 1)["id_high"] for _ in id_order]
+    chain = []
+    for index, id_index in enumerate(id_order):
+        if index == surviving_count:
+            snapshots = {each: grid.regions[each].take_snapshot() for each in lost_indexes}
+        if index == 2:
+            grid.decide(north, chain[0], Kind.ACKNOWLEDGE_REVOCATION)
+        chain.append(grid.create_request(SOUTH, 280 + 10 * index, replaces=(chain or [None])[-1]))
+        chain[-1]["id_high"] = id_highs[id_index]
+        assert grid.decide(north, chain[-1])["status"] == Status.ACCEPTED
 
     rebuild_regions(grid, snapshots)
 

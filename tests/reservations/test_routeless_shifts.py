@@ -4,10 +4,13 @@ from unittest.mock import patch
 
 import pytest
 
-from cerise.protocol.codes import Kind
-from tests.reservations.exports import read_totals
+from cerise.protocol.codes import Kind, Status
+from tests.reservations.exports import read_export, read_release_times, read_totals
 from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
+from tests.reservations.support import CENTRAL_TO_SOUTH
+from tests.reservations.test_known_line_issues import mark_known_issue
+from tests.reservations.test_uncommitted_entries import check_agreement
 
 
 def rebuild_over_tombstone(is_replaced):
@@ -44,3 +47,36 @@ def test_repaired_cancellation_is_counted_once(is_sealed):
     resend_records(grid)
 
     assert count_shifts(north) == 3
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_activation_releases_and_settles_a_routeless_revocation(is_restarted):
+    grid, request = rebuild_over_tombstone(is_replaced=True)
+    north, central, _ = grid.regions
+    shift_id, cancellation_ms = request["id_low"].item(), grid.time_ms - 5000
+    expected = read_export(central.machine)[shift_id]
+    assert expected.status == Status.REVOKED
+    if is_restarted:
+        north.commit()
+        north.restore_snapshot(north.take_snapshot())
+        north.run_bulk_work()
+        north.restore_snapshot(north.take_snapshot())
+
+    resend_records(grid)
+
+    assert central.get_reserved_kw(CENTRAL_TO_SOUTH) == 0
+    assert read_export(north.machine)[shift_id] == expected
+    for region in grid.regions:
+        assert read_release_times(region.machine) == {shift_id: cancellation_ms}
+    check_agreement(grid, request)
+    assert count_shifts(north) == 3
+
+
+@mark_known_issue("the source forgets a row without a window after refusal_retention_seconds")
+def test_late_activation_settles_a_routeless_revocation():
+    grid, request = rebuild_over_tombstone(is_replaced=True)
+    grid.time_ms += 2 * 3_600_000
+
+    resend_records(grid)
+
+    assert request["id_low"].item() in read_export(grid.regions[0].machine)

@@ -355,7 +355,7 @@ def test_activation_finishes_a_cancellation_that_a_version_4_rebuild_left_withou
         resend_records(grid)
         assert north.get_status(request) == Status.CANCELLING
 
-    grid.exchange_messages()
+    resend_records(grid)
 
     response = north.submit(request, Kind.LOOKUP)
     assert response[["status", "destination"]].item() == (Status.CANCELLED, south.index)
@@ -363,9 +363,6 @@ def test_activation_finishes_a_cancellation_that_a_version_4_rebuild_left_withou
     check_agreement(grid, request)
 
 
-@pytest.mark.xfail(
-    reason="activation repairs only CANCELLING rows", raises=AssertionError, strict=True
-)
 def test_activation_restores_the_route_of_a_revocation_from_a_version_4_rebuild():
     with patch("tests.reservations.scripted.FORMAT_VERSION", 4):
         grid = ScriptedGrid()
@@ -381,7 +378,7 @@ def test_activation_restores_the_route_of_a_revocation_from_a_version_4_rebuild(
         survivor.force_recovery()
         resend_records(grid)
 
-    grid.exchange_messages()
+    resend_records(grid)
 
     response = north.submit(request, Kind.LOOKUP)
     assert response[["status", "destination"]].item() == (Status.REVOKED, SOUTH)

@@ -35,6 +35,8 @@ class Kind(IntEnum):
     FINISH_RESEND = 20
     RESEND_TOTALS = 21
     ATTEST = 22
+    # From version 5: ask the peers for the booking of a shift that has none.
+    REQUEST_BOOKING = 23
     # From a shift's source region to a participant.
     PREPARE = 32
     COMMIT = 33
@@ -57,6 +59,8 @@ class Kind(IntEnum):
     REPORT_ATTESTATION = 53
     # The owner of the sender's line attests that the load of a revoked shift has stopped.
     REQUEST_ATTESTATION = 54
+    # From version 5, after a forced recovery: a refusal that the sender has received.
+    REPORT_REFUSAL = 55
     # In either direction, after a forced recovery: the sender has nothing more to restore.
     RESEND_FINISHED = 64
     # In either direction: the request and the release state of the shift of the next message.

@@ -21,7 +21,6 @@ from cerise.reservations.kernels.inheritance import inherit_holds, put_holds_in_
 from cerise.reservations.kernels.markers import send_change_markers, send_final_markers
 from cerise.reservations.kernels.messages import apply_messages, receive_messages
 from cerise.reservations.kernels.rebuilding import (
-    broadcast_routeless_cancellations,
     resend_totals,
     revoke_undecided_shifts,
     send_unverified_endings,
@@ -84,8 +83,7 @@ def load_kernels() -> None:
     )
     for mark_victims in (planning.select_victims, planning.spare_victims):
         mark_victims(np.empty(0, VICTIM_DTYPE), np.empty(0, VICTIM_DTYPE), 0, np.empty(0, np.int64))
-    for send_endings in (broadcast_routeless_cancellations, send_unverified_endings):
-        send_endings(machine.arrays, machine.select_pending_shifts())
+    send_unverified_endings(machine.arrays, machine.select_pending_shifts())
     resend_totals(machine.arrays, 0, view_records(b"", MESSAGE_DTYPE))
 
 

@@ -24,7 +24,11 @@ from cerise.reservations.kernels.outcomes import (
     is_refusable,
     refuse_shift,
 )
-from cerise.reservations.kernels.rebuilding import resend_as_participant, resend_as_source
+from cerise.reservations.kernels.rebuilding import (
+    request_booking,
+    resend_as_participant,
+    resend_as_source,
+)
 from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
     get_end_interval,
@@ -52,6 +56,8 @@ def apply_directives(state: State, kind: int, region: int, keys: Records) -> Non
             resend_as_source(state, region, key)
         elif kind == Kind.RESEND_AS_PARTICIPANT:
             resend_as_participant(state, region, key)
+        elif kind == Kind.REQUEST_BOOKING:
+            request_booking(state, key)
         elif kind == Kind.FINISH_RESEND:
             finish_resend(state, region)
 

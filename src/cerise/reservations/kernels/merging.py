@@ -39,6 +39,7 @@ from cerise.reservations.kernels.source_times import (
     get_acceptance_offset,
     get_ending_offset,
     get_release_offset,
+    is_reported_refusal,
     unpack_window,
 )
 from cerise.reservations.kernels.table import StoreCall, call_store, find_live_row, insert_row
@@ -115,7 +116,7 @@ def is_past_retention(state: State, message: Record) -> Any:
 
 
 @compile_subroutine
-def _has_other_booking(shift: Record, message: Record) -> Any:
+def has_other_booking(shift: Record, message: Record) -> Any:
     record = view_as_outcome(message)
     is_other = unpack_window(record) != (np.int64(shift.start_interval), get_end_interval(shift))
     for hop in range(MAX_ROUTE_LENGTH):
@@ -137,7 +138,11 @@ def adopt_booking(state: State, shift: Record, peer: int, message: Record) -> bo
     has_accepted_booking = was_accepted(shift) and shift.power_kw != 0
     if state.registers[0].entry_version < CLUSTER_VERSION_5 or has_accepted_booking:
         return False
-    if not (is_refused or _has_other_booking(shift, message)):
+    record = view_as_outcome(message)
+    is_decided = record.acceptance_offset_ms != 0 or record.ending_offset_ms != 0
+    # A reported refusal had committed, so a hold with the same booking has only missed its ABORT.
+    replaces_refusal = is_refused and (is_decided or not is_reported_refusal(shift))
+    if not (replaces_refusal or has_other_booking(shift, message)):
         return False
     status = Status.PENDING.value if is_refused else shift.status + 0
     flags, ended_timestamp = shift.flags & REVOKING_FLAGS, shift.ended_timestamp
@@ -146,7 +151,7 @@ def adopt_booking(state: State, shift: Record, peer: int, message: Record) -> bo
     shift.decided_timestamp, shift.ended_timestamp = 0, ended_timestamp
     shift.awaited_mask = shift.counts_for_site = 0
     if is_refused:
-        shift.reason = Reason.NONE.value
+        shift.reason, shift.ending_offset_ms = Reason.NONE.value, 0
         set_limiting_line(shift, NO_DIRECTION, 0, 0)
     set_status(state, shift, status, flags)
     return True

@@ -47,6 +47,7 @@ from cerise.reservations.kernels.outcomes import (
 )
 from cerise.reservations.kernels.prefetching import prefetch_lookups
 from cerise.reservations.kernels.rebuilding import (
+    apply_refusal_report,
     apply_replaced,
     apply_report,
     checks_peers,
@@ -114,6 +115,8 @@ def apply_messages(state: State, peer: int, messages: Records) -> None:
         elif message.kind == Kind.REPORT or message.kind == Kind.REPORT_RELEASE:
             apply_report(state, peer, message)
             restore_pair(state, message, state.registers[0].region)
+        elif message.kind == Kind.REPORT_REFUSAL:
+            apply_refusal_report(state, peer, message)
         elif message.kind == Kind.REPLACED:
             apply_replaced(state, peer, message)
         elif (

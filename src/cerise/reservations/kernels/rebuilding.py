@@ -26,7 +26,7 @@ from cerise.reservations.kernels.effects import (
     view_as_outcome,
 )
 from cerise.reservations.kernels.layout import Key, State
-from cerise.reservations.kernels.ledger import set_status
+from cerise.reservations.kernels.ledger import set_booking, set_status
 from cerise.reservations.kernels.markers import get_restoring_mask
 from cerise.reservations.kernels.memory import (
     Record,
@@ -38,11 +38,17 @@ from cerise.reservations.kernels.memory import (
 from cerise.reservations.kernels.merging import (
     Outcome,
     adopt_booking,
+    has_other_booking,
     insert_lost_shift,
     merge_outcome,
     read_outcome,
 )
-from cerise.reservations.kernels.outcomes import await_participants, count_release, revoke_shift
+from cerise.reservations.kernels.outcomes import (
+    await_participants,
+    count_release,
+    refuse_shift,
+    revoke_shift,
+)
 from cerise.reservations.kernels.releases import tracks_releases
 from cerise.reservations.kernels.replacement import load_base
 from cerise.reservations.kernels.shifts import (
@@ -59,6 +65,7 @@ from cerise.reservations.kernels.shifts import (
 from cerise.reservations.kernels.source_times import (
     get_acceptance_offset,
     get_ending_offset,
+    get_release_offset,
     get_replacement_offset,
 )
 from cerise.reservations.kernels.table import StoreCall, call_store, find_live_row, load_row
@@ -90,20 +97,22 @@ def send_unverified_endings(state: State, rows: Records) -> None:
             repeat_to_participants(state, shift)
 
 
-@compile_loop_kernel
-def broadcast_routeless_cancellations(state: State, keys: Records) -> None:
-    """Have the peers release and report each CANCELLING shift of `keys` that has no booking.
+@compile_cold_subroutine
+def request_booking(state: State, key: Record) -> None:
+    """Have the peers release and report a shift that its site cancelled, if it has no booking.
 
-    A rebuild before cluster version 5 adds a reported acceptance to a tombstone, but no route.
+    A rebuild before cluster version 5 adds a reported outcome to a tombstone, but no route.
     """
-    for key in keys:
-        shift = state.table.rows[find_live_row(state.table, key, key.source)]
-        if shift.power_kw == 0:
-            shift_key = Key(shift.id_high, shift.id_low, shift.site_key)
-            _broadcast_ending(state, shift_key, Reason.NONE.value, get_ending_offset(shift))
-            if get_id_time_ms(shift) // INTERVAL_MS < state.registers[0].retention_floor_interval:
-                # The peers may have forgotten it.
-                set_status(state, shift, Status.CANCELLED.value, 0)
+    row_index = load_row(state, key, state.registers[0].region)
+    if row_index < 0 or state.table.rows[row_index].power_kw != 0:
+        return
+    shift = state.table.rows[row_index]
+    shift_key = Key(shift.id_high, shift.id_low, shift.site_key)
+    _broadcast_ending(state, shift_key, Reason.NONE.value, get_release_offset(shift))
+    is_old = get_id_time_ms(shift) // INTERVAL_MS < state.registers[0].retention_floor_interval
+    if is_old and shift.status == Status.CANCELLING:
+        # The peers may have forgotten it.
+        set_status(state, shift, Status.CANCELLED.value, 0)
 
 
 @compile_subroutine
@@ -133,8 +142,12 @@ def resend_as_source(state: State, participant: int, key: Record) -> None:
     if row_index < 0:
         return
     shift = state.table.rows[row_index]
+    hop = find_hop(state.routing.importers, shift.route, participant)
+    is_resent = hop >= 0 and shift.status != Status.REFUSED
+    if not is_resent and state.registers[0].entry_version >= CLUSTER_VERSION_5:
+        # The leader names the base of a replacement without reading its row.
+        return
     if is_inherited(shift):
-        hop = find_hop(state.routing.importers, shift.route, participant)
         if shift.missing_vote_mask >> hop & 1:
             # The vote is lost with the stream. `repeat_lost_vote` answers this prepare.
             reason = Reason.REGION_RECOVERED.value
@@ -171,6 +184,42 @@ def resend_as_participant(state: State, source: int, key: Record) -> None:
         if shift.flags == CURTAILING_FLAG:
             # The REVOKE message may be lost, so the shift must be selected again.
             set_status(state, shift, shift.status, 0)
+    elif row_index >= 0 and state.registers[0].entry_version >= CLUSTER_VERSION_5:
+        _report_refusal(state, source, state.table.rows[row_index])
+
+
+@compile_cold_subroutine
+def _report_refusal(state: State, source: int, shift: Record) -> None:
+    """Report the REFUSED `shift`, with the time at which its ABORT arrived as the ending."""
+    # A row with an ending was revoked, and aborted only because its source had forgotten it.
+    if shift.ended_timestamp == 0:
+        shift.ended_timestamp = shift.decided_timestamp
+        send_shift(state, source, shift, Kind.REPORT_REFUSAL.value)
+        shift.ended_timestamp = 0
+
+
+@compile_cold_subroutine
+def apply_refusal_report(state: State, participant: int, report: Record) -> None:
+    """Restore a refusal, unless the ID has another decision or another booking."""
+    registers = state.registers[0]
+    is_rebuilding = registers.rebuilding_mask >> participant & 1 != 0
+    if not is_rebuilding or registers.entry_version < CLUSTER_VERSION_5:
+        return
+    row_index = load_row(state, report, registers.region)
+    if row_index >= 0:
+        shift = state.table.rows[row_index]
+        if not is_in_doubt(shift) or has_other_booking(shift, report):
+            return
+        refuse_shift(state, shift, report.reason + 0)
+    elif get_id_time_ms(report) >= registers.refusal_floor_ms:
+        # No ABORT is sent, because a region of this route may hold another booking of the ID.
+        shift = state.table.rows[insert_lost_shift(state, participant, report, registers.region)]
+        shift.reason = report.reason
+        requested_kw = shift.requested_power_kw or shift.power_kw
+        set_booking(state, shift, Status.REFUSED.value, 0, requested_kw + 0)
+    else:
+        return
+    shift.ending_offset_ms = view_as_outcome(report).ending_offset_ms
 
 
 @compile_cold_subroutine

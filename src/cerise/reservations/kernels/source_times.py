@@ -65,6 +65,16 @@ def get_ending_offset(shift: Record) -> Any:
 
 
 @compile_subroutine
+def is_reported_refusal(shift: Record) -> Any:
+    """Return whether a rebuild has restored this refusal, with its time in `ending_offset_ms`."""
+    return (
+        shift.status == Status.REFUSED
+        and shift.ended_timestamp == 0
+        and shift.ending_offset_ms != 0
+    )
+
+
+@compile_subroutine
 def get_release_offset(shift: Record) -> Any:
     """Return the offset at which the shift released its last line, or NO_RELEASE_OFFSET."""
     if has_release_offset(shift):
@@ -122,6 +132,8 @@ def move_times_to_timestamps(rows: Records) -> None:
     """Put the source's times into the timestamps of copied `rows`, which then are no cursors."""
     for row in rows:
         acceptance_offset, ending_offset = get_acceptance_offset(row), get_ending_offset(row)
+        if is_reported_refusal(row):
+            acceptance_offset = np.int64(row.ending_offset_ms)
         if acceptance_offset != 0:
             row.decided_timestamp = _replace_timestamp_time(
                 row, row.decided_timestamp, acceptance_offset

@@ -10,14 +10,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from cerise.config.cluster_version import CLUSTER_VERSION_5
-from cerise.protocol.codes import Kind
+from cerise.protocol.codes import Kind, Status
 from cerise.protocol.records import (
     Records,
     copy_prefixes,
     view_bytes,
 )
 from cerise.reservations.host import ReplicaHost
-from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK, Selection
+from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
 from cerise.reservations.leader.curtailment import create_victim_scan
 from cerise.reservations.records import (
     KEY_DTYPE,
@@ -42,6 +42,18 @@ def create_directives(
     ]
 
 
+def _list_resent_keys(rows: Records) -> Records:
+    """Return the keys of `rows`. A base with a later ID is repeated before its replacement."""
+    has_later_base = (rows["replaced_id_high"] > rows["id_high"]) | (
+        (rows["replaced_id_high"] == rows["id_high"]) & (rows["replaced_id_low"] > rows["id_low"])
+    )
+    indexes = np.flatnonzero(has_later_base)
+    keys = copy_prefixes(rows.repeat(1 + has_later_base), KEY_DTYPE)
+    for name in ("id_high", "id_low"):
+        keys[name][indexes + np.arange(len(indexes))] = rows[f"replaced_{name}"][indexes]
+    return keys
+
+
 def _plan_curtailment(scans: list[Callable[[], Records]]) -> list[Directive]:
     directives = []
     for scan in scans:
@@ -64,6 +76,8 @@ class BulkWork:
         # By peer, the stream's epochs and where its resend continues: at the key of a shift, then
         # at the interval of a total, or nowhere once it is complete.
         self._resend_positions: dict[int, tuple[tuple[int, int], Key | int | None]] = {}
+        # Where the scan for shifts without a booking continues, or None once it is complete.
+        self._routeless_scan_key: Key | None = MIN_KEY
 
     def take_directive(self, now: float) -> Directive | None:
         """Return this tick's directive, if there is one."""
@@ -74,6 +88,8 @@ class BulkWork:
         if not self._is_scanning and not self._start_resend() and now >= self._next_scan_seconds:
             self._next_scan_seconds = now + _RESCAN_SECONDS
             self._start_curtailment()
+            if not self._is_scanning:
+                self._start_routeless_scan()
         return None
 
     def _start_scan(self, scan: Callable[[], list[Directive]]) -> None:
@@ -95,6 +111,25 @@ class BulkWork:
                 scans.append(scan)
         if scans:
             self._start_scan(lambda: _plan_curtailment(scans))
+
+    def _start_routeless_scan(self) -> None:
+        """Scan the next page for endings that a rebuild before version 5 left without a booking."""
+        machine, start_key = self._machine, self._routeless_scan_key
+        has_recovered = machine.streams.get_own_epoch() > 0
+        if start_key is None or machine.log_version < CLUSTER_VERSION_5 or not has_recovered:
+            return
+        status_mask, region = 1 << Status.CANCELLING | 1 << Status.REVOKED, machine.region
+        view = machine.store.create_view(
+            machine.select_retained()._replace(
+                source=region, status_mask=status_mask, end_interval=1
+            )
+        )
+
+        def scan() -> list[Directive]:
+            rows, self._routeless_scan_key = view.read_page(start_key)
+            return create_directives(Kind.REQUEST_BOOKING, region, rows)
+
+        self._start_scan(scan)
 
     def _start_resend(self) -> bool:
         """Scan the next page for a peer that awaits this region's records, if one does."""
@@ -120,8 +155,11 @@ class BulkWork:
 
     def _resend_page(self, peer: int, epochs: tuple[int, int], start_key: Key) -> None:
         machine = self._machine
+        is_version_5 = machine.log_version >= CLUSTER_VERSION_5
+        # Only a region that has had a forced recovery can lack its own refusals.
+        status_mask = ANY if is_version_5 and epochs[0] > 0 else ~REFUSED_MASK
         view = machine.store.create_view(
-            machine.select_retained()._replace(status_mask=~REFUSED_MASK)
+            machine.select_retained()._replace(status_mask=status_mask)
         )
         region = machine.region
         directions = [
@@ -131,13 +169,14 @@ class BulkWork:
         def scan() -> list[Directive]:
             rows, next_key = view.read_page(start_key)
             self._resend_positions[peer] = (epochs, next_key or 0)
-            own_rows = rows[
-                (rows["source"] == region) & np.isin(rows["route"], directions).any(axis=1)
-            ]
-            directives = create_directives(Kind.RESEND_AS_SOURCE, peer, own_rows, epochs)
-            directives += create_directives(
-                Kind.RESEND_AS_PARTICIPANT, peer, rows[rows["source"] == peer], epochs
-            )
+            is_own = (rows["source"] == region) & (rows["status"] != Status.REFUSED)
+            directives = []
+            for kind, is_resent in (
+                (Kind.RESEND_AS_SOURCE, is_own & np.isin(rows["route"], directions).any(axis=1)),
+                (Kind.RESEND_AS_PARTICIPANT, rows["source"] == peer),
+            ):
+                keys = _list_resent_keys(rows[is_resent]) if is_version_5 else rows[is_resent]
+                directives += create_directives(kind, peer, keys, epochs)
             return [replace(directive, page_key=start_key) for directive in directives]
 
         self._start_scan(scan)

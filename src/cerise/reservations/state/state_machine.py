@@ -43,7 +43,6 @@ from cerise.reservations.kernels.layout import (
 from cerise.reservations.kernels.markers import send_change_markers, send_final_markers
 from cerise.reservations.kernels.messages import apply_messages, receive_messages
 from cerise.reservations.kernels.rebuilding import (
-    broadcast_routeless_cancellations,
     resend_totals,
     revoke_undecided_shifts,
     send_unverified_endings,
@@ -256,7 +255,7 @@ class StateMachine:
         has_new_epoch = batch.epoch > self.streams.epochs[self.region]
         is_rebuilding = has_new_epoch or self.get_register("rebuilding_mask") != 0
         is_restoring = is_rebuilding or self.get_register("added_mask") != 0
-        if is_restoring or starts_version_5:
+        if is_restoring:
             # The end of the rebuild revokes undecided shifts, those of this batch included.
             operation_count += operation_count + min(
                 self.get_register("open_count"), len(self.store.live_rows)
@@ -267,8 +266,6 @@ class StateMachine:
             self._start_rebuilding(batch.epoch, previous_interval)
         if starts_version_5:
             self._set_register("unverified_timestamp", previous_timestamp if has_new_epoch else 0)
-            rows = sort_current_rows(self._select_own_shifts(1 << Status.CANCELLING))
-            broadcast_routeless_cancellations(self.arrays, rows)
         if batch.is_rolled_back:
             self.streams.halt_all_streams()
         self._set_register("unreachable_mask", batch.unreachable_mask)

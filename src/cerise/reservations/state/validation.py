@@ -29,7 +29,14 @@ MAX_ACKNOWLEDGEMENT_COUNT = 2000
 MAX_ATTESTATION_COUNT = 10_000
 _MAX_CHUNK_BYTE_COUNT = 2**13 * MESSAGE_DTYPE.itemsize
 _MAX_INTERVAL = 2**32 - 1
-_RESTORING_KINDS = (Kind.RELEASE, Kind.RESTORE, Kind.REPORT, Kind.REPORT_RELEASE, Kind.TOTAL)
+_RESTORING_KINDS = (
+    Kind.RELEASE,
+    Kind.RESTORE,
+    Kind.REPORT,
+    Kind.REPORT_RELEASE,
+    Kind.REPORT_REFUSAL,
+    Kind.TOTAL,
+)
 
 
 def check_stream_frame(frame: StreamFrame, peer: int, machine: StateMachine) -> None:
