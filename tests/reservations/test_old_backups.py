@@ -11,8 +11,9 @@ from cerise.reservations.queries.jobs import create_job
 from tests.reservations.exports import read_totals
 from tests.reservations.recovery import force_recovery, recover_without_loss, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
-from tests.reservations.support import CENTRAL_TO_SOUTH, NORTH, create_change
+from tests.reservations.support import CENTRAL_TO_SOUTH, NORTH, NORTH_TO_CENTRAL, create_change
 from tests.reservations.test_attestation import ENERGY_FIELDS, attest_line
+from tests.reservations.test_known_line_issues import mark_known_issue
 from tests.reservations.test_settlement import count_rows
 
 
@@ -136,3 +137,33 @@ def test_totals_of_a_recovered_source_mark_no_shift_of_a_participant_as_deleted(
         assert count_rows(central, direction=CENTRAL_TO_SOUTH) == 1
         assert count_rows(central, ReadEvents, cursor=1, direction=CENTRAL_TO_SOUTH) == 1
         central.restore_snapshot(central.take_snapshot())
+
+
+@mark_known_issue("every region with a record of the acceptance has forgotten it")
+def test_forgotten_shift_that_is_undecided_in_the_backup_is_not_revoked(grid):
+    north, _, south = grid.regions
+    request = grid.create_request(south.index, 5000)
+    north.submit(request)
+    backup = north.take_snapshot()
+    grid.exchange_messages()
+    advance_past_retention(grid)
+
+    force_recovery(north, backup)
+    resend_records(grid)
+
+    assert north.get_status(request) != Status.REVOKED
+
+
+@mark_known_issue("a participant cannot tell a dropped revocation from a repeated one")
+def test_participant_exports_a_dropped_revocation_of_a_forgotten_shift(grid):
+    north, central, south = grid.regions
+    request = grid.book_shift(north, south, 300_000)
+    north.commit(changes=[create_change(SetLimit, NORTH_TO_CENTRAL, limit_kw=0, curtail=True)])
+    north.run_bulk_work()
+    advance_past_retention(grid)
+
+    recover_without_loss(grid, north)
+    grid.decide(north, request, Kind.ACKNOWLEDGE_REVOCATION)
+
+    (_, status, *_), _ = read_line_export(central)
+    assert status == Status.REVOKED
