@@ -6,4 +6,4 @@
 - **Fix.** The attempt is undone, so one rule remains. Keeping it would have needed a pending state for confirmations, which was not built.
 - **Cost.** KR10 is open again.
 - **Test.** `tests/reservations/test_lost_increases.py`
-- **Open, for lack of time.** As before the attempt, `line confirm` prints `applied` while a revoked shift above the limit is unacknowledged, because `OwnedLines.find_excess` ignores confirmations (`::test_confirmation_is_pending_while_a_revoked_shift_exceeds_the_limit`, an expected failure).
+- **Follow-up.** [The status of a confirmation](bug-confirmation-reads-applied.md) was fixed separately.

@@ -13,7 +13,6 @@ from tests.reservations.recovery import (
 )
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, NORTH, create_change
-from tests.reservations.test_known_line_issues import mark_known_issue
 
 
 def test_changes_of_an_unconfirmed_direction_revoke_only_the_previewed_shifts():
@@ -48,7 +47,6 @@ def test_changes_of_an_unconfirmed_direction_revoke_only_the_previewed_shifts():
     assert list_revoked_ids() - revoked_ids == previewed_ids
 
 
-@mark_known_issue("the status of a confirmation ignores the excess of the confirmed limits")
 def test_confirmation_is_pending_while_a_revoked_shift_exceeds_the_limit():
     grid = ScriptedGrid()
     _, central, south = grid.regions
@@ -63,6 +61,9 @@ def test_confirmation_is_pending_while_a_revoked_shift_exceeds_the_limit():
     change = create_change(ConfirmLimits, recovery_epoch=lines.get_recovery_epoch())
     result = lines.evaluate_change(change, central.machine.get_register("timestamp"))
     assert result.status == "pending"
+    central.commit(changes=[change])
+    assert not lines.is_unconfirmed(CENTRAL_TO_SOUTH)
+    assert lines.list_pending_change_ids(CENTRAL_TO_SOUTH) == {change.change_id}
 
 
 @pytest.mark.parametrize("source", [NORTH, CENTRAL])

@@ -201,12 +201,12 @@ class OwnedLines:
         return start, is_relevant * (cells["booked_kw"] + cells["held_kw"]), cells["limit_kw"]
 
     def find_excess(self, record: ChangeRecord) -> tuple[Excess, ...]:
-        """Return the coming intervals in which reservations exceed the limit that `record` sets."""
+        """Return the coming intervals in which reservations exceed the limits of `record`."""
         change = record.change
-        if not isinstance(change, SetLimit):
+        if not isinstance(change, SetLimit | ConfirmLimits):
             return ()
         start, reserved_kw, limit_kw = self._read_loads(change.direction, *_get_range(record))
-        is_over = reserved_kw > change.limit_kw
+        is_over = reserved_kw > (change.limit_kw if isinstance(change, SetLimit) else limit_kw)
         if change.change_id in self.records:
             # A later change may have raised the limit again.
             is_over &= reserved_kw > limit_kw
@@ -214,15 +214,17 @@ class OwnedLines:
         return tuple(Excess(start + offset, int(reserved_kw[offset])) for offset in offsets)
 
     def list_pending_change_ids(self, direction: int) -> set[str]:
-        """Return the IDs of the changes whose limit is the latest of an overbooked interval."""
+        """Return the IDs of the changes that set or confirm an overbooked interval's limit."""
         first, reserved_kw, limit_kw = self._read_loads(direction, 0, _UNBOUNDED_INTERVAL)
         is_over = reserved_kw > limit_kw
         change_ids = set()
         for record in reversed(self.records.values()) if is_over.any() else ():
-            if isinstance(record.change, SetLimit) and record.change.direction == direction:
+            change = record.change
+            if isinstance(change, SetLimit | ConfirmLimits) and change.direction == direction:
                 start, end = (max(interval - first, 0) for interval in _get_range(record))
                 if is_over[start:end].any():
-                    change_ids.add(record.change.change_id)
+                    change_ids.add(change.change_id)
+                if isinstance(change, SetLimit):
                     is_over[start:end] = False
         return change_ids
 
@@ -249,8 +251,8 @@ class OwnedLines:
         excess = self.find_excess(record or ChangeRecord(change, timestamp))
         if not excess:
             return ChangeResult("applied")
-        may_curtail = record is not None or (isinstance(change, SetLimit) and change.curtail)
-        return ChangeResult("pending" if may_curtail else "refused", excess)
+        is_refused = record is None and isinstance(change, SetLimit) and not change.curtail
+        return ChangeResult("refused" if is_refused else "pending", excess)
 
     def apply_change(self, change: LineChange, timestamp: int) -> ChangeResult:
         result = self.evaluate_change(change, timestamp)
