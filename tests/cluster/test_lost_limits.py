@@ -154,9 +154,6 @@ def test_commands_name_an_unfinished_rebuild_as_the_cause(tmp_path: Path) -> Non
             assert "rebuilding its bookings" in run_cerise(*command, *options, exit_code=4).stderr
 
 
-@pytest.mark.xfail(
-    reason="an incomplete list is withheld whole", raises=pytest.fail.Exception, strict=True
-)
 def test_stalled_rebuild_lists_the_known_revocations(tmp_path: Path) -> None:
     names = [f"north-replica-{index}" for index in range(3)]
     with run_cluster(tmp_path / "grid", TOPOLOGY) as cluster:
@@ -178,8 +175,15 @@ def test_stalled_rebuild_lists_the_known_revocations(tmp_path: Path) -> None:
         path = f"/v1/shifts/{shift.id}"
         wait_until(lambda: call_api(cluster, token, "GET", path)[1].get("status") == "revoked")
 
-        if not call_api(cluster, token, "GET", "/v1/revocations")[1].get("shifts"):
-            pytest.fail(f"the list omits the revoked shift {shift.id}")
+        # The leader sends its set at a tick, which can follow the response to the lookup.
+        def fetch_first_page():
+            status, page = call_api(cluster, token, "GET", "/v1/revocations")
+            return status == 200 and page
+
+        page = wait_until(fetch_first_page)
+        assert [each["id"] for each in page["shifts"]] == [shift.id]
+        path = f"/v1/revocations?cursor={page['next_cursor']}"
+        assert call_api(cluster, token, "GET", path)[0] == 503
 
 
 @pytest.mark.parametrize("keeps_gateways", [True, False])

@@ -5,6 +5,8 @@ import random
 import numpy as np
 import pytest
 
+from cerise.errors import UnavailableError
+from cerise.gateway.http.revocations import read_revocations
 from cerise.gateway.revocations import RevocationRegistry, Subscription
 from cerise.protocol.codes import Flag
 from cerise.protocol.records import RESPONSE_DTYPE
@@ -86,3 +88,32 @@ def test_sites_many_connections_delay_no_other_site():
     registry.handle_tick()
 
     assert other.list_ids() == [2]
+
+
+@pytest.mark.parametrize("count", [1, 5000])
+def test_scan_of_a_rebuilding_region_ends_only_with_the_complete_set(count):
+    registry, ids, cursor = RevocationRegistry(lambda: None), set(), b""
+
+    def read_next_page():
+        records, next_cursor = read_revocations(registry, 1, cursor)
+        ids.update(np.frombuffer(records, RESPONSE_DTYPE)["id_low"].tolist())
+        return next_cursor
+
+    registry.apply_revocations(create_records([1]))
+    with pytest.raises(UnavailableError, match="being loaded"):
+        read_next_page()
+    registry.clear_revocations(is_rebuilding=True)
+    with pytest.raises(UnavailableError, match="rebuilding"):
+        read_next_page()
+    registry.apply_revocations(create_records(range(1, count + 1)))
+    while len(ids) < count:
+        assert (cursor := read_next_page())
+    with pytest.raises(UnavailableError, match="rebuilding"):
+        read_next_page()
+
+    registry.clear_revocations()
+    registry.apply_revocations(create_records(range(count + 1)))
+    registry.apply_revocations(b"")
+    while cursor:
+        cursor = read_next_page()
+    assert ids == set(range(count + 1))

@@ -14,7 +14,12 @@ from cerise.gateway.region_clock import RegionClock
 from cerise.gateway.revocations import RevocationRegistry
 from cerise.identity.tls import get_node_identity
 from cerise.protocol.control import ControlCall, GetStatus, ReplicaStatus
-from cerise.protocol.replica_wire import CONTROL_CALL_METHOD, FrameKind, Leadership
+from cerise.protocol.replica_wire import (
+    CONTROL_CALL_METHOD,
+    REBUILDING_PAYLOAD,
+    FrameKind,
+    Leadership,
+)
 from cerise.runtime.context import NodeContext
 from cerise.transport import Connection, Link, Router
 
@@ -158,6 +163,7 @@ class ReplicaGroup:
         if term >= self._leader_term or self._leader is None:
             if is_first:
                 self._revocation_source, self._revocations.is_complete = connection, False
+                self._revocations.is_rebuilding = False
             elif connection is not self._revocation_source:
                 connection.close("its revocations were ignored; reconnecting for all of them")
                 return
@@ -175,7 +181,7 @@ class ReplicaGroup:
         if kind == FrameKind.REVOCATIONS:
             self._revocations.apply_revocations(payload)
         else:
-            self._revocations.clear_revocations()
+            self._revocations.clear_revocations(is_rebuilding=payload == REBUILDING_PAYLOAD)
 
     def _handle_close(self, connection: Connection) -> None:
         self._announced_terms.pop(connection, None)

@@ -88,6 +88,8 @@ class RevocationRegistry:
         self.revocation_count = 0
         # False until the leader has sent its whole set.
         self.is_complete = False
+        # True if the set stays incomplete until the region's rebuild ends.
+        self.is_rebuilding = False
         self._request_tick = request_tick
         self._records_by_site: dict[int, _SiteRecords] = {}
         self._discarded_sites: list[_SiteRecords] = []
@@ -122,10 +124,11 @@ class RevocationRegistry:
         if not subscriptions:
             del self._subscriptions_by_site[subscription.site_key]
 
-    def clear_revocations(self) -> None:
+    def clear_revocations(self, *, is_rebuilding: bool = False) -> None:
         """Forget everything, before a leader sends its whole set."""
         self._discarded_sites += self._records_by_site.values()
         self._records_by_site, self.revocation_count, self.is_complete = {}, 0, False
+        self.is_rebuilding = is_rebuilding
         self._request_tick()
 
     def apply_revocations(self, payload: bytes) -> None:

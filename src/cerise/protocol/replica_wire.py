@@ -14,6 +14,8 @@ MAX_REQUESTS_PER_FRAME = 16_384
 CONTINUES_BATCH_MASK = 1
 # The transport call that carries a `control.ControlCall` and its result, in MessagePack.
 CONTROL_CALL_METHOD = 48
+# The payload of a RESET_REVOCATIONS frame during a rebuild. Release 0.3.0 ignores and omits it.
+REBUILDING_PAYLOAD = b"\x01"
 
 
 class FrameKind(IntEnum):

@@ -235,6 +235,8 @@ class Gateway:
                 for request in self.unanswered.values():
                     self._send_request(request)
             return
+        if kind == FrameKind.RESET_REVOCATIONS:
+            return
         for response in np.frombuffer(payload, RESPONSE_DTYPE):
             self._deliver_response(response)
             if response["flags"] & Flag.UNACKNOWLEDGED and self._grid.acknowledges_revocations:

@@ -9,10 +9,10 @@ from cerise.errors import UnavailableError
 from cerise.gateway.authorization import get_site_key
 from cerise.gateway.http.endpoints import ApiRequest, Endpoint
 from cerise.gateway.http.shifts import MAX_BATCH_SIZE, PageQuery, ShiftList
-from cerise.gateway.revocations import Subscription
+from cerise.gateway.revocations import RevocationRegistry, Subscription
 from cerise.gateway.services import GatewayServices
 from cerise.identity.principal import Principal
-from cerise.protocol.shifts import Shift
+from cerise.protocol.wire import RESPONSE_RECORD
 from cerise.transport.http.messages import (
     KEEPALIVE_EVENT,
     Response,
@@ -21,6 +21,34 @@ from cerise.transport.http.messages import (
 )
 
 _KEEPALIVE_SECONDS = 5.0
+# Precedes the position in the cursor of a scan of an incomplete set. Alone, it is that scan's end.
+_INCOMPLETE_PREFIX = b"\x00"
+
+
+def read_revocations(
+    registry: RevocationRegistry, site_key: int, cursor: bytes
+) -> tuple[bytes, bytes]:
+    """Return a page of RESPONSE_RECORDs and the next cursor, which is empty after the last page.
+
+    A scan that has read an incomplete set cannot end. It restarts once the set is complete.
+    """
+    if not (registry.is_complete or registry.is_rebuilding):
+        raise UnavailableError("the revocations are being loaded from the leader; retry later")
+    position: bytes | None = cursor
+    # A position is a shift ID, so only the prefix makes the length odd.
+    if len(cursor) % 2 == 1:
+        position = b"" if registry.is_complete else cursor.removeprefix(_INCOMPLETE_PREFIX) or None
+    records = b""
+    while position is not None and len(records) < MAX_BATCH_SIZE * RESPONSE_RECORD.size:
+        page, position = registry.read_page(site_key, position)
+        records += page
+    if registry.is_complete:
+        return records, position or b""
+    if not records:
+        raise UnavailableError(
+            "the region is rebuilding its bookings, and may restore more revocations; retry later"
+        )
+    return records, _INCOMPLETE_PREFIX + (position or b"")
 
 
 class RevocationEndpoints:
@@ -41,14 +69,10 @@ class RevocationEndpoints:
         """List the site's revoked shifts that it has not acknowledged."""
         services = self._services
         site_key = get_site_key(request.principal)
-        cursor: bytes | None = bytes.fromhex(request.parse_query(PageQuery).cursor)
+        cursor = bytes.fromhex(request.parse_query(PageQuery).cursor)
         self._require_leader()
-        if not services.revocations.is_complete:
-            raise UnavailableError("the revocations are being loaded from the leader; retry later")
-        shifts: list[Shift] = []
-        while cursor is not None and len(shifts) < MAX_BATCH_SIZE:
-            records, cursor = services.revocations.read_page(site_key, cursor)
-            shifts += services.codec.decode_responses(records)
+        records, cursor = read_revocations(services.revocations, site_key, cursor)
+        shifts = services.codec.decode_responses(records)
         return Response(msgspec.json.encode(ShiftList(shifts, cursor.hex() if cursor else None)))
 
     async def stream_revocations(self, request: ApiRequest) -> StreamingResponse:

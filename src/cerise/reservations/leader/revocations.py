@@ -5,7 +5,7 @@ import numpy as np
 from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.protocol.codes import Flag, Reason, Status
 from cerise.protocol.records import RESPONSE_DTYPE, Records, view_bytes
-from cerise.protocol.replica_wire import FrameKind
+from cerise.protocol.replica_wire import REBUILDING_PAYLOAD, FrameKind
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels.clock import compute_first_unfinished_interval
 from cerise.reservations.kernels.residency import refresh_rows
@@ -80,7 +80,7 @@ class Revocations:
         self._expiry: _Scan | None = None
         self._checked_interval = -1
         self._is_rebuilding = machine.get_register("rebuilding_mask") != 0
-        self._is_complete = True
+        self._is_complete, self._reset_payload = True, b""
 
     def track_rebuild(self) -> None:
         """Call after each entry. The end of a rebuild sends the revocations that it withheld."""
@@ -101,14 +101,15 @@ class Revocations:
     def send_next_rows(self, *, is_rolled_back: bool) -> None:
         """Call once a tick. A set that may lack lost revocations gets no final empty frame."""
         is_complete = not (is_rolled_back or self._is_rebuilding)
-        if is_complete != self._is_complete:
-            self._is_complete = is_complete
+        reset_payload = REBUILDING_PAYLOAD if self._is_rebuilding and not is_rolled_back else b""
+        if (is_complete, reset_payload) != (self._is_complete, self._reset_payload):
+            self._is_complete, self._reset_payload = is_complete, reset_payload
             self._synchronize_all_gateways()
         if self._waiting_gateway_indexes and not self._replay_gateway_indexes:
             self._replay_gateway_indexes = self._waiting_gateway_indexes
             self._waiting_gateway_indexes = set()
             self._replay = _Scan(self._machine, self._host, Selection())
-            self._send_frame(FrameKind.RESET_REVOCATIONS, b"")
+            self._send_frame(FrameKind.RESET_REVOCATIONS, reset_payload)
         if self._replay is None:
             return
         rows = self._replay.take_rows()
