@@ -31,6 +31,10 @@ from tests.reservations.support import (
 LINE = ShiftFilter(direction=CENTRAL_TO_SOUTH)
 
 
+def encode_old_frame(frame):
+    return encode_stream_frame(replace(frame, progress=None))
+
+
 def isolate_replicas(grid, region):
     grid.simulation.network.isolate(grid.groups[region].node_names)
 
@@ -38,9 +42,6 @@ def isolate_replicas(grid, region):
 @pytest.mark.parametrize("is_release_0_3", [False, True])
 @pytest.mark.parametrize("kind", [Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION])
 def test_transit_export_fails_until_it_has_the_ending(kind, is_release_0_3, monkeypatch):
-    def encode_old_frame(frame):
-        return encode_stream_frame(replace(frame, progress=None))
-
     if is_release_0_3:
         monkeypatch.setattr(peer_channel, "encode_stream_frame", encode_old_frame)
     grid, shift = create_booked_grid()
@@ -60,6 +61,26 @@ def test_transit_export_fails_until_it_has_the_ending(kind, is_release_0_3, monk
     grid.simulation.run_for(1)
     own_totals = call_leader(grid, ReadTotals(), region=NORTH).totals
     assert call_leader(grid, ReadTotals(filter=LINE)).totals == own_totals != []
+
+
+UNREPORTED_BACKLOG = pytest.mark.xfail(
+    reason="a frame of release 0.3.0 omits the end of the outbox",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize("is_release_0_3", [False, pytest.param(True, marks=UNREPORTED_BACKLOG)])
+def test_transit_export_fails_while_the_source_has_a_backlog(is_release_0_3, monkeypatch):
+    if is_release_0_3:
+        monkeypatch.setattr(peer_channel, "encode_stream_frame", encode_old_frame)
+    grid, shift = create_booked_grid()
+    # The source sends only heartbeats, as it does while it reads its outbox from a file.
+    monkeypatch.setattr(grid.get_machine(NORTH).streams, "load_messages", lambda *_: False)
+    grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_until(lambda: Status.CANCELLING in shift.statuses)
+
+    assert isinstance(call_leader(grid, ReadTotals(filter=LINE)), UnavailableError)
 
 
 def test_transit_export_needs_only_the_sources_of_its_shifts():
@@ -103,9 +124,15 @@ def test_lines_are_listed_only_after_the_rebuild():
     assert call_leader(grid, call, region=NORTH).directions[0].booked_kw == [300]
 
 
+UNCHECKED_ENDING = pytest.mark.xfail(
+    reason="only cluster version 5 rejects the request", raises=AssertionError, strict=True
+)
+
+
 @pytest.mark.parametrize("kind", [Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION])
-def test_request_during_a_rebuild_adds_no_second_ending(kind):
-    grid = SimulatedGrid(0)
+@pytest.mark.parametrize("version", [pytest.param(4, marks=UNCHECKED_ENDING), 5])
+def test_request_during_a_rebuild_adds_no_second_ending(kind, version):
+    grid = SimulatedGrid(0, active_version=version)
     grid.acknowledges_revocations = False
     survivor = grid.groups[NORTH].nodes[0]
     shift = grid.request_shift(NORTH, CENTRAL, 300)
@@ -127,3 +154,49 @@ def test_request_during_a_rebuild_adds_no_second_ending(kind):
     assert set(events) == {(Status.ACCEPTED, Reason.NONE), (Status.REVOKED, Reason.CURTAILED)}
     assert Status.CANCELLING not in shift.statuses
     assert grid.get_machine(NORTH).get_register("open_count") == 0
+
+
+@pytest.mark.parametrize("version", [4, 5])
+def test_known_revocation_is_acknowledged_during_a_rebuild(version):
+    grid, shift = create_booked_grid(active_version=version)
+    call_leader(grid, create_change(SetLimit, limit_kw=0, curtail=True))
+    grid.simulation.run_for(1)
+    survivor = grid.groups[NORTH].nodes[0]
+    start_stalled_rebuild(grid, survivor, survivor.copy_disk())
+    assert grid.get_machine(NORTH).get_register("open_count") == 1
+
+    grid.history.stop_load(shift)
+    grid.submit(shift, Kind.ACKNOWLEDGE_REVOCATION)
+    grid.simulation.run_for(1)
+    assert grid.get_machine(NORTH).get_register("open_count") == 0
+
+
+@pytest.mark.parametrize("version", [4, 5])
+def test_cancelled_shift_does_not_read_cancelling_after_a_recovery(version):
+    grid = SimulatedGrid(0, active_version=version)
+    survivor = grid.groups[NORTH].nodes[0]
+    old_disk = survivor.copy_disk()
+    shift, other_shift = (grid.request_shift(NORTH, SOUTH, 300) for _ in range(2))
+    grid.simulation.run_for(0.5)
+    grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_for(0.5)
+    assert shift.last_status == Status.CANCELLED
+    start_stalled_rebuild(grid, survivor, old_disk)
+
+    def look_up_statuses():
+        statuses = set()
+        for _ in range(1000):
+            grid.submit(shift, Kind.LOOKUP)
+            grid.simulation.run_for(0.001)
+            statuses.add(shift.last_status)
+        return statuses
+
+    assert Status.CANCELLING not in look_up_statuses()
+    assert shift.last_status == Status.REJECTED
+    grid.simulation.network.heal()
+    assert look_up_statuses() == {Status.REJECTED, Status.CANCELLED}
+    isolate_replicas(grid, SOUTH)
+    for kind in (Kind.CANCEL, Kind.LOOKUP):
+        grid.submit(other_shift, kind)
+        grid.simulation.run_for(0.2)
+        assert other_shift.last_status == Status.CANCELLING

@@ -111,6 +111,22 @@ def _may_have_lost_revocation(state: State, shift: Record) -> bool:
 
 
 @compile_subroutine
+def _may_have_lost_release(state: State, shift: Record) -> bool:
+    """Return whether `shift` is CANCELLING, but a lost log may have reported it as CANCELLED."""
+    # A tombstone becomes CANCELLING only if it never committed, so it was not reported.
+    if shift.status != Status.CANCELLING or shift.power_kw == 0:
+        return False
+    losses = state.registers[0].losses
+    for index in range(len(losses)):
+        _, ceiling_ms, last_timestamp = losses[index]
+        if get_id_time_ms(shift) <= ceiling_ms and (
+            last_timestamp == 0 or np.int64(shift.ended_timestamp) <= last_timestamp
+        ):
+            return True
+    return False
+
+
+@compile_subroutine
 def _may_repeat_lost_ending(state: State, request: Record, shift: Record) -> bool:
     """Return whether `request` would end a shift whose ending a peer may still report."""
     registers = state.registers[0]
@@ -131,7 +147,8 @@ def _apply_to_known_shift(state: State, request: Record, shift: Record) -> None:
     if _may_repeat_lost_ending(state, request, shift):
         respond_without_shift(state, request, Status.REJECTED.value, Reason.REBUILDING.value, 0)
         return
-    had_waiter = has_waiter(shift)
+    may_have_lost_release = _may_have_lost_release(state, shift)
+    had_waiter = has_waiter(shift) and not may_have_lost_release
     has_ended = get_end_interval(shift) <= state.registers[0].current_interval
     reason = shift.reason
     if is_unacknowledged(shift):
@@ -156,7 +173,10 @@ def _apply_to_known_shift(state: State, request: Record, shift: Record) -> None:
         ):
             respond_with_shift(state, shift, shift, reason, REPEAT_FLAG)
         set_requester(shift, request)
-    respond_with_shift(state, request, shift, reason, 0)
+    if may_have_lost_release:
+        respond_without_shift(state, request, Status.REJECTED.value, Reason.REBUILDING.value, 0)
+    else:
+        respond_with_shift(state, request, shift, reason, 0)
 
 
 @compile_subroutine
