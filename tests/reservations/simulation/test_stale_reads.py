@@ -124,13 +124,8 @@ def test_lines_are_listed_only_after_the_rebuild():
     assert call_leader(grid, call, region=NORTH).directions[0].booked_kw == [300]
 
 
-UNCHECKED_ENDING = pytest.mark.xfail(
-    reason="only cluster version 5 rejects the request", raises=AssertionError, strict=True
-)
-
-
 @pytest.mark.parametrize("kind", [Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION])
-@pytest.mark.parametrize("version", [pytest.param(4, marks=UNCHECKED_ENDING), 5])
+@pytest.mark.parametrize("version", [4, 5])
 def test_request_during_a_rebuild_adds_no_second_ending(kind, version):
     grid = SimulatedGrid(0, active_version=version)
     grid.acknowledges_revocations = False

@@ -24,6 +24,7 @@ from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels.planning import add_route_hints
 from cerise.reservations.kernels.reference import create_reference
+from cerise.reservations.kernels.residency import refresh_rows
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.leader.cold_messages import ColdMessages
 from cerise.reservations.leader.cold_requests import ColdRequests
@@ -38,6 +39,7 @@ from cerise.reservations.leader.stored_rows import ColdDirectives, RowReader
 from cerise.reservations.leader.timeouts import Timeouts
 from cerise.reservations.queries.curtailed_sites import CurtailedSites
 from cerise.reservations.queries.scheduler import QueryScheduler
+from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.state.batch import (
     Batch,
     Chunk,
@@ -221,6 +223,10 @@ class RegionLeader:
             return
         if self.is_rolled_back():
             payload = self._reject_earlier_ids(gateway_index, payload)
+        if self._entry_version < CLUSTER_VERSION_5 and (
+            self._is_rebuild_due() or self._machine.get_register("rebuilding_mask") != 0
+        ):
+            payload = self._reject_new_endings(gateway_index, payload)
         payload, excess = self._intake.split_excess(payload, now)
         if excess:
             self._reject_requests(gateway_index, excess, Reason.OVERLOADED)
@@ -240,6 +246,27 @@ class RegionLeader:
         is_new = self._mark_later_ids(requests) & (requests["replaced_id_high"] == 0)
         self._reject_requests(gateway_index, requests[~is_new].tobytes(), Reason.REBUILDING)
         return bytes(view_bytes(requests.compress(is_new)))
+
+    def _is_rebuild_due(self) -> bool:
+        """Until its first batch, a recovered region's state does not show the recovery."""
+        return self._machine.streams.get_own_epoch() < self._raft.epoch
+
+    def _reject_new_endings(self, gateway_index: int, payload: bytes) -> bytes:
+        """Reject the requests that may end a shift whose ending was lost. Return the others.
+
+        Before cluster version 5, the state machine would apply them during a rebuild.
+        """
+        machine, requests = self._machine, view_records(payload, REQUEST_DTYPE)
+        rows = np.zeros(len(requests), ROW_DTYPE)
+        for field in ("id_high", "id_low", "site_key"):
+            rows[field] = requests[field]
+        rows["source"] = machine.region
+        refresh_rows(machine.table, rows, machine.get_register("timestamp"))
+        has_ending = np.isin(rows["status"], (Status.CANCELLED, Status.REVOKED))
+        may_end = np.isin(requests["kind"], (Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION))
+        is_rejected = may_end & ~has_ending
+        self._reject_requests(gateway_index, requests[is_rejected].tobytes(), Reason.REBUILDING)
+        return bytes(view_bytes(requests.compress(~is_rejected)))
 
     def _mark_later_ids(self, records: Records) -> NDArray[np.bool_]:
         """Return for each record whether its ID is too late for the lost log, and will be refused.
@@ -399,9 +426,8 @@ class RegionLeader:
             self._time_out_shifts(self._revocations.take_ended_rows())
             if directive := self._bulk_work.take_directive(now):
                 self._directives.append(directive)
-        # Until its first batch, a recovered region's state does not show the recovery.
-        is_rebuild_due = self._machine.streams.get_own_epoch() < self._raft.epoch
-        self._revocations.send_next_rows(is_rolled_back=is_rebuild_due or self.detect_rollback())
+        is_rolled_back = self._is_rebuild_due() or self.detect_rollback()
+        self._revocations.send_next_rows(is_rolled_back=is_rolled_back)
         self._cold_requests.handle_tick()
         self._run_tick_callbacks(is_leading=True)
         for cold_messages in self._cold_messages.values():
