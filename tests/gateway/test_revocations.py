@@ -107,7 +107,8 @@ def test_scan_of_a_rebuilding_region_ends_only_with_the_complete_set(count):
         read_next_page()
     registry.apply_revocations(create_records(range(1, count + 1)))
     while len(ids) < count:
-        assert (cursor := read_next_page())
+        cursor = read_next_page()
+        assert cursor
     with pytest.raises(UnavailableError, match="rebuilding"):
         read_next_page()
 

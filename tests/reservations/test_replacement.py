@@ -320,10 +320,12 @@ def test_reductions_and_extensions_keep_their_capacity_against_a_rival(grid, nor
     assert outcomes == {(True, Status.ACCEPTED), (False, Status.ACCEPTED), (False, Status.REFUSED)}
 
 
-@pytest.mark.parametrize("is_cancelled", [False, True])
+@pytest.mark.parametrize(("version", "sends_cancellation"), [(4, True), (5, False), (5, True)])
 def test_replacement_whose_decision_only_the_old_route_heard_is_held_until_its_site_stops(
-    is_cancelled,
+    version, sends_cancellation, monkeypatch
 ):
+    monkeypatch.setattr("tests.reservations.scripted.FORMAT_VERSION", version)
+    is_cancelled = sends_cancellation and version == 4
     grid = ScriptedGrid(limit_kw=100, lines=TRIANGLE)
     north, central, south = grid.regions
     old = grid.book_shift(north, south, 30)
@@ -336,8 +338,9 @@ def test_replacement_whose_decision_only_the_old_route_heard_is_held_until_its_s
 
     force_recovery(north, snapshot)
     resend_records(grid, excluded=[south])
-    if is_cancelled:
-        north.submit(new, Kind.CANCEL)
+    if sends_cancellation:
+        response = north.submit(new, Kind.CANCEL)
+        assert response["status"] == (Status.CANCELLING if is_cancelled else Status.REJECTED)
     resend_records(grid)
 
     expected = (Status.CANCELLED, 0) if is_cancelled else (Status.REVOKED, 30)
