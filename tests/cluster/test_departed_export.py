@@ -22,7 +22,11 @@ from tests.support.clusters import (
 
 
 def book_shift(client, request):
-    wait_until(lambda: client.request_shift(create_request(*request)).status == "accepted")
+    def request_once():
+        status = client.request_shift(create_request(*request)).status
+        return status != "refused" and status
+
+    assert wait_until(request_once) == "accepted"
 
 
 def test_export_is_unchanged_by_a_departure(tmp_path):

@@ -587,3 +587,24 @@ def test_member_can_restart_as_soon_as_a_restarted_one_is_ready(seed, is_restart
     scenario.run_for(2.0)
 
     assert first.raft.is_ready and second.raft.is_ready
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_member_that_was_fenced_during_a_pause_is_ready_only_after_its_rejoin(seed):
+    silence_seconds = EAGER_FENCING_OPTIONS.fence_before_stop_seconds
+    options = dataclasses.replace(
+        EAGER_FENCING_OPTIONS, fence_after_silence_seconds=silence_seconds
+    )
+    scenario = Scenario(seed, options=options)
+    leader, follower, paused = scenario.list_nodes_leader_first()
+    paused.pause()
+    wait_for_fence(scenario, follower, paused)
+    member, pause_time = paused.raft, paused.raft.state.now
+    paused.resume()
+
+    scenario.run_until(lambda: member.state.now > pause_time and member.is_ready)
+
+    assert not has_fence(leader, paused)
+    follower.crash()
+    scenario.run_for(2.0)
+    assert leader.raft.is_ready and member.is_ready

@@ -29,6 +29,8 @@ from cerise.raft.storage.startup import StoredState
 _MAX_UNAPPLIED_ENTRY_COUNT = 100
 # Just under one, so that every heartbeat finds a tick due, but only every fourth entry.
 _TICK_HEARTBEATS = 0.8
+# A member's silence begins at its last response, which precedes its stall.
+_FENCE_STALL_SHARE = 0.7
 
 
 class RaftMember:
@@ -68,6 +70,7 @@ class RaftMember:
         self._write: LogWrite | None = None
         self._write_start_time = self._write_seconds = 0.0
         self._write_count = 0
+        self._earliest_ready_time = 0.0
         self._storage_effects: list[StorageEffect] = []
         self._slowdown = SlowdownDetector()
         self._pacer = EntryPacer(options)
@@ -109,6 +112,8 @@ class RaftMember:
         state, leader = self.state, self.core.leader
         # Before its first commit, a restarted leader cannot know that a fence is committed.
         if leader is not None and state.commit_index < leader.first_index:
+            return False
+        if state.now < self._earliest_ready_time:
             return False
         return self.leader_slot is not None and not state.is_recovering
 
@@ -238,6 +243,10 @@ class RaftMember:
         `take_messages`, which has a leader's overdue heartbeats.
         """
         self.core.handle_local_stall(delay_seconds)
+        silence_seconds = _FENCE_STALL_SHARE * self._options.fence_before_stop_seconds
+        if delay_seconds > silence_seconds:
+            # The leader may have fenced this member, whose buffered messages do not show that.
+            self._earliest_ready_time = self.state.now + silence_seconds
         if delay_seconds > busy_seconds and self._options.replaces_slow_leader:
             # One long stall is no slow machine, and the election timeout handles it.
             seconds = min(delay_seconds - busy_seconds, self._options.election_timeout_seconds)
