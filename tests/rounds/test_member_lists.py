@@ -49,7 +49,7 @@ def test_five_members_must_list_the_former_member(invalid_list):
 
 def test_log_waits_for_another_signature_if_most_signers_know_of_the_departure():
     statement = replace(STATEMENT, contributor_indexes=tuple(range(1, 11)))
-    active = ActiveRound(None, headers=dict.fromkeys(range(1, 11)))
+    active = ActiveRound(None, headers=dict.fromkeys(range(1, 11)), are_member_lists_required=True)
     for index in range(11):
         assert active.find_certificate() is None
         active.certifications[index] = SIGNERS[index].sign_statement(statement)

@@ -42,6 +42,8 @@ class ActiveRound(msgspec.Struct):
     model_endorsements: dict[int, Signed] = {}
     # From cluster version 5: the MemberList that came with each certification.
     member_lists: dict[int, Signed] = {}
+    # Whether a certification of cluster version 5 arrived before the round had a certificate.
+    are_member_lists_required: bool = False
 
     def find_certificate(self) -> Certificate | None:
         """Return the certificate of the model that at least 10 holders signed, if there is one."""
@@ -58,13 +60,12 @@ class ActiveRound(msgspec.Struct):
             for operator_index, signed in sorted(self.certifications.items())
             if signed.payload == payload
         }
-        if len(signatures.keys() & self.headers.keys()) >= THRESHOLD:
+        contributor_count = len(signatures.keys() & self.headers.keys())
+        if contributor_count >= THRESHOLD or not self.are_member_lists_required:
             return Certificate(payload, signatures)
         member_lists = tuple(self.member_lists[i] for i in signatures if i in self.member_lists)
         counts = count_memberships(member_lists)
-        # A signer without cluster version 5 sends no list, and must not prevent a publication.
-        required_count = THRESHOLD - (len(signatures) - len(member_lists))
-        valid_count = sum(i in self.headers or counts[i] >= required_count for i in signatures)
+        valid_count = sum(i in self.headers or counts[i] >= THRESHOLD for i in signatures)
         return Certificate(payload, signatures, member_lists) if valid_count >= THRESHOLD else None
 
 

@@ -293,6 +293,8 @@ def _add_certification(state: LogState, command: commands.AddCertification) -> N
         raise RefusedError(f"round {statement.round_number} is not decrypted")
     if signed.operator_index in active.certifications:
         return
+    if state.entry_version >= CLUSTER_VERSION_5 and active.find_certificate() is None:
+        active.are_member_lists_required = True
     active.certifications[signed.operator_index] = signed
     if command.member_list is not None and state.entry_version >= CLUSTER_VERSION_5:
         active.member_lists[signed.operator_index] = command.member_list
