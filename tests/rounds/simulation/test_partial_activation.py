@@ -1,7 +1,6 @@
 """The round log has cluster version 5, and some key holders do not have that manifest yet."""
 
 import pytest
-from msgspec.structs import replace
 
 from cerise.rounds.certificates import verify_model_certificate
 from cerise.rounds.log.commands import AddCertification
