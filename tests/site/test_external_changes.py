@@ -8,6 +8,7 @@ import pytest
 
 from cerise.client import Shift
 from cerise.protocol.control import LineReport
+from cerise.site import daemon
 from cerise.site.freshness import Clocks
 from tests.site.test_bookings import harness
 from tests.site.test_confirmation import create_flexible_job, end_shift_without_push
@@ -16,24 +17,36 @@ from tests.support.event_loop import run_in_loop, wait_until_true
 __all__ = ["harness"]
 
 
-@pytest.mark.parametrize(("poll_seconds", "timeout_seconds"), [(None, 11), (1.0, 2)])
 @run_in_loop
-async def test_running_load_comes_home_when_another_program_cancels_its_shift(
-    harness, monkeypatch, poll_seconds, timeout_seconds
-):
-    """`poll_seconds` None checks the daemon's own period against the documented 10 s."""
-    if poll_seconds is not None:
-        monkeypatch.setattr("cerise.site.daemon._SHIFT_POLL_SECONDS", poll_seconds)
-    # The first poll precedes the cancellation, and the periodic listing is at 240 s.
-    phases = mock.Mock(uniform=lambda low, high: high if low else 0)
-    monkeypatch.setattr("cerise.site.daemon.random", phases)
+async def test_running_load_comes_home_when_another_program_cancels_its_shift(harness, monkeypatch):
+    """The test ends each sleep between polls. None exceeds 10 s, and one poll must suffice."""
+
+    async def intercept_sleep(seconds):
+        if seconds == daemon._POLL_SECONDS:
+            return await asyncio.sleep(seconds)
+        timers.put_nowait((seconds, expiry := asyncio.Event()))
+        return await expiry.wait()
+
+    async def wait_for_timer():
+        seconds, expiry = await asyncio.wait_for(timers.get(), 60)
+        assert seconds <= 10
+        return expiry
+
+    timers = asyncio.Queue()
+    monkeypatch.setattr(daemon, "asyncio", mock.Mock(wraps=asyncio, sleep=intercept_sleep))
+    monkeypatch.setattr(daemon, "random", mock.Mock(uniform=max))
+    # Without listings, only a poll can find the cancellation.
+    monkeypatch.setattr(daemon.SiteDaemon, "_maintain_shifts", lambda _: asyncio.Event().wait())
     async with harness.run_daemon():
         await harness.start_remote_load(600)
-        await asyncio.sleep(0.2)
-        await harness.daemon.site.reconcile_shifts()
-
+        (await wait_for_timer()).set()
+        expiry = await wait_for_timer()
         await end_shift_without_push(harness)
-        await asyncio.sleep(timeout_seconds)
+        await harness.daemon.site.start_synchronization()
+        assert harness.read_load_kw(100) == (0, 2000)
+
+        expiry.set()
+        await wait_for_timer()
 
         assert harness.read_load_kw(100) == (2000, 0)
 
