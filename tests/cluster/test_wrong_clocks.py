@@ -174,3 +174,22 @@ def test_confirmation_follows_a_change_of_leader(tmp_path, monkeypatch):
     call_member.side_effect = UnavailableError("timeout")
     with pytest.raises(UnavailableError, match="north-replica-1: timeout"):
         recovery.confirm_group_time(directory, time.time())
+
+
+def test_confirmation_reaches_the_successor_of_a_paused_leader(tmp_path, monkeypatch):
+    async def call_member(_context, member, _call):
+        if member.name == REPLICAS[2]:
+            clock.monotonic.return_value += recovery._CALL_TIMEOUT_SECONDS
+            raise UnavailableError("timeout")
+        if member.name != REPLICAS[0] or clock.monotonic() == 0:
+            raise UnavailableError("not the leader")
+        confirmed_names.append(member.name)
+
+    directory = create_cluster(tmp_path).get_node_directory(REPLICAS[0])
+    clock, confirmed_names = mock.Mock(monotonic=mock.Mock(return_value=0)), []
+    monkeypatch.setattr(recovery, "_call_member", call_member)
+    monkeypatch.setattr(recovery, "time", clock)
+
+    recovery.confirm_group_time(directory, time.time())
+
+    assert confirmed_names == [REPLICAS[0]]

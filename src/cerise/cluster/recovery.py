@@ -38,8 +38,10 @@ def confirm_group_time(directory: NodeDirectory, time_seconds: float) -> None:
     call = ConfirmTime(int(1000 * time_seconds))
     deadline = time.monotonic() + _LEADER_TIMEOUT_SECONDS
     cause_by_name = {}
-    # The leadership can pass to a member that was already asked.
-    while time.monotonic() < deadline:
+    is_last_pass = False
+    # The leadership can pass to a member that was already asked, also while another call times out.
+    while not is_last_pass:
+        is_last_pass = time.monotonic() >= deadline
         for member in _list_members(context):
             try:
                 asyncio.run(_call_member(context, member, call))
