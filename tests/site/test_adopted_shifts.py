@@ -118,6 +118,32 @@ async def test_single_run_adopts_a_begun_shift(harness, monkeypatch):
     await harness.wait_for_bookings((2000, 300, 600))
 
 
+@pytest.mark.parametrize("has_earlier_failure", [False, True])
+@run_in_loop
+async def test_single_run_with_a_slow_command_uses_a_begun_shift(
+    harness, monkeypatch, has_earlier_failure
+):
+    async def run_slow_command(_path):
+        await asyncio.sleep(1)
+
+    monkeypatch.setattr("cerise.site.controller.FAST_APPLY_SECONDS", 0.01)
+    monkeypatch.setattr("cerise.site.negotiation.MAX_REQUEST_ROUND_COUNT", 0)
+    harness.set_time(301)
+    async with harness.run_daemon(jobs=[harness.create_job(0, 900)], adopt_unmarked_shifts=True):
+        await harness.daemon.site.start_synchronization()
+    await harness.request_unmarked_shift(2000, end_seconds=900)
+    daemon, decisions = SiteDaemon(harness.daemon.directory, harness.clocks.create_clocks()), []
+    monkeypatch.setattr(daemon._command, "run_command", run_slow_command)
+    if has_earlier_failure:
+        daemon.site._state.failing_since = harness.start + 301
+
+    await asyncio.wait_for(daemon.run(decisions.append, is_single=True), 60)
+
+    assert await harness.list_bookings() == [(2000, 300, 900)]
+    assert harness.read_load_kw(600) == (0, 2000)
+    assert has_earlier_failure or decisions[0].setpoint.remote_loads
+
+
 @pytest.mark.parametrize("is_listing_failing", [False, True])
 @run_in_loop
 async def test_shift_that_was_adopted_before_the_upgrade_is_replaced(harness, is_listing_failing):

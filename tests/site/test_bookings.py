@@ -100,8 +100,8 @@ class Harness:
         site.clock._get_operator_offset = lambda: operator_offset
         await site.align_with_clock()
 
-    async def request_unmarked_shift(self, power_kw):
-        window = {"start": convert_time(self.start), "end": convert_time(self.start + 600)}
+    async def request_unmarked_shift(self, power_kw, end_seconds=600):
+        window = {"start": convert_time(self.start), "end": convert_time(self.start + end_seconds)}
         request = ShiftRequest(source="north", destination="central", power_kw=power_kw, **window)
         async with AsyncClient(self.cluster.alliance, self.token, timeout_seconds=30) as client:
             shift = await client.request_shift(request)

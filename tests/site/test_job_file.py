@@ -176,3 +176,22 @@ async def test_single_run_keeps_the_jobs_of_a_file_that_is_being_rewritten(
     assert len(decisions) == 1
     assert depot.daemon.site.get_setpoints()[-1].job_power_kw == {"bus": pytest.approx(300)}
     assert depot.get_power_kw(max(end_seconds, 300)) == pytest.approx(300)
+
+
+@pytest.mark.parametrize("deadline", [300, 600])
+@run_in_loop
+async def test_revision_of_a_single_run_keeps_the_running_setpoint(depot, deadline):
+    depot.create_files()
+    depot.seconds = -20
+    depot.write_job(create_job(deadline / 6, 600, 0, deadline))
+    await SiteDaemon(depot.directory, depot.clocks).run(lambda _: None, is_single=True)
+    depot.seconds = 286
+    depot.daemon, decisions = SiteDaemon(depot.directory, depot.clocks), []
+
+    with depot.directory.inputs_path.open("a"):
+        depot.task = asyncio.create_task(depot.daemon.run(decisions.append, is_single=True))
+        await depot.wait_until(lambda: decisions)
+    await asyncio.wait_for(depot.task, 60)
+
+    assert depot.get_power_kw(290) == pytest.approx(600)
+    assert depot.daemon.site._state.accounted_until == depot.clocks.get_wall_seconds()

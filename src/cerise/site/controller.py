@@ -455,9 +455,8 @@ class Site:
         if self.needs_gateway or finds_orphans:
             deferred_ids = await self._requester.reconcile_bookings()
             if deferred_ids and not self.is_equipment_failing:
-                # This brings their load home. After a timeout, the next listing replaces them.
-                publication = self._start_task(self._publish_setpoints())
-                await asyncio.wait([publication], timeout=FAST_APPLY_SECONDS)
+                # This brings their load home. After a failure, the next listing replaces them.
+                await self._attempt_publication()
                 await self._requester.replace_unmarked(deferred_ids)
             await self._requester.cancel_abandoned(self._get_time())
             self._connect_client()
@@ -487,6 +486,14 @@ class Site:
     async def _publish_setpoints(self) -> None:
         self.changes.notify_waiters()
         await self._equipment.publish_setpoints()
+
+    async def _attempt_publication(self) -> None:
+        """Publish the setpoints, and wait until the equipment follows them or is failing."""
+        publication = self._start_task(self._publish_setpoints())
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(APPLY_TIMEOUT_SECONDS):
+                while not (publication.done() or self.is_equipment_failing):
+                    await asyncio.wait([publication], timeout=FAST_APPLY_SECONDS)
 
     async def _verify_used_shifts(self) -> None:
         """Keep a retry from starting load under a shift that has ended since the decision.

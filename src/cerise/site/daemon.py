@@ -248,8 +248,11 @@ class SiteDaemon:
                     self._update_inputs(start)
                     on_decision(await site.decide_interval(start))
                     if is_single:
-                        await self._revise_after_writer(start)
+                        await self._revise_after_writer()
                         if not site.is_equipment_failing:
+                            if site.has_unconfirmed_shifts:
+                                # A single run has no later listing.
+                                await site.reconcile_shifts()
                             synchronization = site.start_synchronization()
                             await asyncio.wait([synchronization], timeout=APPLY_TIMEOUT_SECONDS)
                         # After the decision, which an unreachable operator must not delay.
@@ -370,13 +373,13 @@ class SiteDaemon:
         while self._poll_writer() and -get_time() % step > DECISION_LEAD_SECONDS:
             await asyncio.sleep(_POLL_SECONDS)
 
-    async def _revise_after_writer(self, interval_start: int) -> None:
+    async def _revise_after_writer(self) -> None:
         """Revise a single decision that was due while `jobs.toml` had a writer."""
         while self._is_read_deferred:
             _logger.warning("job_file_has_writer", reason="the setpoints will be revised")
             while self._poll_writer():
                 await asyncio.sleep(_POLL_SECONDS)
-            start = max(interval_start, self.site.get_revision_start())
+            start = self.site.get_revision_start()
             self._update_inputs(start)
             await self.site.revise_setpoints(start)
 
