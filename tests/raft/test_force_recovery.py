@@ -12,6 +12,7 @@ import pytest
 from cerise.errors import StorageError
 from cerise.raft.core.messages import DiskState
 from cerise.raft.interface import Snapshot
+from cerise.raft.storage.clock_offset import read_clock_offset_ms, write_clock_offset
 from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.force_recovery import force_recover
 from cerise.raft.storage.inspection import inspect_storage
@@ -34,6 +35,18 @@ async def test_corrupt_file_does_not_block_a_forced_recovery(group: RealGroup, _
     epoch = force_recover(group.paths[0], discard_log=True).epoch
 
     assert any((group.paths[0] / f"damaged-before-{epoch}").iterdir())
+
+
+@run_with_group
+async def test_discarded_log_leaves_no_saved_time(group: RealGroup, _path: Path) -> None:
+    await save_snapshots(group)
+    await group.kill_members()
+    write_clock_offset(group.paths[0], 1 << 50)
+
+    force_recover(group.paths[0], discard_log=True, is_dry_run=True)
+    assert read_clock_offset_ms(group.paths[0]) is not None
+    force_recover(group.paths[0], discard_log=True)
+    assert read_clock_offset_ms(group.paths[0]) is None
 
 
 def discard_log_until_failure(path: Path, call_count: int, **options) -> bool:

@@ -194,6 +194,25 @@ def test_alliance_that_restarts_after_an_unreported_pause_catches_up(grid):
     assert abs(get_time_error_ms(grid) - 3 * HOUR_MS) < 1000
 
 
+@pytest.mark.parametrize("outage_seconds", [0.1, 600])
+@pytest.mark.parametrize("is_rebooted", [False, True])
+def test_objection_confirms_no_fast_clock(grid, is_rebooted, outage_seconds):
+    adopt_wrong_time(grid, NORTH, 2 * HOUR_MS)
+    for node in grid.simulation.nodes:
+        node.crash(is_power_loss=is_rebooted and node not in grid.groups[NORTH].nodes)
+    set_clocks(grid.groups[NORTH].nodes, 0)
+    set_clocks(grid.groups[SOUTH].nodes[:1], 2 * HOUR_MS)
+    restart_nodes(grid, grid.simulation.nodes, outage_seconds)
+    grid.simulation.run_for(2.0)
+
+    if is_rebooted:
+        assert get_clock_state(grid, SOUTH) == "unknown"
+        assert confirm_time(grid, CENTRAL)
+        grid.simulation.run_for(1.0)
+    assert abs(get_time_error_ms(grid, SOUTH)) < 1000
+    assert get_clock_state(grid, NORTH) == "ahead"
+
+
 def test_confirmation_overrules_saved_times_that_are_ahead(grid):
     for offset_ms in (DAY_MS, 0):
         set_clocks(grid.simulation.nodes, offset_ms)

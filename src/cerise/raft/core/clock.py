@@ -9,7 +9,7 @@ only correct its drift. It steps to a member's wall clock by one of three rules:
    time by its monotonic clock (`compare_wall_clocks`).
 3. An administrator confirms that time (`confirm_by_operator`).
 
-A machine that has not rebooted also objects, like a running clock, to wall clocks that are slow.
+A machine that has not rebooted also objects to wall clocks that are slow. That confirms no time.
 
 The rules keep a group available. No line limit depends on them (journal/log-time.md).
 """
@@ -40,6 +40,8 @@ _STALE_INPUT_SECONDS = 2.0
 class ClockReading(NamedTuple):
     """What one group shows to the others: its running clock or else its wall clocks. 0 is none."""
 
+    # A negative value is an objection: the negated saved time, sent with the wall clocks. Release
+    # 0.3.0 reads it as a running clock that agrees with no time.
     known_time_ms: int = 0
     unconfirmed_time_ms: int = 0
 
@@ -174,9 +176,9 @@ class LogClock:
 
     def get_reading(self, now: float) -> ClockReading:
         if self._offset_ms is None and (offsets_ms := self._list_wall_offsets_ms(now)):
-            if (saved_ms := self._find_later_saved_offset_ms(now, offsets_ms[0])) is not None:
-                return ClockReading(int(1000 * now + saved_ms))
-            return ClockReading(0, int(1000 * now + offsets_ms[0]))
+            saved_ms = self._find_later_saved_offset_ms(now, offsets_ms[0])
+            objection_ms = 0 if saved_ms is None else -int(1000 * now + saved_ms)
+            return ClockReading(objection_ms, int(1000 * now + offsets_ms[0]))
         return ClockReading(self.get_time_ms(now))
 
     def confirm_by_readings(self, now: float, readings: Sequence[ClockReading]) -> None:
@@ -188,7 +190,8 @@ class LogClock:
         if self._offset_ms is None:
             # An unreported pause of the machines makes a long outage look like a short restart.
             # Another group's running clock overrules rule 2.
-            if _count_readings(1000 * now + majority_ms, tolerance_ms, readings)[2] > 0:
+            filtered_readings = self._filter_objections(now, majority_ms, readings)
+            if _count_readings(1000 * now + majority_ms, tolerance_ms, filtered_readings)[2] > 0:
                 self._adoption_time = math.inf
         else:
             # A running clock is wrong only if its machines were frozen or it took a wrong time.
@@ -202,7 +205,8 @@ class LogClock:
             offsets_ms, tolerance_ms = [majority_ms], min(tolerance_ms, abs(step_ms) / 2)
         for offset_ms in offsets_ms:
             is_slow = self._find_later_saved_offset_ms(now, offset_ms) is not None
-            if _is_time_confirmed(1000 * now + offset_ms, tolerance_ms, readings, is_slow):
+            filtered_readings = self._filter_objections(now, offset_ms, readings)
+            if _is_time_confirmed(1000 * now + offset_ms, tolerance_ms, filtered_readings, is_slow):
                 self._step_clock(offset_ms)
                 return
 
@@ -276,6 +280,20 @@ class LogClock:
         """
         saved_ms = min((each for _, each in self._list_saved_samples(now)), default=-math.inf)
         return saved_ms if saved_ms - offset_ms > MAX_TIME_ERROR_MS else None
+
+    def _filter_objections(
+        self, now: float, offset_ms: float, readings: Sequence[ClockReading]
+    ) -> list[ClockReading]:
+        """Return `readings` without the objections that do not apply to `offset_ms`.
+
+        None applies to a time that this group's own saved time verifies.
+        """
+        is_verified = self._has_verified_sample(now, offset_ms)
+        max_saved_time_ms = math.inf if is_verified else 1000 * now + offset_ms + MAX_TIME_ERROR_MS
+        return [
+            each._replace(known_time_ms=0) if 0 < -each.known_time_ms <= max_saved_time_ms else each
+            for each in readings
+        ]
 
     def _has_disagreed_for(self, now: float, duration_seconds: float) -> bool:
         return self._disagreement is not None and now - self._disagreement[1] >= duration_seconds

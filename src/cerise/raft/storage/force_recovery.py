@@ -15,6 +15,7 @@ from cerise.raft.core.clock import MAX_TIME_ERROR_MS
 from cerise.raft.core.log import HardState, LogWrite, RaftLog
 from cerise.raft.core.messages import MAX_ENTRY_BYTES, DiskState, LogPosition, Record
 from cerise.raft.interface import Entry, Snapshot
+from cerise.raft.storage.clock_offset import CLOCK_OFFSET_NAME
 from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.inspection import (
     CorruptFileError,
@@ -180,6 +181,8 @@ def force_recover(
         if is_dry_run:
             return report
         if discard_log:
+            # The saved time is as far ahead as the log, and would object to correct clocks.
+            (path / CLOCK_OFFSET_NAME).unlink(missing_ok=True)
             if replacement.path.exists() and not is_resumed:
                 shutil.rmtree(replacement.path)
             replacement.create()
