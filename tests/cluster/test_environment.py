@@ -87,6 +87,8 @@ def test_status_has_an_action_for_an_expired_certificate(tmp_path: Path, is_expi
     context = NodeContext(create_cluster(tmp_path).get_node_directory(NAME))
     context.node = replace(context.node, admin_port=0)
     context.certificate_expiry_seconds = time.time() + (-1 if is_expired else 3600)
+    context.get_role_status = lambda: {"action": "resume the group"}
+    context.tls.list_incompatible_peers = lambda _alliance: ["north-replica-0"]
 
     async def fetch_status() -> dict:
         async with await start_admin_server(context) as server:
@@ -94,7 +96,10 @@ def test_status_has_an_action_for_an_expired_certificate(tmp_path: Path, is_expi
             with await asyncio.to_thread(urllib.request.urlopen, url) as response:
                 return await asyncio.to_thread(json.load, response)
 
-    assert ("member install" in asyncio.run(fetch_status()).get("action", "")) == is_expired
+    action = asyncio.run(fetch_status())["action"]
+    assert ("member install" in action) == is_expired
+    assert "resume the group" in action
+    assert "refusing north-replica-0" in action
 
 
 def test_version_option() -> None:

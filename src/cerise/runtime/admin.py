@@ -46,17 +46,20 @@ async def start_admin_server(context: NodeContext) -> asyncio.Server:
             "is_certificate_expired": context.is_certificate_expired,
             "has_free_disk": context.has_free_disk,
         }
+        actions = [str(status.get("action") or "")]
         if names := context.tls.list_incompatible_peers(context.alliance):
             status["incompatible_peers"] = names
-            status["action"] = (
+            actions.append(
                 f"refusing {', '.join(names)}, which do not speak cluster version "
                 f"{context.alliance.active_version}; upgrade them to release {__version__}"
             )
         if context.is_certificate_expired:
-            status["action"] = (
+            actions.append(
                 "the certificate has expired by this machine's clock; if that is right, run "
                 "`cerise member renew`, and then `cerise member install` on this machine"
             )
+        if any(actions):
+            status["action"] = "; also, ".join(filter(None, reversed(actions)))
         return Response(msgspec.json.encode(status, enc_hook=str))
 
     handlers = {
