@@ -4,8 +4,10 @@ import asyncio
 import socket
 import time
 
+import pytest
 import uvloop
 
+from cerise.errors import UnavailableError
 from cerise.transport.connection_group import ConnectionGroup
 from cerise.transport.timer import Timer
 
@@ -25,6 +27,16 @@ def test_timer_fires_once_at_its_latest_deadline() -> None:
         timer.close()
 
     uvloop.run(check_timer())
+
+
+def test_closed_group_refuses_a_reader() -> None:
+    async def check_group() -> None:
+        group = ConnectionGroup()
+        group.close()
+        with socket.socket() as receiver, pytest.raises(UnavailableError, match="stopping"):
+            group.add_reader(receiver.fileno(), lambda: None)
+
+    uvloop.run(check_group())
 
 
 def test_paused_group_is_read_only_on_demand() -> None:

@@ -4,6 +4,8 @@ import asyncio
 import select
 from collections.abc import Callable
 
+from cerise.errors import UnavailableError
+
 
 class ConnectionGroup:
     """While it is paused, frames wait in the kernel until `read_connections`."""
@@ -15,6 +17,8 @@ class ConnectionGroup:
         self.set_paused(False)
 
     def add_reader(self, descriptor: int, reader: Callable[[], None]) -> None:
+        if self._poller.closed:
+            raise UnavailableError("this node is stopping")
         self._readers[descriptor] = reader
         self._poller.register(descriptor, select.EPOLLIN)
 
