@@ -105,3 +105,25 @@ def test_absolute_form_target_is_routed_by_its_path() -> None:
     (response,) = exchange_bytes(b"GET https://gateway:8443/page?a=/b HTTP/1.1\r\n\r\n")
 
     assert response[::2] == (200, "pagea=/b")
+
+
+@run_in_loop
+async def test_disconnection_closes_the_generator_of_a_streamed_response():
+    semaphore = asyncio.Semaphore()
+
+    async def generate_chunks():
+        async with semaphore:
+            yield b"unread"
+
+    # This reference keeps the garbage collector from closing the generator.
+    response = StreamingResponse(generate_chunks(), "text/plain")
+    routes = [Route("GET", "/", mock.AsyncMock(return_value=response), is_public=True)]
+    stream = mock.Mock(drain=asyncio.Event().wait)
+    connection = HttpApplication(routes, lambda _token: None).create_connection(stream)
+    connection.handle_data(b"GET / HTTP/1.1\r\n\r\n")
+    await wait_until_true(semaphore.locked)
+
+    connection.handle_close()
+    await asyncio.wait(asyncio.all_tasks() - {asyncio.current_task()})
+
+    assert not semaphore.locked()

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import hmac
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator
 from datetime import datetime
 from typing import Annotated, Literal
 
@@ -204,7 +204,7 @@ class _Endpoints:
         """Send the server-sent events `setpoints` and `plan`, at once and after each change."""
         return create_event_stream(self._generate_events())
 
-    async def _generate_events(self) -> AsyncIterator[bytes]:
+    async def _generate_events(self) -> AsyncGenerator[bytes, None]:
         site = self._daemon.site
         sent: dict[bytes, object] = {}
 
@@ -221,7 +221,7 @@ class _Endpoints:
 
 
 @contextlib.asynccontextmanager
-async def serve_api(daemon: SiteDaemon) -> AsyncIterator[None]:
+async def serve_api(daemon: SiteDaemon) -> AsyncGenerator[None, None]:
     """Listen on loopback, and keep the address in `api.url` meanwhile."""
     directory, port = daemon.directory, daemon.settings.api_port
     expected_token = directory.load_api_token().encode()

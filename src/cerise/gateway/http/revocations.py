@@ -1,6 +1,6 @@
 """The endpoints that tell a site of its revoked shifts."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator
 
 import msgspec
 
@@ -89,7 +89,7 @@ class RevocationEndpoints:
         if not self._services.replicas.has_leader:
             raise UnavailableError("the region has no leader; retry later")
 
-    async def _generate_events(self, principal: Principal) -> AsyncIterator[bytes]:
+    async def _generate_events(self, principal: Principal) -> AsyncGenerator[bytes, None]:
         services, signal = self._services, ChangeSignal()
         pages: list[bytes] = []
 

@@ -3,7 +3,7 @@
 import asyncio
 import re
 from collections import defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator
 from typing import Annotated
 
 import msgspec
@@ -126,7 +126,7 @@ class RoundEndpoints:
         _, statement = await self._fetch_model(request)
         client = self._get_client(request)
 
-        async def iterate_chunks() -> AsyncIterator[bytes]:
+        async def iterate_chunks() -> AsyncGenerator[bytes, None]:
             chunks = client.iterate_chunks(statement, kind)
             async with self._download_slots_by_operator[request.principal.operator_index]:
                 while True:

@@ -6,7 +6,7 @@ import math
 import re
 import time
 from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -226,7 +226,9 @@ class ModelServer:
             part, status = part[byte_range.start : byte_range.stop], 206
         return StreamingResponse(self._stream_part(part), _CONTENT_TYPE, len(part), status, headers)
 
-    async def _stream_part(self, part: bytes | memoryview) -> AsyncIterator[bytes | memoryview]:
+    async def _stream_part(
+        self, part: bytes | memoryview
+    ) -> AsyncGenerator[bytes | memoryview, None]:
         yield part
         self._sent_bytes.inc(len(part))
 

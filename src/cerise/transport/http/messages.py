@@ -2,7 +2,7 @@
 
 import functools
 import math
-from collections.abc import AsyncIterator, Callable, Coroutine
+from collections.abc import AsyncGenerator, Callable, Coroutine
 from dataclasses import dataclass
 from email.utils import formatdate
 from http import HTTPStatus
@@ -68,10 +68,11 @@ class StreamingResponse(msgspec.Struct, frozen=True):
     """A response whose next chunk is requested once the client has taken the previous one.
 
     Without `content_length` it is sent chunked, except to an HTTP/1.0 client. An exception from
-    `chunks` aborts the connection, so that the client sees an incomplete body.
+    `chunks` aborts the connection, so that the client sees an incomplete body. The server closes
+    `chunks` when the client disconnects.
     """
 
-    chunks: AsyncIterator[bytes | memoryview]
+    chunks: AsyncGenerator[bytes | memoryview, None]
     content_type: str
     content_length: int | None = None
     status: int = 200
@@ -139,7 +140,7 @@ class Route(Generic[PrincipalT]):
     is_concurrent: bool = False
 
 
-def create_event_stream(events: AsyncIterator[bytes]) -> StreamingResponse:
+def create_event_stream(events: AsyncGenerator[bytes, None]) -> StreamingResponse:
     """Return server-sent `events` with the headers that disable a proxy's cache and buffering."""
     headers = (("cache-control", "no-store"), ("x-accel-buffering", "no"))
     return StreamingResponse(events, EVENT_STREAM_CONTENT_TYPE, headers=headers)

@@ -6,11 +6,12 @@ routes overlap.
 """
 
 import asyncio
+import contextlib
 import functools
 import re
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Callable, Hashable, Iterable
+from collections.abc import AsyncGenerator, Callable, Hashable, Iterable
 from typing import Any, Generic, cast
 from urllib.parse import unquote
 
@@ -81,7 +82,7 @@ def _ignore_response(_response: Response | LazyResponse) -> None:
     """The `respond` of a request that has not started."""
 
 
-async def _iterate_body(body: bytes) -> AsyncIterator[bytes]:
+async def _iterate_body(body: bytes) -> AsyncGenerator[bytes, None]:
     yield body
 
 
@@ -443,7 +444,8 @@ class HttpConnection(Generic[PrincipalT]):
             except CeriseError as error:
                 response = create_problem_response(error)
             if isinstance(response, StreamingResponse):
-                await self._stream_response(exchange, response)
+                async with contextlib.aclosing(response.chunks):
+                    await self._stream_response(exchange, response)
                 self._task = None
                 self._finish_exchange()
             else:
