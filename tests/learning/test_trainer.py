@@ -215,3 +215,14 @@ def test_trainer_that_exits_fails_like_one_that_raises() -> None:
         trainer(PARAMETERS, EXAMPLES, 1.0)
 
     assert caught.type is InputError
+
+
+def test_gradient_with_a_bfloat16_rounding_error_is_clipped_again(install_trainer) -> None:
+    def clip_inexactly(parameters, examples, clip_norm):
+        return compute_gradient_sum(parameters, examples, (1 + 2**-7) * clip_norm)
+
+    trainer = install_trainer(clip_inexactly, "trainer")
+
+    gradient = trainer(PARAMETERS, EXAMPLES.select_rows(0, 1), 0.1, is_gradient_required=True)
+
+    assert np.linalg.norm(flatten_arrays(gradient)) == pytest.approx(0.1, rel=1e-5)

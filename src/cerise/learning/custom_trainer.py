@@ -18,6 +18,8 @@ from cerise.learning.trainer import Trainer, compute_gradient_sum
 
 FILE_NAME = "trainer.toml"
 _NORM_TOLERANCE = 1.001
+# One example's gradient is clipped again, so it may have the rounding errors of bfloat16.
+_EXAMPLE_NORM_TOLERANCE = 1.05
 _logger = structlog.get_logger(__name__)
 
 
@@ -80,19 +82,19 @@ class CheckedTrainer:
         """With `is_gradient_required`, an example's zero or non-finite gradient is an error."""
         # A batch's sum does not show which of its examples have no gradient.
         if not is_gradient_required and (clip_norm is None or self._settings.clipping == "trainer"):
-            gradients, norm = self._compute_batch(parameters, examples, clip_norm)
+            gradients, norm = self._compute_batch(parameters, examples, clip_norm, _NORM_TOLERANCE)
             if math.isfinite(norm):
                 return gradients
         return self._sum_finite_gradients(parameters, examples, clip_norm, is_gradient_required)
 
     def _compute_batch(
-        self, parameters: NamedArrays, examples: Examples, clip_norm: float | None
+        self, parameters: NamedArrays, examples: Examples, clip_norm: float | None, tolerance: float
     ) -> tuple[NamedArrays, float]:
         """Return the function's result and its norm, which `clip_norm` must bound if finite."""
         gradients = self._call_function(parameters, examples, clip_norm)
         norm = _compute_norm(gradients)
         max_norm = math.inf if clip_norm is None else clip_norm * len(examples.inputs)
-        if math.isfinite(norm) and norm > _NORM_TOLERANCE * max_norm:
+        if math.isfinite(norm) and norm > tolerance * max_norm:
             raise InputError(
                 f"{self._settings.function} did not clip each example to "
                 f'clip_norm={clip_norm}; correct it or set clipping = "cerise"'
@@ -113,7 +115,9 @@ class CheckedTrainer:
         skipped_count = 0
         for index in range(len(examples.inputs)):
             example = examples.select_rows(index, index + 1)
-            gradients, norm = self._compute_batch(parameters, example, trainer_clip_norm)
+            gradients, norm = self._compute_batch(
+                parameters, example, trainer_clip_norm, _EXAMPLE_NORM_TOLERANCE
+            )
             if not math.isfinite(norm):
                 if is_gradient_required:
                     raise InputError(f"{self._settings.function} returned NaN or infinity")
