@@ -13,7 +13,7 @@ from cerise.learning.training.update import UpdateProducer
 from cerise.rounds.log.fault_search import FaultSearch
 from cerise.rounds.operator.backoff import DecryptionBackoff
 from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
-from tests.rounds.simulation.checker import PromiseChecker
+from tests.rounds.simulation.checker import ExpectedModel, PromiseChecker
 
 LONG_TIMEOUTS = msgspec.structs.replace(
     SETTINGS, collection_timeout_seconds=120, completion_timeout_seconds=120
@@ -184,3 +184,31 @@ def test_three_failures_blame_no_other_operator() -> None:
     faulty_index = search.suspects[-1]
 
     assert list_blamed_indexes(search, operators) <= {None, faulty_index}
+
+
+@pytest.mark.xfail(reason="only the sum is decrypted", raises=pytest.fail.Exception, strict=True)
+def test_operator_that_biases_every_update_is_named(monkeypatch: pytest.MonkeyPatch) -> None:
+    compute_update = UpdateProducer.compute_update
+    biased_rounds = set()
+
+    def record_model(checker, model):
+        checker.model_by_round[model.round_number] = ExpectedModel(model.certificate, (), b"", b"")
+
+    def bias_update(producer, state, round_number):
+        update = compute_update(producer, state, round_number)
+        if producer._data_directory.name == "operator-6":
+            update.values[state.layout.get_network_slice(Network.HEAD)] += update.values.std() / 10
+            biased_rounds.add(round_number)
+        return update
+
+    monkeypatch.setattr(UpdateProducer, "compute_update", bias_update)
+    # The checker cannot recompute the policy trainer's models.
+    monkeypatch.setattr(PromiseChecker, "_check_new_model", record_model)
+    monkeypatch.setattr(PromiseChecker, "check_served_model", lambda *_: None)
+    settings = msgspec.structs.replace(LONG_TIMEOUTS, trainer="policy", hidden_width=16)
+    with simulate_alliance(0, 3, 14, settings) as alliance:
+        rounds = wait_for_rounds(alliance, 6)
+
+    assert len(biased_rounds) >= 6 and rounds[0].phase == "published"
+    if 6 not in {summary.faulty_operator_index for summary in rounds}:
+        pytest.fail("no round has faulty_operator_index=6")
