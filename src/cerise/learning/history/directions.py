@@ -1,13 +1,17 @@
 """Tells two meters apart by the directions in which their hourly means change.
 
-Scaling, an offset and rounding preserve the order of two readings. So a load that often rises
-while another falls is no such copy of it. Idle hours and a few corrected ones are no evidence.
+Scaling, an offset and rounding preserve the order of all readings, or reverse it. So a load that
+often changes with another and often against it is no such copy. Idle hours and a few corrected
+ones are no evidence.
 """
 
+import math
 from collections.abc import Callable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
+
+from cerise.learning.history.series import Values
 
 # Each hour is compared with the previous one, and with the same hour of the previous day.
 _LAG_HOURS = (1, 24)
@@ -15,19 +19,49 @@ _LAG_HOURS = (1, 24)
 _MAX_CORRECTED_COUNT = 2 * len(_LAG_HOURS)
 # Rounding at a finer resolution can reverse a small change of an hourly mean.
 _MIN_OPPOSITE_FRACTION = 0.1
-# With this many opposite changes in one chunk, the other chunks are not compared.
+# With this many opposite and equal changes in one chunk, the other chunks are not compared.
 _CONCLUSIVE_OPPOSITE_COUNT = 135
 # A rounded copy keeps at least this fraction of the changes.
 _MIN_RETAINED_FRACTION = 0.25
+# A constant run of this length can be a placeholder for missing readings.
+MIN_IDLE_HOURS = 24
+# A load that varies for a shorter period is compared as a constant one.
+_MIN_ACTIVE_HOURS = 20
 
-# The axes are (rises, falls or both readings present; word of 64 comparisons), then the load.
+# The axes are (rises, falls, both readings present or neither idle; word of 64 comparisons), then
+# the load.
 Masks = NDArray[np.uint64]
 
 
-def _compute_masks(hours: NDArray[np.float32]) -> Masks:
-    changes = np.concatenate([hours[lag:] - hours[:-lag] for lag in _LAG_HOURS])
-    flags = np.zeros((3, len(changes) + -len(changes) % 64), np.bool_)
-    flags[:, : len(changes)] = changes > 0, changes < 0, np.isfinite(changes)
+def _compute_hourly_means(days: Values) -> tuple[NDArray[np.float32], Values]:
+    """Return each hour's mean, and a margin for the error that its missing readings cause.
+
+    `days` has a row for each day. The mean is NaN unless most readings of the hour are present.
+    """
+    hours = days.reshape(len(days), 24, -1)
+    coverage = np.isfinite(hours).mean(axis=2)
+    means = np.nansum(hours, axis=2) / np.where(coverage > 0.5, coverage * hours.shape[2], np.nan)
+    ranges = np.fmax.reduce(hours, axis=2) - np.fmin.reduce(hours, axis=2)
+    margins = (1 - coverage) * np.fmax.reduce(ranges, axis=1, keepdims=True)
+    return means.astype(np.float32).ravel(), margins.ravel()
+
+
+def _compute_masks(days: Values, start: int, active_period: tuple[float, float]) -> Masks:
+    hours, margins = _compute_hourly_means(days)
+    run_indices = np.cumsum(np.diff(hours, prepend=np.nan) != 0)
+    is_idle = np.bincount(run_indices)[run_indices] >= MIN_IDLE_HOURS
+    times = start + 3600 * np.arange(len(hours))
+    hours[(times < active_period[0]) | (times >= active_period[1])] = np.nan
+    parts, idle_parts = [], []
+    for lag in _LAG_HOURS:
+        part, margin = hours[lag:] - hours[:-lag], margins[lag:] + margins[:-lag]
+        part[np.abs(part) < margin] = np.nan
+        idle_parts.append(is_idle[lag:] | is_idle[:-lag])
+        parts.append(part)
+    changes = np.concatenate(parts)
+    flags = np.zeros((4, len(changes) + -len(changes) % 64), np.bool_)
+    flags[:3, : len(changes)] = changes > 0, changes < 0, np.isfinite(changes)
+    flags[3, : len(changes)] = ~np.concatenate(idle_parts)
     return np.packbits(flags, axis=1).view(np.uint64)
 
 
@@ -36,15 +70,16 @@ def _count_bits(words: Masks) -> NDArray[np.int32]:
 
 
 class DirectionIndex:
-    """Compares loads by index. `read_hours(index, start)` returns a chunk's hourly means."""
+    """Compares loads by index. `read_days(index, start)` returns a chunk, with a row per day."""
 
     def __init__(
         self,
         starts_by_index: Sequence[Sequence[int]],
-        read_hours: Callable[[int, int], NDArray[np.float32]],
+        read_days: Callable[[int, int], Values],
     ) -> None:
         self._starts_by_index = starts_by_index
-        self._read_hours = read_hours
+        self._read_days = read_days
+        self._active_period_by_index: dict[int, tuple[float, float]] = {}
         self._masks_by_start: dict[int, Masks] = {}
         self._change_rate_by_index: dict[int, float] = {}
 
@@ -52,40 +87,49 @@ class DirectionIndex:
         self, index: int, others: NDArray[np.intp], is_sparse: NDArray[np.bool_]
     ) -> bool:
         """Return whether the readings show that load `index` is none of the loads `others`."""
-        counts = np.zeros((5, len(others)), np.int64)
+        counts = np.zeros((7, len(others)), np.int64)
         for start in self._starts_by_index[index]:
             if not len(others):
                 return True
             masks = self._read_masks(start)
             words = np.flatnonzero(masks[2, :, index])
-            own_rises, own_falls, own_present = masks[:, words, index, None]
-            opposite = np.zeros(masks.shape[2], np.uint16)
-            for word, rise, fall in zip(words, own_rises, own_falls, strict=True):
-                opposite += np.bitwise_count(masks[0, word] & fall | masks[1, word] & rise)
-            is_undecided = opposite[others] < _CONCLUSIVE_OPPOSITE_COUNT
+            own_rises, own_falls, own_present, own_active = masks[:, words, index, None]
+            opposite, equal = np.zeros((2, masks.shape[2]), np.uint16)
+            # One step into an idle run changes a whole day, so it is left out of these counts.
+            for word, rise, fall in zip(
+                words, own_rises & own_active, own_falls & own_active, strict=True
+            ):
+                rises, falls = masks[:2, word] & masks[3, word]
+                opposite += np.bitwise_count(rises & fall | falls & rise)
+                equal += np.bitwise_count(rises & rise | falls & fall)
+            is_undecided = np.minimum(opposite, equal)[others] < _CONCLUSIVE_OPPOSITE_COUNT
             others, counts = others[is_undecided], counts[:, is_undecided]
-            rises, falls, present = masks[:, words[:, None], others]
+            rises, falls, present = masks[:3, words[:, None], others]
             counts += np.array(
                 [
                     opposite[others],
+                    equal[others],
+                    _count_bits(rises & own_falls | falls & own_rises),
                     _count_bits(rises & own_rises | falls & own_falls),
                     _count_bits((own_rises | own_falls) & present),
                     _count_bits((rises | falls) & own_present),
                     _count_bits(present & own_present),
                 ]
             )
+        # A negative factor exchanges the opposite and the equal changes.
+        counts[:2].sort(axis=0)
         is_undecided = counts[0] <= np.maximum(
             _MAX_CORRECTED_COUNT, _MIN_OPPOSITE_FRACTION * (counts[0] + counts[1])
         )
         for other, row in zip(others[is_undecided], counts.T[is_undecided], strict=True):
-            _, equal_count, own_count, other_count, common_count = row
+            opposite_count, equal_count, own_count, other_count, common_count = row[2:]
             if common_count == 0:
                 # Only the days of such loads can be compared.
-                if any(is_sparse[i] or not self._read_change_rate(i) for i in (index, other)):
+                if any(is_sparse[i] or self._is_constant(i) for i in (index, other)):
                     continue
                 return False
             change_count = max(own_count, other_count) - _MAX_CORRECTED_COUNT
-            if equal_count >= _MIN_RETAINED_FRACTION * change_count:
+            if max(opposite_count, equal_count) >= _MIN_RETAINED_FRACTION * change_count:
                 return False
             # A constant or switched load differs from a varying one, unless it is unusually idle.
             for each, count in ((index, own_count), (other, other_count)):
@@ -93,18 +137,66 @@ class DirectionIndex:
                     return False
         return True
 
+    def read_active_period(self, index: int) -> tuple[float, float]:
+        """Return the end of the load's leading constant run and the start of its trailing one.
+
+        A name can report a constant before and after it has a meter. The times are in seconds,
+        and infinite if there is no such run or the load hardly varies.
+        """
+        if index not in self._active_period_by_index:
+            (first, has_leading_run), (last, has_trailing_run) = (
+                self._find_active_hour(index, step) for step in (1, -1)
+            )
+            is_active = last - first >= 3600 * _MIN_ACTIVE_HOURS
+            self._active_period_by_index[index] = (
+                first if is_active and has_leading_run else -math.inf,
+                last + 3600 if is_active and has_trailing_run else math.inf,
+            )
+        return self._active_period_by_index[index]
+
+    def count_comparisons(self, index: int, max_count: int) -> int:
+        """Return the number of comparisons of load `index`, up to `max_count`."""
+        count = 0
+        for start in self._starts_by_index[index]:
+            count += int(_count_bits(self._read_masks(start)[2, :, index]))
+            if count >= max_count:
+                return max_count
+        return count
+
+    def _find_active_hour(self, index: int, step: int) -> tuple[float, bool]:
+        """Return the time of the first active hour, and whether a constant run precedes it.
+
+        With `step=-1` the search runs backward. The time is NaN for a constant load.
+        """
+        times, values = np.empty(0), np.empty(0)
+        for start in sorted(self._starts_by_index[index])[::step]:
+            hours, _ = _compute_hourly_means(self._read_days(index, start))
+            present = np.flatnonzero(np.isfinite(hours))[::step]
+            times = np.append(times, start + 3600 * present)
+            values = np.append(values, hours[present])
+            if len(changed := np.flatnonzero(values != values[:1])):
+                return (times[changed[0]], True) if changed[0] > 1 else (times[0], False)
+        return math.nan, False
+
+    def _read_load_masks(self, index: int, start: int) -> Masks:
+        return _compute_masks(self._read_days(index, start), start, self.read_active_period(index))
+
     def _read_masks(self, start: int) -> Masks:
         if start not in self._masks_by_start:
             indices = range(len(self._starts_by_index))
-            masks = [_compute_masks(self._read_hours(index, start)) for index in indices]
+            masks = [self._read_load_masks(index, start) for index in indices]
             self._masks_by_start[start] = np.stack(masks, axis=2)
         return self._masks_by_start[start]
+
+    def _is_constant(self, index: int) -> bool:
+        is_untrimmed = self.read_active_period(index) == (-math.inf, math.inf)
+        return is_untrimmed and not self._read_change_rate(index)
 
     def _read_change_rate(self, index: int) -> float:
         """Return the fraction of all comparisons of load `index` that show a change."""
         if index not in self._change_rate_by_index:
             starts = self._starts_by_index[index]
-            masks = np.hstack([_compute_masks(self._read_hours(index, each)) for each in starts])
-            rise_count, fall_count, count = _count_bits(masks.T).tolist()
+            masks = np.hstack([self._read_load_masks(index, each) for each in starts])
+            rise_count, fall_count, count, _ = _count_bits(masks.T).tolist()
             self._change_rate_by_index[index] = (rise_count + fall_count) / max(count, 1)
         return self._change_rate_by_index[index]

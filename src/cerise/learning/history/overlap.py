@@ -8,11 +8,33 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.learning.features import EXAMPLE_HOURS
-from cerise.learning.history.directions import DirectionIndex
+from cerise.learning.history.directions import MIN_IDLE_HOURS, DirectionIndex
 
 _CHUNK_DAY_COUNT = 28
 # Above a half, so that two successive files cannot both cover the day on which they meet.
 _MIN_DAY_COVERAGE = 0.75
+# The comparisons of about two weeks. A load with more is no easier to tell from others.
+_SUFFICIENT_COMPARISON_COUNT = 640
+
+
+def _sort_candidates(end_by_index: dict[int, int], directions: DirectionIndex) -> list[int]:
+    """Return the indices in the order of acceptance. Loads that would exclude many come last.
+
+    Those have far fewer comparisons than most, or have ended or become idle early.
+    """
+    counts = {
+        index: directions.count_comparisons(index, _SUFFICIENT_COMPARISON_COUNT)
+        for index in end_by_index
+    }
+    min_count = float(np.median(list(counts.values()) or [0])) / 2
+
+    def rank_load(index: int) -> tuple[bool, float]:
+        idle_start = directions.read_active_period(index)[1]
+        end = end_by_index[index]
+        is_idle = end - idle_start >= 3600 * MIN_IDLE_HOURS
+        return counts[index] < min_count, -(idle_start if is_idle else end)
+
+    return sorted(end_by_index, key=rank_load)
 
 
 def list_disjoint_names(
@@ -43,10 +65,6 @@ def list_disjoint_names(
             return np.frombuffer(data, "<f8").reshape(_CHUNK_DAY_COUNT, -1)
         return np.full((_CHUNK_DAY_COUNT, 24), np.nan)
 
-    def read_hourly_means(index: int, start: int) -> NDArray[np.float32]:
-        hours = read_values(names[index], start).reshape(_CHUNK_DAY_COUNT * 24, -1)
-        return np.asarray(hours.mean(axis=1), np.float32)
-
     def read_coverage(name: str, start: int) -> NDArray[np.float64]:
         """Return the fraction with readings of each day of the chunk at `start`."""
         return np.asarray(np.isfinite(read_values(name, start)).mean(axis=1))
@@ -64,7 +82,7 @@ def list_disjoint_names(
             if not is_disjoint.any():
                 return
 
-    directions = DirectionIndex(starts_by_index, read_hourly_means)
+    directions = DirectionIndex(starts_by_index, lambda i, start: read_values(names[i], start))
     is_sparse = np.zeros(len(names), np.bool_)
     sparse_days_by_name: dict[str, set[tuple[int, int]]] = {}
 
@@ -100,10 +118,13 @@ def list_disjoint_names(
     is_accepted = np.zeros(len(index_by_name), np.bool_)
     is_accepted[: len(known_names)] = list(map(include_load, known_names))
     disjoint_names = []
-    for (name,) in connection.execute('SELECT name FROM series ORDER BY "end" DESC, rowid'):
-        index = index_by_name.get(name, -1)
-        if index < len(known_names) or not include_load(name):
-            continue
+    end_by_index = {
+        index_by_name[name]: end
+        for name, end in connection.execute('SELECT name, "end" FROM series ORDER BY rowid')
+        if index_by_name.get(name, -1) >= len(known_names) and include_load(name)
+    }
+    for index in _sort_candidates(end_by_index, directions):
+        name = names[index]
         is_disjoint = is_accepted.copy()
         clear_overlapping(index, is_disjoint)
         is_accepted[index] = all(

@@ -1,0 +1,114 @@
+"""Placeholders and gaps neither grant a second budget nor exclude other meters."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from cerise.learning.history.store import HistoryStore
+from cerise.learning.synthetic import generate_history
+from tests.learning.builders import START_SECONDS
+from tests.learning.test_open_privacy_bugs import expect_failure
+from tests.learning.test_renumbered_sites import Operator
+
+_, METER, *FLEET = generate_history("a", "north", START_SECONDS // 86_400 * 86_400, 41, 70)
+HOURS = np.arange(len(METER.values))
+
+
+def create_site(number, values):
+    interval_seconds = 3600 * len(HOURS) // len(values)
+    return replace(METER, name=f"site-{number}", values=values, interval_seconds=interval_seconds)
+
+
+def count_budgets(operator, *sites, is_forwarded=True):
+    operator.store.append_series(sites, allow_duplicates=True, is_forwarded=is_forwarded)
+    return operator.run_round()
+
+
+def drop_readings(values, seed):
+    return np.where(np.random.default_rng(seed).random(len(values)) < 0.2, np.nan, values)
+
+
+@pytest.mark.parametrize("is_forwarded", [False, True])
+@pytest.mark.parametrize("filler", [0, METER.values[835]], ids=["zero", "last reading"])
+@pytest.mark.parametrize("case", ["overlap", "padded", "short padding", "late reading"])
+def test_constant_readings_grant_no_second_budget(tmp_path, case, filler, is_forwarded):
+    old = np.where(HOURS < 836, METER.values, filler)
+    new = np.where(HOURS < 836, filler, METER.values)
+    if case in ("overlap", "late reading"):
+        new = np.where(HOURS < 816, np.nan, METER.values)
+    if case == "late reading":
+        old[-1] += 1
+    if case == "short padding":
+        old[858:] = new[:814] = np.nan
+    sites = create_site(1, old), create_site(2, new)
+
+    assert count_budgets(Operator(tmp_path), *sites, is_forwarded=is_forwarded) == 1
+
+
+@pytest.mark.parametrize("first_day", [0, 35])
+def test_negated_copy_gets_no_budget(tmp_path, first_day):
+    copy = create_site(2, np.where(24 * first_day > HOURS, np.nan, -METER.values))
+
+    assert count_budgets(Operator(tmp_path), create_site(1, METER.values), copy) == 1
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_site_with_scattered_gaps_blocks_no_later_site(tmp_path, seed):
+    operator = Operator(tmp_path)
+    assert count_budgets(operator, create_site(0, drop_readings(METER.values.repeat(12), seed)))
+    sites = [create_site(number, FLEET[number].values) for number in range(1, 7)]
+
+    assert count_budgets(operator, *sites) == 7
+
+
+@pytest.mark.parametrize("noise_shape", [0.05, 1, 20])
+@pytest.mark.parametrize("is_hourly", [False, True])
+def test_copy_with_other_gaps_gets_no_budget(tmp_path, is_hourly, noise_shape):
+    values = np.random.default_rng(0).gamma(noise_shape, size=12 * len(HOURS))
+    copy = values.reshape(-1, 12).mean(axis=1) if is_hourly else drop_readings(values, 1)
+    sites = create_site(1, drop_readings(values, 2)), create_site(2, copy)
+
+    assert count_budgets(Operator(tmp_path), *sites) == 1
+
+
+ONE_DAY_METER = METER.select_range(METER.end - 86_400, METER.end)
+IDLE_METER = replace(METER, values=np.where(HOURS < 480, METER.values, 0))
+
+
+@pytest.mark.parametrize("meter", [ONE_DAY_METER, IDLE_METER], ids=["one day", "idle"])
+def test_first_meter_of_an_import_does_not_exclude_the_others(tmp_path, meter):
+    store = HistoryStore(tmp_path)
+    fleet = [each.select_range(each.end - 35 * 86_400, each.end) for each in FLEET]
+
+    store.append_series([meter, *fleet])
+
+    assert store.list_unconfirmed_names() <= {meter.name}
+
+
+@expect_failure("23 comparisons with an accepted meter are too few to tell many others from it")
+def test_one_day_meter_does_not_exclude_a_later_import(tmp_path):
+    store = HistoryStore(tmp_path)
+    store.append_series([ONE_DAY_METER])
+
+    store.append_series(FLEET)
+
+    assert store.list_unconfirmed_names() <= {METER.name}
+
+
+@expect_failure("a name that has only reported zeros gets a budget, like an idle meter")
+def test_meter_that_moves_to_an_idle_site_has_one_budget(tmp_path):
+    operator = Operator(tmp_path)
+    sites = [create_site(1 + i, np.where(i == HOURS // 840, METER.values, 0)) for i in range(2)]
+    middle = METER.first_start + 840 * 3600
+    count_budgets(operator, *(each.select_range(each.first_start, middle) for each in sites))
+
+    assert count_budgets(operator, *sites) == 1
+
+
+@expect_failure("a pulse count carries its remainder forward, which reverses small changes")
+def test_copy_in_coarse_pulses_gets_no_budget(tmp_path):
+    values = METER.values + 10 * METER.values.max()
+    pulses = np.diff(np.floor(values.cumsum() / (0.2 * values.max())), prepend=0)
+
+    assert count_budgets(Operator(tmp_path), create_site(1, values), create_site(2, pulses)) == 1
