@@ -12,8 +12,9 @@ import numpy as np
 import structlog
 
 from cerise.errors import InputError
-from cerise.learning.features import Examples
+from cerise.learning.features import Examples, create_examples
 from cerise.learning.model.layout import FloatArray, NamedArrays
+from cerise.learning.series import HourlySeries
 from cerise.learning.trainer import Trainer, compute_gradient_sum
 
 FILE_NAME = "trainer.toml"
@@ -27,8 +28,8 @@ class TrainerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """`clipping` has no default, because it decides whose code the privacy guarantee rests on.
 
     With "cerise" the function is called once per example and Cerise clips each result. With
-    "trainer" it must clip each example itself, and is called on batches unless there is privacy
-    noise.
+    "trainer" it must clip each example itself, and is called on batches unless the privacy unit is
+    "site".
     """
 
     function: str
@@ -86,6 +87,28 @@ class CheckedTrainer:
             if math.isfinite(norm):
                 return gradients
         return self._sum_finite_gradients(parameters, examples, clip_norm, is_gradient_required)
+
+    def sum_block_gradients(
+        self, parameters: NamedArrays, examples: Examples, clip_norm: float | None
+    ) -> NamedArrays:
+        """Return the sum from one call if possible, since a call for each block can time out."""
+        if clip_norm and self._settings.clipping == "trainer" and self._has_gradient(parameters):
+            gradients = self._call_function(parameters, examples, clip_norm)
+            norm = _compute_norm(gradients)
+            if not math.isfinite(norm):
+                raise InputError(f"{self._settings.function} returned NaN or infinity")
+            if norm <= _NORM_TOLERANCE * clip_norm * len(examples.inputs):
+                return gradients
+        return self(parameters, examples, clip_norm, is_gradient_required=True)
+
+    def _has_gradient(self, parameters: NamedArrays) -> bool:
+        """Return whether a synthetic block has a gradient. No sampled block may affect this."""
+        values = np.random.default_rng(0).lognormal(size=8 * 24).astype(np.float32)
+        example = create_examples([HourlySeries("synthetic", 0, values)], np.zeros((1, 1)))
+        try:
+            return 0 < _compute_norm(self._call_function(parameters, example, 1.0)) < math.inf
+        except Exception:  # The function may still work for the sampled blocks.
+            return False
 
     def _compute_batch(
         self, parameters: NamedArrays, examples: Examples, clip_norm: float | None, tolerance: float

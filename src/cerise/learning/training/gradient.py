@@ -53,7 +53,9 @@ class UpdateMechanism:
     def __init__(self, settings: PrivacySettings, trainer: Trainer = compute_gradient_sum) -> None:
         self._settings = settings
         self._trainer = trainer
-        if isinstance(trainer, CheckedTrainer) and settings.unit != "none":
+        if isinstance(trainer, CheckedTrainer) and settings.unit == "block":
+            self._trainer = trainer.sum_block_gradients
+        elif isinstance(trainer, CheckedTrainer) and settings.unit == "site":
             self._trainer = partial(trainer, is_gradient_required=True)
         # Key holders cannot always detect a failure, so the update must hide the other operators'
         # gradients even then. The units that this mechanism computes are not counted.

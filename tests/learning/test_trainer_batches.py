@@ -1,0 +1,87 @@
+"""Custom trainers that follow the manual of 0.3.0, with privacy noise."""
+
+import numpy as np
+import pytest
+
+from cerise.config.privacy import PrivacySettings
+from cerise.learning.custom_trainer import CheckedTrainer, TrainerSettings
+from cerise.learning.features import create_examples
+from cerise.learning.privacy.noise import SecureRandom
+from cerise.learning.trainer import compute_gradient_sum
+from cerise.learning.training.gradient import UpdateMechanism
+from tests.learning.test_update import SITES, STATE
+
+
+@pytest.fixture(autouse=True)
+def disable_noise(monkeypatch):
+    monkeypatch.setattr(SecureRandom, "add_gaussian_noise", lambda *_: None)
+
+
+def compute_update(function=None, units=SITES, unit="block"):
+    trainer = compute_gradient_sum
+    if function:
+        trainer = CheckedTrainer(function, TrainerSettings("a:b", "trainer"))
+    mechanism = UpdateMechanism(PrivacySettings(unit=unit), trainer)
+    return mechanism.compute_update(STATE, units, SecureRandom())
+
+
+def create_scaling_trainer(units, factor):
+    """Return a function that multiplies the gradient of each of `units` by `factor`."""
+    targets = create_examples(units, np.zeros((len(units), 1))).targets
+
+    def compute_sum(parameters, examples, clip_norm):
+        totals = dict.fromkeys(parameters, 0)
+        for index, row in enumerate(examples.targets):
+            scale = factor if any(np.allclose(row, each, atol=1e-5) for each in targets) else 1
+            example = examples.select_rows(index, index + 1)
+            for name, array in compute_gradient_sum(parameters, example, clip_norm).items():
+                totals[name] += scale * array
+        return totals
+
+    return compute_sum
+
+
+def test_blocks_are_computed_in_one_batch():
+    batch_sizes = []
+
+    def record_batch_size(parameters, examples, clip_norm):
+        batch_sizes.append(len(examples.inputs))
+        return compute_gradient_sum(parameters, examples, clip_norm)
+
+    update, expected = compute_update(record_batch_size), compute_update()
+
+    assert batch_sizes == [1, len(SITES)]
+    assert update.sample_count == expected.sample_count
+    np.testing.assert_allclose(update.values, expected.values, atol=1e-7)
+
+
+def test_trainer_that_returns_zeros_counts_no_block():
+    update = compute_update(lambda arrays, *_: {name: 0 * each for name, each in arrays.items()})
+
+    assert update.values.any() and update.sample_count.observed == 0
+
+
+@pytest.mark.parametrize(("unit", "factor"), [("site", 0), ("site", np.nan), ("block", np.nan)])
+def test_missing_gradient_affects_no_other_unit(unit, factor):
+    update = compute_update(create_scaling_trainer(SITES[:1], factor), unit=unit)
+
+    assert update.sample_count == compute_update(units=SITES[1:], unit=unit).sample_count
+    np.testing.assert_allclose(update.values, compute_update(unit=unit).values, atol=1e-5)
+
+
+def test_block_slightly_above_clip_norm_is_rescaled():
+    update = compute_update(create_scaling_trainer(SITES, 1.007), SITES[:1])
+    expected = compute_update(units=SITES[:1])
+
+    assert update.sample_count == expected.sample_count
+    np.testing.assert_allclose(update.values, expected.values, rtol=1e-4)
+
+
+@pytest.mark.xfail(reason="A batch's sum hides zeros.", raises=AssertionError, strict=True)
+def test_zeros_for_sampled_blocks_only_count_no_block():
+    assert compute_update(create_scaling_trainer(SITES, 0)).sample_count.observed == 0
+
+
+@pytest.mark.xfail(reason="A faulty trainer returns zeros too.", raises=AssertionError, strict=True)
+def test_correct_zero_gradient_is_kept():
+    assert not compute_update(create_scaling_trainer(SITES[:1], 0), SITES[:1], "site").values.any()
