@@ -181,7 +181,11 @@ def list_lines(
     line_range = _parse_range(start, end, duration)
     token = access.find_token(*_READ_ROLES)
     listing = access.run_client(token, lambda client: client.list_lines(*line_range, source))
-    print_result(listing, lambda: _format_listing(listing))
+    _print_listing(listing, lambda: _format_listing(listing))
+
+
+def _print_listing(listing: LineListing, format_text: Callable[[], str]) -> None:
+    print_result(listing, format_text)
     if listing.unavailable_regions:
         report_unavailable_regions(listing.unavailable_regions)
         sys.exit(UnavailableError.exit_code)
@@ -202,13 +206,18 @@ def show_line(
 ) -> None:
     """Show each interval of LINE. Its owner also sees changes and unacknowledged sites."""
     line_range = _parse_range(start, end, duration)
-    directions = select_directions(access.topology, line, source)
-    statuses = [
-        status
-        for direction in directions
-        for status in _fetch_statuses(access, direction, *line_range)
-    ]
-    print_result(LineListing(statuses), lambda: "\n\n".join(map(_format_status, statuses)))
+    statuses, errors = [], {}
+    for direction in select_directions(access.topology, line, source):
+        try:
+            statuses += _fetch_statuses(access, direction, *line_range)
+        except UnavailableError as error:
+            region = access.topology.regions[access.topology.get_direction(direction).source]
+            errors[region.name] = str(error)
+    if errors and not statuses:
+        raise UnavailableError(next(iter(errors.values())))
+    _print_listing(
+        LineListing(statuses, errors), lambda: "\n\n".join(map(_format_status, statuses))
+    )
 
 
 def _change_options(function: Callable[..., None]) -> Callable[..., None]:

@@ -356,7 +356,7 @@ class AsyncClient:
     async def read_log_time_seconds(self, region: str) -> float | None:
         """Return the region's present log time, or None if it reports no usable time."""
         channel = self._get_channel(await self._resolve_region_index(region))
-        call = control.ListLines(interval_count=1)
+        call = control.ListLines(interval_count=1, include_sites=False, include_directions=False)
         report = await channel.call(call, control.LineReport, self.timeout_seconds)
         return None if report.current_time_ms is None else report.current_time_ms / 1000
 

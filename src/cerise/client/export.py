@@ -85,8 +85,9 @@ class ExportQuery:
         """Return the conditions that a replica can apply."""
         start_interval = convert_to_interval("start", self.moment or self.start, round_up=False)
         end_interval = convert_to_interval("end", self.end, round_up=True)
+        end_time_ms = _convert_to_ms(self.end, 0)
         if self.moment is not None and start_interval is not None:
-            end_interval = start_interval + 1
+            end_interval, end_time_ms = start_interval + 1, _convert_to_ms(self.moment, 0) + 1
         return ShiftFilter(
             operator_index=self.operator_index,
             direction=direction,
@@ -94,6 +95,7 @@ class ExportQuery:
             end_interval=end_interval,
             include_refused=self.include_refused,
             after_timestamp=get_start_positions(1, None, self.since)[0].timestamp or None,
+            end_time_ms=end_time_ms or None,
         )
 
     def select_rows(self, page: bytes) -> tuple[Records, NDArray[np.float64]]:

@@ -142,6 +142,8 @@ class ListLines(Call, frozen=True, kw_only=True):
     interval_count: int = 12
     # The gateway sets it. If false, `unacknowledged_site_keys` may be outdated, which saves a scan.
     include_sites: bool = True
+    # If false, the report has only the times, and is available during a rebuild.
+    include_directions: bool = True
 
 
 class DirectionReport(msgspec.Struct, frozen=True):
@@ -192,6 +194,9 @@ class ShiftFilter(msgspec.Struct, frozen=True):
     include_refused: bool = False
     # The shifts that were decided or ended after this timestamp. Only for ScanShifts.
     after_timestamp: int | None = msgspec.field(default=None, name="after_stamp")
+    # The exact end of the caller's period, which `end_interval` rounds up. It selects nothing, but
+    # a line's export is served even if it may lack endings from this time on.
+    end_time_ms: int | None = None
 
 
 class ScanShifts(Call, frozen=True, kw_only=True):

@@ -1,9 +1,15 @@
 """A region gives no result that a message which it still lacks may contradict."""
 
+import inspect
+from datetime import UTC, datetime
+from unittest import mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from cerise.cli import line
+from cerise.client.export import ExportQuery
 from cerise.errors import UnavailableError
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.control import (
@@ -14,6 +20,7 @@ from cerise.protocol.control import (
     SetLimit,
     ShiftFilter,
 )
+from cerise.protocol.lines import describe_lines
 from cerise.protocol.records import SHIFT_DTYPE
 from cerise.reservations.leader import peer_channel
 from cerise.reservations.state.batch import encode_stream_frame
@@ -102,11 +109,74 @@ def test_transit_export_serves_a_period_before_the_partition():
     assert call_leader(grid, ScanShifts(filter=LINE)).rows
 
 
+def test_transit_export_serves_a_past_period_of_a_running_shift():
+    grid = SimulatedGrid(0)
+    grid.request_shift(NORTH, SOUTH, 300, START_INTERVAL, 6)
+    grid.simulation.run_for(0.5)
+    accepted_seconds = call_leader(grid, ListLines()).current_time_ms / 1000
+    grid.simulation.run_for(62)
+    isolate_replicas(grid, NORTH)
+    for seconds, is_refused in ((0, False), (5, True)):
+        end = datetime.fromtimestamp(accepted_seconds + seconds, UTC)
+        period = ExportQuery(end=end).create_filter(CENTRAL_TO_SOUTH)
+        moment = ExportQuery(moment=end).create_filter(CENTRAL_TO_SOUTH)
+        for call in ReadTotals(filter=period), ScanShifts(filter=period), ScanShifts(filter=moment):
+            assert isinstance(call_leader(grid, call), UnavailableError) == is_refused
+        increment = ExportQuery(end=end, since=end).create_filter(CENTRAL_TO_SOUTH)
+        assert isinstance(call_leader(grid, ScanShifts(filter=increment)), UnavailableError)
+
+
+@pytest.mark.parametrize("changes_leader", [False, True])
+@pytest.mark.parametrize("region", [NORTH, SOUTH])
+def test_incremental_export_needs_the_sources_of_earlier_shifts(region, changes_leader):
+    grid, _ = create_booked_grid()
+    timestamp = grid.get_machine(CENTRAL).get_register("timestamp")
+    isolate_replicas(grid, region)
+    if changes_leader:
+        grid.groups[CENTRAL].get_leader().crash()
+        grid.simulation.run_for(2)
+    result = call_leader(grid, ScanShifts(filter=replace(LINE, after_timestamp=timestamp)))
+    assert isinstance(result, UnavailableError) if region == NORTH else result.rows == b""
+
+
+def test_transit_export_fails_while_its_source_rebuilds():
+    grid, shift = create_booked_grid()
+    survivor = grid.groups[NORTH].nodes[0]
+    old_disk = survivor.copy_disk()
+    names = {region: grid.groups[region].node_names for region in (NORTH, CENTRAL)}
+    grid.simulation.network.partition(names[NORTH], names[CENTRAL], True)
+    grid.history.stop_load(shift)
+    grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_for(1)
+    isolate_replicas(grid, SOUTH)
+    grid.force_recovery(NORTH, survivor, old_disk)
+    grid.simulation.network.heal()
+    isolate_replicas(grid, SOUTH)
+    grid.simulation.run_for(3)
+    assert grid.get_machine(NORTH).get_register("rebuilding_mask") == 1 << SOUTH
+
+    for call in (ReadTotals(filter=LINE), ScanShifts(filter=LINE)):
+        assert isinstance(call_leader(grid, call), UnavailableError)
+    grid.simulation.network.heal()
+    grid.simulation.run_for(3)
+    rows = np.frombuffer(call_leader(grid, ScanShifts(filter=LINE)).rows, SHIFT_DTYPE)
+    assert rows["status"].tolist() == [Status.CANCELLED]
+
+
 def start_stalled_rebuild(grid, survivor, old_disk):
     isolate_replicas(grid, CENTRAL)
     grid.force_recovery(NORTH, survivor, old_disk)
     grid.simulation.run_for(3)
     assert grid.get_machine(NORTH).get_register("rebuilding_mask") == 1 << CENTRAL
+
+
+def test_log_time_is_available_during_a_rebuild():
+    grid = SimulatedGrid(0)
+    survivor = grid.groups[NORTH].nodes[0]
+    start_stalled_rebuild(grid, survivor, survivor.copy_disk())
+    report = call_leader(grid, ListLines(include_directions=False), region=NORTH)
+    assert report.directions == []
+    assert report.current_time_ms >= report.log_time_ms > 0
 
 
 def test_lines_are_listed_only_after_the_rebuild():
@@ -195,3 +265,18 @@ def test_cancelled_shift_does_not_read_cancelling_after_a_recovery(version):
         grid.submit(other_shift, kind)
         grid.simulation.run_for(0.2)
         assert other_shift.last_status == Status.CANCELLING
+
+
+def test_line_show_prints_the_direction_of_the_available_region(monkeypatch, capsys):
+    grid = SimulatedGrid(0)
+    topology = grid.alliance.topology
+    grid.simulation.run_for(0.5)
+    statuses = describe_lines(topology, call_leader(grid, ListLines()))[:1]
+    fetch_statuses = mock.Mock(side_effect=[UnavailableError("rebuilding"), statuses])
+    monkeypatch.setattr(line, "_fetch_statuses", fetch_statuses)
+    show_line = inspect.unwrap(line.show_line.callback)
+    with pytest.raises(SystemExit, match="4"):
+        show_line(mock.Mock(topology=topology), statuses[0].line, None, None, None, None)
+    output = capsys.readouterr()
+    assert "from region1 to region0" in output.out
+    assert "region region0 is missing" in output.err

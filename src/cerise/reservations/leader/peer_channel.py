@@ -234,6 +234,11 @@ class PeerChannel:
         positions = self._streams.get_positions(self._peer)
         self._trimmed_sequence, self._next_sequence, self._received_sequence = positions
         self._received_hash = self._streams.get_received_hash(self._peer)
+        # A third region may still report a lost ending, for which the outbox has no message yet.
+        self._may_lack_messages = (
+            self._machine.get_register("rebuilding_mask") != 0
+            or self._region in self._streams.halted_regions
+        )
         # An entry can carry an acknowledgement that arrived before this channel existed.
         self._acknowledged_sequence = max(self._acknowledged_sequence, self._trimmed_sequence)
 
@@ -291,10 +296,11 @@ class PeerChannel:
             messages,
         )
         state = ReceiverState(self._received_hash, self._inbox.leadership)
+        echoed = None if self._may_lack_messages else self._inbox.progress
         progress = StreamProgress(
             self._next_sequence,
             int(self._host.get_monotonic_seconds() * 1000),
-            None if self._inbox.progress is None else self._inbox.progress.sent_ms,
+            None if echoed is None else echoed.sent_ms,
         )
         version = self._machine.log_version
         frame = StreamFrame(self._term, chunk, hints, None, version, state, progress)

@@ -1,5 +1,6 @@
 """Serves the calls of `cerise.protocol.control` on one replica."""
 
+from collections.abc import Callable
 from functools import partial
 
 from msgspec.structs import replace
@@ -21,7 +22,7 @@ from cerise.reservations.node.line_service import (
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.node.stopped_loads import report_invalid_change
 from cerise.reservations.queries.jobs import Query, create_job
-from cerise.reservations.queries.scheduler import Caller, Reply
+from cerise.reservations.queries.scheduler import Caller, Job, Reply
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.validation import check_regions_restored
 
@@ -116,7 +117,8 @@ def _serve_call(
             "recovery if this persists"
         )
     if isinstance(call, control.ListLines):
-        _check_rebuilt(machine, "call")
+        if call.include_directions:
+            _check_rebuilt(machine, "call")
         serve_line_report(machine, leader, call, reply)
     elif isinstance(call, Query):
         _check_rebuilt(machine, "call" if isinstance(call, control.ReadEvents) else "export")
@@ -128,16 +130,16 @@ def _serve_call(
                 "repeat the export once the other regions are reachable"
             )
 
-        def add_query(send_result: Reply) -> None:
+        def add_query(prepare_job: Callable[[], Job]) -> None:
             caller = _identify_caller(call.filter)
             # The result may show an acceptance whose response still waits.
-            delayed_reply = partial(reply_after_commit_record, leader, send_result)
-            leader.queries.add_query(caller, lambda: create_job(machine, call), delayed_reply)
+            delayed_reply = partial(reply_after_commit_record, leader, reply)
+            leader.queries.add_query(caller, prepare_job, delayed_reply)
 
         if is_export and call.filter.direction is not None:
             serve_line_export(machine, leader, call, add_query, reply)
         else:
-            add_query(reply)
+            add_query(partial(create_job, machine, call))
     elif isinstance(call, control.LineChange):
         if leader.clock_state in UNUSABLE_CLOCK_STATES:
             raise UnavailableError(

@@ -1,17 +1,22 @@
 """Serves the export of a line only if its region has what the shifts' sources had committed."""
 
+import math
 from collections.abc import Callable
 from functools import partial
 
-import numpy as np
+import msgspec
 
 from cerise.errors import UnavailableError
 from cerise.protocol import control
-from cerise.protocol.codes import INTERVAL_MS, Flag, Status
-from cerise.protocol.records import SHIFT_DTYPE
+from cerise.protocol.codes import INTERVAL_MS
 from cerise.reservations.leader.leader import RegionLeader
-from cerise.reservations.queries.jobs import Query, select_undecided_shifts
-from cerise.reservations.queries.scheduler import Reply, Result
+from cerise.reservations.queries.jobs import (
+    Query,
+    create_holder_check,
+    create_job,
+    select_undecided_shifts,
+)
+from cerise.reservations.queries.scheduler import Job, Reply
 from cerise.reservations.state.state_machine import StateMachine
 
 _TICKS_PER_OUTCOME_SCAN = 5
@@ -26,7 +31,7 @@ def serve_line_export(
     machine: StateMachine,
     leader: RegionLeader,
     call: Query,
-    add_query: Callable[[Reply], None],
+    add_query: Callable[[Callable[[], Job]], None],
     reply: Reply,
 ) -> None:
     """Call `add_query` once the undecided shifts and the reachable peers' messages are applied."""
@@ -34,13 +39,6 @@ def serve_line_export(
     def list_keys() -> set[tuple[int, ...]]:
         rows = select_undecided_shifts(machine, call.filter)
         return set(rows[["id_high", "id_low", "site_key", "source"]].tolist())
-
-    def check_result(complete_ms_by_source: dict[int, float], result: Result) -> None:
-        is_outdated = any(
-            _has_later_booking(result, call.filter, source, complete_ms)
-            for source, complete_ms in complete_ms_by_source.items()
-        )
-        reply(UnavailableError(_OUTDATED_MESSAGE) if is_outdated else result)
 
     def check_progress(tick_count: int, is_leading: bool) -> None:
         has_timed_out = tick_count > _MAX_TICK_COUNT
@@ -54,7 +52,7 @@ def serve_line_export(
         if awaited_keys or may_catch_up:
             leader.call_at_next_tick(partial(check_progress, tick_count + 1))
         else:
-            add_query(partial(check_result, complete_ms_by_source))
+            add_query(partial(_create_checked_job, machine, call, complete_ms_by_source))
 
     if not call.cursor:
         leader.record_export_start()
@@ -63,19 +61,34 @@ def serve_line_export(
     check_progress(1, is_leading=True)
 
 
-def _has_later_booking(
-    result: Result, shift_filter: control.ShiftFilter, source: int, time_ms: float
-) -> bool:
-    """Return whether an ending or a release by `source` after `time_ms` can change `result`."""
-    if isinstance(result, control.TotalsPage):
-        end_interval = shift_filter.end_interval
-        is_later = end_interval is None or end_interval * INTERVAL_MS > time_ms
-        return is_later and any(total.source == source for total in result.totals)
-    if not isinstance(result, control.ShiftPage):
-        return False
-    rows = np.frombuffer(result.rows, SHIFT_DTYPE)
-    is_holding = (rows["status"] == Status.ACCEPTED) | (
-        rows["flags"] & Flag.UNACKNOWLEDGED.value != 0
-    )
-    end_ms = (rows["start_interval"].astype(np.int64) + rows["interval_count"]) * INTERVAL_MS
-    return bool((is_holding & (rows["source"] == source) & (end_ms > time_ms)).any())
+def _get_period_end_ms(shift_filter: control.ShiftFilter) -> float:
+    """Return the time from which an ending changes neither the selection nor its clipped energy."""
+    if shift_filter.end_interval is None or shift_filter.after_timestamp:
+        return math.inf
+    return min(shift_filter.end_interval * INTERVAL_MS, shift_filter.end_time_ms or math.inf)
+
+
+def _create_checked_job(
+    machine: StateMachine, call: Query, complete_ms_by_source: dict[int, float]
+) -> Job:
+    """Like `create_job`, but the job fails if a lagging source may have changed the period."""
+    read_page, end_ms = create_job(machine, call), _get_period_end_ms(call.filter)
+    sources = [source for source, time_ms in complete_ms_by_source.items() if time_ms < end_ms]
+    holder_checks = [
+        create_holder_check(machine, call, source, complete_ms_by_source[source])
+        for source in sources
+        if isinstance(call, control.ScanShifts)
+    ]
+
+    def read_checked_page() -> msgspec.Struct:
+        page = read_page()
+        if isinstance(page, control.TotalsPage):
+            is_outdated = any(total.source in sources for total in page.totals)
+        else:
+            assert isinstance(page, control.ShiftPage)
+            is_outdated = any(has_holder(page.next_cursor) for has_holder in holder_checks)
+        if is_outdated:
+            raise UnavailableError(_OUTDATED_MESSAGE)
+        return page
+
+    return read_checked_page

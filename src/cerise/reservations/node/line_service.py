@@ -202,6 +202,7 @@ def report_lines(
     directions = [
         _report_direction(machine, sites, direction, start, start + call.interval_count)
         for direction in machine.lines.initial_limits_kw
+        if call.include_directions
     ]
     return control.LineReport(machine.get_register("log_time_ms"), start, directions)
 

@@ -3,6 +3,7 @@
 A read that deleted data would match is refused, so that no result is silently incomplete.
 """
 
+import dataclasses
 from collections.abc import Callable
 from datetime import UTC, datetime
 from functools import partial
@@ -13,7 +14,13 @@ from msgspec.structs import replace
 from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.errors import InputError
 from cerise.protocol import control
-from cerise.protocol.codes import INTERVAL_SECONDS, TIMESTAMP_COUNTER_BITS, Flag, Status
+from cerise.protocol.codes import (
+    INTERVAL_MS,
+    INTERVAL_SECONDS,
+    TIMESTAMP_COUNTER_BITS,
+    Flag,
+    Status,
+)
 from cerise.protocol.records import SHIFT_DTYPE, Records, view_bytes
 from cerise.reservations.kernels.attestation import convert_records_to_revocations
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
@@ -63,6 +70,37 @@ def select_undecided_shifts(machine: StateMachine, shift_filter: control.ShiftFi
     selection = selection._replace(status_mask=1 << Status.PENDING, after_timestamp=ANY)
     rows = select_rows(machine.store.live_rows, selection)
     return rows.compress(rows["source"] != machine.region)
+
+
+def create_holder_check(
+    machine: StateMachine, call: control.ScanShifts, source: int, time_ms: float
+) -> Callable[[bytes], bool]:
+    """Return a background check for a shift of `source` that holds capacity after `time_ms`.
+
+    It covers the IDs from `call.cursor` to its argument, the page's `next_cursor`. It ignores
+    `after_timestamp`, which the ending of any such shift would match.
+    """
+    selection = _create_selection(machine.region, call.filter)
+    selection = selection._replace(
+        source=source,
+        min_id_time_ms=_get_cursor_time_ms(call.cursor) if call.cursor else 0,
+        start_interval=max(selection.start_interval, int(max(time_ms, 0)) // INTERVAL_MS),
+        status_mask=~(REFUSED_MASK | 1 << Status.PENDING),
+        include_released=False,
+        after_timestamp=ANY,
+    )
+    view = machine.store.create_view(selection)
+
+    def has_holder(next_cursor: bytes) -> bool:
+        end_ms = _get_cursor_time_ms(next_cursor) + 1 if next_cursor else MAX_INTEGER
+        page_view = dataclasses.replace(view, selection=selection._replace(max_id_time_ms=end_ms))
+        return any(map(len, page_view.iterate_pages()))
+
+    return has_holder
+
+
+def _get_cursor_time_ms(cursor: bytes) -> int:
+    return int(control.SCAN_CURSOR.unpack(cursor)[0] >> 16)
 
 
 def _create_selection(region: int, shift_filter: control.ShiftFilter) -> Selection:

@@ -110,7 +110,8 @@ class StreamProgress(msgspec.Struct, frozen=True, array_like=True, gc=False):
     next_sequence: int
     # The sender's monotonic time.
     sent_ms: int
-    # The latest `sent_ms` from the receiver's leader of `ReceiverState.leadership`.
+    # The latest `sent_ms` from the receiver's leader of `ReceiverState.leadership`. None while the
+    # sender rebuilds or is rolled back, since `next_sequence` then omits what it has lost.
     echoed_ms: int | None
 
 
