@@ -88,6 +88,9 @@ async def check_manifest(
         sealed.headers, roster, cipher, session.round_number, session.parent_digest
     )
     if (quorum := session.services.gradient_quorum) is not None:
+        if not first_chunks:
+            # A header of release 0.1.0 reads as fully active, and only a chunk shows its format.
+            first_chunks = {headers[0]: await fetch_verified_chunk(session, headers[0], 0)}
         activities = {header.operator_index: header.activity for header in headers}
         counts = [header.sample_count for header in headers]
         quorum.record_activities(session.round_number, activities, counts)
