@@ -87,7 +87,8 @@ class ExportQuery:
         end_interval = convert_to_interval("end", self.end, round_up=True)
         end_time_ms = _convert_to_ms(self.end, 0)
         if self.moment is not None and start_interval is not None:
-            end_interval, end_time_ms = start_interval + 1, _convert_to_ms(self.moment, 0) + 1
+            # The energies of these rows are not clipped, so any later ending changes them.
+            end_interval, end_time_ms = start_interval + 1, np.iinfo(np.int64).max
         return ShiftFilter(
             operator_index=self.operator_index,
             direction=direction,

@@ -120,10 +120,23 @@ def test_transit_export_serves_a_past_period_of_a_running_shift():
         end = datetime.fromtimestamp(accepted_seconds + seconds, UTC)
         period = ExportQuery(end=end).create_filter(CENTRAL_TO_SOUTH)
         moment = ExportQuery(moment=end).create_filter(CENTRAL_TO_SOUTH)
-        for call in ReadTotals(filter=period), ScanShifts(filter=period), ScanShifts(filter=moment):
+        for call in ReadTotals(filter=period), ScanShifts(filter=period):
             assert isinstance(call_leader(grid, call), UnavailableError) == is_refused
+        assert isinstance(call_leader(grid, ScanShifts(filter=moment)), UnavailableError)
         increment = ExportQuery(end=end, since=end).create_filter(CENTRAL_TO_SOUTH)
         assert isinstance(call_leader(grid, ScanShifts(filter=increment)), UnavailableError)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="totals cover the whole interval")
+def test_totals_of_an_interval_that_outlasts_the_source_are_refused():
+    grid = SimulatedGrid(0)
+    grid.request_shift(NORTH, SOUTH, 300, START_INTERVAL, 6)
+    grid.simulation.run_for(0.5)
+    end = datetime.fromtimestamp(call_leader(grid, ListLines()).current_time_ms / 1000, UTC)
+    grid.simulation.run_for(62)
+    isolate_replicas(grid, NORTH)
+    call = ReadTotals(filter=ExportQuery(end=end).create_filter(CENTRAL_TO_SOUTH))
+    assert isinstance(call_leader(grid, call), UnavailableError)
 
 
 @pytest.mark.parametrize("changes_leader", [False, True])

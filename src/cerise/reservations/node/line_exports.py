@@ -65,7 +65,7 @@ def _get_period_end_ms(shift_filter: control.ShiftFilter) -> float:
     """Return the time from which an ending changes neither the selection nor its clipped energy."""
     if shift_filter.end_interval is None or shift_filter.after_timestamp:
         return math.inf
-    return min(shift_filter.end_interval * INTERVAL_MS, shift_filter.end_time_ms or math.inf)
+    return shift_filter.end_time_ms or shift_filter.end_interval * INTERVAL_MS
 
 
 def _create_checked_job(
