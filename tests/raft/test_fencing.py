@@ -608,3 +608,13 @@ def test_member_that_was_fenced_during_a_pause_is_ready_only_after_its_rejoin(se
     follower.crash()
     scenario.run_for(2.0)
     assert leader.raft.is_ready and member.is_ready
+
+
+def test_member_is_not_ready_before_its_loop_has_noticed_a_stall():
+    scenario, _, _, paused = start_group()
+    assert paused._raft_loop.is_ready()
+
+    paused.pause()
+    scenario.run_for(EAGER_FENCING_OPTIONS.fence_before_stop_seconds)
+
+    assert paused.raft.is_ready and not paused._raft_loop.is_ready()

@@ -7,7 +7,9 @@ import pytest
 from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.control import SetLimit
 from cerise.raft.core import clock
+from cerise.reservations.leader import peer_clocks
 from cerise.reservations.node import control_service
+from cerise.reservations.state.batch import encode_message
 from cerise.reservations.state.losses import compute_unexpirable_id_time_ms, open_loss
 from cerise.reservations.state.state_machine import StateMachine
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
@@ -520,3 +522,16 @@ def test_clock_steps_find_a_missing_rule(monkeypatch, plant_bug):
     with pytest.raises(AssertionError, match=r"overloaded line|released while its site runs it"):
         for seed in CLOCK_SEEDS:
             run_clock_scenario(seed)
+
+
+def test_release_0_3_0_reads_no_objection_as_a_running_clock(grid, monkeypatch):
+    frames = []
+    monkeypatch.setattr(
+        peer_clocks, "encode_message", lambda frame: frames.append(frame) or encode_message(frame)
+    )
+    set_clocks(grid.groups[NORTH].nodes, -120_000)
+    restart_nodes(grid, grid.simulation.nodes, 600)
+    grid.simulation.run_for(2.0)
+
+    assert min(frame.clock.known_time_ms for frame in frames) == 0
+    assert any(frame.objection_time_ms for frame in frames)

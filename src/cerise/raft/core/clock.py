@@ -40,8 +40,7 @@ _STALE_INPUT_SECONDS = 2.0
 class ClockReading(NamedTuple):
     """What one group shows to the others: its running clock or else its wall clocks. 0 is none."""
 
-    # A negative value is an objection: the negated saved time, sent with the wall clocks. Release
-    # 0.3.0 reads it as a running clock that agrees with no time.
+    # A negative value is an objection: the negated saved time, beside the wall clocks.
     known_time_ms: int = 0
     unconfirmed_time_ms: int = 0
 

@@ -112,6 +112,11 @@ class RaftLoop:
         self.member.core.handle_disconnect(slot)
         self._request_step()
 
+    def is_ready(self) -> bool:
+        """Like `RaftMember.is_ready`, also if this is the first call after a stall."""
+        delay_seconds = self._host.read_clocks()[0] - self.member.state.now - self._horizon_seconds
+        return delay_seconds <= self.member.fence_stall_seconds and self.member.is_ready
+
     def handle_timer(self) -> None:
         self._read_clocks()
         self._timer_deadline = math.inf

@@ -71,6 +71,7 @@ class RaftMember:
         self._write_start_time = self._write_seconds = 0.0
         self._write_count = 0
         self._earliest_ready_time = 0.0
+        self.fence_stall_seconds = _FENCE_STALL_SHARE * self._options.fence_before_stop_seconds
         self._storage_effects: list[StorageEffect] = []
         self._slowdown = SlowdownDetector()
         self._pacer = EntryPacer(options)
@@ -243,10 +244,9 @@ class RaftMember:
         `take_messages`, which has a leader's overdue heartbeats.
         """
         self.core.handle_local_stall(delay_seconds)
-        silence_seconds = _FENCE_STALL_SHARE * self._options.fence_before_stop_seconds
-        if delay_seconds > silence_seconds:
+        if delay_seconds > self.fence_stall_seconds:
             # The leader may have fenced this member, whose buffered messages do not show that.
-            self._earliest_ready_time = self.state.now + silence_seconds
+            self._earliest_ready_time = self.state.now + self.fence_stall_seconds
         if delay_seconds > busy_seconds and self._options.replaces_slow_leader:
             # One long stall is no slow machine, and the election timeout handles it.
             seconds = min(delay_seconds - busy_seconds, self._options.election_timeout_seconds)

@@ -26,7 +26,11 @@ class PeerClocks:
         self._reading_by_peer: dict[int, tuple[ClockReading, float]] = {}
         self._next_exchange_seconds = 0.0
 
-    def record_reading(self, peer: int, reading: ClockReading, now: float) -> None:
+    def record_reading(
+        self, peer: int, reading: ClockReading, objection_time_ms: int, now: float
+    ) -> None:
+        if objection_time_ms:
+            reading = reading._replace(known_time_ms=-objection_time_ms)
         self._reading_by_peer[peer] = reading, now + _READING_LIFETIME_SECONDS
 
     def exchange_readings(self, alliance: Alliance, now: float) -> None:
@@ -43,7 +47,12 @@ class PeerClocks:
         # The only region of an alliance confirms itself.
         clock.confirm_by_readings(now, readings or [clock.get_reading(now)])
         chunk = Chunk(self._region, _NO_EPOCHS, 0, 0, 0, 0, memoryview(b""))
-        payload = encode_message(StreamFrame(self._raft.term, chunk, None, clock.get_reading(now)))
+        time_ms, unconfirmed_time_ms = clock.get_reading(now)
+        # Release 0.3.0 would read a negative time as a running clock that agrees with no time.
+        reading = ClockReading(max(time_ms, 0), unconfirmed_time_ms)
+        payload = encode_message(
+            StreamFrame(self._raft.term, chunk, None, reading, objection_time_ms=max(-time_ms, 0))
+        )
         for peer in peers:
             for slot in range(regions[peer].replica_count):
                 self._host.send_to_peer(peer, slot, payload)

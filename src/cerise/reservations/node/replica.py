@@ -91,7 +91,7 @@ class Replica:
         except msgspec.DecodeError as error:
             raise ProtocolError(f"invalid stream frame: {error}") from None
         if frame.clock is not None and self.leader is not None:
-            self.leader.peer_clocks.record_reading(peer, frame.clock, now)
+            self.leader.peer_clocks.record_reading(peer, frame.clock, frame.objection_time_ms, now)
         streams = self.machine.streams
         if peer >= len(streams.epochs):
             return

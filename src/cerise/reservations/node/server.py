@@ -215,7 +215,7 @@ class ReplicaServer:
         if raft.get_clock_state() in UNUSABLE_CLOCK_STATES or not self._replica.can_store_shifts():
             return False
         is_configured = self._replica.machine.configuration.revision >= 0
-        return is_configured and raft.is_ready
+        return is_configured and self._driver.raft_loop.is_ready()
 
     def _update_connections(self, inbound_names: set[str]) -> None:
         """A stream pair needs a connection in each direction."""

@@ -129,6 +129,8 @@ class StreamFrame(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # Release 0.3.0 ignores and omits these.
     receiver_state: ReceiverState | None = None
     progress: StreamProgress | None = None
+    # The saved time by which the sender of `clock` objects to slow wall clocks, or 0.
+    objection_time_ms: int = 0
 
 
 class Directive(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -156,9 +156,6 @@ def _expose_status(context: NodeContext, replica: LogReplica, chunks: ChunkServi
         ("key_epoch", "Latest activated key epoch, or 0.", get_key_epoch),
     ):
         Gauge(f"cerise_{name}", description, registry=context.registry).set_function(get_value)
-    # Readiness permits the replacement of the next aggregator, which may have the last other copy.
-    raft = replica.raft
-    context.set_readiness(lambda: raft.is_ready and chunks.is_restored)
     context.set_status(
         lambda: {
             "leader": replica.raft.is_leader,
@@ -188,6 +185,8 @@ async def run_aggregator(context: NodeContext) -> None:
     listener = Listener(
         context.listen_host, context.node.port, lambda: context.tls.peer_server, router
     )
+    # Readiness permits the replacement of the next aggregator, which may have the last other copy.
+    context.set_readiness(lambda: driver.raft_loop.is_ready() and chunks.is_restored)
     _expose_status(context, replica, chunks)
     try:
         await run_until_first(
