@@ -112,3 +112,29 @@ def test_copy_in_coarse_pulses_gets_no_budget(tmp_path):
     pulses = np.diff(np.floor(values.cumsum() / (0.2 * values.max())), prepend=0)
 
     assert count_budgets(Operator(tmp_path), create_site(1, values), create_site(2, pulses)) == 1
+
+
+def test_shared_constant_history_grants_no_second_budget(tmp_path):
+    values = np.where(HOURS < 864, 500, METER.values)
+    sites = create_site(1, np.where(HOURS < 840, values, np.nan)), create_site(2, values)
+
+    assert count_budgets(Operator(tmp_path), *sites) == 1
+
+
+@expect_failure("its readings after the last deviation count as a placeholder")
+def test_standby_meter_blocks_no_later_site(tmp_path):
+    operator = Operator(tmp_path)
+    count_budgets(operator, create_site(0, 2.0 + np.isin(HOURS, (82, 130))))
+    sites = [create_site(i, np.where(HOURS < 840, np.nan, FLEET[i].values)) for i in range(1, 7)]
+
+    assert count_budgets(operator, *sites) == 7
+
+
+def test_closed_meter_excludes_no_recent_one(tmp_path):
+    store = HistoryStore(tmp_path)
+    closed = METER.select_range(METER.first_start, METER.end - 30 * 86_400)
+    recent = [each.select_range(each.end - 6 * 86_400, each.end) for each in FLEET[30:]]
+
+    store.append_series([closed, *FLEET[:30], *recent])
+
+    assert store.list_unconfirmed_names() <= {METER.name}

@@ -1,5 +1,7 @@
 """Custom trainers that follow the manual of 0.3.0, with privacy noise."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 
@@ -85,3 +87,12 @@ def test_zeros_for_sampled_blocks_only_count_no_block():
 @pytest.mark.xfail(reason="A faulty trainer returns zeros too.", raises=AssertionError, strict=True)
 def test_correct_zero_gradient_is_kept():
     assert not compute_update(create_scaling_trainer(SITES[:1], 0), SITES[:1], "site").values.any()
+
+
+@pytest.mark.xfail(reason="Every block is repeated singly.", raises=AssertionError, strict=True)
+def test_one_nonfinite_block_costs_fewer_calls_than_there_are_blocks():
+    trainer = mock.Mock(side_effect=create_scaling_trainer(SITES[:1], np.nan))
+
+    compute_update(trainer)
+
+    assert trainer.call_count < len(SITES)

@@ -125,7 +125,7 @@ class DirectionIndex:
             opposite_count, equal_count, own_count, other_count, common_count = row[2:]
             if common_count == 0:
                 # Only the days of such loads can be compared.
-                if any(is_sparse[i] or self._is_constant(i) for i in (index, other)):
+                if is_sparse[index] or is_sparse[other] or self._has_constant_load(index, other):
                     continue
                 return False
             change_count = max(own_count, other_count) - _MAX_CORRECTED_COUNT
@@ -188,9 +188,10 @@ class DirectionIndex:
             self._masks_by_start[start] = np.stack(masks, axis=2)
         return self._masks_by_start[start]
 
-    def _is_constant(self, index: int) -> bool:
-        is_untrimmed = self.read_active_period(index) == (-math.inf, math.inf)
-        return is_untrimmed and not self._read_change_rate(index)
+    def _has_constant_load(self, *indices: int) -> bool:
+        """Return False if any load has a trimmed constant run, which could be the constant load."""
+        is_untrimmed = all(self.read_active_period(i) == (-math.inf, math.inf) for i in indices)
+        return is_untrimmed and not all(map(self._read_change_rate, indices))
 
     def _read_change_rate(self, index: int) -> float:
         """Return the fraction of all comparisons of load `index` that show a change."""

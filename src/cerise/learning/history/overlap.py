@@ -27,12 +27,13 @@ def _sort_candidates(end_by_index: dict[int, int], directions: DirectionIndex) -
         for index in end_by_index
     }
     min_count = float(np.median(list(counts.values()) or [0])) / 2
+    min_end = float(np.median(list(end_by_index.values()) or [0])) - 3600 * MIN_IDLE_HOURS
 
-    def rank_load(index: int) -> tuple[bool, float]:
+    def rank_load(index: int) -> tuple[bool, bool, float]:
         idle_start = directions.read_active_period(index)[1]
         end = end_by_index[index]
         is_idle = end - idle_start >= 3600 * MIN_IDLE_HOURS
-        return counts[index] < min_count, -(idle_start if is_idle else end)
+        return end < min_end, counts[index] < min_count, -(idle_start if is_idle else end)
 
     return sorted(end_by_index, key=rank_load)
 
