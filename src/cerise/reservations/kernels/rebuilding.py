@@ -392,6 +392,8 @@ def import_total(state: State, peer: int, message: Record) -> None:
         # The reset of the source's stream may have dropped the ending of a forgotten shift.
         is_resending = is_source and registers.unreported_mask >> peer & 1 != 0
         interval = _view_as_total(message).interval
+        # After an outage, this region's floor is behind the source's.
+        is_needed |= is_resending and _view_as_total(message).has_rows == 0
         is_needed = (is_needed and interval < registers.current_interval) or (
             is_resending and interval + 1 < registers.retention_floor_interval
         )

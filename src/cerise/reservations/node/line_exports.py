@@ -6,9 +6,10 @@ from functools import partial
 
 import msgspec
 
-from cerise.errors import UnavailableError
+from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
 from cerise.protocol.codes import INTERVAL_MS
+from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, Selection
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.queries.jobs import (
     Query,
@@ -18,12 +19,17 @@ from cerise.reservations.queries.jobs import (
 )
 from cerise.reservations.queries.scheduler import Job, Reply
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.store.totals import has_missed_ending
 
 _TICKS_PER_OUTCOME_SCAN = 5
 _MAX_TICK_COUNT = 100
 _OUTDATED_MESSAGE = (
     "the line's region awaits the outcome of shifts that may have been accepted or ended; "
     "repeat the export once their source regions are reachable"
+)
+_MISSED_ENDING_MESSAGE = (
+    "the line's region missed the ending of a shift of this period, which is past "
+    "retention_seconds; use --summary, or start later"
 )
 
 
@@ -68,6 +74,25 @@ def _get_period_end_ms(shift_filter: control.ShiftFilter) -> float:
     return shift_filter.end_time_ms or shift_filter.end_interval * INTERVAL_MS
 
 
+def _create_ending_check(machine: StateMachine, call: Query) -> Callable[[], bool]:
+    """Return a background check for an ending that this region has only in imported totals."""
+    shift_filter = call.filter
+    # An outage delays this region's floor, but not the source's.
+    floor_interval = machine.get_register("retention_floor_interval")
+    floor_interval += machine.get_register("deletion_lag_ms") // INTERVAL_MS
+    selection = Selection(
+        operator_index=ANY if shift_filter.operator_index is None else shift_filter.operator_index,
+        direction=ANY if shift_filter.direction is None else shift_filter.direction,
+        start_interval=shift_filter.start_interval or 0,
+        end_interval=min(shift_filter.end_interval or MAX_INTEGER, floor_interval),
+    )
+    is_first_page = type(call) is control.ScanShifts and not call.cursor
+    if not is_first_page or selection.start_interval >= selection.end_interval:
+        return lambda: False
+    view = machine.store.create_totals_view(selection)
+    return lambda: any(has_missed_ending(totals) for totals, _ in view.iterate_ranges())
+
+
 def _create_checked_job(
     machine: StateMachine, call: Query, complete_ms_by_source: dict[int, float]
 ) -> Job:
@@ -79,8 +104,11 @@ def _create_checked_job(
         for source in sources
         if isinstance(call, control.ScanShifts)
     ]
+    lacks_ending = _create_ending_check(machine, call)
 
     def read_checked_page() -> msgspec.Struct:
+        if lacks_ending():
+            raise InputError(_MISSED_ENDING_MESSAGE)
         page = read_page()
         if isinstance(page, control.TotalsPage):
             is_outdated = any(total.source in sources for total in page.totals)

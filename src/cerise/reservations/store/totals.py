@@ -171,6 +171,17 @@ def resolve_imports(totals: Records) -> Records:
     return kernels.combine_totals(totals)
 
 
+def has_missed_ending(totals: Records) -> bool:
+    """Return whether an imported total has the same shifts as the own one, but less energy."""
+    if not totals["is_imported"].any():
+        return False
+    totals = totals.compress(totals["reason"] == 0)
+    own, resolved = totals.compress(totals["is_imported"] == 0), resolve_imports(totals)
+    resolved["is_imported"] = False
+    differences = add_totals([resolved], [own])
+    return bool(((differences["shift_count"] == 0) & (differences["energy_kw_ms"] < 0)).any())
+
+
 @dataclass(frozen=True)
 class TotalsView:
     """The totals that match `selection`, as of one moment. Runs in the background."""

@@ -1,0 +1,81 @@
+"""Endings that their source had forgotten before its forced recovery."""
+
+import pytest
+
+from cerise.errors import InputError
+from cerise.protocol.codes import INTERVAL_MS, Kind, Status
+from cerise.protocol.control import ScanShifts, SetLimit, ShiftFilter
+from cerise.reservations.node.line_exports import _create_checked_job
+from tests.reservations.recovery import force_recovery, recover_without_loss, resend_records
+from tests.reservations.support import CENTRAL_TO_SOUTH, NORTH_TO_CENTRAL, create_change
+from tests.reservations.test_old_backups import (
+    advance_past_retention,
+    mark_known_issue,
+    read_line_totals,
+)
+from tests.reservations.test_old_backups import grid as grid
+
+
+def drop_revocation(grid, is_stopped):
+    """Have north revoke and forget a shift, and reset its streams. Return its totals."""
+    north, _, south = grid.regions
+    request = grid.book_shift(north, south, 300_000)
+    north.commit(changes=[create_change(SetLimit, NORTH_TO_CENTRAL, limit_kw=0, curtail=True)])
+    north.run_bulk_work()
+    north.submit(request, Kind.ACKNOWLEDGE_REVOCATION)
+    grid.time_ms += 12 * INTERVAL_MS
+    for region in [north] if is_stopped else grid.regions:
+        region.commit()
+    grid.has_time_steps = True
+    assert north.get_status(request) == Status.FORGOTTEN
+    totals = read_line_totals(grid)[0]
+    recover_without_loss(grid, north)
+    return totals
+
+
+def export_line(region):
+    call = ScanShifts(filter=ShiftFilter(direction=CENTRAL_TO_SOUTH))
+    return _create_checked_job(region.machine, call, {})()
+
+
+def test_stopped_participant_settles_a_forgotten_revocation(grid):
+    expected = drop_revocation(grid, is_stopped=True)
+
+    assert read_line_totals(grid) == [expected] * 3
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_line_export_fails_after_a_missed_ending(grid, is_stopped):
+    central = grid.regions[1]
+    drop_revocation(grid, is_stopped)
+
+    for _ in range(2):
+        with pytest.raises(InputError, match="retention_seconds"):
+            export_line(central)
+        central.restore_snapshot(central.take_snapshot())
+
+
+def test_line_export_succeeds_if_the_imported_totals_are_equal(grid):
+    north, central, south = grid.regions
+    grid.book_shift(north, south, 5000, interval_count=24)
+    advance_past_retention(grid)
+
+    recover_without_loss(grid, north)
+
+    assert export_line(central).rows
+
+
+@mark_known_issue("a shift that is paired with an unacknowledged one is not forgotten")
+def test_old_backup_does_not_revive_a_cancelled_replacement(grid):
+    north, _, south = grid.regions
+    base = grid.book_shift(north, south, 5000)
+    replacement = grid.book_shift(north, south, 5000, replaces=base)
+    backup = north.take_snapshot()
+    grid.decide(north, base, Kind.ACKNOWLEDGE_REVOCATION)
+    grid.decide(north, replacement, Kind.CANCEL)
+    advance_past_retention(grid)
+
+    force_recovery(north, backup)
+    resend_records(grid)
+
+    assert north.get_status(replacement) != Status.ACCEPTED
