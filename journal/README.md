@@ -138,6 +138,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Aggregators advised a forced recovery after a clock correction](bug-aggregator-status-advises-recovery.md)
 - [Regions that boot with slow clocks confirm each other (open)](bug-alliance-boots-with-slow-clocks.md)
 - [An `applied` acknowledgement or attestation was lost with the leader](bug-applied-declaration-is-uncommitted.md)
+- [`export --at` billed a cut-off source's cancelled shift](bug-at-export-bills-cancelled-shift.md)
 - [An attestation was applied without effect](bug-attest-applied-without-effect.md)
 - [Before activation, a silent source blocked a whole attestation](bug-attestation-blocked-before-activation.md)
 - [An attestation removed shifts from the export of an earlier time](bug-attestation-erases-past-export.md)
@@ -166,12 +167,14 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A closed client booked shifts and dropped their revocations](bug-closed-client-books-without-revocations.md)
 - [A planned stop logged "I/O operation on closed epoll object"](bug-closed-epoll-during-stop.md)
 - [`loop.close()` lost the subscriptions](bug-closed-event-loop-loses-subscriptions.md)
+- [A closed meter left recent ones unconfirmed](bug-closed-meter-excludes-recent-meters.md)
 - [The leader guessed which requests form a batch](bug-cold-replacement-batch-boundary.md)
 - [A lower collection timeout aborted every round](bug-collection-timeout-not-adopted.md)
 - [Log time follows a drift of all wall clocks](bug-common-drift-is-followed.md)
 - [Check a region's price under the write lock](bug-concurrent-imports-store-two-prices.md)
 - [`node confirm-time` misses the successor of a paused leader](bug-confirm-time-misses-new-leader.md)
 - [A confirmation read `applied` above the limit](bug-confirmation-reads-applied.md)
+- [A shared constant history granted a second budget](bug-constant-history-grants-second-budget.md)
 - [An `async def` callback was acknowledged without running](bug-coroutine-callback-acknowledged-unrun.md)
 - [An `async def on_token_refused` never ran](bug-coroutine-token-callback-never-runs.md)
 - [A correct zero gradient counts as a failure (given up)](bug-correct-zero-gradient-is-replaced.md)
@@ -304,10 +307,12 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A new site with a failing apply_command kept its whole booking](bug-new-failing-site-keeps-bookings.md)
 - [A new site's first reading got a 500](bug-new-history-is-locked.md)
 - [A new event loop lost the subscriptions](bug-next-event-loop-loses-subscriptions.md)
+- [One block with NaN can time out a custom trainer (open)](bug-nonfinite-block-times-out-trainer.md)
 - [Trainers that returned only NaN stayed active](bug-nonfinite-trainers-leave-lone-gradient.md)
 - [A NEM12 channel's null first day counted as 0](bug-null-channel-day-counts-as-zero.md)
 - [A NEM12 import stored nothing and succeeded](bug-null-channel-import-stores-nothing.md)
 - [An objection confirmed a fast clock, and survived a rebuild](bug-objection-confirms-fast-clock.md)
+- [An objection to slow clocks stopped the regions on 0.3.0](bug-objection-stops-released-regions.md)
 - [An old backup made a healthy region export a cancelled shift as accepted](bug-old-backup-undoes-forgotten-cancellation.md)
 - [A round that release 0.1.0 had sealed formed the gradient quorum](bug-old-manifest-forms-gradient-quorum.md)
 - [The previous manifest hid a new region](bug-old-manifest-hides-region.md)
@@ -330,6 +335,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A forced recovery moved the time of an acceptance or a cancellation](bug-paused-leader-moves-acceptance.md)
 - [A pending attestation freed a later revocation](bug-pending-attestation-frees-later-revocation.md)
 - [A line above its limit read open](bug-pending-limit-shown-as-open.md)
+- [A probe that waited through a pause read a fenced member as ready](bug-pending-probe-reads-stale-readiness.md)
 - [Pipelined batches overloaded an idle gateway](bug-pipelined-batches-overload-idle-gateway.md)
 - [Pipelined shift requests missed the deadline](bug-pipelined-requests-miss-deadline.md)
 - [A follower's planned restart just after its leader went silent stopped the group](bug-planned-stop-after-leader-loss.md)
@@ -365,6 +371,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A recovery erased the shifts to an added region](bug-recovery-erases-shifts-to-added-region.md)
 - [A forced recovery loses decisions that no other region had received](bug-recovery-loses-unreported-decisions.md)
 - [A recovery from backups older than a line overloaded it](bug-recovery-omits-added-line.md)
+- [After a recovery from an old backup, a cancelled replacement reads accepted](bug-recovery-revives-forgotten-replacement.md)
 - [After a recovery from an old backup, forgotten IDs got false responses](bug-recovery-revives-forgotten-shifts.md)
 - [A client that was entered again dropped revocations](bug-reentered-client-drops-revocations.md)
 - [The refusal of a copy shows a site that another meter has its readings](bug-refusal-shows-another-meter.md)
@@ -463,9 +470,11 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A temporary refusal of the token ended a client's revocations](bug-stale-gateway-ends-revocations.md)
 - [A region stopped if a replica stalled during another one's planned stop](bug-stall-during-planned-stop.md)
 - [Stalls make decisions late](bug-stalls.md)
+- [A standby meter leaves later sites unconfirmed (open)](bug-standby-meter-blocks-later-sites.md)
 - [Read headers that name a start as interval starts](bug-start-header-read-as-end.md)
 - [Stated intervals were ignored](bug-stated-interval-is-ignored.md)
 - [An expired certificate hid the other actions in /status](bug-status-action-overwritten.md)
+- [A transit region that was stopped beyond retention settled a revoked shift in full](bug-stopped-transit-bills-revoked-shift.md)
 - [A stored copy of forwarded readings got a second budget](bug-stored-copy-second-budget.md)
 - [`subscribe` refused an added region](bug-subscribe-refuses-added-region.md)
 - [An abandoned apply_command moved load after the acknowledgement](bug-surviving-apply-command-overloads-line.md)
@@ -475,6 +484,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A trainer that called `sys.exit` ended its operator](bug-trainer-exit-ends-operator.md)
 - [An acknowledgement counted shifts that it did not free](bug-transit-acknowledgement.md)
 - [A transit line's export omitted an accepted shift](bug-transit-export-omits-accepted-shift.md)
+- [A transit line exported a revoked shift as accepted](bug-transit-exports-revoked-shift-as-accepted.md)
 - [A transit region ended its rebuild before the source](bug-transit-rebuild-ends-before-source.md)
 - [A transit line's summary billed a cancelled shift](bug-transit-summary-bills-cancelled-shift.md)
 - [Two stopped aggregators aborted the round](bug-two-aggregators-before-seal.md)
