@@ -32,7 +32,7 @@ from cerise.raft.core.timing import LEADER_LEASE_FRACTION
 _FIRST_ATTEMPT_JITTER = 0.2
 _RETRY_JITTER = 1.0
 _RESUMPTION_ATTEMPT_COUNT = 10
-# The leader's tick and its next append answer a follower's notice of a stop within this time.
+# A leader of release 0.3.0 confirms no notice of a stop, but normally answers it within this time.
 _STOP_NOTICE_HEARTBEAT_COUNT = 4
 _RESPONSE_TYPES = (VoteResponse, AppendResponse)
 
@@ -215,7 +215,9 @@ class RaftCore:
             return not state.is_recovering and state.now < deadline
         notice_seconds = _STOP_NOTICE_HEARTBEAT_COUNT * options.heartbeat_seconds
         response_time = max(state.stop_time, follower.start_time) + notice_seconds
-        return follower.is_fence_pending or follower.contact_time < response_time
+        # A stalled disk writes no fence, and may keep the notice from being sent.
+        is_blocked = follower.is_stop_blocked and not state.is_disk_stalled
+        return is_blocked or follower.contact_time < response_time
 
     def needs_resumption(self) -> bool:
         """Whether elections keep failing although `attest_members` would let one succeed."""

@@ -15,7 +15,8 @@ class Follower:
         self.leader_slot = leader_slot
         self.contact_time = state.now
         self.start_time = state.now
-        self.is_fence_pending = False
+        # Whether a planned stop must wait: for a fence, or until the leader knows of that stop.
+        self.is_stop_blocked = True
         # Entries up to here equal the leader's. Later ones may be left over from an older term.
         self._verified_index = state.commit_index
         self._generation = 0
@@ -38,7 +39,7 @@ class Follower:
         if message.generation > self._generation or state.now > self._next_response_time:
             self._is_response_due = True
         self._generation = message.generation
-        self.is_fence_pending = message.is_fence_pending
+        self.is_stop_blocked = message.is_fence_pending or not message.has_stop_notice
         state.replicated_index = message.replicated_index
         state.clock.follow_clock(state.now, message.clock_time_ms, message.clock_step_count)
 

@@ -43,8 +43,6 @@ class Progress:
         self.is_voter = False
         self.is_eligible = False
         self.is_stopping = False
-        # When this leader learned of the follower's planned stop.
-        self.stop_time = -math.inf
         self.is_slow = False
         self.health: Health | None = None
         self.match_index = 0
@@ -115,6 +113,8 @@ class Leader:
         }.union(election_result.awaited_incarnation_ids)
         self.start_time = self._quorum_time = state.now
         self.read_sequence = 0
+        # The first `read_sequence` after this leader learned of the latest planned stop.
+        self._stop_read_sequence = 0
         # Until a majority has confirmed `read_sequence`: when to send it to every follower.
         self._read_deadline = math.inf
         self._resignation_deadline: float | None = None
@@ -170,7 +170,7 @@ class Leader:
             self._admit_member(progress, message)
         progress.contact_time = state.now
         if message.is_stopping and not progress.is_stopping:
-            progress.stop_time = state.now
+            self.begin_stop()
             # Release 0.3.0, which reports no health, keeps relying on a fence while it stops.
             if message.health is not None:
                 state.stopping_member = message.slot, message.incarnation_id
@@ -353,10 +353,11 @@ class Leader:
         self._quorum_time = min(self._state.now, self._quorum_time + duration_seconds)
 
     def begin_stop(self) -> None:
-        """Have the followers respond at once, which shows whether one must be fenced first."""
+        """At any member's planned stop: ask for responses, which show whether a fence is due."""
         if self._state.member_count == fencing.FENCING_MEMBER_COUNT:
             self.is_fence_pending = True
             self.request_confirmation()
+            self._stop_read_sequence = self.read_sequence
             self._read_deadline = self.next_send_time = self._state.now
 
     def resign(self) -> None:
@@ -562,14 +563,17 @@ class Leader:
         if state.log.is_admitted(absent.slot, FENCED_INCARNATION_ID):
             self.is_fence_pending = not fencing.is_fence_committed(state, absent.slot)
             return
-        self.is_fence_pending = present.is_voter and absence_time < present.contact_time
         if absent.contact_time >= absence_time:
-            # Its silence may just have begun, so a single planned stop awaits its next response.
-            stop_time = state.stop_time if state.is_stopping else present.stop_time
-            is_stop_planned = state.is_stopping != present.is_stopping
-            # A new leader does not know before the first response whether a follower is a voter.
-            self.is_fence_pending |= present.incarnation_id == 0
-            self.is_fence_pending &= is_stop_planned and absent.contact_time <= stop_time
+            # Its silence may just have begun, so a single planned stop awaits a response of each
+            # follower. The time of arrival does not show that one was sent after the stop.
+            self.is_fence_pending = not (state.is_stopping and present.is_stopping) and (
+                min(absent.read_sequence, present.read_sequence) < self._stop_read_sequence
+            )
+            return
+        # A new leader does not know before the first response whether a follower is a voter.
+        self.is_fence_pending = present.is_voter or present.incarnation_id == 0
+        # After a stall of this process, both followers seem silent until their responses are read.
+        if present.contact_time <= absence_time:
             return
         if not self.is_fence_pending or not fencing.is_fence_due(
             state,
@@ -604,6 +608,7 @@ class Leader:
             state.clock.get_time_ms(state.now),
             state.clock.step_count,
             self.is_fence_pending,
+            progress.is_stopping,
         )
         state.outbox.append((progress.slot, message))
         progress.send_time = state.now

@@ -139,6 +139,8 @@ class Append(BaseMessage, tag=3, frozen=True):
     clock_step_count: Count = 0
     # A member is absent and has no committed fence, so a stopping follower should wait.
     is_fence_pending: bool = False
+    # The leader has read the receiver's `is_stopping`. Release 0.3.0 ignores and omits this field.
+    has_stop_notice: bool = True
 
 
 class AppendResponse(BaseMessage, tag=4, frozen=True):

@@ -36,8 +36,11 @@ _FRAME_KIND = 2
 _MAX_QUEUED_BYTES = 32 << 20
 _LINK_LIMITS = Limits(idle_timeout_seconds=5.0)
 _STOP_POLL_SECONDS = 0.002
-# A stopping member waits for a successor or a fence this many times as long as for an absent one.
+# A stopping member waits for a successor this many times as long as for an absent member.
 _STOP_TIMEOUT_FACTOR = 2.5
+# It stays longer while a fence is pending, since each election restarts the silence before one.
+# This bound is half of the time after which a stopping process is killed.
+_FENCE_TIMEOUT_SECONDS = 5.0
 _STATUS_POLL_SECONDS = 0.25
 
 _logger = structlog.get_logger(__name__)
@@ -219,9 +222,10 @@ class RaftDriver:
         own_slot = member.state.slot
         was_leader = member.core.leader is not None
         member.begin_stop()
-        deadline = time.monotonic() + _STOP_TIMEOUT_FACTOR * self._options.get_absence_seconds()
-        if member.core.is_stop_pending():
-            deadline += self._options.fence_before_stop_seconds
+        timeout_seconds = _STOP_TIMEOUT_FACTOR * self._options.get_absence_seconds()
+        fence_seconds = timeout_seconds + self._options.fence_before_stop_seconds
+        max_deadline = time.monotonic() + max(fence_seconds, _FENCE_TIMEOUT_SECONDS)
+        deadline = time.monotonic() + timeout_seconds
         # The successor may need this member's vote. Without a connected majority there is none.
         while (
             (
@@ -233,6 +237,8 @@ class RaftDriver:
         ):
             await asyncio.sleep(_STOP_POLL_SECONDS)
             was_leader |= member.core.leader is not None
+            if member.core.is_stop_pending():
+                deadline = min(time.monotonic() + timeout_seconds, max_deadline)
 
     def _register_handlers(self, router: Router) -> None:
         router.add_frame_handler(_FRAME_KIND, self._handle_frame)
