@@ -144,3 +144,17 @@ def test_uncommitted_acceptance_of_an_unreported_refusal_is_not_settled():
     resend_records(grid)
 
     assert north.get_status(request) != Status.ACCEPTED
+
+
+@mark_known_issue("KR9: only the lost log and the site have the cancellation")
+def test_cancellation_that_no_other_region_received_stays_final():
+    grid = ScriptedGrid()
+    north, _, south = grid.regions
+    request = grid.book_shift(north, south, 1000)
+    backup = north.take_snapshot()
+    north.submit(request, Kind.CANCEL)
+
+    force_recovery(north, backup)
+    resend_records(grid)
+
+    assert north.get_status(request) in (Status.CANCELLING, Status.CANCELLED)

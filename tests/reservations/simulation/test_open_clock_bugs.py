@@ -14,7 +14,7 @@ from tests.reservations.simulation.test_wrong_clocks import (
     get_time_error_ms,
     restart_nodes,
 )
-from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, NORTH
+from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, NORTH, SOUTH
 from tests.reservations.test_known_line_issues import mark_known_issue
 from tests.simulation.node import START_WALL_TIME_MS
 
@@ -34,6 +34,18 @@ def test_limit_of_a_caller_that_is_as_far_ahead_is_not_applied(grid):
     grid.simulation.run_for(0.5)
 
     assert grid.control_room.applied_count == 0
+
+
+@mark_known_issue("KR14: a region may be up to MAX_TIME_ERROR_MS ahead of the caller")
+def test_limit_is_not_applied_in_the_last_seconds_of_a_running_shift():
+    grid = SimulatedGrid(0, start_seconds=280.0)
+    shift = grid.request_shift(NORTH, SOUTH, 1000, grid.get_current_interval())
+    adopt_wrong_time(grid, CENTRAL, 25_000)
+
+    grid.control_room.set_limit(CENTRAL_TO_SOUTH, 0)
+    grid.simulation.run_for(0.5)
+
+    assert not (shift.is_running and grid.control_room.applied_count)
 
 
 @mark_known_issue("KR15: log time never decreases")

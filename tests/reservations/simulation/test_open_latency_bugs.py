@@ -1,0 +1,108 @@
+"""Late decisions. Each test has a passing case that differs only by the cause."""
+
+from dataclasses import replace
+from functools import partial
+
+import numpy as np
+import pytest
+
+from cerise.protocol.codes import Status
+from cerise.reservations.state.batch import measure_entry
+from tests.reservations.simulation.grid import SimulatedGrid
+from tests.reservations.simulation.nodes import SimulatedHost
+from tests.reservations.simulation.test_open_stall_bugs import expect_failure
+from tests.reservations.simulation.test_participant_failover import request_around_fault
+from tests.reservations.support import (
+    CENTRAL,
+    NORTH,
+    SOUTH,
+    change_fields,
+    create_request,
+    shrink_store,
+)
+
+DEADLINE_SECONDS = 0.2
+
+
+@pytest.mark.parametrize(
+    "is_leader_silent", [False, expect_failure(True, "KR37: a failover adds to the slow commits")]
+)
+def test_decisions_with_slow_writes_are_timely(is_leader_silent):
+    grid = SimulatedGrid(0)
+    for node in grid.simulation.nodes:
+        node.sync_seconds = 0.012
+    grid.simulation.run_for(0.3)
+    inject_fault = grid.groups[NORTH].get_leader().pause if is_leader_silent else lambda: None
+
+    statuses, max_seconds = request_around_fault(grid, inject_fault)
+
+    assert statuses == {Status.ACCEPTED}
+    assert max_seconds < DEADLINE_SECONDS
+
+
+@pytest.mark.parametrize(
+    "min_retransmission_seconds",
+    [0.02, expect_failure(0.2, "KR38: before Linux 6.15, a retransmission misses the timeout")],
+)
+def test_first_lost_packet_of_a_stream_refuses_no_fitting_shift(min_retransmission_seconds):
+    grid = SimulatedGrid(0)
+    network = grid.simulation.network
+    pair = tuple(grid.groups[region].get_leader().name for region in (NORTH, CENTRAL))
+    # TCP delivers nothing until the retransmission, and no spare connection is open yet.
+    network.should_hold = lambda packet: (packet.source, packet.destination) == pair
+
+    shift = grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(min_retransmission_seconds + 3 * network.remote_latency_seconds)
+    network.heal()
+    network.deliver_packets(network.held_packets)
+    grid.simulation.run_for(0.5)
+
+    assert shift.last_status == Status.ACCEPTED
+
+
+@pytest.mark.parametrize(
+    "batch_size", [1000, expect_failure(4096, "KR43: full entries raise the election timeout")]
+)
+def test_failover_is_timely_beside_a_site_that_sends_batches(batch_size):
+    grid = SimulatedGrid(0)
+    for node in grid.simulation.nodes:
+        # As in a server.
+        node.raft.state.options = replace(node.raft.state.options, measure_entry=measure_entry)
+    leader = grid.groups[NORTH].get_leader()
+    leader.application.host.send_to_gateway = lambda *_arguments: None
+    for index in range(3):
+        start = grid.get_current_interval() + 2
+        request = create_request(grid.get_time_ms(), CENTRAL, 1, start, operator_index=1)
+        ids = index * batch_size + np.arange(batch_size)
+        requests = change_fields(request.repeat(batch_size), id_low=ids)
+        leader.application.handle_requests(0, requests.tobytes())
+        grid.simulation.run_for(0.5)
+
+    leader.pause()
+    shift = grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(1.0)
+
+    assert shift.last_status == Status.ACCEPTED
+    assert shift.answer_seconds < DEADLINE_SECONDS
+
+
+@pytest.mark.parametrize(
+    "read_budget", [100, expect_failure(0, "KR44: each region reads the old shift in turn")]
+)
+@shrink_store()
+def test_replacement_of_a_sealed_shift_is_timely_on_slow_disks(read_budget, monkeypatch):
+    monkeypatch.setattr(SimulatedHost, "get_read_budget", lambda _host: read_budget)
+    grid = SimulatedGrid(0, snapshot_interval_seconds=0.4, admission_window_seconds=1)
+    base = grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(4.5)
+
+    def run_job(node, _queue, job, handle_result):
+        node.call_later(0.09, lambda: handle_result(job()))
+
+    for node in grid.simulation.nodes:
+        node.application.host.run_job = partial(run_job, node)
+    replacement = grid.request_shift(NORTH, SOUTH, 2, replaces=base.request)
+    grid.simulation.run_for(1.0)
+
+    assert replacement.last_status == Status.ACCEPTED
+    assert replacement.answer_seconds < DEADLINE_SECONDS
