@@ -29,6 +29,10 @@ _CURRENCIES = {code.lower(): (code, 1.0) for code in _CURRENCY_CODES.split()} | 
 _PRICE_UNIT = re.compile(r"(.+?)(?:\s*/\s*|[_ ]per[_ ]|_)([km]wh)", re.IGNORECASE)
 _VOLUME_UNIT = re.compile(r"[NSns]?m[3³]|M³|ft[3³]|(?i:[cm]cf)")
 _BRACKETED_UNIT = re.compile(r"(.*?)\s*[\[(]([^\[\]()]*)[\])][^\[\]()]*")
+# After such a label, a unit of energy or power is a denominator, as in `price_per_mwh`.
+_RATIO_LABEL = re.compile(
+    r"(?i)(/|(?<![^\W_])(per|pro|je|prices?|\w*preis|prijs|prix|pris|costs?))[\W_]*$"
+)
 
 
 def parse_unit(text: str) -> str | None:
@@ -46,6 +50,12 @@ def split_header(header: str) -> tuple[str, str]:
 
     The unit is empty if there is none. Unknown text in square brackets is kept as the unit.
     """
+    label, unit = _split_unit(header)
+    is_denominator = classify_unit(unit) is SeriesKind.LOAD and _RATIO_LABEL.search(label)
+    return (header, "") if is_denominator else (label, unit)
+
+
+def _split_unit(header: str) -> tuple[str, str]:
     if match := _BRACKETED_UNIT.fullmatch(header.replace("\uff08", "(").replace("\uff09", ")")):
         unit = parse_unit(match[2]) or (
             match[2] if "[" in header or is_volume_unit(match[2]) else ""

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from typing import NamedTuple
 from xml.etree.ElementTree import Element
 
 import numpy as np
@@ -19,6 +20,15 @@ _FLOW_SUFFIXES = {4: " net", 19: " export"}
 _EXPORT_FLOW = 19
 _ELECTRICITY_COMMODITIES = (0, 1, 2)  # Unstated, secondary metered and primary metered.
 _REGISTER_ACCUMULATIONS = (1, 2, 3, 9)  # Bulk, continuous cumulative, cumulative and summation.
+
+
+class _Description(NamedTuple):
+    """What a collection of interval blocks holds. A usage point's load has the lowest `rank`."""
+
+    key: SeriesKey
+    multiplier: float
+    usage_point_name: str
+    rank: tuple[bool, bool]
 
 
 @dataclass(frozen=True)
@@ -49,8 +59,14 @@ def read_green_button(elements: Iterable[Element], options: ReadOptions) -> Iter
                     if len(entries[resource.tag]) > MAX_SERIES_COUNT:
                         raise InputError(f"the feed has more than {MAX_SERIES_COUNT} meters")
         descriptions = _describe_blocks(block_links, entries)
-        for block_key in buffer.get_keys():
-            key, multiplier = descriptions[int(block_key.name)]
+        blocks = {key: descriptions[int(key.name)] for key in buffer.get_keys()}
+        best_ranks: dict[str, tuple[bool, bool]] = {}
+        for key, _, name, rank in blocks.values():
+            if key.kind is SeriesKind.LOAD:
+                best_ranks[name] = min(rank, best_ranks.get(name, rank))
+        for block_key, (key, multiplier, name, rank) in blocks.items():
+            if not options.series_names and rank > best_ranks.get(name, rank):
+                key = key._replace(kind=SeriesKind.OTHER)
             if key.name in (options.series_names or [key.name]):
                 starts, values = buffer.read_readings(block_key)
                 key = key._replace(
@@ -86,8 +102,8 @@ def _add_block(buffer: ReadingBuffer, name: str, block: Element) -> None:
 
 def _describe_blocks(
     block_links: Iterable[str], entries: dict[str, list[_Entry]]
-) -> list[tuple[SeriesKey, float]]:
-    """Return the series and the value multiplier for each collection of interval blocks."""
+) -> list[_Description]:
+    """Return the description of each collection of interval blocks."""
     parents = {
         link: entry
         for entry in entries["UsagePoint"] + entries["MeterReading"]
@@ -122,7 +138,7 @@ def _describe_blocks(
     return descriptions
 
 
-def _describe_reading_type(name: str, reading_type: Element) -> tuple[SeriesKey, float]:
+def _describe_reading_type(usage_point_name: str, reading_type: Element) -> _Description:
     unit_code = get_integer(reading_type, "uom")
     unit = _UNITS.get(unit_code, f"uom {unit_code}")
     flow = get_integer(reading_type, "flowDirection", "1")
@@ -133,10 +149,14 @@ def _describe_reading_type(name: str, reading_type: Element) -> tuple[SeriesKey,
         and not is_register
         and get_integer(reading_type, "commodity", "0") in _ELECTRICITY_COMMODITIES
     )
-    name += _FLOW_SUFFIXES.get(flow, "") + " register" * is_register + f" {unit}" * (unit != "Wh")
+    name = usage_point_name + _FLOW_SUFFIXES.get(flow, "")
+    name += " register" * is_register + f" {unit}" * (unit != "Wh")
     exponent = get_integer(reading_type, "powerOfTenMultiplier", "0")
     if abs(exponent) > 12:
         raise InputError(f"powerOfTenMultiplier={exponent} is outside -12 to 12")
     interval_seconds = get_integer(reading_type, "intervalLength", "0")
     kind = SeriesKind.LOAD if is_load else SeriesKind.OTHER
-    return SeriesKey(name, kind, unit, interval_seconds), 10.0**exponent
+    key = SeriesKey(name, kind, unit, interval_seconds)
+    return _Description(
+        key, 10.0**exponent, usage_point_name, (unit != "Wh", flow in _FLOW_SUFFIXES)
+    )

@@ -23,6 +23,7 @@ from cerise.learning.history.formats.time_columns import (
 )
 from cerise.learning.history.formats.time_headers import (
     Marker,
+    check_abbreviated_timezone,
     find_header_timezone,
     find_marker,
     is_plain_utc,
@@ -39,6 +40,15 @@ _ZONE_HEADER = re.compile(r"region ?(id)?|(bidding )?zone|area|name")
 _REGISTER_HEADER = re.compile(r".*(register|channel|suffix|obis|zählwerk).*")
 # Money, a percentage, or an identifier.
 _ATTRIBUTE_CELL = re.compile(rf"[{CURRENCY_SIGNS}%]|^\d{{12,}}$")
+_UNIT_HEADER = re.compile(r"units?|uom|einheit")
+# These columns are often empty for many rows.
+_TEXT_HEADER = re.compile(
+    rf"{_UNIT_HEADER.pattern}|(\w+ )?(comments?|notes?|remarks?|description|status|flags?|quality"
+    r"|kommentar|bemerkung(en)?|anmerkung(en)?|hinweis)"
+)
+_ELECTRICITY_CELL = re.compile(r"(?i)elec(tric(ity)?)?|strom|elektrizität")
+# A spreadsheet's error value, or a placeholder such as `--`.
+_PLACEHOLDER_CELL = re.compile(r"#[A-Z][A-Z/0]+[!?]?|[-\u2013\u2014]+")
 _HOURS_PER_DAY = 24
 _COUNTER_HEADER = re.compile(r"|index|row|step|id|unnamed 0|index level 0")
 
@@ -76,6 +86,8 @@ class Layout:
     region_index: int | None = None
     unit_index: int | None = None
     register_index: int | None = None
+    # A column whose first rows all say `electricity`.
+    commodity_index: int | None = None
     # The column with the end or the duration of each interval.
     extent_index: int | None = None
     is_label_in_name: bool = True
@@ -97,7 +109,7 @@ class Layout:
     def get_key_indices(self) -> list[int]:
         """Return the columns that tell one series' rows from another's."""
         indices = (*self.name_indices, self.region_index, self.unit_index, self.register_index)
-        return [index for index in indices if index is not None]
+        return [index for index in (*indices, self.commodity_index) if index is not None]
 
 
 def is_number_or_missing(cell: str) -> bool:
@@ -134,7 +146,7 @@ def infer_layout(
             continue
         if len(time_indices) == 2 and has_clock_numbers(header, cells):
             continue
-        if 2 * sum(map(is_number_or_missing, cells)) < len(cells):
+        if _is_text_column(header, cells):
             text_indices.append(index)
         elif index not in site_indices or not _is_identifier(cells, options):
             value_indices.append(index)
@@ -151,6 +163,7 @@ def infer_layout(
         )
     extent_index = find_extent_column(headers, columns)
     time_headers = [headers[index] for index in time_indices]
+    check_abbreviated_timezone(time_headers, options.timezone)
     name_indices = tuple((site_indices or zone_indices)[:1])
     layout = Layout(
         headers,
@@ -169,9 +182,24 @@ def infer_layout(
     for index in text_indices:
         if names[index] == "region" and site_indices:
             layout = replace(layout, region_index=index)
-        elif names[index] in ("unit", "units", "uom", "einheit"):
+        elif _UNIT_HEADER.fullmatch(names[index]):
             layout = replace(layout, unit_index=index)
+        elif columns[index] and all(map(_ELECTRICITY_CELL.fullmatch, columns[index])):
+            layout = replace(layout, commodity_index=None if index in name_indices else index)
     return layout
+
+
+def _is_text_column(header: str, cells: Sequence[str]) -> bool:
+    """Return whether a column has no readings, given its header and its first non-empty `cells`."""
+    label, unit = split_header(header)
+    is_annotation = not unit and bool(_TEXT_HEADER.fullmatch(" ".join(split_words(header))))
+    if not cells:
+        return is_annotation
+    if classify_unit(unit) is SeriesKind.LOAD and "attribute" not in parse_label(label).classes:
+        return False
+    if not is_annotation:
+        cells = ["" if _PLACEHOLDER_CELL.fullmatch(cell) else cell for cell in cells]
+    return 2 * sum(map(is_number_or_missing, cells)) < len(cells)
 
 
 def _list_cells(sample_rows: Sequence[Sequence[str]], index: int) -> list[str]:

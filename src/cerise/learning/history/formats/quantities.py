@@ -23,17 +23,19 @@ _WORD_PATTERNS = {
     r"|received|returned|surplus|sold|\w*(einspeisung|erzeugung)|teruglevering|forecast|prognose"
     r"|reactive|apparent|blind\w+|gas|cumulative|(zähler|meter)stand|self|eigenverbrauch"
     r"|(pien)?tuotanto|produksjon|produzione|producción|produção|produkcja|výroba|termelés|tootmine"
-    r"|opwek\w*|immissione|excedentes?",
+    r"|opwek\w*|immissione|excedentes?|\w*produktion|photovoltai[ck]s?"
+    r"|(erd)?gas(verbrauch|bezug|menge)?",
     "attribute": rf"{_MONEY_WORDS}|amount|bill|tax|vat|betrag|nbr|nr"
     r"|ean|mpan|mprn|nmi|pod|cups|id|account|serial|number|code|duration|dauer|length|minutes?"
     r"|seconds|hour|month|year|weekday|temp|temperature?|humidity|voltage|volts|current|amps"
     r"|frequency|factor|multiplier|quality|status|flag|version|co2e?|carbon|emissions?",
     "tariff": r"day|night|(off|on)?peak|shoulder|controlled|[hn]t|tag|nacht|dag|dal|normaal"
     r"|(hoch|nieder)tarif|(dal|normaal|piek)tarief",
-    "total": r"total|net|sum|summe|gesamt",
+    "total": r"total|net|sum|summe|(ins)?gesamt",
+    "statistic": r"max|maximum|min|minimum|estimated",
     "neutral": r"energy|energie|power|leistung|electric(ity)?|active|real|grid|meter|register"
     r"|reading|read|value|wert|volume|quantity|menge|interval|period|rate|tariff?|tarief|natural|actual"
-    r"|average|avg|mean|max|maximum|min|minimum|estimated|from|to|in|of|off|on",
+    r"|average|avg|mean|from|to|in|of|off|on",
 }
 _NON_PRICE_CLASSES = {"attribute", "consumption", "other_quantity"}
 _WORD = re.compile("|".join(f"(?P<{name}>{words})" for name, words in _WORD_PATTERNS.items()))
@@ -44,6 +46,9 @@ _PHRASES = {
         r"(?<![\w.])(1-\d:)?1\.(8|29)\.0(?![\w.])": "import total",
         r"(?<![\w.])(1-\d:)?1\.(8|29)\.\d(?![\w.])": "import peak",
         r"(?<![\w.])(1-\d:)?[2-8]\.(8|29)\.\d(?![\w.])": "export",
+        r"gesamt(?=verbrauch|bezug|summe)|grand[ _]total": "total",
+        r"(?<![a-z])(mid|semi|partial|super|critical)[-_ ]?(off[-_ ]?)?peak": "peak",
+        r"(?<![a-z])week(day|end)(?=[ _](usage|consumption|import|energy))": "peak",
         r"\bA\+(?!\w)": "import",
         r"\b(A-|R[-+])(?!\s*\w)": "export",
         r"(?<![a-z])(low|high|normal|standard|laag|hoog)[ _](tariff?|tarief|rate)": "peak",
@@ -134,7 +139,10 @@ def classify_columns(
     def rank_column(index: int) -> tuple[bool, ...]:
         classes, unit = labels[index].classes, columns[index][1]
         is_whole = "tariff" not in classes
-        return is_energy_unit(unit), "consumption" in classes, is_whole, "total" not in classes
+        is_energy = is_energy_unit(unit)
+        # With a unit of power, `peak` is a maximum.
+        is_mean = "statistic" not in classes and (is_whole or is_energy or not unit)
+        return is_mean, is_energy, "consumption" in classes, is_whole, "total" not in classes
 
     best_rank = max(map(rank_column, generic), default=())
     best = [index for index in generic if rank_column(index) == best_rank]
@@ -150,13 +158,17 @@ def classify_columns(
     )
     has_stated_load = any(columns[index][1] for index in named)
     tariff_counts = Counter(labels[i].name for i in named if "tariff" in labels[i].classes)
+    has_tariff = any("tariff" in labels[index].classes for index in best)
+    mean_names = {labels[i].name for i in named if "statistic" not in labels[i].classes}
     for index in named:
         classes, unit = labels[index].classes, columns[index][1]
+        if "statistic" in classes and labels[index].name in mean_names:
+            continue
         if tariff_counts[labels[index].name] > 1:
             # As separate sites, the registers of one meter would spend several privacy budgets.
             kinds[index] = SeriesKind.UNKNOWN
         elif unit:
-            is_known = not best or "consumption" in classes
+            is_known = not best or ("consumption" in classes and not has_tariff)
             kinds[index] = SeriesKind.LOAD if is_known else SeriesKind.UNKNOWN
         elif not best and not (has_stated_load and "attribute" in classes):
             kinds[index] = SeriesKind.UNKNOWN if may_be_attributes else SeriesKind.LOAD

@@ -385,6 +385,11 @@ def _build_keys(
     return [_build_key(layout, column, cells, options) for column in layout.value_columns]
 
 
+def _is_other_quantity(cell: str) -> bool:
+    label = parse_label(cell)
+    return label.is_generic and "other_quantity" in label.classes
+
+
 def _build_key(
     layout: Layout, column: ValueColumn, cells: dict[int, str], options: ReadOptions
 ) -> SeriesKey:
@@ -395,12 +400,13 @@ def _build_key(
         unit = parse_unit(unit_text) or unit_text
     unit = unit or options.unit or ""
     inferred_kind = column.inferred_kind
-    if any(
-        each.is_generic and "other_quantity" in each.classes for each in map(parse_label, parts)
-    ):
+    if any(map(_is_other_quantity, parts)):
         inferred_kind = SeriesKind.OTHER
     if layout.is_label_in_name:
         parts.append(column.label)
+    if layout.commodity_index is not None and _is_other_quantity(cells[layout.commodity_index]):
+        parts.append(cells[layout.commodity_index])
+        inferred_kind = SeriesKind.OTHER
     register = "" if layout.register_index is None else cells[layout.register_index]
     label = parse_register(register)
     if "other_quantity" in label.classes or not label.is_generic:

@@ -3,8 +3,9 @@
 import enum
 import re
 from collections.abc import Sequence
-from datetime import datetime
+from datetime import datetime, timedelta
 
+from cerise.errors import InputError
 from cerise.learning.history.formats.quantities import split_words
 from cerise.learning.history.formats.timezones import load_timezone
 
@@ -29,6 +30,9 @@ _HEADER_TIMEZONE = re.compile(
 )
 _SUMMER_WORD = re.compile(r"[bdi]st|[cew]est|mesz|(a[ce]|[ecmp])dt|s[ou]mmer\w*|daylight\w*")
 _SECOND_OFFSET = re.compile(r"\d ?(/|,|or|oder) ?[-+]?\d(?![\da-z]| ?min| h)|(utc|gmt) ?/ ?[-+]\d")
+# Hours ahead of UTC. Abbreviations that several regions use, such as EST and CST, are omitted.
+_STANDARD_OFFSETS = {"cet": 1, "mez": 1, "eet": 2, "aest": 10, "awst": 8, "mst": -7, "pst": -8}
+_SUMMER_OFFSETS = {"cest": 2, "mesz": 2, "eest": 3, "aedt": 11, "edt": -4, "mdt": -6, "pdt": -7}
 
 
 class Marker(enum.Enum):
@@ -94,6 +98,27 @@ def find_header_timezone(headers: Sequence[str]) -> str | None:
     if len(zones) != 1 or has_summer_time or _SECOND_OFFSET.search(text):
         return None
     return zones.pop()
+
+
+def check_abbreviated_timezone(headers: Sequence[str], timezone: str | None) -> None:
+    """Raise InputError if `headers` name zones such as `CET`, and `timezone` is none of them."""
+    words = split_words(" ".join(headers))
+    if timezone is None or _HEADER_TIMEZONE.search(" ".join(words)):
+        return
+    zone = load_timezone(timezone)
+    offsets = sorted(zone.utcoffset(datetime(2025, month, 1)) or timedelta() for month in (1, 7))
+    is_match_by_word = {
+        word: timedelta(hours=hours_by_word[word]) == offset
+        for hours_by_word, offset in zip((_STANDARD_OFFSETS, _SUMMER_OFFSETS), offsets, strict=True)
+        for word in words
+        if word in hours_by_word
+    }
+    if is_match_by_word and not any(is_match_by_word.values()):
+        raise InputError(
+            f"the headers indicate the time zone {'/'.join(is_match_by_word).upper()}, but "
+            f"--timezone is {timezone}; correct the option, or rename the time column to `time` "
+            "if the headers are wrong"
+        )
 
 
 def is_plain_utc(headers: Sequence[str], timezone: str | None) -> bool:

@@ -1,0 +1,191 @@
+"""Only a site's mean consumption is a load, whatever the headers' words and the rows' order."""
+
+import pytest
+
+from cerise.errors import InputError
+from cerise.learning.history.series import SeriesKind
+from tests.history.support import read_text
+
+TIMES = [f"2026-12-0{1 + hour // 24} {hour % 24:02}:00" for hour in range(48)]
+
+
+def format_table(header, cells):
+    return "\n".join([f"start_utc,{header}", *(f"{time},{cells}" for time in TIMES)])
+
+
+def read_kinds(directory, text, **options):
+    return {series.name: series.kind for series in read_text(directory, text, **options)}
+
+
+def read_loads(directory, text, **options):
+    return {
+        series.name: series.values[-1]
+        for series in read_text(directory, text, **options)
+        if series.kind is SeriesKind.LOAD
+    }
+
+
+PRICE_HEADERS = ["price_per_mwh", "spot_price_mwh", "Preis pro kWh", "Price (kWh)", "price / kWh"]
+
+
+@pytest.mark.parametrize("header", PRICE_HEADERS)
+def test_price_per_energy_takes_the_unit_option(tmp_path, header):
+    kinds = read_kinds(tmp_path, format_table(header, "90"), unit="EUR/MWh")
+
+    assert list(kinds.values()) == [SeriesKind.PRICE]
+
+
+@pytest.mark.parametrize("header", [*PRICE_HEADERS, "co2_g_per_kwh", "Arbeitspreis [kWh]"])
+def test_amount_per_energy_is_not_the_load(tmp_path, header):
+    assert read_loads(tmp_path, format_table(f"load_kw,{header}", "5,90")) == {"load": 5}
+
+
+@pytest.mark.parametrize("header", ["charge_kwh", "Price Street [kWh]", "Jasper kWh"])
+def test_load_with_a_similar_header_keeps_its_unit(tmp_path, header):
+    assert list(read_loads(tmp_path, format_table(header, "5")).values()) == [5]
+
+
+@pytest.mark.parametrize("fuel", ["electricity", "Strom"])
+@pytest.mark.parametrize("direction_cells", [("", ""), (",direction", ",import")])
+def test_gas_after_the_first_rows_is_not_a_load(tmp_path, fuel, direction_cells):
+    header, cell = direction_cells
+    rows = [f"{time},{cells}{cell}" for cells in (f"m1,{fuel},5", "m2,gas,7") for time in TIMES]
+    text = "\n".join([f"start_utc,meter,fuel,consumption_kwh{header}", *rows])
+
+    assert read_kinds(tmp_path, text) == {"m1": SeriesKind.LOAD, "m2 gas": SeriesKind.OTHER}
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        "comment",
+        "Bemerkung",
+        "quality flag",
+        pytest.param(
+            "technician",
+            marks=pytest.mark.xfail(
+                reason="An empty column may be numeric.", raises=AssertionError, strict=True
+            ),
+        ),
+    ],
+)
+def test_text_column_that_starts_empty_renames_no_site(tmp_path, header):
+    text = format_table(f"site,energy_kwh,{header}", "depot,5,") + "text"
+
+    assert read_loads(tmp_path, text) == {"depot": 5}
+
+
+def test_unit_column_that_starts_empty_is_read(tmp_path):
+    text = format_table("site,energy,unit", "depot,,").removesuffix(",") + "5,Wh"
+    text += "\n2026-12-03 00:00,depot,6,Wh"
+
+    (series,) = read_text(tmp_path, text, unit="kWh")
+
+    assert (series.name, series.unit) == ("depot", "Wh")
+
+
+@pytest.mark.parametrize(
+    ("unit", "marker"), [(" [kWh]", "no data"), (" [kWh]", "#N/V"), ("", "#NV"), ("", "--")]
+)
+def test_column_that_starts_with_an_unknown_marker_is_not_dropped(tmp_path, unit, marker):
+    text = format_table(f"Hall A{unit},Hall B{unit}", f"5,{marker}").removesuffix(marker) + "7"
+
+    with pytest.raises(InputError, match="line 2, column 'Hall B"):
+        read_text(tmp_path, text, unit="kWh")
+
+
+def test_text_attribute_with_a_unit_is_ignored(tmp_path):
+    text = format_table("energy_kwh,status_kwh", "5,valid")
+
+    assert read_kinds(tmp_path, text) == {"energy": SeriesKind.LOAD}
+
+
+@pytest.mark.parametrize("register", ["Mid-peak", "Super off-peak", "Weekend"])
+def test_further_tariff_register_is_added(tmp_path, register):
+    header = f"On-peak usage [kWh],{register} usage [kWh],Off-peak usage [kWh]"
+
+    assert read_loads(tmp_path, format_table(header, "1,2,4")) == {"consumption": 7}
+
+
+def test_unknown_consumption_beside_tariff_registers_is_not_a_site(tmp_path):
+    header = "Peak usage [kWh],Holiday usage [kWh],Off-peak usage [kWh]"
+
+    assert (
+        read_kinds(tmp_path, format_table(header, "1,2,4"))["Holiday usage"] is SeriesKind.UNKNOWN
+    )
+
+
+@pytest.mark.parametrize(
+    "label",
+    [
+        *("Produktion", "Photovoltaik", "Gasverbrauch", "Erdgas"),
+        *("Gesamtverbrauch", "Insgesamt", "Grand total"),
+    ],
+)
+def test_production_gas_and_totals_are_not_sites(tmp_path, label):
+    text = format_table(f"Halle A [kWh],Halle B [kWh],{label} [kWh]", "1,2,3")
+
+    assert read_loads(tmp_path, text) == {"Halle A": 1, "Halle B": 2}
+
+
+@pytest.mark.parametrize(
+    "header",
+    [
+        "Avg Power (kW),Max Demand (kW)",
+        "Avg Power (kW),Peak Demand (kW)",
+        "Total [kWh],Estimated [kWh]",
+        "Depot mean [kW],Depot max [kW]",
+    ],
+)
+def test_mean_is_preferred_to_a_maximum_or_an_estimate(tmp_path, header):
+    assert list(read_loads(tmp_path, format_table(header, "5,9")).values()) == [5]
+
+
+def format_green_button(*reading_types):
+    """Return a feed of one usage point, given (flowDirection, uom) for each reading."""
+    entries = [
+        '<link rel="self" href="/point/1"/><title>Depot</title><content><UsagePoint/></content>'
+    ]
+    for index, (flow, unit_code) in enumerate(reading_types):
+        entries += [
+            f'<link rel="up" href="/reading/{index}/block"/><content><IntervalBlock>'
+            "<IntervalReading><timePeriod><duration>3600</duration><start>1796083200</start>"
+            "</timePeriod><value>5</value></IntervalReading></IntervalBlock></content>",
+            f'<link rel="self" href="/reading/{index}"/><link rel="related" href="/type/{index}"/>'
+            "<content><MeterReading/></content>",
+            f'<link rel="self" href="/type/{index}"/><content><ReadingType><uom>{unit_code}</uom>'
+            f"<flowDirection>{flow}</flowDirection></ReadingType></content>",
+        ]
+    return f"<feed>{''.join(f'<entry>{entry}</entry>' for entry in entries)}</feed>"
+
+
+@pytest.mark.parametrize(
+    ("reading_types", "series_names", "expected"),
+    [
+        ([(4, 72), (1, 72)], (), "Depot"),
+        ([(1, 38), (1, 72)], (), "Depot"),
+        ([(4, 72), (1, 72)], ("Depot net",), "Depot net"),
+    ],
+)
+def test_usage_point_has_one_load(tmp_path, reading_types, series_names, expected):
+    text = format_green_button(*reading_types)
+
+    assert list(read_loads(tmp_path, text, series_names=series_names)) == [expected]
+
+
+@pytest.mark.parametrize(
+    ("zone", "matching", "conflicting"),
+    [
+        ("CET", "Europe/Berlin", "UTC"),
+        ("CET", "+01:00", "Europe/London"),
+        ("MEZ/MESZ", "Europe/Vienna", "Europe/Helsinki"),
+        ("AEST", "Australia/Sydney", "Australia/Perth"),
+        ("PDT", "America/Los_Angeles", "America/New_York"),
+    ],
+)
+def test_abbreviated_zone_must_agree_with_the_option(tmp_path, zone, matching, conflicting):
+    text = format_table("load_kw", "5").replace("start_utc", f"Time ({zone})")
+
+    assert read_loads(tmp_path, text, timezone=matching) == {"load": 5}
+    with pytest.raises(InputError, match=f"--timezone is {conflicting}"):
+        read_text(tmp_path, text, timezone=conflicting)
