@@ -554,3 +554,62 @@ async def test_slow_call_counts_although_the_total_power_is_unchanged(
         if is_admitted:
             expected_kwh = pytest.approx(energy_kwh)
             await depot.wait_until(lambda: site.list_jobs()[1].delivered_kwh == expected_kwh)
+
+
+@run_in_loop
+async def test_changed_job_is_not_admitted_if_repeated_slow_calls_make_it_late(depot, monkeypatch):
+    async def run_command(_command, _path):
+        await asyncio.sleep(0.2)
+        depot.seconds += 40
+
+    depot.create_files(apply_command=("true",))
+    async with depot.run_daemon():
+        await depot.post_job(create_job(15, 20, 0, 7200))
+        monkeypatch.setattr("cerise.site.apply_command.ApplyCommand.run_command", run_command)
+        depot.daemon.replace_posted_jobs({"van"}, [create_job(15, 600, 0, 150)])
+
+        (progress,) = await depot.daemon.wait_for_admissions()
+
+        assert not progress.is_admitted
+
+
+def slow_down_calls(depot, monkeypatch, durations_seconds):
+    """Make the calls take `durations_seconds`, and later ones no time."""
+
+    async def run_command(_command, _path):
+        await asyncio.sleep(0.2)
+        depot.seconds += next(durations, 0)
+
+    durations = iter(durations_seconds)
+    monkeypatch.setattr("cerise.site.apply_command.ApplyCommand.run_command", run_command)
+
+
+async def wait_for_catch_up(depot):
+    """Wait until the equipment follows the last revision that a late call causes."""
+    site = depot.daemon.site
+    await depot.daemon.wait_for_admissions()
+    await depot.wait_until(
+        lambda: (
+            site.is_equipment_current and not (site.is_behind_plan or site._planning_lock.locked())
+        )
+    )
+
+
+@pytest.mark.parametrize("later_seconds", [0, 40, 44])
+@pytest.mark.parametrize("is_changed", [False, True])
+@run_in_loop
+async def test_admitted_job_finishes_whether_or_not_the_calls_stay_slow(
+    depot, monkeypatch, is_changed, later_seconds
+):
+    depot.create_files(apply_command=("true",))
+    async with depot.run_daemon() as site:
+        await site.start_synchronization()
+        if is_changed:
+            await depot.post_job(create_job(10, 20, 0, 7200))
+        slow_down_calls(depot, monkeypatch, [40] + [later_seconds] * 9)
+        depot.daemon.replace_posted_jobs({"van"}, [create_job(10, 600, 0, 200)])
+
+        await wait_for_catch_up(depot)
+
+        (progress,) = site.list_jobs()
+        assert progress.is_admitted and progress.delivered_kwh == pytest.approx(10)

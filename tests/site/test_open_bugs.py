@@ -77,24 +77,6 @@ async def test_large_correction_against_the_operator_clock_leaves_a_setpoint(dep
         assert depot.get_power_kw(20) is not None
 
 
-@pytest.mark.xfail(reason="the next call counts as immediate", raises=AssertionError, strict=True)
-@run_in_loop
-async def test_changed_job_is_not_admitted_if_repeated_slow_calls_make_it_late(depot, monkeypatch):
-    async def run_command(_command, _path):
-        await asyncio.sleep(0.2)
-        depot.seconds += 40
-
-    depot.create_files(apply_command=("true",))
-    async with depot.run_daemon():
-        await depot.post_job(create_job(15, 20, 0, 7200))
-        monkeypatch.setattr("cerise.site.apply_command.ApplyCommand.run_command", run_command)
-        depot.daemon.replace_posted_jobs({"van"}, [create_job(15, 600, 0, 150)])
-
-        (progress,) = await depot.daemon.wait_for_admissions()
-
-        assert not progress.is_admitted
-
-
 @pytest.mark.xfail(reason="energy is settled by the old clock", raises=AssertionError, strict=True)
 @run_in_loop
 async def test_late_adoption_of_a_clock_correction_credits_no_future_time(depot):

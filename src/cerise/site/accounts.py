@@ -97,6 +97,13 @@ class Accounts:
             )
         self._state.stored_kwh = self._clip_energy(stored_kwh) + self._compute_pending_charge(start)
 
+    def slice_commitments(self, start: int, end: int) -> list[Commitment]:
+        """Return the parts of the commitments in [start, end)."""
+        return [
+            msgspec.structs.replace(each, start=max(each.start, start), end=min(each.end, end))
+            for each, _ in _iterate_hours(self._state.commitments, start, end)
+        ]
+
     def replace_commitments(self, commitments: list[Commitment], lag_seconds: float = 0) -> None:
         """Make `commitments` the load from the start of the first one.
 

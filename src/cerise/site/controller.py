@@ -76,8 +76,6 @@ class _ProvisionalAdmission:
     """An admission that a slow `apply_setpoints` would invalidate."""
 
     time_seconds: float
-    # Whether the job is newly admitted, and not only changed.
-    is_new: bool
     # The calls that started before the job was planned, or None until it is.
     earlier_attempt_count: int | None = None
     # Whether any call has ended late since the admission.
@@ -162,6 +160,8 @@ class Site:
         self._is_listing_due = True
         # By job ID.
         self._provisional_admissions: dict[int, _ProvisionalAdmission] = {}
+        # When the call that makes up for a late one is expected to have ended, or 0.
+        self._catch_up_start = 0
         self._schedule: Schedule | None = None
         self._planning_lock = asyncio.Lock()
         self._synchronization: asyncio.Task[None] | None = None
@@ -260,12 +260,14 @@ class Site:
         self._accounts.settle_energy(min(self._get_time(), start))
         earliest_start = self._get_time() + delay_seconds if delay_seconds else 0
         admitted = {each.job_id: each.job for each in self._state.jobs if each.is_admitted}
+        active_jobs = [each.job for each in self._state.jobs if each.is_active]
         reasons = self._workload.replace_jobs(jobs, start, earliest_start)
+        if active_jobs != [each.job for each in self._state.jobs if each.is_active]:
+            self._catch_up_start = 0
         for progress in self._state.jobs:
             if progress.is_admitted and progress.job != admitted.get(progress.job_id):
-                is_new = progress.job_id not in admitted
                 self._provisional_admissions[progress.job_id] = _ProvisionalAdmission(
-                    self._get_time(), is_new
+                    self._get_time()
                 )
         return reasons
 
@@ -377,7 +379,16 @@ class Site:
         async with self._planning_lock:
             self._is_listing_due, self.is_behind_plan = True, False
             self._accounts.settle_energy(start)
-            await self._commit_plan(start, max(self.decided_until, start - start % step + step))
+            plan_start, self._catch_up_start = self._catch_up_start, 0
+            if not (
+                start < plan_start < self.decided_until
+                and self._workload.can_finish_admitted_jobs(plan_start)
+            ):
+                plan_start = start
+            end = max(self.decided_until, start - start % step + step)
+            await self._commit_plan(
+                plan_start, end, self._accounts.slice_commitments(start, plan_start)
+            )
 
     async def reconcile_shifts(self) -> None:
         """Compare the site's shifts with the servers', which spares the next decision that call."""
@@ -423,11 +434,12 @@ class Site:
             _logger.warning("clock_stepped", seconds=int(self._get_time()) - previous_time)
             self._accounts.restart_timeline(previous_time, int(self._get_time()))
             self._equipment.record_clock_step()
+            self._catch_up_start = 0
 
     async def _commit_plan(
-        self, start: int, end: int
+        self, start: int, end: int, retained: Sequence[Commitment] = ()
     ) -> tuple[Selection, Schedule, asyncio.Task[None]]:
-        """Plan from `start`, and make that plan the setpoints until `end`."""
+        """Plan from `start`, and make `retained` and then that plan the setpoints until `end`."""
         if self._is_listing_due or not self._bookings.is_reconciled:
             await self._reconcile_bookings(finds_orphans=self._schedule is None)
         else:
@@ -437,7 +449,7 @@ class Site:
         self._accounts.replace_commitments(
             [
                 record_remote_power(each, self._create_setpoint(each))
-                for each in schedule.list_commitments(end)
+                for each in (*retained, *schedule.list_commitments(end))
             ],
             lag_seconds=max(-self.clock.get_ignored_step_seconds(), 0),
         )
@@ -526,7 +538,7 @@ class Site:
 
     def _resolve_admissions(self, applied: list[Commitment], now: float, *, is_late: bool) -> None:
         """Repeat the provisional admissions of `applied` as if its delay had been known."""
-        earliest_starts, job_ids = {}, _list_job_ids(applied)
+        delays_seconds, job_ids = {}, _list_job_ids(applied)
         attempt_count, is_current = self._equipment.attempt_count, self.is_equipment_current
         for job_id, admission in list(self._provisional_admissions.items()):
             admission.is_late |= is_late
@@ -537,10 +549,13 @@ class Site:
             del self._provisional_admissions[job_id]
             delay_seconds = now - admission.time_seconds
             if admission.is_late and delay_seconds > FAST_APPLY_SECONDS:
-                # The call that makes up for the delay may take as long.
-                earliest_starts[job_id] = now + delay_seconds if admission.is_new else 0
-        if earliest_starts:
-            self._workload.repeat_admissions(earliest_starts, int(now))
+                delays_seconds[job_id] = delay_seconds
+        if delays_seconds:
+            # The call that makes up for the delay may take as long, or slightly longer. The present
+            # setpoints run until it ends, so the admission and the next plan both start then.
+            start = int(now + max(delays_seconds.values()) + FAST_APPLY_SECONDS)
+            if self._workload.repeat_admissions(delays_seconds, start):
+                self._catch_up_start = start
 
     def _record_application(self, applied: list[Commitment]) -> None:
         now = self._get_time()

@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -287,16 +287,31 @@ class Workload:
             progress.is_admitted = False
             self._admit_jobs([progress], int(now), {})
 
-    def repeat_admissions(self, earliest_starts: dict[int, float], start: int) -> None:
-        """Keep each job of `earliest_starts` admitted only if it fits from its time there."""
+    def repeat_admissions(self, job_ids: Collection[int], start: int) -> bool:
+        """Keep each of `job_ids` admitted only if it fits from `start`. Return whether any does."""
         records = [
             each
             for each in self._state.jobs
-            if each.is_active and each.is_admitted and each.job_id in earliest_starts
+            if each.is_active and each.is_admitted and each.job_id in job_ids
         ]
         for progress in records:
             progress.is_admitted = False
-        self._admit_jobs(records, start, earliest_starts)
+        self._admit_jobs(records, start, {})
+        return any(each.is_admitted for each in records)
+
+    def can_finish_admitted_jobs(self, start: int) -> bool:
+        """Return whether a plan from `start`, after the commitments until then, completes them."""
+        unfinished = self._convert_unfinished_jobs(start, {})
+        jobs = [
+            unfinished[each.job_id]
+            for each in self._state.jobs
+            if each.is_admitted and each.job_id in unfinished
+        ]
+        try:
+            plan_site(self._create_home_site(jobs), self._create_home_outlook())
+        except InputError:
+            return False
+        return True
 
     def select_open_jobs(self, jobs: Sequence[Job], start: int) -> list[Job]:
         """Drop the jobs that were due by the last decision, and the least urgent of too many."""
@@ -344,8 +359,7 @@ class Workload:
         self, candidates: Sequence[Progress], start: int, earliest_starts: dict[int, float]
     ) -> dict[str, str]:
         """Admit, in order, the `candidates` that fit. Returns why the others do not."""
-        zeros = np.zeros(HORIZON_SECONDS // self._settings.interval_seconds)
-        outlook = sites.Outlook(self._settings.interval_seconds, zeros, zeros)
+        outlook = self._create_home_outlook()
         unfinished = self._convert_unfinished_jobs(start, earliest_starts)
         reasons, pending = {}, []
         for progress in candidates:
@@ -396,6 +410,10 @@ class Workload:
             return
         for progress, share in zip(tried, shares[len(admitted) :].tolist(), strict=True):
             progress.is_admitted = share >= 1 - _SLACK
+
+    def _create_home_outlook(self) -> sites.Outlook:
+        zeros = np.zeros(HORIZON_SECONDS // self._settings.interval_seconds)
+        return sites.Outlook(self._settings.interval_seconds, zeros, zeros)
 
     def _create_home_site(self, jobs: Sequence[sites.Job]) -> sites.ChargingDepot:
         """Return the constraints of running `jobs` at home, which a depot's can express."""
