@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -259,3 +260,32 @@ async def test_new_site_whose_equipment_never_succeeds_releases_its_shifts(harne
         harness.set_time(-200)
 
         await harness.wait_for_bookings()
+
+
+@run_in_loop
+async def test_failed_listing_is_repeated_before_the_next_decision(harness, monkeypatch):
+    """The decision's own listing would fail, because every site decides in the same second."""
+
+    async def list_shifts_unless_overloaded(client, source):
+        if is_overloaded:
+            raise UnavailableError("overloaded")
+        listing = await list_shifts(client, source)
+        listing_event.set()
+        return listing
+
+    list_shifts, listing_event, is_overloaded = AsyncClient.list_shifts, asyncio.Event(), True
+    monkeypatch.setattr(AsyncClient, "list_shifts", list_shifts_unless_overloaded)
+    # The periodic listing is 220 s away.
+    monkeypatch.setattr("cerise.site.daemon.random", mock.Mock(uniform=max))
+    monkeypatch.setattr("cerise.site.daemon._LISTING_RETRY_SECONDS", 0.1)
+    monkeypatch.setattr("cerise.site.daemon._MAX_LISTING_RETRY_SECONDS", 0.3)
+    async with harness.run_daemon(jobs=[create_flexible_job(harness)]):
+        site = harness.daemon.site
+        assert not site.has_shifts
+        is_overloaded = False
+        await asyncio.wait_for(listing_event.wait(), 30)
+        is_overloaded = True
+
+        await site.decide_interval(harness.start)
+
+        assert site.get_setpoints()[-1].remote_loads

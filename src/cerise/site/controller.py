@@ -227,6 +227,11 @@ class Site:
         return any(each.status == "unconfirmed" for each in self._state.bookings.values())
 
     @property
+    def has_listing_failed(self) -> bool:
+        """Whether the site requests no shift until `reconcile_shifts` or a plan has listed them."""
+        return self._bookings.has_listing_failed
+
+    @property
     def has_provisional_admissions(self) -> bool:
         """Whether a job's admission depends on the duration of a running `apply_setpoints`."""
         is_applying = not (self.is_equipment_failing or self.is_equipment_current)

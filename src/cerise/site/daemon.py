@@ -41,6 +41,8 @@ _WARM_UP_SECONDS = 2.0
 # Bounds the revisions that make up for a late `apply_command`, since each of them is late too.
 _MAX_CATCH_UP_COUNT = 2
 _LISTING_RETRY_SECONDS = 10.0
+# Spreads the retries of 1,500 sites whose listings have failed together to 60 a second.
+_MAX_LISTING_RETRY_SECONDS = 30.0
 # Bounds how long load runs under a shift that another program has cancelled. 9,000 running shifts
 # cause 900 lookups a second.
 _SHIFT_POLL_SECONDS = 10.0
@@ -301,27 +303,36 @@ class SiteDaemon:
 
         The listing has a random phase, so that the sites of a region do not all list at once.
         It is repeated after a reconnection, because an acknowledged revocation is not pushed.
+        A failed listing is repeated soon, or the next decisions of many sites would list at once.
         After a disconnection it fails, which keeps decided remote load from starting.
         A decision may be early, so its shifts are confirmed again shortly before their load starts.
         """
         site, step = self.site, self.settings.interval_seconds
         phase_seconds = random.uniform(0.1, 0.8) * step
         previous = site.clock.get_time_seconds()
-        was_connected, retry_time = True, math.inf
+        was_connected, retry_time, failure_retry_time = True, math.inf, math.inf
         while True:
             await asyncio.sleep(_POLL_SECONDS)
             now = site.clock.get_time_seconds()
             is_connected = site.is_gateway_connected
             if is_connected and site.has_unconfirmed_shifts and retry_time == math.inf:
                 retry_time = time.monotonic() + _LISTING_RETRY_SECONDS * random.uniform(0.5, 1)
+            if not (is_connected and site.has_listing_failed):
+                failure_retry_time = math.inf
+            elif failure_retry_time == math.inf:
+                delay_seconds = random.uniform(
+                    _LISTING_RETRY_SECONDS / 2, _MAX_LISTING_RETRY_SECONDS
+                )
+                failure_retry_time = time.monotonic() + delay_seconds
             is_link_changed = is_connected != was_connected and (
                 site.has_shifts if is_connected else self._has_unstarted_remote_load()
             )
             was_connected = is_connected
             is_periodic = (now - phase_seconds) // step > (previous - phase_seconds) // step
-            if is_periodic or is_link_changed or time.monotonic() >= retry_time:
+            is_retry_due = time.monotonic() >= min(retry_time, failure_retry_time)
+            if is_periodic or is_link_changed or is_retry_due:
                 await site.reconcile_shifts()
-                retry_time = math.inf
+                retry_time = failure_retry_time = math.inf
             elif any(
                 each.remote_loads
                 and previous < each.start.timestamp() - DECISION_LEAD_SECONDS <= now
