@@ -53,3 +53,15 @@ def test_partial_periods_keep_the_windows_and_the_power_cap(monkeypatch, seed):
     plan = plan_site(replace(site, jobs=jobs), outlook, [Shift("south", 1, 2, 10)])
 
     check_plan(plan, jobs, 40)
+
+
+@pytest.mark.xfail(reason="the cap bounds a period's peaks", raises=AssertionError, strict=True)
+def test_consecutive_jobs_beyond_the_split_limit_all_fit():
+    """Each needs 90% of the power cap for its own 80 s. The 40 small jobs only add variables."""
+    jobs = [Job(0.001, 1, 0, 24) for _ in range(40)]
+    jobs += [Job(90 / 45, 100, index / 45, (index + 1) / 45) for index in range(960)]
+    outlook = Outlook(3600, np.zeros(24), np.zeros(24))
+
+    shares = compute_feasible_shares(ChargingDepot(jobs, 100, Tariff(), 1), outlook)
+
+    assert shares.min() == pytest.approx(1)

@@ -94,3 +94,13 @@ def test_extreme_job_does_not_keep_another_from_running(energy_kwh, power_kw):
 
     assert commitments[0].job_power_kw["van"] == pytest.approx(60)
     assert "van" not in missed_kwh
+
+
+@pytest.mark.xfail(reason="an admission has a solver budget", raises=AssertionError, strict=True)
+def test_first_plan_admits_a_feasible_job_behind_90_conflicting_ones():
+    workload = HourlyWorkload()
+    conflicting = [create_job(str(index), 60, 100, 0, 2) for index in range(90)]
+
+    workload.replace_jobs([BUS, *conflicting, create_job("van", 50, 100, 0, 2)], START)
+
+    assert list_admitted(workload) == ["bus", "van"]

@@ -14,6 +14,7 @@ import pytest
 
 from cerise.errors import AuthorizationError, InputError
 from cerise.identity.principal import TokenRole
+from cerise.learning.history.posted_readings import open_posted_readings
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import HistoryStore
 from cerise.rounds.distribution.readings import ReadingReceiver, split_periods
@@ -168,3 +169,11 @@ async def test_operator_erases_a_partial_total_but_not_what_the_site_lacks(tmp_p
     site_store.remove_series(["office", "hall"])
     assert (await forward_meters(office=[91, np.nan, np.nan, 9]))[2:4].tolist() == [83, 9]
     task.cancel()
+
+
+def test_commit_of_posted_readings_syncs_the_deletion_of_its_journal(tmp_path):
+    with open_posted_readings(tmp_path) as connection:
+        (level,) = connection.execute("PRAGMA synchronous").fetchone()
+
+    # SQLite's number for EXTRA.
+    assert level == 3

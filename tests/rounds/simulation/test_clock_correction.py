@@ -125,3 +125,14 @@ def test_status_advises_no_recovery_after_a_correction(alliance):
     for node in alliance.group.nodes:
         status = describe_member(node.raft)
         assert (status["has_leader"], status["clock"], status["action"]) == (True, "ahead", None)
+
+
+@pytest.mark.xfail(reason="versions never go back", raises=AssertionError, strict=True)
+def test_training_resumes_after_the_operators_clocks_were_ahead_too(alliance):
+    for offset_ms in (DAY_MS, 0):
+        for operator in alliance.operators:
+            operator.clock_offset_ms = offset_ms
+        restart_aggregators(alliance, offset_ms)
+        alliance.simulation.run_for(12)
+
+    assert_training_continues(alliance)
