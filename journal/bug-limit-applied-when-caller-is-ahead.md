@@ -7,3 +7,4 @@ KR14, found by a review of the journal and documents (a model). It is given up, 
 - **What a fix would need.** A third source of time. Without one, the region must refuse limits or revoke finished shifts for two days after every real outage ([options](log-time.md#safety-without-a-right-clock)).
 - **What users get.** The answer is wrong, and the line can be overloaded. The region refuses the limit if the caller's clock is right.
 - **Test.** `tests/reservations/simulation/test_open_clock_bugs.py::test_limit_of_a_caller_that_is_as_far_ahead_is_not_applied`, an expected failure.
+- **The tolerance.** A region that is up to 30 s ahead of its caller reports `applied` while a shift of the ending interval still runs, for at most that time. Keeping the change pending [was tried](log-time.md#safety-without-a-right-clock), and delayed every change near an interval's end. Expected failure: `::test_limit_is_not_applied_in_the_last_seconds_of_a_running_shift`.

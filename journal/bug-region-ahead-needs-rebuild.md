@@ -1,9 +1,12 @@
 # A region whose log time is ahead needs a rebuild
 
-KR15, found by a review of the journal and documents (a model). It is open, and no fix was built. After a confirmed step of 2 h, corrected clocks do not bring the region back.
+KR15, found by a review of the journal and documents (a model). It is given up after one attempt. After a confirmed step of 2 h, corrected clocks do not bring the region back.
 
 - **Cause.** Log time never decreases.
-- **What a fix needs.** A way to undo a step: recycled ledger cells, timestamps that are also event cursors, and IDs that were refused as expired ([options](log-time.md#options)).
-- **Why it cannot just serve.** While ahead, the region may have answered `refused`/`expired` to any ID from before its log time, without storing it. Its state is the same whether or not it did so for a given ID, so admitting IDs of the corrected time can accept a refused shift. Recording the latest such ID would help, but leaves the ledger and the cursors.
-- **Until then.** The region refuses: its clock reads `ahead`, and it rejects requests until that time or `force-recover --discard-log`, which loses line changes and cursors.
-- **Test.** `tests/reservations/simulation/test_open_clock_bugs.py::test_region_that_was_ahead_serves_after_its_clocks_are_corrected`, an expected failure.
+- **Attempt, undone.** A leader that is `ahead` gave its next entry the corrected time. Applying that entry lowered the admission floor, the deletion lag and the ledger's interval. The test below passed, and the simulator showed two wrong answers:
+  - An ID that the wrong time had made `refused`/`expired` was accepted when repeated.
+  - A new shift of 0.083 MWh was exported with none. Timestamps are event cursors and cannot decrease, so its acceptance was stamped after its window.
+- **Why the stored state permits no fix.** Such a refusal is not stored. The state is the same whether or not the region has refused a given ID from before its log time, and every ID of the corrected time is one.
+- **What a fix needs.** A replicated record of the latest refused ID, settlement times apart from the cursors in every row and stream message, and a recount of the ledger after a step of over 21 h. One refused ID of the wrong time would still keep the region closed.
+- **Until then.** Once other regions or `confirm-time` confirm the corrected clocks, the region reads `ahead`. It rejects requests, cancellations, lookups and line changes, and votes no. That ends 30 s before the clocks reach its log time, or with `force-recover --discard-log`, which loses line changes and cursors. Before that confirmation it decides by the wrong time, as after a real outage.
+- **Tests.** `tests/reservations/simulation/test_open_clock_bugs.py::test_region_that_was_ahead_serves_after_its_clocks_are_corrected` is an expected failure. `test_region_ahead.py` beside it shows the rejections, and fails with the attempt.
