@@ -9,6 +9,7 @@ from functools import partial
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from cerise.config.topology import MAX_OPERATOR_COUNT, MAX_REGION_COUNT, Topology
@@ -85,10 +86,8 @@ class ExportQuery:
         """Return the conditions that a replica can apply."""
         start_interval = convert_to_interval("start", self.moment or self.start, round_up=False)
         end_interval = convert_to_interval("end", self.end, round_up=True)
-        end_time_ms = _convert_to_ms(self.end, 0)
         if self.moment is not None and start_interval is not None:
-            # The energies of these rows are not clipped, so any later ending changes them.
-            end_interval, end_time_ms = start_interval + 1, np.iinfo(np.int64).max
+            end_interval = start_interval + 1
         return ShiftFilter(
             operator_index=self.operator_index,
             direction=direction,
@@ -96,8 +95,12 @@ class ExportQuery:
             end_interval=end_interval,
             include_refused=self.include_refused,
             after_timestamp=get_start_positions(1, None, self.since)[0].timestamp or None,
-            end_time_ms=end_time_ms or None,
         )
+
+    def create_summary_filter(self, direction: int | None) -> ShiftFilter:
+        """Like `create_filter`, for a caller that uses only counts and energies before `end`."""
+        end_time_ms = _convert_to_ms(self.end, 0) or None
+        return replace(self.create_filter(direction), end_time_ms=end_time_ms)
 
     def select_rows(self, page: bytes) -> tuple[Records, NDArray[np.float64]]:
         """Return the selected rows of a page from `scan_shifts`, and the MWh of each."""

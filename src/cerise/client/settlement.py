@@ -52,7 +52,7 @@ class EnergySummary:
             totals = await client.read_totals(region, shift_filter)
             return [total for total in totals if query.source_index in (None, total.source)]
 
-        outer = query.create_filter(direction)
+        outer = query.create_summary_filter(direction)
         inner = msgspec.structs.replace(
             outer,
             start_interval=convert_to_interval("start", query.start, round_up=True),
@@ -87,7 +87,7 @@ class EnergySummary:
             query, start=max(start, query.start or start), end=min(end, query.end or end)
         )
         try:
-            async for page in client.scan_pages(region, query.create_filter(direction)):
+            async for page in client.scan_pages(region, query.create_summary_filter(direction)):
                 rows, energies_mwh = query.measure_page(page)
                 operators = rows["site_key"].astype(int) >> SITE_INDEX_BITS
                 packed = (operators << 8 | rows["source"]) << 8 | rows["destination"]

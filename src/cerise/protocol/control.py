@@ -194,7 +194,7 @@ class ShiftFilter(msgspec.Struct, frozen=True):
     include_refused: bool = False
     # The shifts that were decided or ended after this timestamp. Only for ScanShifts.
     after_timestamp: int | None = msgspec.field(default=None, name="after_stamp")
-    # The exact end of the period in which the caller measures energy. It selects nothing, but
+    # Set by a caller that uses only counts, and energies before this time. It selects nothing, but
     # a line's export is served even if it may lack endings from this time on.
     end_time_ms: int | None = None
 

@@ -1,5 +1,6 @@
 """A region gives no result that a message which it still lacks may contradict."""
 
+import asyncio
 import inspect
 from datetime import UTC, datetime
 from unittest import mock
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 
 from cerise.cli import line
 from cerise.client.export import ExportQuery
+from cerise.client.settlement import EnergySummary
 from cerise.errors import UnavailableError
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.control import (
@@ -22,6 +24,7 @@ from cerise.protocol.control import (
 )
 from cerise.protocol.lines import describe_lines
 from cerise.protocol.records import SHIFT_DTYPE
+from cerise.protocol.shifts import get_interval_start
 from cerise.reservations.leader import peer_channel
 from cerise.reservations.state.batch import encode_stream_frame
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
@@ -118,7 +121,7 @@ def test_transit_export_serves_a_past_period_of_a_running_shift():
     isolate_replicas(grid, NORTH)
     for seconds, is_refused in ((0, False), (5, True)):
         end = datetime.fromtimestamp(accepted_seconds + seconds, UTC)
-        period = ExportQuery(end=end).create_filter(CENTRAL_TO_SOUTH)
+        period = ExportQuery(end=end).create_summary_filter(CENTRAL_TO_SOUTH)
         moment = ExportQuery(moment=end).create_filter(CENTRAL_TO_SOUTH)
         for call in ReadTotals(filter=period), ScanShifts(filter=period):
             assert isinstance(call_leader(grid, call), UnavailableError) == is_refused
@@ -127,7 +130,49 @@ def test_transit_export_serves_a_past_period_of_a_running_shift():
         assert isinstance(call_leader(grid, ScanShifts(filter=increment)), UnavailableError)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="totals cover the whole interval")
+def test_rows_of_a_past_period_show_no_outdated_status():
+    grid = SimulatedGrid(0)
+    shift = grid.request_shift(NORTH, SOUTH, 300, START_INTERVAL, 6)
+    while grid.get_current_interval() == START_INTERVAL:
+        grid.simulation.run_for(1)
+    grid.simulation.run_for(62)
+    isolate_replicas(grid, CENTRAL)
+    grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_until(lambda: Status.CANCELLING in shift.statuses)
+    query = ExportQuery(end=get_interval_start(START_INTERVAL + 1))
+    period = query.create_filter(CENTRAL_TO_SOUTH)
+
+    assert isinstance(call_leader(grid, ScanShifts(filter=period)), UnavailableError)
+    assert call_leader(grid, ReadTotals(filter=period)).totals
+    grid.simulation.network.heal()
+    grid.simulation.run_for(1)
+    rows = np.frombuffer(call_leader(grid, ScanShifts(filter=period)).rows, SHIFT_DTYPE)
+    assert rows["status"].tolist() == [Status.CANCELLED]
+
+
+def test_summary_serves_an_interval_that_outlasts_the_source():
+    grid = SimulatedGrid(0)
+    grid.request_shift(NORTH, SOUTH, 300, START_INTERVAL, 6)
+    grid.simulation.run_for(0.5)
+    end = datetime.fromtimestamp(call_leader(grid, ListLines()).current_time_ms / 1000, UTC)
+    grid.simulation.run_for(62)
+
+    async def read_totals(_region, shift_filter):
+        return call_leader(grid, ReadTotals(filter=shift_filter)).totals
+
+    async def scan_pages(_region, shift_filter):
+        yield call_leader(grid, ScanShifts(filter=shift_filter))
+
+    def read_summary():
+        summary, client = EnergySummary(), mock.Mock(read_totals=read_totals, scan_pages=scan_pages)
+        asyncio.run(summary.add_region(client, "", CENTRAL_TO_SOUTH, ExportQuery(end=end)))
+        return summary.create_table(grid.alliance.topology).to_pylist()
+
+    (expected,) = read_summary()
+    isolate_replicas(grid, NORTH)
+    assert read_summary() == [expected]
+
+
 def test_totals_of_an_interval_that_outlasts_the_source_are_refused():
     grid = SimulatedGrid(0)
     grid.request_shift(NORTH, SOUTH, 300, START_INTERVAL, 6)

@@ -67,11 +67,15 @@ def serve_line_export(
     check_progress(1, is_leading=True)
 
 
-def _get_period_end_ms(shift_filter: control.ShiftFilter) -> float:
-    """Return the time from which an ending changes neither the selection nor its clipped energy."""
+def _get_period_end_ms(call: Query) -> float:
+    """Return the time from which an ending changes nothing that the caller uses."""
+    shift_filter = call.filter
     if shift_filter.end_interval is None or shift_filter.after_timestamp:
         return math.inf
-    return shift_filter.end_time_ms or shift_filter.end_interval * INTERVAL_MS
+    # A row shows the ending of its shift, even if that follows the period.
+    has_rows = isinstance(call, control.ScanShifts)
+    end_ms = math.inf if has_rows else shift_filter.end_interval * INTERVAL_MS
+    return shift_filter.end_time_ms or end_ms
 
 
 def _create_ending_check(machine: StateMachine, call: Query) -> Callable[[], bool]:
@@ -97,7 +101,7 @@ def _create_checked_job(
     machine: StateMachine, call: Query, complete_ms_by_source: dict[int, float]
 ) -> Job:
     """Like `create_job`, but the job fails if a lagging source may have changed the period."""
-    read_page, end_ms = create_job(machine, call), _get_period_end_ms(call.filter)
+    read_page, end_ms = create_job(machine, call), _get_period_end_ms(call)
     sources = [source for source, time_ms in complete_ms_by_source.items() if time_ms < end_ms]
     holder_checks = [
         create_holder_check(machine, call, source, complete_ms_by_source[source])
