@@ -6,4 +6,5 @@ Cases `routeless_revocation_holds_transit_line` and `activation_leaves_revoked_s
 - **Fix, from cluster version 5.** Each leader of a recovered region scans once for CANCELLING and REVOKED rows with an empty window, sealed ones included. The directive `REQUEST_BOOKING` has the peers release each as of the cancellation, and report it. This replaces the repair in the activating entry, which depended on what each replica had in its live table.
 - **Cost.** One background scan for each term, not measured. The repair follows the activation instead of being part of it.
 - **Tests.** `tests/reservations/test_routeless_shifts.py`, and `test_activation_restores_the_route_of_a_revocation_from_a_version_4_rebuild` in `test_uncommitted_entries.py`.
-- **Open.** The source forgets a REVOKED row without a window after `refusal_retention_seconds`. A later activation finds nothing to repair, so the export omits the shift and a transit region can keep holding it. A fix needs every peer to resend all its shifts at activation. That was not built, because a resend suspends curtailment. Expected failure: `test_late_activation_settles_a_routeless_revocation`.
+- **A late activation.** A REVOKED row without a window counts as forgotten after `refusal_retention_seconds`, so a later activation repaired nothing. But every replica keeps the row for `retention_seconds` after its last event. The scan, the directive and the report now use it for that long (`test_late_activation_settles_a_routeless_revocation`).
+- **Open.** After that the row may be deleted, and the source's totals omit the shift. A fix needs every peer to resend its shifts and totals at activation. That was not built, because a resend suspends curtailment. Expected failure: `test_activation_after_retention_settles_a_routeless_revocation`.

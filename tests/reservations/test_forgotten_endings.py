@@ -4,13 +4,12 @@ import pytest
 
 from cerise.errors import InputError
 from cerise.protocol.codes import INTERVAL_MS, Kind, Status
-from cerise.protocol.control import ScanShifts, SetLimit, ShiftFilter
-from cerise.reservations.node.line_exports import _create_checked_job
+from cerise.protocol.control import SetLimit
 from tests.reservations.recovery import force_recovery, recover_without_loss, resend_records
-from tests.reservations.support import CENTRAL_TO_SOUTH, NORTH_TO_CENTRAL, create_change
+from tests.reservations.support import NORTH_TO_CENTRAL, create_change
 from tests.reservations.test_old_backups import (
     advance_past_retention,
-    mark_known_issue,
+    export_line,
     read_line_totals,
 )
 from tests.reservations.test_old_backups import grid as grid
@@ -31,11 +30,6 @@ def drop_revocation(grid, is_stopped):
     totals = read_line_totals(grid)[0]
     recover_without_loss(grid, north)
     return totals
-
-
-def export_line(region):
-    call = ScanShifts(filter=ShiftFilter(direction=CENTRAL_TO_SOUTH))
-    return _create_checked_job(region.machine, call, {})()
 
 
 def test_stopped_participant_settles_a_forgotten_revocation(grid):
@@ -65,7 +59,6 @@ def test_line_export_succeeds_if_the_imported_totals_are_equal(grid):
     assert export_line(central).rows
 
 
-@mark_known_issue("a shift that is paired with an unacknowledged one is not forgotten")
 def test_old_backup_does_not_revive_a_cancelled_replacement(grid):
     north, _, south = grid.regions
     base = grid.book_shift(north, south, 5000)
@@ -78,4 +71,21 @@ def test_old_backup_does_not_revive_a_cancelled_replacement(grid):
     force_recovery(north, backup)
     resend_records(grid)
 
-    assert north.get_status(replacement) != Status.ACCEPTED
+    for kind in (Kind.LOOKUP, Kind.RESERVE, Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION):
+        assert north.submit(replacement, kind)["status"] == Status.FORGOTTEN
+    grid.decide(north, base, Kind.ACKNOWLEDGE_REVOCATION)
+    assert grid.count_open_shifts() == 0
+
+
+def test_cancelled_replacement_is_rejected_while_another_region_is_awaited(grid):
+    north, central, south = grid.regions
+    base = grid.book_shift(north, central, 5000)
+    replacement = grid.book_shift(north, central, 5000, replaces=base)
+    backup = north.take_snapshot()
+    grid.decide(north, replacement, Kind.CANCEL)
+    advance_past_retention(grid)
+
+    force_recovery(north, backup)
+    resend_records(grid, excluded=[south])
+
+    assert north.get_status(replacement) == Status.REJECTED

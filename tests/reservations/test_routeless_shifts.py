@@ -72,11 +72,34 @@ def test_activation_releases_and_settles_a_routeless_revocation(is_restarted):
     assert count_shifts(north) == 3
 
 
-@mark_known_issue("the source forgets a row without a window after refusal_retention_seconds")
-def test_late_activation_settles_a_routeless_revocation():
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("hour_count", [2, 160])
+def test_late_activation_settles_a_routeless_revocation(hour_count, is_restarted):
     grid, request = rebuild_over_tombstone(is_replaced=True)
-    grid.time_ms += 2 * 3_600_000
+    north, central, _ = grid.regions
+    shift_id = request["id_low"].item()
+    expected = read_export(central.machine)[shift_id]
+    grid.time_ms += hour_count * 3_600_000
+    if is_restarted:
+        with patch("tests.reservations.scripted.FORMAT_VERSION", 4):
+            for region in grid.regions * 2:
+                region.commit()
+                region.restore_snapshot(region.take_snapshot())
 
     resend_records(grid)
 
-    assert request["id_low"].item() in read_export(grid.regions[0].machine)
+    assert read_export(north.machine)[shift_id] == expected
+    assert north.get_status(request) == Status.REVOKED
+    assert shift_id in read_release_times(central.machine)
+    check_agreement(grid, request)
+    assert count_shifts(north) == 3
+
+
+@mark_known_issue("the source deletes a row without a window after retention_seconds")
+def test_activation_after_retention_settles_a_routeless_revocation():
+    grid, _ = rebuild_over_tombstone(is_replaced=True)
+    grid.time_ms += 8 * 24 * 3_600_000
+
+    resend_records(grid)
+
+    assert count_shifts(grid.regions[0]) == 3

@@ -20,6 +20,7 @@ from cerise.reservations.kernels.shifts import (
     count_hops,
     get_attested_mask,
     has_release_offset,
+    is_below_floors,
     is_flexible,
     is_forgotten,
     is_holding,
@@ -205,7 +206,10 @@ def _may_be_outdated(state: State, shift: Record) -> Any:
     if shift.status == Status.REFUSED or is_revocation_withheld(state, shift):
         return True
     refusal_floor_ms = state.registers[0].reported_refusal_floor_ms
-    if is_forgotten(shift, refusal_floor_ms, state.registers[0].reported_retention_floor_interval):
+    floor_interval = state.registers[0].reported_retention_floor_interval
+    if is_forgotten(shift, refusal_floor_ms, floor_interval):
+        return True
+    if shift.status == Status.ACCEPTED and is_below_floors(shift, refusal_floor_ms, floor_interval):
         return True
     for hop in range(count_hops(shift.route)):
         if state.registers[0].rebuilding_mask >> state.routing.importers[shift.route[hop]] & 1:

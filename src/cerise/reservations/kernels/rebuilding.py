@@ -19,12 +19,15 @@ from cerise.reservations.kernels.effects import (
     repeat_outcome,
     repeat_to_participants,
     respond_to_waiter,
+    respond_without_shift,
     send_message,
     send_reply,
     send_shift,
+    send_to_participants,
     start_message,
     view_as_outcome,
 )
+from cerise.reservations.kernels.late_endings import find_late_row
 from cerise.reservations.kernels.layout import Key, State
 from cerise.reservations.kernels.ledger import set_booking, set_status
 from cerise.reservations.kernels.markers import get_restoring_mask
@@ -56,6 +59,7 @@ from cerise.reservations.kernels.shifts import (
     find_hop,
     get_id_time_ms,
     has_waiter,
+    is_below_floors,
     is_holding,
     is_in_doubt,
     is_inherited,
@@ -68,7 +72,13 @@ from cerise.reservations.kernels.source_times import (
     get_release_offset,
     get_replacement_offset,
 )
-from cerise.reservations.kernels.table import StoreCall, call_store, find_live_row, load_row
+from cerise.reservations.kernels.table import (
+    StoreCall,
+    call_store,
+    clear_row,
+    find_live_row,
+    load_row,
+)
 from cerise.reservations.kernels.unverified_endings import (
     has_unverified_ending,
     send_without_ending,
@@ -85,8 +95,28 @@ def revoke_undecided_shifts(state: State, keys: Records) -> None:
     """Revoke those shifts of `keys` that are still in doubt after every peer has reported."""
     for key in keys:
         shift = state.table.rows[find_live_row(state.table, key, key.source)]
-        if is_in_doubt(shift) or state.registers[0].entry_version < CLUSTER_VERSION_5:
+        if state.registers[0].entry_version < CLUSTER_VERSION_5:
             revoke_shift(state, shift, Reason.REGION_RECOVERED.value)
+        elif is_in_doubt(shift):
+            _end_shift_in_doubt(state, key, shift)
+
+
+@compile_cold_subroutine
+def _end_shift_in_doubt(state: State, key: Record, shift: Record) -> None:
+    """Revoke `shift`, or forget it if the peers may have forgotten its decision."""
+    registers = state.registers[0]
+    # The end of the rebuild adopts the reported floors, and ends such a shift.
+    awaits_floors = registers.rebuilding_mask != 0 and is_below_floors(
+        shift, registers.reported_refusal_floor_ms, registers.reported_retention_floor_interval
+    )
+    if is_below_floors(shift, registers.refusal_floor_ms, registers.retention_floor_interval):
+        shift.reason = Reason.EXPIRED.value
+        send_to_participants(state, shift, Kind.ABORT.value)
+        respond_without_shift(state, shift, Status.FORGOTTEN.value, Reason.NONE.value, 0)
+        set_status(state, shift, 0, 0)
+        clear_row(shift, key, key.source)
+    elif not awaits_floors:
+        revoke_shift(state, shift, Reason.REGION_RECOVERED.value)
 
 
 @compile_loop_kernel
@@ -98,12 +128,23 @@ def send_unverified_endings(state: State, rows: Records) -> None:
 
 
 @compile_cold_subroutine
+def _load_repairable_row(state: State, key: Record) -> Any:
+    """Like `load_row` for an own shift, but also find one that is forgotten without a window."""
+    registers = state.registers[0]
+    row_index = load_row(state, key, registers.region)
+    if row_index >= 0 or registers.entry_version < CLUSTER_VERSION_5:
+        return row_index
+    row_index = find_late_row(state, key, registers.region)
+    return row_index if row_index >= 0 and state.table.rows[row_index].power_kw == 0 else -1
+
+
+@compile_cold_subroutine
 def request_booking(state: State, key: Record) -> None:
     """Have the peers release and report a shift that its site cancelled, if it has no booking.
 
     A rebuild before cluster version 5 adds a reported outcome to a tombstone, but no route.
     """
-    row_index = load_row(state, key, state.registers[0].region)
+    row_index = _load_repairable_row(state, key)
     if row_index < 0 or state.table.rows[row_index].power_kw != 0:
         return
     shift = state.table.rows[row_index]
@@ -226,7 +267,7 @@ def apply_refusal_report(state: State, participant: int, report: Record) -> None
 def apply_report(state: State, participant: int, report: Record) -> None:
     """Bring the source's record and a participant's into agreement."""
     region = state.registers[0].region
-    row_index = load_row(state, report, region)
+    row_index = _load_repairable_row(state, report)
     had_waiter = row_index >= 0 and has_waiter(state.table.rows[row_index])
     if row_index < 0:
         if not get_restoring_mask(state) >> participant & 1:

@@ -42,6 +42,7 @@ from cerise.reservations.kernels.shifts import (
     get_end_interval,
     get_id_time_ms,
     has_waiter,
+    is_below_floors,
     is_inherited,
     is_replacement,
     is_unacknowledged,
@@ -66,10 +67,24 @@ def apply_requests(state: State, requests: Records) -> None:
             _reject_invalid(state, request, validation_error)
             continue
         row_index = load_row(state, request, region)
-        if row_index >= 0:
+        if row_index >= 0 and not _is_retained_for_pair(state, state.table.rows[row_index]):
             _apply_to_known_shift(state, request, state.table.rows[row_index])
         else:
             _apply_to_unseen_id(state, request)
+
+
+@compile_subroutine
+def _is_retained_for_pair(state: State, shift: Record) -> bool:
+    """Return whether `shift` is past retention, and has a row only for its paired shift's booking.
+
+    That row may be from a backup, and lack an ending that the peers have forgotten.
+    """
+    registers = state.registers[0]
+    return bool(
+        shift.status == Status.ACCEPTED
+        and registers.entry_version >= CLUSTER_VERSION_5
+        and is_below_floors(shift, registers.refusal_floor_ms, registers.retention_floor_interval)
+    )
 
 
 @compile_subroutine

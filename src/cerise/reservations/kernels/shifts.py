@@ -169,3 +169,12 @@ def is_forgotten(shift: Record, refusal_floor_ms: int, retention_floor_interval:
         return False
     is_retained = was_accepted(shift) or shift.status == ATTESTATION_STATUS
     return not is_retained or get_end_interval(shift) < retention_floor_interval
+
+
+@compile_subroutine
+def is_below_floors(shift: Record, refusal_floor_ms: int, retention_floor_interval: int) -> Any:
+    """Return whether a region with these floors may have forgotten any outcome of the shift."""
+    return (
+        get_id_time_ms(shift) < refusal_floor_ms
+        and get_end_interval(shift) < retention_floor_interval
+    )

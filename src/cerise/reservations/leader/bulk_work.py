@@ -119,10 +119,9 @@ class BulkWork:
         if start_key is None or machine.log_version < CLUSTER_VERSION_5 or not has_recovered:
             return
         status_mask, region = 1 << Status.CANCELLING | 1 << Status.REVOKED, machine.region
+        # Without floors, because a row without a window is below them while its shift is retained.
         view = machine.store.create_view(
-            machine.select_retained()._replace(
-                source=region, status_mask=status_mask, end_interval=1
-            )
+            Selection(source=region, status_mask=status_mask, end_interval=1)
         )
 
         def scan() -> list[Directive]:

@@ -283,9 +283,9 @@ class StateMachine:
             if is_rebuilding and self.get_register("rebuilding_mask") == 0:
                 close_loss(self.registers)
                 self._send_unverified_endings()
-                self._revoke_undecided_shifts()
-                # The requests of this batch need the floors that the peers have reported.
+                # Undecided shifts and this batch's requests need the floors that peers reported.
                 self._advance_time(time_ms)
+                self._revoke_undecided_shifts()
             elif is_restoring and self._has_final_report(unreported_mask):
                 self._revoke_undecided_shifts()
             for directive in batch.directives:
