@@ -249,6 +249,11 @@ def _format_result(result: LineChangeResult) -> str:
         "acknowledge or the owner attests; see `cerise line show`",
         "refused": ": more is already reserved; raise the limit or pass --curtail",
     }
+    if not result.excess:
+        explanations["pending"] = (
+            ": the change is in effect, but no other region has received it, so a rollback of "
+            "this region's disks would lose it undetected; repeat the command until it is applied"
+        )
     verb = "would be " if result.preview and result.status != "refused" else ""
     lines = [
         f"{result.line} from {result.source} to {result.destination}: "

@@ -118,7 +118,10 @@ class Victim(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class ChangeResult(msgspec.Struct, frozen=True):
-    """`pending` means that shifts are being revoked; `refused` that `curtail` is needed."""
+    """`pending` means that shifts are being revoked; `refused` that `curtail` is needed.
+
+    A limit, closure or quota that is `pending` without `excess` has reached no other region yet.
+    """
 
     status: Literal["applied", "pending", "refused"]
     excess: tuple[Excess, ...] = ()

@@ -92,7 +92,10 @@ class CurtailedShift(msgspec.Struct, frozen=True, gc=False):
 
 
 class LineChangeResult(msgspec.Struct, frozen=True):
-    """`pending` means that shifts are being revoked, and `refused` that curtailment is needed."""
+    """`pending` means that shifts are being revoked, and `refused` that curtailment is needed.
+
+    A limit, closure or quota that is `pending` without `excess` has reached no other region yet.
+    """
 
     line: str
     source: str

@@ -32,11 +32,11 @@ def partition_north(grid, *peers):
         grid.simulation.network.partition(*names)
 
 
-def set_limit(grid, direction, limit_kw):
+def set_limit(grid, direction, limit_kw, expected_status="applied"):
     change, results = create_change(SetLimit, direction, limit_kw=limit_kw), []
     handle_call(grid.groups[NORTH].get_leader().application, change, results.append)
     grid.simulation.run_until(lambda: results)
-    assert results[0].status == "applied"
+    assert results[0].status == expected_status
     grid.simulation.run_for(0.1)
 
 
@@ -51,6 +51,8 @@ def roll_back_north(grid, disks):
         node.restore_old_disk(disk)
     group.checker.check_leader = group.checker.check_entry = lambda *_: None
     grid.check_agreement = lambda _: None
+    # A frame of the lost term that is still in flight would undo the reset below.
+    grid.simulation.run_for(4 * grid.simulation.network.local_latency_seconds)
     for gateway in grid.gateways[NORTH]:
         # A real gateway accepts a lower term once its leader has disconnected.
         gateway._leadership = (-1, -1)
@@ -118,7 +120,7 @@ def test_rollback_that_only_a_term_reveals_halts_the_region(grid):
         grid.groups[NORTH].get_leader().restart()
         grid.simulation.run_for(1)
     partition_north(grid, CENTRAL, SOUTH)
-    set_limit(grid, NORTH_TO_SOUTH, 100_000)
+    set_limit(grid, NORTH_TO_SOUTH, 100_000, "pending")
     # South forgets north's term, and so does not ignore its leader.
     for node in grid.groups[SOUTH].nodes:
         node.restart()

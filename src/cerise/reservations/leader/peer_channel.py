@@ -99,6 +99,10 @@ class PeerChannel:
     def backlog_count(self) -> int:
         return self._next_sequence - self._acknowledged_sequence
 
+    def is_acknowledged(self, end_sequence: int) -> bool:
+        """Return whether the peer has committed every message before `end_sequence`."""
+        return self._acknowledged_sequence >= end_sequence
+
     def is_reachable(self, now: float) -> bool:
         """Return whether a prepare sent now can be expected to get its vote in time."""
         silence_seconds = now - max(self._inbox.last_contact_seconds, self._start_seconds)

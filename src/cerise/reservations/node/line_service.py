@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
 from cerise.protocol.codes import (
@@ -40,6 +41,8 @@ from cerise.reservations.state.validation import check_change, check_range, chec
 
 _REPORTED_CHANGE_COUNT = 100
 _LISTED_VICTIM_COUNT = 10_000
+# Half of a gateway's CALL_TIMEOUT_SECONDS.
+_MAX_RECEIPT_TICK_COUNT = 200
 # No caller's ID equals it, because it is not printable.
 _PREVIEW_CHANGE_ID = "\n"
 
@@ -110,6 +113,9 @@ def _commit_change(
     machine: StateMachine, leader: RegionLeader, change: control.LineChange, reply: Reply
 ) -> None:
     def count_victims(result: control.ChangeResult | None) -> None:
+        if result is not None and result.status == "applied" and _needs_receipt(machine, change):
+            _reply_after_receipt(machine, leader, result, reply)
+            return
         if result is None or result.status != "pending":
             reply(result or UnavailableError(LEADER_CHANGED))
             return
@@ -133,6 +139,37 @@ def _commit_change(
 
     is_repetition = change.change_id in machine.lines.records
     leader.submit_change(change, count_victims)
+
+
+def _needs_receipt(machine: StateMachine, change: control.LineChange) -> bool:
+    """Return whether `change` has sent markers, and its undetected loss could overbook a line."""
+    may_restrict = isinstance(change, RangeChange | control.SetQuota)
+    return may_restrict and machine.log_version >= CLUSTER_VERSION_5
+
+
+def _reply_after_receipt(
+    machine: StateMachine, leader: RegionLeader, result: control.ChangeResult, reply: Reply
+) -> None:
+    """Reply once the reachable peers have the markers of a change, or `pending` if no peer has.
+
+    Only a peer that has its marker can reveal a rollback of all disks that loses the change.
+    """
+
+    def check_receipts(tick_count: int, is_leading: bool) -> None:
+        receivers = {peer for peer, (each, end) in markers.items() if each.is_acknowledged(end)}
+        is_complete = receivers and not any(map(leader.is_reachable, markers.keys() - receivers))
+        if not is_leading:
+            reply(UnavailableError(LEADER_CHANGED))
+        elif is_complete or tick_count == _MAX_RECEIPT_TICK_COUNT:
+            reply(result if receivers else control.ChangeResult("pending"))
+        else:
+            leader.call_at_next_tick(partial(check_receipts, tick_count + 1))
+
+    markers = {
+        peer: (channel, machine.streams.get_positions(peer)[1])
+        for peer, channel in leader.channels.items()
+    }
+    check_receipts(0, is_leading=True)
 
 
 def _select_in_excess(shifts: Records, result: control.ChangeResult) -> Records:
