@@ -10,7 +10,7 @@ from cerise.learning.custom_trainer import CheckedTrainer, TrainerSettings
 from cerise.learning.features import create_examples
 from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.trainer import compute_gradient_sum
-from cerise.learning.training.gradient import UpdateMechanism
+from cerise.learning.training.gradient import CLIP_NORM, UpdateMechanism
 from tests.learning.test_update import SITES, STATE
 
 
@@ -89,10 +89,26 @@ def test_correct_zero_gradient_is_kept():
     assert not compute_update(create_scaling_trainer(SITES[:1], 0), SITES[:1], "site").values.any()
 
 
-@pytest.mark.xfail(reason="Every block is repeated singly.", raises=AssertionError, strict=True)
 def test_one_nonfinite_block_costs_fewer_calls_than_there_are_blocks():
     trainer = mock.Mock(side_effect=create_scaling_trainer(SITES[:1], np.nan))
 
     compute_update(trainer)
 
     assert trainer.call_count < len(SITES)
+
+
+@pytest.mark.parametrize("step", [1, 3, 13])
+def test_nonfinite_blocks_affect_no_other_block_of_their_group(step):
+    update = compute_update(create_scaling_trainer(SITES[::step], np.nan))
+
+    other_blocks = [site for index, site in enumerate(SITES) if index % step]
+    assert update.sample_count == compute_update(units=other_blocks).sample_count
+    np.testing.assert_allclose(update.values, compute_update().values, atol=1e-5)
+
+
+def test_synthetic_block_has_the_clip_norm_of_the_sampled_ones():
+    trainer = mock.Mock(side_effect=compute_gradient_sum)
+
+    compute_update(trainer)
+
+    assert [call.args[2] for call in trainer.call_args_list] == [CLIP_NORM, CLIP_NORM]

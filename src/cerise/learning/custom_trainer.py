@@ -73,6 +73,10 @@ class CheckedTrainer:
         # Simulated operators share the function, which need not be thread-safe.
         self._lock = threading.Lock()
 
+    @property
+    def is_self_clipping(self) -> bool:
+        return self._settings.clipping == "trainer"
+
     def __call__(
         self,
         parameters: NamedArrays,
@@ -82,7 +86,7 @@ class CheckedTrainer:
     ) -> NamedArrays:
         """With `is_gradient_required`, an example's zero or non-finite gradient is an error."""
         # A batch's sum does not show which of its examples have no gradient.
-        if not is_gradient_required and (clip_norm is None or self._settings.clipping == "trainer"):
+        if not is_gradient_required and (clip_norm is None or self.is_self_clipping):
             gradients, norm = self._compute_batch(parameters, examples, clip_norm, _NORM_TOLERANCE)
             if math.isfinite(norm):
                 return gradients
@@ -92,7 +96,7 @@ class CheckedTrainer:
         self, parameters: NamedArrays, examples: Examples, clip_norm: float | None
     ) -> NamedArrays:
         """Return the sum from one call if possible, since a call for each block can time out."""
-        if clip_norm and self._settings.clipping == "trainer" and self._has_gradient(parameters):
+        if clip_norm and self.is_self_clipping and self._has_gradient(parameters, clip_norm):
             gradients = self._call_function(parameters, examples, clip_norm)
             norm = _compute_norm(gradients)
             if not math.isfinite(norm):
@@ -101,12 +105,12 @@ class CheckedTrainer:
                 return gradients
         return self(parameters, examples, clip_norm, is_gradient_required=True)
 
-    def _has_gradient(self, parameters: NamedArrays) -> bool:
+    def _has_gradient(self, parameters: NamedArrays, clip_norm: float) -> bool:
         """Return whether a synthetic block has a gradient. No sampled block may affect this."""
         values = np.random.default_rng(0).lognormal(size=8 * 24).astype(np.float32)
         example = create_examples([HourlySeries("synthetic", 0, values)], np.zeros((1, 1)))
         try:
-            return 0 < _compute_norm(self._call_function(parameters, example, 1.0)) < math.inf
+            return 0 < _compute_norm(self._call_function(parameters, example, clip_norm)) < math.inf
         except Exception:  # The function may still work for the sampled blocks.
             return False
 
@@ -133,7 +137,7 @@ class CheckedTrainer:
     ) -> NamedArrays:
         """Skip non-finite gradients. Failing the round would reveal that one was sampled."""
         totals = {name: np.zeros_like(array) for name, array in parameters.items()}
-        is_clipped_by_trainer = is_gradient_required and self._settings.clipping == "trainer"
+        is_clipped_by_trainer = is_gradient_required and self.is_self_clipping
         trainer_clip_norm = clip_norm if is_clipped_by_trainer else None
         skipped_count = 0
         for index in range(len(examples.inputs)):

@@ -53,8 +53,10 @@ class UpdateMechanism:
     def __init__(self, settings: PrivacySettings, trainer: Trainer = compute_gradient_sum) -> None:
         self._settings = settings
         self._trainer = trainer
+        self._is_batched = False
         if isinstance(trainer, CheckedTrainer) and settings.unit == "block":
             self._trainer = trainer.sum_block_gradients
+            self._is_batched = trainer.is_self_clipping
         elif isinstance(trainer, CheckedTrainer) and settings.unit == "site":
             self._trainer = partial(trainer, is_gradient_required=True)
         # Key holders cannot always detect a failure, so the update must hide the other operators'
@@ -130,13 +132,25 @@ class UpdateMechanism:
         return None if result is None else result[0]
 
     def _sum_gradients(
-        self, state: ModelState, units: Sequence[HourlySeries], random: SecureRandom
+        self,
+        state: ModelState,
+        units: Sequence[HourlySeries],
+        random: SecureRandom,
+        is_group: bool = False,
     ) -> tuple[FloatArray, int]:
         """Return the sum, and the number of `units` for which the trainer did not fail."""
         if (gradient := self._try_gradient(state, units, random)) is not None:
             return gradient, len(units)
         # A missing update would reveal that the unit which causes the failure was sampled.
         gradient, unit_count = np.zeros_like(state.parameters), 0
+        if self._is_batched and not is_group and (group_size := math.isqrt(len(units))) > 1:
+            # A call for each unit can time out. Halving would repeat many failing units too often.
+            for start in range(0, len(units), group_size):
+                group = units[start : start + group_size]
+                total, count = self._sum_gradients(state, group, random, is_group=True)
+                gradient += total
+                unit_count += count
+            return gradient, unit_count
         for unit in units:
             if (term := self._try_gradient(state, [unit], random)) is not None:
                 gradient += term
