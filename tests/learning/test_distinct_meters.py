@@ -86,7 +86,6 @@ def test_first_meter_of_an_import_does_not_exclude_the_others(tmp_path, meter):
     assert store.list_unconfirmed_names() <= {meter.name}
 
 
-@expect_failure("23 comparisons with an accepted meter are too few to tell many others from it")
 def test_one_day_meter_does_not_exclude_a_later_import(tmp_path):
     store = HistoryStore(tmp_path)
     store.append_series([ONE_DAY_METER])
@@ -94,6 +93,26 @@ def test_one_day_meter_does_not_exclude_a_later_import(tmp_path):
     store.append_series(FLEET)
 
     assert store.list_unconfirmed_names() <= {METER.name}
+
+
+def test_later_import_with_the_one_day_meter_adds_no_second_name_for_it(tmp_path):
+    store = HistoryStore(tmp_path)
+    store.append_series([ONE_DAY_METER])
+
+    store.append_series([replace(METER, name="copy"), *FLEET], allow_duplicates=True)
+
+    assert store.list_unconfirmed_names() == {METER.name}
+
+
+def test_later_import_does_not_exclude_a_larger_number_of_short_meters(tmp_path):
+    store = HistoryStore(tmp_path)
+    start = METER.first_start
+    store.append_series([each.select_range(start, start + 7 * 86_400) for each in FLEET[2:]])
+    later = [each.select_range(each.end - 35 * 86_400, each.end) for each in FLEET[:2]]
+
+    store.append_series(later)
+
+    assert store.list_unconfirmed_names() == {each.name for each in later}
 
 
 @expect_failure("a name that has only reported zeros gets a budget, like an idle meter")
@@ -106,12 +125,74 @@ def test_meter_that_moves_to_an_idle_site_has_one_budget(tmp_path):
     assert count_budgets(operator, *sites) == 1
 
 
-@expect_failure("a pulse count carries its remainder forward, which reverses small changes")
 def test_copy_in_coarse_pulses_gets_no_budget(tmp_path):
     values = METER.values + 10 * METER.values.max()
     pulses = np.diff(np.floor(values.cumsum() / (0.2 * values.max())), prepend=0)
 
     assert count_budgets(Operator(tmp_path), create_site(1, values), create_site(2, pulses)) == 1
+
+
+def count_pulses(values, pulse_size):
+    return np.diff(np.floor(values.cumsum() / pulse_size), prepend=0)
+
+
+@pytest.mark.parametrize("is_copy_first", [False, True])
+def test_copy_in_pulses_with_gaps_gets_no_budget(tmp_path, is_copy_first):
+    loads = METER.values, np.where(HOURS % 200 < 5, np.nan, count_pulses(METER.values, 900))
+    operator = Operator(tmp_path)
+
+    for number, values in enumerate(loads[:: -1 if is_copy_first else 1]):
+        assert count_budgets(operator, create_site(number, values)) == 1
+
+
+def test_different_meters_in_coarse_pulses_get_a_budget_each(tmp_path):
+    sites = [create_site(i, count_pulses(each.values, 900)) for i, each in enumerate(FLEET)]
+
+    assert count_budgets(Operator(tmp_path), *sites) == len(FLEET)
+
+
+def test_constant_load_in_pulses_blocks_no_flat_load(tmp_path):
+    constant = create_site(1, count_pulses(np.full(len(HOURS), 10.37), 1))
+
+    assert count_budgets(Operator(tmp_path), constant, create_site(2, METER.values + 1e6)) == 2
+
+
+@pytest.mark.parametrize("factor", [1, -1])
+@pytest.mark.parametrize("shift_hours", [-24, -10, -1, 1, 24])
+def test_rounded_copy_with_a_wrong_time_zone_gets_no_budget(tmp_path, shift_hours, factor):
+    copy = create_site(2, factor * np.roll(METER.values, shift_hours).round(-2))
+
+    assert count_budgets(Operator(tmp_path), create_site(1, METER.values), copy) == 1
+
+
+@expect_failure("a load with few changes is compared like a switched one, and at no other shift")
+@pytest.mark.parametrize("shift_hours", [0, 6])
+def test_copy_that_keeps_few_changes_gets_no_budget(tmp_path, shift_hours):
+    copy = create_site(2, np.roll(METER.values / METER.values.max(), shift_hours).round())
+
+    assert count_budgets(Operator(tmp_path), create_site(1, METER.values), copy) == 1
+
+
+@expect_failure("estimated hours change in both directions, like another meter's")
+def test_copy_with_estimated_hours_in_the_only_common_day_gets_no_budget(tmp_path):
+    old = np.where(HOURS < 864, METER.values, np.nan)
+    old[844:860] = FLEET[0].values[844:860]
+    sites = create_site(1, old), create_site(2, np.where(HOURS < 840, np.nan, METER.values))
+
+    assert count_budgets(Operator(tmp_path), *sites) == 1
+
+
+def test_daily_profile_is_not_compared_at_other_shifts(tmp_path):
+    profile = np.sin(HOURS * np.pi / 12)
+    sites = create_site(1, 2 + profile), create_site(2, np.roll(profile, 5) + 2 + HOURS / 1e4)
+
+    assert count_budgets(Operator(tmp_path), *sites) == 2
+
+
+def test_timers_with_different_start_hours_get_a_budget_each(tmp_path):
+    sites = [create_site(hour, 9.0 * np.roll(HOURS % 24 < 10, hour)) for hour in (6, 9)]
+
+    assert count_budgets(Operator(tmp_path), *sites) == 2
 
 
 def test_shared_constant_history_grants_no_second_budget(tmp_path):

@@ -58,7 +58,6 @@ def test_answer_to_a_site_does_not_depend_on_other_meters(tmp_path):
     assert errors == [None]
 
 
-@expect_failure("loads are compared at equal times, and the duplicate check misses this rounding")
 def test_rounded_and_time_shifted_copy_gets_no_budget(tmp_path):
     operator = Operator(tmp_path)
     operator.store.append_series([METER])

@@ -11,6 +11,7 @@ from collections.abc import Callable, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from cerise.learning.history import pulses
 from cerise.learning.history.series import Values
 
 # Each hour is compared with the previous one, and with the same hour of the previous day.
@@ -27,10 +28,17 @@ _MIN_RETAINED_FRACTION = 0.25
 MIN_IDLE_HOURS = 24
 # A load that varies for a shorter period is compared as a constant one.
 _MIN_ACTIVE_HOURS = 20
+# The shifts of a copy with a wrong time zone or day.
+_SHIFT_HOURS = np.array([hours for hours in range(-24, 25) if hours])
+# Far below _MIN_OPPOSITE_FRACTION, because similar meters get a chance at every shift.
+_MAX_SHIFTED_MISMATCH_FRACTION = 0.02
+# The comparisons of almost two weeks, which a chunk needs to show a shifted or pulse copy.
+_MIN_COMMON_COUNT = 600
 
 # The axes are (rises, falls, both readings present or neither idle; word of 64 comparisons), then
 # the load.
 Masks = NDArray[np.uint64]
+Counts = NDArray[np.int32]
 
 
 def _compute_hourly_means(days: Values) -> tuple[NDArray[np.float32], Values]:
@@ -69,6 +77,59 @@ def _count_bits(words: Masks) -> NDArray[np.int32]:
     return np.asarray(np.bitwise_count(words).sum(axis=0, dtype=np.int32))
 
 
+def _count_common_changes(first: Masks, second: Masks) -> tuple[Counts, Counts]:
+    """Return the comparisons of both loads, and the changes among them of the one with fewer."""
+    common = first[2] & second[2]
+    first_count, second_count = (_count_bits(common & (x[0] | x[1])) for x in (first, second))
+    return _count_bits(common), np.minimum(first_count, second_count)
+
+
+def _is_comparable(common_counts: Counts, change_counts: Counts) -> NDArray[np.bool_]:
+    return change_counts > _MIN_RETAINED_FRACTION * np.maximum(common_counts, _MIN_COMMON_COUNT)
+
+
+def _is_irregular(masks: Masks, hour_count: int) -> NDArray[np.bool_]:
+    """Return which loads change from day to day. Different daily profiles can match at a shift."""
+    first_daily_word = hour_count // 64 + 1
+    return np.asarray(masks[:2, first_daily_word:].any(axis=(0, 1)))
+
+
+def _shift_masks(masks: Masks, hour_count: int) -> Masks:
+    """Return one load's `masks` of `hour_count` hours, with a last axis for _SHIFT_HOURS."""
+    flags = np.unpackbits(np.ascontiguousarray(masks).view(np.uint8), axis=1)
+    shifted = np.zeros((len(flags), len(_SHIFT_HOURS), flags.shape[1]), np.uint8)
+    start, margin = 0, _SHIFT_HOURS.max()
+    for lag in _LAG_HOURS:
+        end = start + hour_count - lag
+        padded = np.pad(flags[:, start:end], ((0, 0), (margin, margin)))
+        windows = np.lib.stride_tricks.sliding_window_view(padded, end - start, axis=1)
+        shifted[:, :, start:end] = windows[:, margin + _SHIFT_HOURS]
+        start = end
+    return np.packbits(shifted, axis=2).view(np.uint64).swapaxes(1, 2)
+
+
+def _has_shifted_copy(shifted: Masks, masks: Masks) -> bool:
+    """Return whether a load of `masks` often changes with one of `shifted`, and hardly against."""
+    shifts, loads = np.ogrid[: shifted.shape[2], : masks.shape[2]]
+    opposite = equal = np.zeros(1, np.uint16)
+    # The first words, which have the most changes, eliminate nearly all pairs.
+    for word in np.argsort(np.bitwise_count(~(shifted[0, :, 0] | shifted[1, :, 0]))):
+        (rise, fall), (rises, falls) = shifted[:2, word, shifts], masks[:2, word, loads]
+        opposite = opposite + np.bitwise_count(rises & fall | falls & rise)
+        equal = equal + np.bitwise_count(rises & rise | falls & fall)
+        max_counts = _MAX_CORRECTED_COUNT + _MAX_SHIFTED_MISMATCH_FRACTION * (opposite + equal)
+        kept = np.nonzero(np.minimum(opposite, equal) <= max_counts)
+        shifts, loads, opposite, equal = (
+            each[kept] for each in np.broadcast_arrays(shifts, loads, opposite, equal)
+        )
+        if not len(loads):
+            return False
+    common_counts, change_counts = _count_common_changes(shifted[:, :, shifts], masks[:, :, loads])
+    # Rounding removes changes, but adds none.
+    is_copy = np.maximum(opposite, equal) >= (1 - _MAX_SHIFTED_MISMATCH_FRACTION) * change_counts
+    return bool((is_copy & _is_comparable(common_counts, change_counts)).any())
+
+
 class DirectionIndex:
     """Compares loads by index. `read_days(index, start)` returns a chunk, with a row per day."""
 
@@ -82,6 +143,7 @@ class DirectionIndex:
         self._active_period_by_index: dict[int, tuple[float, float]] = {}
         self._masks_by_start: dict[int, Masks] = {}
         self._change_rate_by_index: dict[int, float] = {}
+        self._summaries_by_start: dict[int, Values] = {}
 
     def is_distinct(
         self, index: int, others: NDArray[np.intp], is_sparse: NDArray[np.bool_]
@@ -137,6 +199,35 @@ class DirectionIndex:
                     return False
         return True
 
+    def has_altered_copy(self, index: int, others: NDArray[np.intp]) -> bool:
+        """Return whether load `index` is one of the loads `others`, shifted in time or in pulses.
+
+        Such a copy passes `is_distinct`. Each pair is compared in one chunk: the first in which
+        both loads change often.
+        """
+        for start in self._starts_by_index[index]:
+            if not len(others):
+                break
+            masks = self._read_masks(start)[:3]
+            own, masks = masks[:, :, index], masks[:, :, others]
+            common_counts, change_counts = _count_common_changes(own[:, :, None], masks)
+            is_compared = _is_comparable(common_counts, change_counts)
+            is_compared &= common_counts >= _MIN_COMMON_COUNT
+            if not is_compared.any():
+                continue
+            hours = self._read_hours(index, start)
+            if _is_irregular(own, len(hours)) and _has_shifted_copy(
+                _shift_masks(own, len(hours)),
+                masks[:, :, is_compared & _is_irregular(masks, len(hours))],
+            ):
+                return True
+            compared, others = others[is_compared], others[~is_compared]
+            summaries = self._read_summaries(start)
+            for other in compared[pulses.match_day_sums(summaries[index], summaries[compared])]:
+                if pulses.is_pulse_copy(hours, self._read_hours(other, start)):
+                    return True
+        return False
+
     def read_active_period(self, index: int) -> tuple[float, float]:
         """Return the end of the load's leading constant run and the start of its trailing one.
 
@@ -170,13 +261,23 @@ class DirectionIndex:
         """
         times, values = np.empty(0), np.empty(0)
         for start in sorted(self._starts_by_index[index])[::step]:
-            hours, _ = _compute_hourly_means(self._read_days(index, start))
+            hours = self._read_hours(index, start)
             present = np.flatnonzero(np.isfinite(hours))[::step]
             times = np.append(times, start + 3600 * present)
             values = np.append(values, hours[present])
             if len(changed := np.flatnonzero(values != values[:1])):
                 return (times[changed[0]], True) if changed[0] > 1 else (times[0], False)
         return math.nan, False
+
+    def _read_hours(self, index: int, start: int) -> NDArray[np.float32]:
+        return _compute_hourly_means(self._read_days(index, start))[0]
+
+    def _read_summaries(self, start: int) -> Values:
+        if start not in self._summaries_by_start:
+            indices = range(len(self._starts_by_index))
+            summaries = [pulses.summarize_hours(self._read_hours(each, start)) for each in indices]
+            self._summaries_by_start[start] = np.stack(summaries)
+        return self._summaries_by_start[start]
 
     def _read_load_masks(self, index: int, start: int) -> Masks:
         return _compute_masks(self._read_days(index, start), start, self.read_active_period(index))

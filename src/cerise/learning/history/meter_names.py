@@ -10,7 +10,7 @@ import sqlite3
 import time
 from collections.abc import Callable, Collection, Iterable
 
-from cerise.learning.history.overlap import list_disjoint_names
+from cerise.learning.history.overlap import is_too_short_to_train, list_disjoint_names
 
 FORWARDED_NAME_PREFIX = "site-"
 # Earlier releases lacked these tables, so each is created if missing.
@@ -134,11 +134,27 @@ class MeterNames:
                 self.mark_unconfirmed([name])
         if not is_forwarded:
             unconfirmed = self.list_unconfirmed()
-            self.mark_unconfirmed(
-                list_disjoint_names(
-                    self._connection, set(new_names) - unconfirmed, previous.keys() - unconfirmed
-                )
+            self._review_import(set(new_names) - unconfirmed, previous.keys() - unconfirmed)
+
+    def _review_import(self, new_names: set[str], known_names: set[str]) -> None:
+        """Make the `new_names` unconfirmed that could be another meter. The store has not trained.
+
+        Known loads that are too short to train have no budget yet, and few readings to compare.
+        They are reviewed again with `new_names`, if that leaves fewer names unconfirmed.
+        """
+        names = list_disjoint_names(self._connection, new_names, known_names)
+        if len(names) > 1 and (
+            short_names := {
+                name
+                for name in known_names - self.list_confirmed()
+                if is_too_short_to_train(self._connection, name)
+            }
+        ):
+            alternative = list_disjoint_names(
+                self._connection, new_names | short_names, known_names - short_names
             )
+            names = min(names, alternative, key=len)
+        self.mark_unconfirmed(names)
 
     def record_removal(self, names: Collection[str]) -> None:
         """Call this before the series `names` are deleted."""

@@ -38,6 +38,12 @@ def _sort_candidates(end_by_index: dict[int, int], directions: DirectionIndex) -
     return sorted(end_by_index, key=rank_load)
 
 
+def is_too_short_to_train(connection: sqlite3.Connection, name: str) -> bool:
+    query = 'SELECT 1 FROM series WHERE name = ? AND "end" - first_start > ?'
+    # Training rounds both ends of a load outward to whole hours.
+    return not connection.execute(query, (name, 3600 * (EXAMPLE_HOURS - 2))).fetchone()
+
+
 def list_disjoint_names(
     connection: sqlite3.Connection, new_names: Collection[str], known_names: Collection[str]
 ) -> list[str]:
@@ -105,9 +111,7 @@ def list_disjoint_names(
         index = index_by_name[name]
         if any(read_covered_days(start)[index] for start in starts_by_index[index]):
             return True
-        query = 'SELECT 1 FROM series WHERE name = ? AND "end" - first_start > ?'
-        # Training rounds both ends of a load outward to whole hours.
-        if not connection.execute(query, (name, 3600 * (EXAMPLE_HOURS - 2))).fetchone():
+        if is_too_short_to_train(connection, name):
             return False
         is_sparse[index] = True
         sparse_days_by_name[name] = list_reading_days(name)
@@ -128,10 +132,15 @@ def list_disjoint_names(
         name = names[index]
         is_disjoint = is_accepted.copy()
         clear_overlapping(index, is_disjoint)
-        is_accepted[index] = all(
-            is_sparse_subset(name, names[each]) or is_sparse_subset(names[each], name)
-            for each in np.flatnonzero(is_disjoint)
-        ) and directions.is_distinct(index, np.flatnonzero(is_accepted), is_sparse)
+        accepted = np.flatnonzero(is_accepted)
+        is_accepted[index] = (
+            all(
+                is_sparse_subset(name, names[each]) or is_sparse_subset(names[each], name)
+                for each in np.flatnonzero(is_disjoint)
+            )
+            and directions.is_distinct(index, accepted, is_sparse)
+            and not directions.has_altered_copy(index, accepted)
+        )
         if not is_accepted[index]:
             disjoint_names.append(name)
     return disjoint_names
