@@ -307,3 +307,14 @@ async def test_late_revision_keeps_a_bank_within_its_capacity(stopped_cluster, p
     for start, end, power_kw in harness.list_applied():
         stored_kwh += (end - start) / 3600 * power_kw * (0.95 if power_kw > 0 else 1 / 0.95)
         assert -0.01 <= stored_kwh <= 1000.01
+
+
+@run_in_loop
+async def test_bank_with_a_lowered_capacity_discharges_at_most_that(stopped_cluster, tmp_path):
+    Harness(stopped_cluster, BANK, data_directory=tmp_path).site.record_stored_energy(900)
+    settings = msgspec.structs.replace(BANK, capacity_kwh=50, efficiency=1, interval_minutes=60)
+    harness = Harness(stopped_cluster, settings, [900, 800] + [50] * 46, data_directory=tmp_path)
+
+    energies_kwh = await harness.decide_intervals(2)
+
+    assert energies_kwh == pytest.approx([-50, 0], abs=1e-3)

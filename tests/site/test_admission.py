@@ -5,6 +5,7 @@ from datetime import UTC, datetime
 import pytest
 from msgspec.structs import replace
 
+from cerise.site.workload import Workload
 from tests.site.test_workload import FALLING_PRICES, START, HourlyWorkload, create_job, decide_hour
 
 BUS, TRUCK = create_job("bus", 150, 100, 0, 2), create_job("truck", 150, 100, 0, 2)
@@ -104,3 +105,54 @@ def test_first_plan_admits_a_feasible_job_behind_90_conflicting_ones():
     workload.replace_jobs([BUS, *conflicting, create_job("van", 50, 100, 0, 2)], START)
 
     assert list_admitted(workload) == ["bus", "van"]
+
+
+def test_job_keeps_its_admission_between_the_next_decision_and_its_deadline():
+    workload, bus = HourlyWorkload(), create_job("bus", 100, 100, 0, 1)
+    workload.replace_jobs([bus], START)
+    decide_hour(workload, 0, FALLING_PRICES)
+    workload.state.jobs[0].delivered_kwh -= 0.1
+    workload.replace_jobs([bus], START + 3600)
+    workload.remove_expired_jobs(START + 3600)
+
+    workload.replace_jobs([bus, create_job("van", 1, 100, 0, 1)], START + 3540)
+
+    assert list_admitted(workload) == ["bus"]
+
+
+@pytest.mark.parametrize("is_withdrawn", [False, True])
+@pytest.mark.parametrize("energy_kwh", [90, 150], ids=["admitted", "refused"])
+def test_job_keeps_its_progress_between_the_next_decision_and_its_deadline(
+    energy_kwh, is_withdrawn
+):
+    workload = HourlyWorkload()
+    workload.replace_jobs([create_job("bus", energy_kwh, 100, 0, 1)], START)
+    decide_hour(workload, 0, FALLING_PRICES)
+    workload.remove_expired_jobs(START + 3600)
+    if is_withdrawn:
+        workload.replace_jobs([], START + 3530)
+
+    workload.replace_jobs([create_job("bus", energy_kwh, 100, 0.98, 3)], START + 3540)
+
+    (progress,) = (each for each in workload.state.jobs if each.is_active)
+    assert progress.delivered_kwh == pytest.approx(0 if is_withdrawn else min(energy_kwh, 100))
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_names"),
+    [
+        ({"power_cap_kw": 95}, ["bus", "van"]),
+        ({"power_cap_kw": 80}, ["bus"]),
+        ({"power_cap_kw": 20}, ["van"]),
+        ({"efficiency": 0.8}, ["bus"]),
+    ],
+)
+def test_reduced_settings_repeat_the_admissions(fields, expected_names):
+    workload = HourlyWorkload("charging_depot", efficiency=1)
+    jobs = [BUS, create_job("van", 30, 100, 0, 2)]
+    assert workload.replace_jobs(jobs, START) == {}
+    restarted = Workload(replace(workload._settings, **fields), workload.state)
+
+    restarted.replace_jobs(jobs, START)
+
+    assert list_admitted(workload) == expected_names

@@ -111,6 +111,9 @@ class Accounts:
         """
         state, step = self._state, self._settings.interval_seconds
         start, end = commitments[0].start, commitments[-1].end
+        if self._bank is not None:
+            # The plan began with a clipped energy, so any excess or deficit ends here.
+            self.set_stored_energy(self.compute_stored_kwh(start), start)
         # The commitments that leave the setpoints can no longer be applied.
         oldest_start = end - 2 * step if start >= state.decided_until else start
         self.settle_energy(oldest_start)

@@ -57,6 +57,11 @@ class SiteState(msgspec.Struct):
     format_version: int
     jobs: list[Progress] = []
     next_job_id: int = 0
+    # The jobs that the last decision ended. It precedes their deadlines, so they may still run.
+    ended_job_ids: list[int] = []
+    # The settings under which the jobs were admitted, or 0.
+    admission_cap_kw: float = 0.0
+    admission_efficiency: float = 0.0
     # A battery bank's energy at the end of the last commitment. None stands for half full.
     stored_kwh: float | None = None
     # Identifies the latest correction of `stored_kwh`. None in a file of release 0.1.0.

@@ -166,6 +166,13 @@ class Workload:
         as far as they allow. A job without an admission must fit from `earliest_start` on.
         """
         state, open_jobs = self._state, self.select_open_jobs(jobs, start)
+        for progress in state.jobs:
+            if progress.job_id in state.ended_job_ids and not _is_expired(progress, start):
+                progress.is_active = True
+                state.ended_job_ids.remove(progress.job_id)
+        cap_kw, efficiency = self._settings.power_cap_kw, self._settings.job_efficiency
+        is_reduced = cap_kw < state.admission_cap_kw or efficiency < state.admission_efficiency
+        state.admission_cap_kw, state.admission_efficiency = cap_kw, efficiency
         # A listed job that is past or deferred keeps its own record.
         closed_jobs = set(jobs) - set(open_jobs)
         records = [progress for progress in state.jobs if progress.job not in closed_jobs]
@@ -174,7 +181,7 @@ class Workload:
         relaxed_ids = {
             progress.job_id
             for job, progress in matches.items()
-            if _is_relaxed(job, progress.job, start)
+            if _is_relaxed(job, progress.job, start) and not is_reduced
         }
         for progress in state.jobs:
             progress.is_admitted &= progress.is_active and progress.job_id in relaxed_ids
@@ -207,8 +214,10 @@ class Workload:
             and _is_expired(progress, start)
             and not _is_complete(progress.job, progress.delivered_kwh)
         ]
-        for progress in self._state.jobs:
-            progress.is_active &= not _is_expired(progress, start)
+        ended = [each for each in self._state.jobs if each.is_active and _is_expired(each, start)]
+        self._state.ended_job_ids = [progress.job_id for progress in ended]
+        for progress in ended:
+            progress.is_active = False
         # A record outlives its deadline, which may still be extended.
         self._state.jobs = [
             each for each in self._state.jobs if not _is_expired(each, start - HORIZON_SECONDS)
@@ -289,14 +298,11 @@ class Workload:
 
     def repeat_admissions(self, job_ids: Collection[int], start: int) -> bool:
         """Keep each of `job_ids` admitted only if it fits from `start`. Return whether any does."""
-        records = [
-            each
-            for each in self._state.jobs
-            if each.is_active and each.is_admitted and each.job_id in job_ids
-        ]
+        records = [each for each in self._state.jobs if each.is_admitted and each.job_id in job_ids]
         for progress in records:
             progress.is_admitted = False
-        self._admit_jobs(records, start, {})
+        # `replace_jobs` tests those that a decision has ended.
+        self._admit_jobs([each for each in records if each.is_active], start, {})
         return any(each.is_admitted for each in records)
 
     def can_finish_admitted_jobs(self, start: int) -> bool:

@@ -1,0 +1,9 @@
+# A lower power cap left an impossible job admitted
+
+Case `lowered_cap_keeps_admission`, found on real processes by an independent tester (a model). After `power_cap_kw` went from 100 to 20, a job read `is_admitted` while its plan missed 61 of 80 kWh.
+
+- **Cause:** An unchanged job kept its admission, and the state did not record the settings.
+- **Fix:** The state has the cap and the efficiency. If either has fallen, the admitted jobs are tested again, before the others.
+- **Only considered:** Testing them at every start would take the admission from a job that is a second behind.
+- **Cost and limits:** Two fields in the site's state, which 0.3.0 ignores. A reduction in the same restart as the upgrade from 0.3.0 is not noticed.
+- **Test:** `tests/site/test_admission.py::test_reduced_settings_repeat_the_admissions`.
