@@ -84,12 +84,12 @@ def count_unconfirmed(known_loads: Sequence[Values], new_loads: Sequence[Values]
     loads = [*known_loads, *new_loads]
     names = list(map(str, range(len(loads))))
     with closing(sqlite3.connect(":memory:")) as connection:
-        connection.execute('CREATE TABLE series (name PRIMARY KEY, first_start, "end")')
+        connection.execute('CREATE TABLE series (name PRIMARY KEY, first_start, "end", kind)')
         connection.execute('CREATE TABLE chunks (name, start, "values", PRIMARY KEY (name, start))')
         for name, days in zip(names, loads, strict=True):
             if len(starts := np.flatnonzero(np.isfinite(days)) * 86_400 // days.shape[1]):
                 row = name, int(starts[0]), int(starts[-1]) + 86_400 // days.shape[1]
-                connection.execute("INSERT INTO series VALUES (?, ?, ?)", row)
+                connection.execute("INSERT INTO series VALUES (?, ?, ?, 'load')", row)
             for index, chunk in enumerate(days.reshape(YEAR_DAY_COUNT // 28, -1)):
                 if np.isfinite(chunk).any():
                     chunk_row = name, index * CHUNK_SECONDS, chunk.tobytes()

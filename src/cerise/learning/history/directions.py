@@ -145,14 +145,14 @@ class DirectionIndex:
         self._change_rate_by_index: dict[int, float] = {}
         self._summaries_by_start: dict[int, Values] = {}
 
-    def is_distinct(
+    def find_indistinct_load(
         self, index: int, others: NDArray[np.intp], is_sparse: NDArray[np.bool_]
-    ) -> bool:
-        """Return whether the readings show that load `index` is none of the loads `others`."""
+    ) -> int | None:
+        """Return one of the loads `others` that the readings do not tell from load `index`."""
         counts = np.zeros((7, len(others)), np.int64)
         for start in self._starts_by_index[index]:
             if not len(others):
-                return True
+                return None
             masks = self._read_masks(start)
             words = np.flatnonzero(masks[2, :, index])
             own_rises, own_falls, own_present, own_active = masks[:, words, index, None]
@@ -189,21 +189,21 @@ class DirectionIndex:
                 # Only the days of such loads can be compared.
                 if is_sparse[index] or is_sparse[other] or self._has_constant_load(index, other):
                     continue
-                return False
+                return int(other)
             change_count = max(own_count, other_count) - _MAX_CORRECTED_COUNT
             if max(opposite_count, equal_count) >= _MIN_RETAINED_FRACTION * change_count:
-                return False
+                return int(other)
             # A constant or switched load differs from a varying one, unless it is unusually idle.
             for each, count in ((index, own_count), (other, other_count)):
                 if 2 * count + _MAX_CORRECTED_COUNT < common_count * self._read_change_rate(each):
-                    return False
-        return True
+                    return int(other)
+        return None
 
     def has_altered_copy(self, index: int, others: NDArray[np.intp]) -> bool:
         """Return whether load `index` is one of the loads `others`, shifted in time or in pulses.
 
-        Such a copy passes `is_distinct`. Each pair is compared in one chunk: the first in which
-        both loads change often.
+        `find_indistinct_load` misses those. Each pair is compared in one chunk: the first in
+        which both loads change often.
         """
         for start in self._starts_by_index[index]:
             if not len(others):

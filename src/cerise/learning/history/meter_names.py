@@ -10,7 +10,7 @@ import sqlite3
 import time
 from collections.abc import Callable, Collection, Iterable
 
-from cerise.learning.history.overlap import is_too_short_to_train, list_disjoint_names
+from cerise.learning.history.overlap import list_disjoint_names, list_short_names
 
 FORWARDED_NAME_PREFIX = "site-"
 # Earlier releases lacked these tables, so each is created if missing.
@@ -21,6 +21,8 @@ SCHEMA = (
     # Forwarded names that share no day with another meter, and names that `data confirm` settled.
     "CREATE TABLE IF NOT EXISTS disjoint (name TEXT PRIMARY KEY)",
     "CREATE TABLE IF NOT EXISTS confirmed (name TEXT PRIMARY KEY)",
+    # Names in `unconfirmed` that only a comparison put there, which a later import can revise.
+    "CREATE TABLE IF NOT EXISTS indistinct (name TEXT PRIMARY KEY)",
     # Has one row once an operator has trained on the store.
     "CREATE TABLE IF NOT EXISTS trained_by (operator_id TEXT NOT NULL)",
 )
@@ -61,6 +63,9 @@ class MeterNames:
     def list_confirmed(self) -> set[str]:
         return self._list_stored("confirmed")
 
+    def list_short(self) -> set[str]:
+        return list_short_names(self._connection)
+
     def get_trained_by(self) -> str | None:
         """Return the ID of the operator that has trained on the store, if one has."""
         row = self._connection.execute("SELECT operator_id FROM trained_by").fetchone()
@@ -71,25 +76,36 @@ class MeterNames:
         self._connection.execute("INSERT INTO trained_by VALUES (?)", (operator_id,))
 
     def mark_unconfirmed(self, names: Iterable[str]) -> None:
+        names = list(names)
+        self._delete_names(names, "indistinct")
         self._connection.executemany("INSERT OR IGNORE INTO unconfirmed VALUES (?)", zip(names))
 
     def mark_confirmed(self, names: Iterable[str]) -> None:
-        self._delete_names(list(names), "unconfirmed", "disjoint")
+        self._delete_names(list(names), "unconfirmed", "disjoint", "indistinct")
 
     def record_confirmation(self, names: Collection[str]) -> None:
         """Record the administrator's statement that `names` are new meters."""
         self.mark_confirmed(names)
         self._connection.executemany("INSERT OR IGNORE INTO confirmed VALUES (?)", zip(names))
 
-    def review_overlap(self, new_names: set[str], known_names: set[str]) -> None:
+    def review_overlap(
+        self, new_names: set[str], known_names: set[str], conflict_by_name: dict[str, str]
+    ) -> None:
         """Make `new_names` unconfirmed while they share no day with some other meter.
 
         A meter that is given another site number stops under the old one. Writes only a change.
+        `conflict_by_name` lasts between calls, so that a name that stays unconfirmed is compared
+        with one meter, and not with all in every round.
         """
         new_names = new_names - self._list_stored("unconfirmed")
         confirmed = new_names & self.list_confirmed()
-        names = set(
-            list_disjoint_names(self._connection, new_names - confirmed, known_names | confirmed)
+        new_names, known_names = new_names - confirmed, known_names | confirmed
+        names: set[str] = set()
+        for name in new_names:
+            if (conflict := conflict_by_name.get(name, "")) in known_names:
+                names.update(list_disjoint_names(self._connection, [name], [conflict]))
+        names.update(
+            list_disjoint_names(self._connection, new_names - names, known_names, conflict_by_name)
         )
         previous = self._list_stored("disjoint")
         self._delete_names(previous - names, "disjoint")
@@ -132,29 +148,29 @@ class MeterNames:
                 # A renamed series has taken this name's entry with it.
                 self.set_ledger_name(name, f"{name}\n{time.time_ns()}")
                 self.mark_unconfirmed([name])
-        if not is_forwarded:
-            unconfirmed = self.list_unconfirmed()
-            self._review_import(set(new_names) - unconfirmed, previous.keys() - unconfirmed)
 
-    def _review_import(self, new_names: set[str], known_names: set[str]) -> None:
-        """Make the `new_names` unconfirmed that could be another meter. The store has not trained.
+    def review_import(self, previous_names: Collection[str], short_names: set[str]) -> None:
+        """Compare the loads of an import with the stored ones, after `record_additions`.
 
-        Known loads that are too short to train have no budget yet, and few readings to compare.
-        They are reviewed again with `new_names`, if that leaves fewer names unconfirmed.
+        The arguments are the loads before the import, and those of them that `list_short` returned.
+        A load is compared when it is new, and again when it becomes long enough to train. Before
+        the first training, each import also reviews the names that a comparison has excluded.
         """
-        names = list_disjoint_names(self._connection, new_names, known_names)
-        if len(names) > 1 and (
-            short_names := {
-                name
-                for name in known_names - self.list_confirmed()
-                if is_too_short_to_train(self._connection, name)
-            }
-        ):
-            alternative = list_disjoint_names(
-                self._connection, new_names | short_names, known_names - short_names
-            )
+        has_trained = self.get_trained_by() is not None
+        accepted = self.get_ledger_names().keys() - self.list_unconfirmed()
+        short_names = (short_names & accepted) - self.list_confirmed()
+        new_names = accepted.difference(previous_names) | (short_names - self.list_short())
+        if not has_trained:
+            new_names |= self._list_stored("indistinct")
+        names = list_disjoint_names(self._connection, new_names, accepted - new_names)
+        if len(names) > 1 and not has_trained and short_names - new_names:
+            # A load that is too short to train has no budget yet, and few readings to compare.
+            new_names |= short_names
+            alternative = list_disjoint_names(self._connection, new_names, accepted - new_names)
             names = min(names, alternative, key=len)
+        self.mark_confirmed(new_names)
         self.mark_unconfirmed(names)
+        self._connection.executemany("INSERT INTO indistinct VALUES (?)", zip(names))
 
     def record_removal(self, names: Collection[str]) -> None:
         """Call this before the series `names` are deleted."""
@@ -162,6 +178,9 @@ class MeterNames:
         has_trained = self.get_trained_by() is not None
         if any(has_trained or not is_forwarded_name(name) for name in meter_names):
             self.record_lost_meter()
+        if meter_names:
+            # The removed load may be the one that these names could not be told from.
+            self._connection.execute("DELETE FROM indistinct")
         self._forget_names(names)
 
     def record_rename(
@@ -195,7 +214,9 @@ class MeterNames:
         return self._connection.execute(query, (marker,)).fetchone() is not None
 
     def _forget_names(self, names: Collection[str]) -> None:
-        self._delete_names(names, "unconfirmed", "disjoint", "confirmed", "ledger_names")
+        self._delete_names(
+            names, "unconfirmed", "disjoint", "indistinct", "confirmed", "ledger_names"
+        )
 
     def _list_stored(self, table: str) -> set[str]:
         rows = self._connection.execute(f"SELECT name FROM {table} JOIN series USING (name)")

@@ -17,10 +17,11 @@ _MIN_DAY_COVERAGE = 0.75
 _SUFFICIENT_COMPARISON_COUNT = 640
 
 
-def _sort_candidates(end_by_index: dict[int, int], directions: DirectionIndex) -> list[int]:
-    """Return the indices in the order of acceptance. Loads that would exclude many come last.
+def _list_orders(end_by_index: dict[int, int], directions: DirectionIndex) -> list[list[int]]:
+    """Return one or two orders of acceptance. Loads that would exclude many come last.
 
-    Those have far fewer comparisons than most, or have ended or become idle early.
+    Those have ended or become idle early, or have far fewer comparisons than most. Either kind can
+    exclude the other, so each comes last in one order.
     """
     counts = {
         index: directions.count_comparisons(index, _SUFFICIENT_COMPARISON_COUNT)
@@ -35,17 +36,23 @@ def _sort_candidates(end_by_index: dict[int, int], directions: DirectionIndex) -
         is_idle = end - idle_start >= 3600 * MIN_IDLE_HOURS
         return end < min_end, counts[index] < min_count, -(idle_start if is_idle else end)
 
-    return sorted(end_by_index, key=rank_load)
+    order = sorted(end_by_index, key=rank_load)
+    other_order = sorted(order, key=lambda index: counts[index] < min_count)
+    return [order] if order == other_order else [order, other_order]
 
 
-def is_too_short_to_train(connection: sqlite3.Connection, name: str) -> bool:
-    query = 'SELECT 1 FROM series WHERE name = ? AND "end" - first_start > ?'
+def list_short_names(connection: sqlite3.Connection) -> set[str]:
+    """Return the loads that are too short to train."""
+    query = """SELECT name FROM series WHERE kind = 'load' AND "end" - first_start <= ?"""
     # Training rounds both ends of a load outward to whole hours.
-    return not connection.execute(query, (name, 3600 * (EXAMPLE_HOURS - 2))).fetchone()
+    return {name for (name,) in connection.execute(query, (3600 * (EXAMPLE_HOURS - 2),))}
 
 
 def list_disjoint_names(
-    connection: sqlite3.Connection, new_names: Collection[str], known_names: Collection[str]
+    connection: sqlite3.Connection,
+    new_names: Collection[str],
+    known_names: Collection[str],
+    conflict_by_name: dict[str, str] | None = None,
 ) -> list[str]:
     """Return the `new_names` that share no day with a known name, or with an accepted new one.
 
@@ -55,15 +62,14 @@ def list_disjoint_names(
     also shares a day with any load that has a reading on each of its days.
     Shared days count only if `DirectionIndex` tells the two loads apart, because the duplicate
     check misses idle, incomplete and altered copies.
+    `conflict_by_name` receives, for an excluded name, a load that it could be, if one is known.
     """
     if not new_names:
         return []
     names = [*known_names, *new_names]
     index_by_name = {name: index for index, name in enumerate(names)}
-    starts_by_index: list[list[int]] = [[] for _ in index_by_name]
-    for name, start in connection.execute("SELECT name, start FROM chunks ORDER BY start DESC"):
-        if name in index_by_name:
-            starts_by_index[index_by_name[name]].append(start)
+    query = "SELECT start FROM chunks WHERE name = ? ORDER BY start DESC"
+    starts_by_index = [[row[0] for row in connection.execute(query, (name,))] for name in names]
 
     def read_values(name: str, start: int) -> NDArray[np.float64]:
         """Return the chunk at `start`, with a row for each day."""
@@ -90,6 +96,7 @@ def list_disjoint_names(
                 return
 
     directions = DirectionIndex(starts_by_index, lambda i, start: read_values(names[i], start))
+    short_names = list_short_names(connection)
     is_sparse = np.zeros(len(names), np.bool_)
     sparse_days_by_name: dict[str, set[tuple[int, int]]] = {}
 
@@ -111,7 +118,7 @@ def list_disjoint_names(
         index = index_by_name[name]
         if any(read_covered_days(start)[index] for start in starts_by_index[index]):
             return True
-        if is_too_short_to_train(connection, name):
+        if name in short_names:
             return False
         is_sparse[index] = True
         sparse_days_by_name[name] = list_reading_days(name)
@@ -120,27 +127,38 @@ def list_disjoint_names(
             read_covered_days(start)[index] |= 1 << day_index
         return bool(days)
 
-    is_accepted = np.zeros(len(index_by_name), np.bool_)
-    is_accepted[: len(known_names)] = list(map(include_load, known_names))
-    disjoint_names = []
+    is_known = np.zeros(len(index_by_name), np.bool_)
+    is_known[: len(known_names)] = list(map(include_load, known_names))
     end_by_index = {
         index_by_name[name]: end
         for name, end in connection.execute('SELECT name, "end" FROM series ORDER BY rowid')
         if index_by_name.get(name, -1) >= len(known_names) and include_load(name)
     }
-    for index in _sort_candidates(end_by_index, directions):
-        name = names[index]
-        is_disjoint = is_accepted.copy()
+
+    def find_conflict(index: int, is_accepted: NDArray[np.bool_]) -> int | None:
+        """Return an accepted load that neither its days nor its directions tell from `index`."""
+        name, is_disjoint = names[index], is_accepted.copy()
         clear_overlapping(index, is_disjoint)
-        accepted = np.flatnonzero(is_accepted)
-        is_accepted[index] = (
-            all(
-                is_sparse_subset(name, names[each]) or is_sparse_subset(names[each], name)
-                for each in np.flatnonzero(is_disjoint)
+        for each in np.flatnonzero(is_disjoint).tolist():
+            if not (is_sparse_subset(name, names[each]) or is_sparse_subset(names[each], name)):
+                return int(each)
+        return directions.find_indistinct_load(index, np.flatnonzero(is_accepted), is_sparse)
+
+    def list_excluded_names(order: list[int]) -> list[str]:
+        is_accepted, excluded_names = is_known.copy(), []
+        for index in order:
+            conflict = find_conflict(index, is_accepted)
+            if conflict is not None and conflict_by_name is not None:
+                conflict_by_name[names[index]] = names[conflict]
+            is_accepted[index] = conflict is None and not directions.has_altered_copy(
+                index, np.flatnonzero(is_accepted)
             )
-            and directions.is_distinct(index, accepted, is_sparse)
-            and not directions.has_altered_copy(index, accepted)
-        )
-        if not is_accepted[index]:
-            disjoint_names.append(name)
-    return disjoint_names
+            if not is_accepted[index]:
+                excluded_names.append(names[index])
+        return excluded_names
+
+    order, *other_orders = _list_orders(end_by_index, directions)
+    excluded_names = list_excluded_names(order)
+    if len(excluded_names) > 1 and other_orders:
+        return min(excluded_names, list_excluded_names(other_orders[0]), key=len)
+    return excluded_names

@@ -27,6 +27,7 @@ class NameReview:
     def __init__(self, store: HistoryStore, membership: Membership) -> None:
         self._store = store
         self._membership = membership
+        self._conflict_by_name: dict[str, str] = {}
 
     def review_names(self, first_round_by_site: dict[str, int], round_number: int) -> set[str]:
         """Update the unconfirmed names. Call it before `round_number` adds ledger entries.
@@ -39,11 +40,15 @@ class NameReview:
             # Nearly every round changes nothing, and must not wait for a long import.
             with self._store.open_meter_names("DEFERRED") as names:
                 self._update_names(names, first_round_by_site, round_number)
-                _review_forwarded_names(names, first_round_by_site, ready_names)
+                _review_forwarded_names(
+                    names, first_round_by_site, ready_names, self._conflict_by_name
+                )
         except StorageError:
             with self._store.open_meter_names("IMMEDIATE") as names:
                 self._update_names(names, first_round_by_site, round_number)
-                _review_forwarded_names(names, first_round_by_site, ready_names)
+                _review_forwarded_names(
+                    names, first_round_by_site, ready_names, self._conflict_by_name
+                )
         return ready_names
 
     def _update_names(
@@ -89,11 +94,14 @@ class NameReview:
 
 
 def _review_forwarded_names(
-    names: MeterNames, first_rounds: dict[str, int], ready_names: set[str]
+    names: MeterNames,
+    first_rounds: dict[str, int],
+    ready_names: set[str],
+    conflict_by_name: dict[str, str],
 ) -> None:
     ledger_names = names.get_ledger_names()
     known_names = {
         key for key, name in ledger_names.items() if compute_site_id(name) in first_rounds
     }
     new_names = set(filter(is_forwarded_name, ready_names & ledger_names.keys())) - known_names
-    names.review_overlap(new_names, known_names)
+    names.review_overlap(new_names, known_names, conflict_by_name)
