@@ -219,7 +219,8 @@ async def certify_model(
     if quorum > THRESHOLD and services.active_version >= CLUSTER_VERSION_5:
         await _agree_on_model(session, manifest, digest)
     member_list = None
-    if services.active_version >= CLUSTER_VERSION_5:
+    # The log requires the list from the activation on, also in a round that opened before it.
+    if max(services.active_version, services.mirror.adopted_version) >= CLUSTER_VERSION_5:
         member_indexes = services.mirror.roster.active_indexes
         member_list = services.signer.sign_statement(
             MemberList(round_number=session.round_number, member_indexes=member_indexes)

@@ -166,6 +166,7 @@ class Operator:
     def _adopt_alliance(self, alliance: Alliance) -> None:
         self._services.links.update_alliance(alliance)
         self._services.mirror.roster = create_roster(alliance)
+        self._services.mirror.adopted_version = alliance.active_version
         seconds = _compute_release_interval(alliance, self._services.has_noise)
         self._trainer.set_release_interval(seconds)
         self._services = dataclasses.replace(
