@@ -49,6 +49,30 @@ def test_line_export_fails_after_a_missed_ending(grid, is_stopped):
         central.restore_snapshot(central.take_snapshot())
 
 
+@pytest.mark.parametrize("is_accepted", [False, True])
+def test_line_export_fails_after_a_missed_acceptance_or_release(grid, is_accepted):
+    north, central, south = grid.regions
+    north.submit(request := grid.create_request(south.index, 300_000))
+    for participant in (central, south):
+        north.send_to(participant)
+        participant.send_to(north)
+    if is_accepted:
+        north.commit(changes=[create_change(SetLimit, NORTH_TO_CENTRAL, limit_kw=0, curtail=True)])
+        north.run_bulk_work()
+        grid.exchange_messages()
+        north.submit(request, Kind.ACKNOWLEDGE_REVOCATION)
+    grid.time_ms += 12 * INTERVAL_MS
+    north.commit()
+    grid.has_time_steps = True
+    expected = read_line_totals(grid)[0]
+
+    recover_without_loss(grid, north)
+
+    assert read_line_totals(grid) == [expected] * 3
+    with pytest.raises(InputError, match="retention_seconds"):
+        export_line(central)
+
+
 def test_line_export_succeeds_if_the_imported_totals_are_equal(grid):
     north, central, south = grid.regions
     grid.book_shift(north, south, 5000, interval_count=24)

@@ -28,8 +28,8 @@ _OUTDATED_MESSAGE = (
     "repeat the export once their source regions are reachable"
 )
 _MISSED_ENDING_MESSAGE = (
-    "the line's region missed the ending of a shift of this period, which is past "
-    "retention_seconds; use --summary, or start later"
+    "the line's region missed the ending, release or acceptance of a shift of this period, "
+    "which is past retention_seconds; use --summary, or start later"
 )
 
 

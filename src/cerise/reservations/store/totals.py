@@ -172,14 +172,13 @@ def resolve_imports(totals: Records) -> Records:
 
 
 def has_missed_ending(totals: Records) -> bool:
-    """Return whether an imported total has the same shifts as the own one, but less energy."""
+    """Return whether imported totals count an acceptance, ending or release that own ones lack."""
     if not totals["is_imported"].any():
         return False
-    totals = totals.compress(totals["reason"] == 0)
     own, resolved = totals.compress(totals["is_imported"] == 0), resolve_imports(totals)
     resolved["is_imported"] = False
     differences = add_totals([resolved], [own])
-    return bool(((differences["shift_count"] == 0) & (differences["energy_kw_ms"] < 0)).any())
+    return bool(differences["shift_count"].any() or differences["energy_kw_ms"].any())
 
 
 @dataclass(frozen=True)
