@@ -87,18 +87,49 @@ def test_old_shift_stands_after_a_refusal(grid, north, old):
 
 
 @pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize(
+    ("version", "expected_status", "expected_kw"),
+    [(4, Status.ACCEPTED, 90), (5, Status.REFUSED, 70)],
+)
 def test_replacement_keeps_its_whole_power_when_the_old_shift_is_cancelled(
-    grid, north, old, is_prepared
+    monkeypatch, is_prepared, version, expected_status, expected_kw
 ):
+    monkeypatch.setattr("tests.reservations.scripted.FORMAT_VERSION", version)
+    grid = ScriptedGrid(limit_kw=100)
+    north, central, south = grid.regions
+    grid.book_shift(north, south, 70)
+    old = grid.book_shift(north, south, 30)
+    restart_regions(grid)
     new = grid.create_request(SOUTH, 20, replaces=old)
     north.submit(new)
     if is_prepared:
-        north.send_to(grid.regions[CENTRAL])
+        north.send_to(central)
 
-    grid.decide(north, old, Kind.CANCEL)
+    north.submit(old, Kind.CANCEL)
+    north.send_to(central)
+    assert get_reserved_kw(grid) == 90
+    grid.exchange_messages()
 
-    assert (north.get_status(old), north.get_status(new)) == (Status.CANCELLED, Status.ACCEPTED)
-    assert (get_reserved_kw(grid), grid.count_open_shifts()) == (90, 0)
+    assert (north.get_status(old), north.get_status(new)) == (Status.CANCELLED, expected_status)
+    assert (get_reserved_kw(grid), grid.count_open_shifts()) == (expected_kw, 0)
+
+
+def test_replacement_is_refused_if_its_base_is_curtailed_before_the_last_vote(grid, north, old):
+    new = grid.create_request(SOUTH, 20, START + 1, replaces=old)
+    north.submit(new)
+    change = create_change(
+        SetLimit, NORTH_TO_CENTRAL, limit_kw=70, curtail=True, end_interval=START + 1
+    )
+    north.commit(changes=[change])
+    north.run_bulk_work()
+
+    grid.exchange_messages()
+
+    expected = Status.REFUSED, Reason.REPLACED_SHIFT_REVOKED
+    assert north.get_last_response(new)[OUTCOME].item() == expected
+    assert (get_reserved_kw(grid), get_reserved_kw(grid, START + 1)) == (100, 0)
+    assert grid.decide(north, old, Kind.ACKNOWLEDGE_REVOCATION)["reason"] == Reason.CURTAILED
+    assert (get_reserved_kw(grid), grid.count_open_shifts()) == (70, 0)
 
 
 @pytest.mark.parametrize("is_accepted", [False, True])

@@ -99,7 +99,8 @@ _REASON_DETAILS = {
         "that was replaced, and try again with a new id"
     ),
     Reason.REPLACED_SHIFT_REVOKED: (
-        "the shift to replace was revoked; stop it, acknowledge, and request a new shift"
+        "the shift to replace was revoked or cancelled; stop it, acknowledge a revocation, and "
+        "request a new shift"
     ),
     Reason.REPLACED: "another shift has replaced this one; stop this one and acknowledge",
     Reason.CURTAILED: "the owner of a line lowered its limit; stop the shift and acknowledge",

@@ -2,6 +2,7 @@
 
 from typing import Any
 
+from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.reservations.kernels.backoff import record_collision, record_success
@@ -37,7 +38,10 @@ def await_participants(shift: Record) -> None:
 
 @compile_subroutine
 def accept_shift(state: State, shift: Record) -> None:
-    """Accept a PENDING shift, for which every participant has voted."""
+    """Accept a PENDING shift, for which every participant has voted, unless its base has ended."""
+    if is_replacement(shift) and _has_ended_base(state, shift):
+        refuse_shift(state, shift, Reason.REPLACED_SHIFT_REVOKED.value)
+        return
     # Before version 4, no acceptance lowered the backoff.
     if shift.flags & HINTED_START_FLAG and state.registers[0].entry_version >= 4:
         record_success(state, shift)
@@ -47,6 +51,15 @@ def accept_shift(state: State, shift: Record) -> None:
     respond_to_waiter(state, shift)
     if is_replacement(shift):
         _end_replaced_shift(state, shift)
+
+
+@compile_cold_subroutine
+def _has_ended_base(state: State, replacement: Record) -> bool:
+    """Return whether the base was cancelled or revoked while `replacement` awaited its votes."""
+    if state.registers[0].entry_version < CLUSTER_VERSION_5:
+        return False
+    base_index = load_base(state, replacement, replacement.source + 0)
+    return bool(base_index < 0 or state.table.rows[base_index].status != Status.ACCEPTED)
 
 
 @compile_cold_subroutine
