@@ -162,6 +162,9 @@ class RegionLeader:
             return True
         return machine.get_register("inherited_count") > 0
 
+    def get_monotonic_seconds(self) -> float:
+        return self._host.get_monotonic_seconds()
+
     def record_export_start(self) -> None:
         self.export_start_seconds = self._host.get_monotonic_seconds()
 

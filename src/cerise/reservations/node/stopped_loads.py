@@ -5,6 +5,7 @@ only its own.
 """
 
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -12,10 +13,10 @@ import numpy as np
 from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
-from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Flag, Kind
+from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Flag, Kind, Status
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.scanning import ANY, Selection
-from cerise.reservations.kernels.source_times import mark_curtailed_shifts
+from cerise.reservations.kernels.source_times import mark_curtailed_shifts, move_times_to_timestamps
 from cerise.reservations.leader.bulk_work import create_directives
 from cerise.reservations.leader.curtailment import create_current_open_view
 from cerise.reservations.leader.leader import RegionLeader
@@ -27,6 +28,8 @@ from cerise.reservations.state.state_machine import StateMachine
 LEADER_CHANGED = "the leader changed; repeat the call with the same change_id"
 # A call commits directives for at most this many shifts, and is `pending` if more remain.
 _MAX_DIRECTIVE_KEY_COUNT = 2**17
+# How long an attestation awaits the backlog of a reachable source.
+_MAX_TICK_COUNT = 100
 
 _Declaration = control.AcknowledgeSite | control.AttestStopped
 
@@ -38,6 +41,8 @@ class _Unacknowledged(msgspec.Struct):
     rows: Records
     # Those that this region has curtailed and their source has yet to revoke.
     unrevoked_count: int
+    # Whether a source may have revoked another shift, in a message that this region lacks.
+    is_outdated: bool
 
 
 def report_invalid_change(
@@ -69,6 +74,28 @@ def acknowledge_for_site(
 def attest_for_site(
     machine: StateMachine, leader: RegionLeader, change: control.AttestStopped, reply: Reply
 ) -> None:
+    """Call `_attest_shifts` once the reachable peers' revocations are applied."""
+
+    def check_progress(tick_count: int, is_leading: bool) -> None:
+        complete_ms_by_source = leader.find_lagging_peers(start_seconds)
+        if not is_leading:
+            reply(UnavailableError(LEADER_CHANGED))
+        elif tick_count < _MAX_TICK_COUNT and any(map(leader.is_reachable, complete_ms_by_source)):
+            leader.call_at_next_tick(partial(check_progress, tick_count + 1))
+        else:
+            _attest_shifts(machine, leader, change, complete_ms_by_source, reply)
+
+    start_seconds = leader.get_monotonic_seconds()
+    check_progress(0, is_leading=True)
+
+
+def _attest_shifts(
+    machine: StateMachine,
+    leader: RegionLeader,
+    change: control.AttestStopped,
+    complete_ms_by_source: dict[int, float],
+    reply: Reply,
+) -> None:
     """Record `change`, and have the source of each covered shift free the direction."""
 
     def submit_attestation(found: _Unacknowledged) -> None:
@@ -92,10 +119,13 @@ def attest_for_site(
     # Repetitions must not fill the outbox of an unreachable source, which has the first request.
     is_repetition = change.change_id in machine.lines.records
     source_mask = ~machine.get_register("unreachable_mask") if is_repetition else ANY
-    _search_shifts(machine, leader, change, source_mask, submit_attestation, reply)
+    _search_shifts(
+        machine, leader, change, source_mask, submit_attestation, reply, complete_ms_by_source
+    )
 
 
 def _create_result(found: _Unacknowledged, *, is_complete: bool) -> control.ChangeResult:
+    is_complete = is_complete and not found.is_outdated
     return control.ChangeResult("applied" if is_complete else "pending", (), found.shift_count)
 
 
@@ -132,6 +162,7 @@ def _search_shifts(
     source_mask: int,
     handle_shifts: Callable[[_Unacknowledged], None],
     reply: Reply,
+    complete_ms_by_source: dict[int, float] | None = None,
 ) -> None:
     """Pass the shifts that `change` covers to `handle_shifts`. Reply to an error or a preview."""
 
@@ -147,12 +178,17 @@ def _search_shifts(
         caller = Caller((change.site_key >> SITE_INDEX_BITS, None))
     else:
         caller = Caller((None, change.direction))
-    leader.queries.add_query(
-        caller, lambda: _create_search(machine, change, source_mask), finish_search
-    )
+    create_search = partial(_create_search, machine, change, source_mask, complete_ms_by_source)
+    leader.queries.add_query(caller, create_search, finish_search)
 
 
-def _create_search(machine: StateMachine, change: _Declaration, source_mask: int) -> Job:
+def _create_search(
+    machine: StateMachine,
+    change: _Declaration,
+    source_mask: int,
+    complete_ms_by_source: dict[int, float] | None = None,
+) -> Job:
+    """`complete_ms_by_source` is a result of `RegionLeader.find_lagging_peers`."""
     record = machine.lines.records.get(change.change_id)
     # A repetition does not speak for later revocations, unless their curtailment came before.
     last_timestamp = record.timestamp if record else machine.get_register("timestamp")
@@ -173,6 +209,13 @@ def _create_search(machine: StateMachine, change: _Declaration, source_mask: int
             site_key = change.operator_index << SITE_INDEX_BITS | change.site_index
             selection = selection._replace(site_key=site_key)
     view = create_current_open_view(machine, selection)
+    status_mask = 1 << Status.PENDING | 1 << Status.ACCEPTED
+    revocable = selection._replace(include_settled=True, status_mask=status_mask)
+    outdated_views = [
+        machine.store.create_view(revocable._replace(source=source))
+        for source, time_ms in (complete_ms_by_source or {}).items()
+        if time_ms <= last_timestamp >> TIMESTAMP_COUNTER_BITS
+    ]
     covers_unrevoked = (
         isinstance(change, control.AcknowledgeSite) or machine.log_version >= CLUSTER_VERSION_5
     )
@@ -182,6 +225,9 @@ def _create_search(machine: StateMachine, change: _Declaration, source_mask: int
         for page in view.iterate_pages():
             is_covered = page["flags"] & tested_flags.value == Flag.UNACKNOWLEDGED.value
             is_earlier = page["ended_timestamp"] <= last_timestamp
+            # A revocation can precede the first call in its source, and arrive after it.
+            move_times_to_timestamps(source_rows := page.compress(is_covered))
+            is_earlier[is_covered] |= source_rows["ended_timestamp"] <= last_timestamp
             is_earlier |= mark_curtailed_shifts(page, last_timestamp)
             rows = page.compress(is_covered & is_earlier)
             flags = page["flags"] & (tested_flags | Flag.CURTAILING).value
@@ -194,6 +240,7 @@ def _create_search(machine: StateMachine, change: _Declaration, source_mask: int
             if len(found_rows) <= _MAX_DIRECTIVE_KEY_COUNT:
                 is_selected = source_mask >> rows["source"].astype(np.int64) & 1 == 1
                 found_rows = join_rows([found_rows, rows.compress(is_selected)])
-        return _Unacknowledged(shift_count, found_rows, unrevoked_count)
+        is_outdated = any(any(map(len, each.iterate_pages())) for each in outdated_views)
+        return _Unacknowledged(shift_count, found_rows, unrevoked_count, is_outdated)
 
     return find_unacknowledged

@@ -1,0 +1,78 @@
+"""An attestation on a transit line, whose region has yet to hear of a revocation."""
+
+import pytest
+
+from cerise.protocol.control import AttestStopped, SetLimit
+from tests.reservations.simulation.test_line_changes import (
+    call_leader,
+    create_booked_grid,
+    get_line_status,
+)
+from tests.reservations.simulation.test_simulation import isolate_region
+from tests.reservations.support import CENTRAL, NORTH, NORTH_TO_CENTRAL, create_change
+
+
+def revoke_in_source(grid):
+    change = create_change(SetLimit, NORTH_TO_CENTRAL, limit_kw=0, curtail=True)
+    call_leader(grid, change, region=NORTH)
+    grid.simulation.run_until(lambda: grid.get_machine(NORTH).get_register("open_count") == 1)
+
+
+def create_attestation(site_index):
+    return create_change(AttestStopped, operator_index=0, site_index=site_index)
+
+
+def check_final_hold(grid, change, expected_kw):
+    grid.simulation.network.heal()
+    for _ in range(2):
+        grid.simulation.run_for(2)
+        result = call_leader(grid, change)
+    assert result.status == "applied"
+    assert get_line_status(grid).intervals[2].held_kw == expected_kw
+
+
+@pytest.mark.parametrize("version", [4, 5])
+@pytest.mark.parametrize("changes_leader", [False, True])
+def test_attestation_covers_an_earlier_revocation_of_a_cut_off_source(changes_leader, version):
+    grid, shift = create_booked_grid(active_version=version)
+    isolate_region(grid, NORTH)
+    revoke_in_source(grid)
+    grid.simulation.run_for(1)
+    change = create_attestation(shift.site_key)
+
+    assert call_leader(grid, change).status == "pending"
+    if changes_leader:
+        grid.groups[CENTRAL].get_leader().restart()
+    grid.simulation.run_for(70)
+    assert call_leader(grid, change).status == "pending"
+    check_final_hold(grid, change, 0)
+
+
+def test_attestation_covers_no_later_revocation_of_a_cut_off_source():
+    grid, shift = create_booked_grid()
+    isolate_region(grid, NORTH)
+    change = create_attestation(shift.site_key)
+    call_leader(grid, change)
+    grid.simulation.run_for(1)
+
+    revoke_in_source(grid)
+
+    check_final_hold(grid, change, 300_000)
+
+
+def test_attestation_awaits_the_backlog_of_a_reachable_source(monkeypatch):
+    grid, shift = create_booked_grid()
+    monkeypatch.setattr(grid.get_machine(NORTH).streams, "load_messages", lambda *_: False)
+    revoke_in_source(grid)
+    grid.simulation.call_later(0.1, monkeypatch.undo)
+
+    assert call_leader(grid, create_attestation(shift.site_key)).shift_count == 1
+
+
+def test_attestation_needs_only_the_sources_of_its_site():
+    grid, shift = create_booked_grid()
+    assert call_leader(grid, create_attestation(shift.site_key)).status == "applied"
+
+    isolate_region(grid, NORTH)
+
+    assert call_leader(grid, create_attestation(shift.site_key + 1)).status == "applied"
