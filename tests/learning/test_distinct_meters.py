@@ -189,6 +189,32 @@ def test_daily_profile_is_not_compared_at_other_shifts(tmp_path):
     assert count_budgets(Operator(tmp_path), *sites) == 2
 
 
+def create_charger(seed):
+    """Return 35 days of quarter hours, with one session on most weekdays."""
+    generator, days = np.random.default_rng(seed), np.zeros((70, 96))
+    for day_index in range(35):
+        if day_index % 7 < 5 and generator.random() < 0.6:
+            start = int(4 * generator.normal(8, 1.5))
+            days[day_index, start : start + generator.integers(4, 20)] = generator.uniform(10, 11)
+    days[35:] = np.nan
+    return days.ravel()
+
+
+@expect_failure("a quarter of common changes counts as a rounded copy")
+def test_independent_chargers_get_a_budget_each(tmp_path):
+    sites = [create_site(seed, create_charger(seed)) for seed in range(30)]
+
+    assert count_budgets(Operator(tmp_path), *sites) == 30
+
+
+@pytest.mark.parametrize("shift_hours", [0, 24])
+def test_rounded_copy_of_a_charger_gets_no_budget(tmp_path, shift_hours):
+    values = create_charger(0)
+    sites = create_site(1, values), create_site(2, np.roll(values, 4 * shift_hours).round())
+
+    assert count_budgets(Operator(tmp_path), *sites) == 1
+
+
 def test_timers_with_different_start_hours_get_a_budget_each(tmp_path):
     sites = [create_site(hour, 9.0 * np.roll(HOURS % 24 < 10, hour)) for hour in (6, 9)]
 
