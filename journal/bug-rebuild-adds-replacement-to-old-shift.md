@@ -6,5 +6,5 @@ Case `rebuild_adds_replacement_to_old_shift`, a part of KR12, shown by an indepe
 - **Fix.** From cluster version 5, a reported or restored replacement is paired with its base if both hold the same line and neither is paired.
 - **Cost.** A transit region also looks up the base when it hears that a replacement is revoked. The time was not measured.
 - **ID order.** Shifts are resent in ID order, so a replacement with an earlier ID than its base stayed unpaired. The leader now also resends such a base just before its replacement, to the regions of the base's route.
-- **Open.** That is not enough if the ID also precedes that of the base's own base, which the transit region's backup still holds. The line then holds the sum until the acknowledgement. That refuses shifts but overloads no line. Pairing after the rebuild should fix it, and was not built. Expected failures of `test_rebuild_pairs_a_chain_in_any_id_order`.
-- **Tests.** `tests/reservations/test_rebuilt_replacements.py`.
+- **Chains.** That was not enough if the backup still paired the base with its own base, or with a replacement that was refused later, and that shift's ending arrived last. An accepted replacement now takes its base from such a pair, because the source accepts it only after that pair has ended. The other shift counts alone until its ending arrives. A second resend of all replacements was only considered.
+- **Tests.** `tests/reservations/test_rebuilt_replacements.py`, with chains of three and four shifts in every ID order.

@@ -84,13 +84,39 @@ def test_later_base_is_restored_only_on_its_route(lost_index, base_destination, 
     assert grid.count_open_shifts() == 0
 
 
+def check_pair_is_released(grid, base, replacement):
+    north = grid.regions[NORTH]
+    restart_regions(grid)
+    grid.decide(north, replacement, Kind.CANCEL)
+    assert north.get_reserved_kw(NORTH_TO_CENTRAL, START) == base["power_kw"].item()
+    grid.decide(north, base, Kind.ACKNOWLEDGE_REVOCATION)
+    assert get_reserved_kw(grid) == grid.count_open_shifts() == 0
+
+
 @pytest.mark.parametrize("lost_indexes", [[NORTH], [CENTRAL], [NORTH, CENTRAL]], ids=str)
 @pytest.mark.parametrize("id_order", list(permutations(range(3))), ids=str)
 @pytest.mark.parametrize("surviving_count", range(3))
-def test_rebuild_pairs_a_chain_in_any_id_order(lost_indexes, id_order, surviving_count, request):
-    if id_order[2] == 0 and surviving_count > 0 and CENTRAL in lost_indexes:
-        reason = "the base is still paired with its own base, whose release is resent later"
-        request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
+def test_rebuild_pairs_a_chain_in_any_id_order(lost_indexes, id_order, surviving_count):
+    grid, chain = rebuild_chain(lost_indexes, id_order, surviving_count, SOUTH)
+
+    assert get_reserved_kw(grid) == 300
+    check_pair_is_released(grid, *chain[-2:])
+
+
+@pytest.mark.parametrize(
+    ("lost_index", "destination"), [(NORTH, CENTRAL), (NORTH, SOUTH), (CENTRAL, SOUTH)]
+)
+@pytest.mark.parametrize("surviving_count", range(4))
+def test_rebuild_pairs_a_longer_chain_in_any_id_order(lost_index, destination, surviving_count):
+    for id_order in permutations(range(4)):
+        grid, chain = rebuild_chain([lost_index], id_order, surviving_count, destination)
+
+        assert grid.regions[NORTH].get_reserved_kw(NORTH_TO_CENTRAL, START) == 310, id_order
+        assert destination == CENTRAL or get_reserved_kw(grid) == 310, id_order
+        check_pair_is_released(grid, *chain[-2:])
+
+
+def rebuild_chain(lost_indexes, id_order, surviving_count, destination):
     grid = ScriptedGrid(limit_kw=400)
     north = grid.regions[NORTH]
     id_highs = [grid.create_request(SOUTH, 1)["id_high"] for _ in id_order]
@@ -98,12 +124,36 @@ def test_rebuild_pairs_a_chain_in_any_id_order(lost_indexes, id_order, surviving
     for index, id_index in enumerate(id_order):
         if index == surviving_count:
             snapshots = {each: grid.regions[each].take_snapshot() for each in lost_indexes}
-        if index == 2:
-            grid.decide(north, chain[0], Kind.ACKNOWLEDGE_REVOCATION)
-        chain.append(grid.create_request(SOUTH, 280 + 10 * index, replaces=(chain or [None])[-1]))
+        if index >= 2:
+            grid.decide(north, chain[-2], Kind.ACKNOWLEDGE_REVOCATION)
+        base = chain[-1] if chain else None
+        chain.append(grid.create_request(destination, 280 + 10 * index, replaces=base))
         chain[-1]["id_high"] = id_highs[id_index]
         assert grid.decide(north, chain[-1])["status"] == Status.ACCEPTED
+    rebuild_regions(grid, snapshots)
+    return grid, chain
+
+
+@pytest.mark.parametrize("lost_indexes", [[NORTH], [CENTRAL], [NORTH, CENTRAL]], ids=str)
+@pytest.mark.parametrize("id_order", list(permutations(range(3))), ids=str)
+def test_rebuild_pairs_a_base_that_the_backup_pairs_with_a_refused_shift(lost_indexes, id_order):
+    grid = ScriptedGrid(limit_kw=400)
+    north, central, _ = grid.regions
+    id_highs = [grid.create_request(SOUTH, 1)["id_high"] for _ in id_order]
+    base = grid.create_request(SOUTH, 250)
+    base["id_high"] = id_highs[id_order[0]]
+    grid.decide(north, base)
+    refused, replacement = (grid.create_request(SOUTH, 300, replaces=base) for _ in range(2))
+    refused["id_high"], replacement["id_high"] = id_highs[id_order[1]], id_highs[id_order[2]]
+    north.submit(refused)
+    north.send_to(central)
+    snapshots = {each: grid.regions[each].take_snapshot() for each in lost_indexes}
+    north.time_out(refused)
+    grid.exchange_messages()
+    assert grid.decide(north, replacement)["status"] == Status.ACCEPTED
 
     rebuild_regions(grid, snapshots)
 
+    grid.decide(north, refused, Kind.ACKNOWLEDGE_REVOCATION)
     assert get_reserved_kw(grid) == 300
+    check_pair_is_released(grid, base, replacement)

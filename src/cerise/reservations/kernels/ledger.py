@@ -186,7 +186,7 @@ def _add_usage(
 
 
 @compile_subroutine
-def _load_paired_shift(state: State, shift: Record) -> Record:
+def load_paired_shift(state: State, shift: Record) -> Record:
     key = Key(shift.paired_id_high, shift.paired_id_low, shift.site_key)
     return state.table.rows[load_row(state, key, np.int64(shift.source))]
 
@@ -203,7 +203,7 @@ def _unpair_if_released(state: State, shift: Record) -> None:
         and get_attested_mask(shift) != (1 << count_hops(shift.route)) - 1
     )
     if not (holds_owned_line(shift) or holds_other_line):
-        set_paired_shift(state, _load_paired_shift(state, shift), np.uint64(0), np.uint64(0))
+        set_paired_shift(state, load_paired_shift(state, shift), np.uint64(0), np.uint64(0))
         set_paired_shift(state, shift, np.uint64(0), np.uint64(0))
 
 
@@ -214,7 +214,7 @@ def _update_shared_usage(state: State, shift: Record, direction: int, old_usage:
     change = overlap_change = _subtract_usage(usage, old_usage, Usage(0, 0, 0, 0, 0))
     overlap_start = overlap_end = 0
     if is_paired(shift):
-        paired_shift = _load_paired_shift(state, shift)
+        paired_shift = load_paired_shift(state, shift)
         if find_owned_direction(state.ledger, paired_shift) == direction:
             overlap_change = _subtract_usage(usage, old_usage, _measure_usage(state, paired_shift))
             overlap_start, overlap_end = (

@@ -11,6 +11,7 @@ from cerise.reservations.kernels.layout import Key, State
 from cerise.reservations.kernels.ledger import (
     find_owned_direction,
     holds_owned_line,
+    load_paired_shift,
     set_booking,
     set_paired_shift,
 )
@@ -20,6 +21,7 @@ from cerise.reservations.kernels.shifts import (
     get_id_time_ms,
     is_paired,
     is_replacement,
+    was_accepted,
 )
 from cerise.reservations.kernels.table import find_live_row, load_row
 
@@ -83,17 +85,32 @@ def is_replaceable(state: State, base: Record) -> Any:
 
 @compile_subroutine
 def pair_shifts(state: State, base: Record, replacement: Record) -> None:
-    """Make `base` the paired shift of a replacement that holds no capacity yet."""
+    """Pair `base` and `replacement`, of which one must hold no capacity."""
     set_paired_shift(state, base, replacement.id_high, replacement.id_low)
     set_paired_shift(state, replacement, base.id_high, base.id_low)
 
 
 @compile_subroutine
-def _find_unpaired_direction(state: State, shift: Record) -> Any:
+def _find_pairable_direction(state: State, shift: Record) -> Any:
     """Return the owned direction that `shift` holds, or -1 if it cannot be paired."""
     # An `id_high` of 0 would read as having no paired shift.
-    may_pair = holds_owned_line(shift) and not is_paired(shift) and shift.id_high != 0
+    may_pair = holds_owned_line(shift) and shift.id_high != 0
     return find_owned_direction(state.ledger, shift) if may_pair else -1
+
+
+@compile_subroutine
+def _is_pair_obsolete(state: State, base: Record, replacement: Record) -> Any:
+    """Return whether the acceptance of `replacement` shows that the pair of `base` had ended.
+
+    The source accepts a replacement only after it has released the base's own base and refused
+    every earlier replacement. A rebuild, which follows ID order, can restore those endings later.
+    """
+    has_own_base = (
+        base.paired_id_high == base.replaced_id_high and base.paired_id_low == base.replaced_id_low
+    )
+    return was_accepted(replacement) and (
+        has_own_base or not was_accepted(load_paired_shift(state, base))
+    )
 
 
 @compile_cold_subroutine
@@ -103,13 +120,16 @@ def restore_pair(state: State, message: Record, source: int) -> None:
     if row_index < 0 or state.registers[0].entry_version < CLUSTER_VERSION_5:
         return
     shift = state.table.rows[row_index]
-    direction = _find_unpaired_direction(state, shift)
+    direction = -1 if is_paired(shift) else _find_pairable_direction(state, shift)
     base_index = load_base(state, shift, source) if direction >= 0 else -1
     if base_index < 0 or base_index == row_index:
         return
     base = state.table.rows[base_index]
-    if _find_unpaired_direction(state, base) == direction:
-        status, flags, power_kw = shift.status + 0, shift.flags + 0, shift.power_kw + 0
-        set_booking(state, shift, status, flags, np.int64(0))
+    is_on_line = _find_pairable_direction(state, base) == direction
+    if is_on_line and (not is_paired(base) or _is_pair_obsolete(state, base, shift)):
+        status, flags, power_kw = base.status + 0, base.flags + 0, base.power_kw + 0
+        set_booking(state, base, status, flags, np.int64(0))
+        if is_paired(base):
+            set_paired_shift(state, load_paired_shift(state, base), np.uint64(0), np.uint64(0))
         pair_shifts(state, base, shift)
-        set_booking(state, shift, status, flags, power_kw)
+        set_booking(state, base, status, flags, power_kw)
