@@ -7,4 +7,4 @@ KR12, found by a review of the journal and documents (a model). It is given up, 
 - **Until then.** The export has A's power for B's period, without a warning. In a scripted run whose rebuild ended in the same millisecond as C's acceptance, A stayed accepted; one second later it ended. Restored pairs have [their own entry](bug-rebuild-adds-replacement-to-old-shift.md).
 - **Test.** `tests/reservations/test_open_rebuild_bugs.py::test_shift_is_settled_until_its_lost_replacement`, an expected failure.
 - **Restored events repeat,** by design. A consumer's cursor does not show whether it had read an event of the lost log, and omitting one would be worse. The repeat has the original time: `tests/reservations/test_restored_times.py::test_restored_events_follow_the_cursor_and_have_their_original_times`.
-- **Rows of version 1** are restored with the participant's times, because no message of that version carried the source's. No record could correct them, and they end with their retention. This has no test.
+- **Rows of version 1** are restored with the participant's times, because no message of that version carried the source's. No record could correct them, and they end with their retention. `tests/reservations/test_restored_times.py::test_row_of_format_version_1_is_restored_with_the_time_of_its_source` is an expected failure. No archive has that format, so the test removes the source's time from the participants' rows.

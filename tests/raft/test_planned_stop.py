@@ -67,6 +67,30 @@ def test_append_from_before_the_stop_does_not_replace_the_fence_of_its_leader(se
     check_restart(scenario, stopping, other, paused)
 
 
+LATE_ELECTION = pytest.mark.xfail(
+    reason="without a leader, a stop waits only 1 s", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("stall_seconds", [0.035, pytest.param(0.15, marks=LATE_ELECTION)])
+def test_stop_awaits_the_fence_of_a_paused_leader_across_stalled_elections(stall_seconds):
+    scenario = Scenario()
+    paused, stopping, other = scenario.list_nodes_leader_first()
+    paused.pause()
+    stopping.raft.begin_stop()
+    for _ in range(8):
+        other.pause()
+        scenario.run_for(stall_seconds)
+        other.resume()
+        scenario.run_for(0.02)
+        if not stopping.raft.core.is_stop_pending():
+            break
+
+    scenario.run_until(lambda: not stopping.raft.core.is_stop_pending(), timeout_seconds=3.0)
+
+    assert has_fence(other, paused)
+
+
 @pytest.mark.parametrize("stopping_index", [0, 1])
 def test_stop_in_a_healthy_group_ends_promptly_and_fences_nobody(stopping_index):
     scenario = Scenario()

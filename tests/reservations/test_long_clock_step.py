@@ -33,3 +33,25 @@ def test_limit_is_pending_until_its_revocation_is_acknowledged(step_hours):
     assert read_pending_state(central) == ([False, True], [request["site_key"].item()])
     grid.decide(central, request, Kind.ACKNOWLEDGE_REVOCATION)
     assert read_pending_state(central) == ([False, False], [])
+
+
+RECYCLED_CELLS = pytest.mark.xfail(
+    reason="KR17: no cell shows which curtailment is unmet", raises=AssertionError, strict=True
+)
+
+
+@pytest.mark.parametrize("step_hours", [6, pytest.param(22, marks=RECYCLED_CELLS)])
+def test_acknowledged_curtailment_is_not_pending_beside_a_later_one(step_hours):
+    grid = ScriptedGrid()
+    _, central, south = grid.regions
+    first, second = (grid.book_shift(central, south, 1000) for _ in range(2))
+    central.commit(changes=[create_change(SetLimit, limit_kw=1000, curtail=True)])
+    central.run_bulk_work()
+    grid.decide(central, second, Kind.ACKNOWLEDGE_REVOCATION)
+    central.commit(changes=[create_change(SetLimit, limit_kw=0, curtail=True)])
+    central.run_bulk_work()
+    grid.has_time_steps = True
+    grid.time_ms += step_hours * 3_600_000
+    central.commit()
+
+    assert read_pending_state(central) == ([False, True], [first["site_key"].item()])

@@ -258,3 +258,23 @@ def test_rebuild_pushes_no_revocation_of_a_cancelled_shift():
     resend_records(grid, excluded=[north])
     resend_records(grid)
     assert (central.get_status(base), central.revocations) == (Status.CANCELLED, [])
+
+
+@pytest.mark.xfail(
+    reason="KR12: a participant's row of version 1 has no offsets",
+    raises=AssertionError,
+    strict=True,
+)
+def test_row_of_format_version_1_is_restored_with_the_time_of_its_source(grid):
+    north, *participants = grid.regions
+    snapshot = north.take_snapshot()
+    book_running_shift(grid)
+    expected = read_export(north.machine)
+    for participant in participants:
+        # No message of version 1 carried the source's times.
+        participant.machine.store.live_rows["acceptance_offset_ms"] = 0
+
+    force_recovery(north, snapshot)
+    resend_records(grid)
+
+    assert read_export(north.machine) == expected
