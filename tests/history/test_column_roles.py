@@ -35,14 +35,26 @@ def test_price_per_energy_takes_the_unit_option(tmp_path, header):
     assert list(kinds.values()) == [SeriesKind.PRICE]
 
 
-@pytest.mark.parametrize("header", [*PRICE_HEADERS, "co2_g_per_kwh", "Arbeitspreis [kWh]"])
+@pytest.mark.parametrize(
+    "header", [*PRICE_HEADERS, "co2_g_per_kwh", "Arbeitspreis [kWh]", "lmp_mwh", "rate_kwh"]
+)
 def test_amount_per_energy_is_not_the_load(tmp_path, header):
     assert read_loads(tmp_path, format_table(f"load_kw,{header}", "5,90")) == {"load": 5}
 
 
-@pytest.mark.parametrize("header", ["charge_kwh", "Price Street [kWh]", "Jasper kWh"])
+@pytest.mark.parametrize(
+    "header",
+    ["charge_kwh", "Price Street [kWh]", "Jasper kWh", "Leistung / kW", "PER_kwh", "Rate (kW)"],
+)
 def test_load_with_a_similar_header_keeps_its_unit(tmp_path, header):
     assert list(read_loads(tmp_path, format_table(header, "5")).values()) == [5]
+
+
+@pytest.mark.xfail(reason="`Spot-Price` has the same form.", raises=AssertionError, strict=True)
+def test_site_whose_name_ends_in_price_is_a_load(tmp_path):
+    text = format_table("Fisher-Price [kWh],Miller [kWh]", "1,2")
+
+    assert read_loads(tmp_path, text) == {"Fisher-Price": 1, "Miller": 2}
 
 
 @pytest.mark.parametrize("fuel", ["electricity", "Strom"])
@@ -90,7 +102,7 @@ def test_unit_column_that_starts_empty_is_read(tmp_path):
 def test_column_that_starts_with_an_unknown_marker_is_not_dropped(tmp_path, unit, marker):
     text = format_table(f"Hall A{unit},Hall B{unit}", f"5,{marker}").removesuffix(marker) + "7"
 
-    with pytest.raises(InputError, match="line 2, column 'Hall B"):
+    with pytest.raises(InputError, match=r"'Hall B.*number on line 49"):
         read_text(tmp_path, text, unit="kWh")
 
 
@@ -118,7 +130,7 @@ def test_unknown_consumption_beside_tariff_registers_is_not_a_site(tmp_path):
 @pytest.mark.parametrize(
     "label",
     [
-        *("Produktion", "Photovoltaik", "Gasverbrauch", "Erdgas"),
+        *("Stromproduktion", "Photovoltaik", "Gasverbrauch", "Erdgas"),
         *("Gesamtverbrauch", "Insgesamt", "Grand total"),
     ],
 )
@@ -135,10 +147,45 @@ def test_production_gas_and_totals_are_not_sites(tmp_path, label):
         "Avg Power (kW),Peak Demand (kW)",
         "Total [kWh],Estimated [kWh]",
         "Depot mean [kW],Depot max [kW]",
+        "Depot mean [kW],Depot peak [kW]",
+        "Depot consumption [kWh],Max demand [kW]",
+        "Avg Power,Peak Demand",
+        "Avg power 15 min [kW],Max power 15 min [kW]",
+        "Mittelwert [kW],Maximalwert [kW]",
     ],
 )
 def test_mean_is_preferred_to_a_maximum_or_an_estimate(tmp_path, header):
-    assert list(read_loads(tmp_path, format_table(header, "5,9")).values()) == [5]
+    assert list(read_loads(tmp_path, format_table(header, "5,9"), unit="kW").values()) == [5]
+
+
+@pytest.mark.parametrize(
+    ("header", "cells", "expected"),
+    [
+        ("Peak usage [kWh],Off-peak usage (estimated) [kWh]", "1,2", {"consumption": 3}),
+        ("Peak import [kW],Off-peak import [kW],Net [kW]", "1,2,9", {"consumption": 3}),
+        ("Estimated usage,Rate", "1,9", {"Estimated usage": 1}),
+        ("Max demand,Rate", "1,9", {"Max demand": 1}),
+        ("site,energy_kwh,event", "depot,1,--", {"depot": 1}),
+        ("site,energy_kwh,export_kwh", "depot,1,not metered", {"depot": 1}),
+        ("Depot [kWh],Alarm", "1,--", {"Depot": 1}),
+        ("Verbrauch Produktion [kWh]", "1", {"Verbrauch Produktion": 1}),
+    ],
+)
+def test_load_is_kept_beside_similar_columns(tmp_path, header, cells, expected):
+    assert read_loads(tmp_path, format_table(header, cells), unit="kWh") == expected
+
+
+def test_column_named_produktion_is_ambiguous(tmp_path):
+    text = format_table("Halle A [kWh],Halle B [kWh],Produktion [kWh]", "1,2,3")
+
+    assert read_kinds(tmp_path, text)["Produktion"] is SeriesKind.UNKNOWN
+
+
+@pytest.mark.parametrize("header", ["heating,consumption_kwh", "fuel,electricity_kwh"])
+def test_site_that_heats_with_gas_keeps_its_electricity(tmp_path, header):
+    rows = [f"{time},{cells}" for cells in ("a,Electric,5", "b,Gas,7") for time in TIMES]
+
+    assert read_loads(tmp_path, "\n".join([f"start_utc,site,{header}", *rows])) == {"a": 5, "b": 7}
 
 
 def format_green_button(*reading_types):

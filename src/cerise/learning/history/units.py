@@ -29,9 +29,10 @@ _CURRENCIES = {code.lower(): (code, 1.0) for code in _CURRENCY_CODES.split()} | 
 _PRICE_UNIT = re.compile(r"(.+?)(?:\s*/\s*|[_ ]per[_ ]|_)([km]wh)", re.IGNORECASE)
 _VOLUME_UNIT = re.compile(r"[NSns]?m[3³]|M³|ft[3³]|(?i:[cm]cf)")
 _BRACKETED_UNIT = re.compile(r"(.*?)\s*[\[(]([^\[\]()]*)[\])][^\[\]()]*")
-# After such a label, a unit of energy or power is a denominator, as in `price_per_mwh`.
-_RATIO_LABEL = re.compile(
-    r"(?i)(/|(?<![^\W_])(per|pro|je|prices?|\w*preis|prijs|prix|pris|costs?))[\W_]*$"
+# Labels and units of an amount for each unit of energy or power, such as `price_per_mwh`.
+_RATIO = re.compile(
+    r"(?i)(\w[_ ](per|pro|je)|(?<![^\W_])(prices?|\w*preis|prijs|prix|pris|costs?|kosten"
+    r"|lb?mp|rrp))[\W_]+[kmg]?wh?$|^(rate|tariff?)[\W_]+[kmg]?wh$"
 )
 
 
@@ -51,8 +52,7 @@ def split_header(header: str) -> tuple[str, str]:
     The unit is empty if there is none. Unknown text in square brackets is kept as the unit.
     """
     label, unit = _split_unit(header)
-    is_denominator = classify_unit(unit) is SeriesKind.LOAD and _RATIO_LABEL.search(label)
-    return (header, "") if is_denominator else (label, unit)
+    return (header, "") if _RATIO.search(f"{label} {unit}") else (label, unit)
 
 
 def _split_unit(header: str) -> tuple[str, str]:

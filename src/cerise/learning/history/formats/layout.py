@@ -46,9 +46,14 @@ _TEXT_HEADER = re.compile(
     rf"{_UNIT_HEADER.pattern}|(\w+ )?(comments?|notes?|remarks?|description|status|flags?|quality"
     r"|kommentar|bemerkung(en)?|anmerkung(en)?|hinweis)"
 )
-_ELECTRICITY_CELL = re.compile(r"(?i)elec(tric(ity)?)?|strom|elektrizität")
+_COMMODITY_HEADER = re.compile(
+    r"(fuel|commodity|medium|utility|service)( type)?|((energy|meter|supply) )?type"
+    r"|sparte|energieträger|energieart"
+)
+_ELECTRICITY = re.compile(r"(?i)electric|strom")
 # A spreadsheet's error value, or a placeholder such as `--`.
 _PLACEHOLDER_CELL = re.compile(r"#[A-Z][A-Z/0]+[!?]?|[-\u2013\u2014]+")
+_OFFSET_SUFFIX = re.compile(r":\d\d ?(Z|[-+]\d\d:?\d\d)$")
 _HOURS_PER_DAY = 24
 _COUNTER_HEADER = re.compile(r"|index|row|step|id|unnamed 0|index level 0")
 
@@ -86,8 +91,10 @@ class Layout:
     region_index: int | None = None
     unit_index: int | None = None
     register_index: int | None = None
-    # A column whose first rows all say `electricity`.
+    # A column such as `fuel`, whose later rows may name gas.
     commodity_index: int | None = None
+    # Columns that are ignored as text, and would lose readings if they had numbers.
+    doubtful_indices: tuple[int, ...] = ()
     # The column with the end or the duration of each interval.
     extent_index: int | None = None
     is_label_in_name: bool = True
@@ -146,7 +153,7 @@ def infer_layout(
             continue
         if len(time_indices) == 2 and has_clock_numbers(header, cells):
             continue
-        if _is_text_column(header, cells):
+        if _is_text_column(names[index], cells):
             text_indices.append(index)
         elif index not in site_indices or not _is_identifier(cells, options):
             value_indices.append(index)
@@ -163,7 +170,8 @@ def infer_layout(
         )
     extent_index = find_extent_column(headers, columns)
     time_headers = [headers[index] for index in time_indices]
-    check_abbreviated_timezone(time_headers, options.timezone)
+    if not any(map(_OFFSET_SUFFIX.search, columns[time_indices[-1]])):
+        check_abbreviated_timezone(time_headers, options.timezone)
     name_indices = tuple((site_indices or zone_indices)[:1])
     layout = Layout(
         headers,
@@ -179,27 +187,35 @@ def infer_layout(
         timezone=find_header_timezone(time_headers),
         is_timezone_certain=is_plain_utc(time_headers, options.timezone),
     )
+    is_electricity = any(_ELECTRICITY.search(column.label) for column in value_columns)
     for index in text_indices:
         if names[index] == "region" and site_indices:
             layout = replace(layout, region_index=index)
         elif _UNIT_HEADER.fullmatch(names[index]):
             layout = replace(layout, unit_index=index)
-        elif columns[index] and all(map(_ELECTRICITY_CELL.fullmatch, columns[index])):
-            layout = replace(layout, commodity_index=None if index in name_indices else index)
+        elif index in name_indices:
+            continue
+        elif _may_have_readings(headers[index], columns[index], bool(name_indices)):
+            layout = replace(layout, doubtful_indices=(*layout.doubtful_indices, index))
+        elif _COMMODITY_HEADER.fullmatch(names[index]) and index != register_index:
+            layout = replace(layout, commodity_index=None if is_electricity else index)
     return layout
 
 
-def _is_text_column(header: str, cells: Sequence[str]) -> bool:
-    """Return whether a column has no readings, given its header and its first non-empty `cells`."""
-    label, unit = split_header(header)
-    is_annotation = not unit and bool(_TEXT_HEADER.fullmatch(" ".join(split_words(header))))
+def _is_text_column(name: str, cells: Sequence[str]) -> bool:
+    """Return whether a column has no readings, given its first non-empty `cells`."""
     if not cells:
-        return is_annotation
-    if classify_unit(unit) is SeriesKind.LOAD and "attribute" not in parse_label(label).classes:
-        return False
-    if not is_annotation:
-        cells = ["" if _PLACEHOLDER_CELL.fullmatch(cell) else cell for cell in cells]
+        return bool(_TEXT_HEADER.fullmatch(name))
     return 2 * sum(map(is_number_or_missing, cells)) < len(cells)
+
+
+def _may_have_readings(header: str, cells: Sequence[str], has_name_column: bool) -> bool:
+    """Return whether a column that starts with the text `cells` may hold a load further down."""
+    label, unit = split_header(header)
+    if parse_label(label).classes & {"attribute", "other_quantity"} or not cells:
+        return False
+    has_placeholders = not has_name_column and all(map(_PLACEHOLDER_CELL.fullmatch, cells))
+    return classify_unit(unit) is SeriesKind.LOAD or has_placeholders
 
 
 def _list_cells(sample_rows: Sequence[Sequence[str]], index: int) -> list[str]:
@@ -252,9 +268,7 @@ def _infer_kinds(
 def _is_plain_quantity(column: ValueColumn) -> bool:
     """Return whether the label, such as `Volume` or `Energy`, names no site and no commodity."""
     label = parse_label(column.label)
-    is_commodity = "other_quantity" in label.classes or re.search(
-        "(?i)electric|strom", column.label
-    )
+    is_commodity = "other_quantity" in label.classes or _ELECTRICITY.search(column.label)
     return label.is_generic and not is_commodity
 
 

@@ -23,7 +23,7 @@ _WORD_PATTERNS = {
     r"|received|returned|surplus|sold|\w*(einspeisung|erzeugung)|teruglevering|forecast|prognose"
     r"|reactive|apparent|blind\w+|gas|cumulative|(zähler|meter)stand|self|eigenverbrauch"
     r"|(pien)?tuotanto|produksjon|produzione|producción|produção|produkcja|výroba|termelés|tootmine"
-    r"|opwek\w*|immissione|excedentes?|\w*produktion|photovoltai[ck]s?"
+    r"|opwek\w*|immissione|excedentes?|(strom|energie|solar|pv)produktion|photovoltai[ck]s?"
     r"|(erd)?gas(verbrauch|bezug|menge)?",
     "attribute": rf"{_MONEY_WORDS}|amount|bill|tax|vat|betrag|nbr|nr"
     r"|ean|mpan|mprn|nmi|pod|cups|id|account|serial|number|code|duration|dauer|length|minutes?"
@@ -32,10 +32,12 @@ _WORD_PATTERNS = {
     "tariff": r"day|night|(off|on)?peak|shoulder|controlled|[hn]t|tag|nacht|dag|dal|normaal"
     r"|(hoch|nieder)tarif|(dal|normaal|piek)tarief",
     "total": r"total|net|sum|summe|(ins)?gesamt",
-    "statistic": r"max|maximum|min|minimum|estimated",
+    "extreme": r"max|maximum|minimum|(maximal|minimal)(wert)?",
+    "mean": r"average|avg|mean|mittelwert",
+    "estimate": r"estimated",
     "neutral": r"energy|energie|power|leistung|electric(ity)?|active|real|grid|meter|register"
     r"|reading|read|value|wert|volume|quantity|menge|interval|period|rate|tariff?|tarief|natural|actual"
-    r"|average|avg|mean|from|to|in|of|off|on",
+    r"|min|from|to|in|of|off|on",
 }
 _NON_PRICE_CLASSES = {"attribute", "consumption", "other_quantity"}
 _WORD = re.compile("|".join(f"(?P<{name}>{words})" for name, words in _WORD_PATTERNS.items()))
@@ -116,6 +118,27 @@ def classify_prices(columns: Sequence[tuple[str, str]]) -> list[SeriesKind]:
     return [kind or (SeriesKind.PRICE if is_known else SeriesKind.UNKNOWN) for kind in kinds]
 
 
+def _find_extremes(labels: Sequence[Label], units: Sequence[str]) -> set[int]:
+    """Return the indexes of the maxima and minima of a load that another column has."""
+    indices = {index for index, label in enumerate(labels) if "extreme" in label.classes}
+    mean_names = {label.name for label in labels if "mean" in label.classes}
+    for index, label in enumerate(labels):
+        # Beside a mean power, `peak` names no tariff.
+        is_peak = "tariff" in label.classes and "mean" not in label.classes
+        if is_peak and label.name in mean_names and not is_energy_unit(units[index]):
+            indices.add(index)
+    load_names = {
+        label.name
+        for index, label in enumerate(labels)
+        if index not in indices
+        and label.classes.isdisjoint({"attribute", "other_quantity"})
+        and (units[index] or label.classes & {"consumption", "mean"})
+    }
+    return {
+        i for i in indices if labels[i].name in load_names or (load_names and not labels[i].name)
+    }
+
+
 def classify_columns(
     columns: Sequence[tuple[str, str]], has_site_column: bool
 ) -> tuple[list[SeriesKind], list[int]]:
@@ -125,9 +148,10 @@ def classify_columns(
     """
     kinds = [SeriesKind.OTHER] * len(columns)
     labels = [parse_label(text) for text, _ in columns]
+    extreme_indices = _find_extremes(labels, [unit for _, unit in columns])
     generic, named = [], []
     for index, label in enumerate(labels):
-        if "other_quantity" in label.classes:
+        if "other_quantity" in label.classes or index in extreme_indices:
             continue
         if not label.is_generic:
             named.append(index)
@@ -139,10 +163,9 @@ def classify_columns(
     def rank_column(index: int) -> tuple[bool, ...]:
         classes, unit = labels[index].classes, columns[index][1]
         is_whole = "tariff" not in classes
-        is_energy = is_energy_unit(unit)
-        # With a unit of power, `peak` is a maximum.
-        is_mean = "statistic" not in classes and (is_whole or is_energy or not unit)
-        return is_mean, is_energy, "consumption" in classes, is_whole, "total" not in classes
+        is_measured = "estimate" not in classes or not is_whole
+        is_consumption = "consumption" in classes
+        return is_energy_unit(unit), is_consumption, is_whole, is_measured, "total" not in classes
 
     best_rank = max(map(rank_column, generic), default=())
     best = [index for index in generic if rank_column(index) == best_rank]
@@ -159,12 +182,12 @@ def classify_columns(
     has_stated_load = any(columns[index][1] for index in named)
     tariff_counts = Counter(labels[i].name for i in named if "tariff" in labels[i].classes)
     has_tariff = any("tariff" in labels[index].classes for index in best)
-    mean_names = {labels[i].name for i in named if "statistic" not in labels[i].classes}
     for index in named:
         classes, unit = labels[index].classes, columns[index][1]
-        if "statistic" in classes and labels[index].name in mean_names:
-            continue
-        if tariff_counts[labels[index].name] > 1:
+        if labels[index].name == "produktion" and "consumption" not in classes:
+            # The word means generation, or a factory's production hall.
+            kinds[index] = SeriesKind.UNKNOWN
+        elif tariff_counts[labels[index].name] > 1:
             # As separate sites, the registers of one meter would spend several privacy budgets.
             kinds[index] = SeriesKind.UNKNOWN
         elif unit:

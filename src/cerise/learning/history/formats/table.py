@@ -46,7 +46,7 @@ class Batch:
 
 def get_used_indices(layout: Layout) -> list[int]:
     """Return the columns that a batch must contain."""
-    value_indices = [column.index for column in layout.value_columns]
+    value_indices = [*(column.index for column in layout.value_columns), *layout.doubtful_indices]
     extent_indices = [] if layout.extent_index is None else [layout.extent_index]
     return sorted(
         {*layout.time_indices, *layout.get_key_indices(), *value_indices, *extent_indices}
@@ -316,6 +316,8 @@ def _add_batch(
             return
         columns = {index: column.take(rows) for index, column in batch.columns.items()}
         batch, timestamp_indices = Batch(columns, batch.line_numbers[rows]), timestamp_indices[rows]
+    if not options.series_names:
+        _require_no_numbers(layout, batch)
     number_parser.infer_decimal(batch.columns[index] for index in needed_indices)
     codes, first_rows, cells = _encode_rows(batch, layout.get_key_indices())
     # NumPy sorts 16-bit keys by radix, several times faster than wider ones.
@@ -346,6 +348,18 @@ def _add_batch(
             continue
         for keys, timestamps, rows_slice in groups:
             buffer.add_readings(keys[position], timestamps, values[rows_slice])
+
+
+def _require_no_numbers(layout: Layout, batch: Batch) -> None:
+    for column_index in layout.doubtful_indices:
+        texts = batch.columns[column_index].cast(pa.string())
+        index = pc.index(pc.match_substring_regex(texts, r"^ *[-+]?\d[\d.,' ]*$"), True).as_py()
+        if index >= 0:
+            raise InputError(
+                f"column {layout.headers[column_index]!r} starts with text, but has a number on "
+                f"line {batch.line_numbers[index]}; leave its cells without a reading empty, or "
+                "name the other columns with --series"
+            )
 
 
 def _require_empty_rows(column_indices: Iterable[int], batch: Batch, is_selected: pa.Array) -> None:
