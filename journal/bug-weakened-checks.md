@@ -96,3 +96,14 @@ Each ran once, with 64 faults of every kind, on six shared cores at a load avera
 
 The README example's `refused (timeout)` still has no proven cause, but a cold start is unlikely. At the default timers, the first
 request of two new clusters took 36 and 37 ms, and the eight later ones 20 to 51 ms.
+
+## What stays loosened
+
+| Test | Attempt to restore it, on two shared cores at a load average of 55 to 75 |
+| --- | --- |
+| No real-process test applies `--check-times` | Three runs of three faults in two regions at the default timers. One passed, and two reported `late_during_failover`, for 2 and 113 requests. The cause was not traced, and such a test would fail by chance |
+| `tests/faults/test_short_run.py` and the rolling upgrade have a deadline of 600 ms, and Raft timers of 50 and 400 ms | The short run's 29 faults at the default timers broke no safety check, but took 290 s. `--check-times` reported 210 late responses, 18 refusals without a fault and 7 late decisions in a failover |
+| Most other test clusters, and the manual's examples outside the README, have a deadline of 10 s | None. They check results, beside other tests' clusters |
+
+An earlier short run ended with a region that answered no read for 120 s. Its kernels' source had been updated while it ran, so restarted replicas probably compiled them. Its logs were not read.
+A second run of seed 1105, on four cores at a load average of up to 124, was stopped after 14 minutes without a result.

@@ -318,3 +318,16 @@ async def test_bank_with_a_lowered_capacity_discharges_at_most_that(stopped_clus
     energies_kwh = await harness.decide_intervals(2)
 
     assert energies_kwh == pytest.approx([-50, 0], abs=1e-3)
+
+
+@run_in_loop
+async def test_decision_adds_no_energy_to_a_bank_that_was_just_reported_empty(stopped_cluster):
+    harness = Harness(stopped_cluster, BANK, [900] + [50] * 47)
+    assert await harness.decide_intervals(1) < -10
+    harness.now = START + 285
+    harness.site.record_stored_energy(0)
+    await harness.decide_intervals(1)
+
+    await harness.revise_setpoints(285)
+
+    assert min(each.home_kw for each in harness.applied) >= -1e-3

@@ -5,6 +5,7 @@ credit is replaced by the energy of what the equipment had confirmed by then.
 """
 
 import math
+import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
@@ -112,8 +113,7 @@ class Accounts:
         state, step = self._state, self._settings.interval_seconds
         start, end = commitments[0].start, commitments[-1].end
         if self._bank is not None:
-            # The plan began with a clipped energy, so any excess or deficit ends here.
-            self.set_stored_energy(self.compute_stored_kwh(start), start)
+            self._discard_excess_energy(start)
         # The commitments that leave the setpoints can no longer be applied.
         oldest_start = end - 2 * step if start >= state.decided_until else start
         self.settle_energy(oldest_start)
@@ -169,6 +169,17 @@ class Accounts:
             for parts in (decided, applied)
         )
         return _have_equal_values(decided_kwh, applied_kwh)
+
+    def _discard_excess_energy(self, start: int) -> None:
+        """Remove what a bank has above full, or below empty, both at present and at `start`.
+
+        A revision may still replace the commitments until `start`, and undo an excess that is new.
+        """
+        final_kwh = self._get_final_kwh()
+        times = (self._state.accounted_until, start)
+        energies_kwh = [final_kwh - self._compute_pending_charge(each) for each in times]
+        excesses_kwh = [each - self._clip_energy(each) for each in energies_kwh]
+        self._state.stored_kwh = final_kwh - statistics.median([0.0, *excesses_kwh])
 
     def _add_credit(self, commitments: list[Commitment], sign: int, end: float = math.inf) -> None:
         state = self._state
