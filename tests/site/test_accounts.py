@@ -322,12 +322,13 @@ async def test_bank_with_a_lowered_capacity_discharges_at_most_that(stopped_clus
 
 @run_in_loop
 async def test_decision_adds_no_energy_to_a_bank_that_was_just_reported_empty(stopped_cluster):
-    harness = Harness(stopped_cluster, BANK, [900] + [50] * 47)
-    assert await harness.decide_intervals(1) < -10
-    harness.now = START + 285
+    settings = msgspec.structs.replace(BANK, interval_minutes=60)
+    harness = Harness(stopped_cluster, settings, [900] + [50] * 47)
+    assert await harness.decide_intervals(1) < -400
+    harness.now = START + 3585
     harness.site.record_stored_energy(0)
     await harness.decide_intervals(1)
 
-    await harness.revise_setpoints(285)
+    await harness.revise_setpoints(3585)
 
     assert min(each.home_kw for each in harness.applied) >= -1e-3
