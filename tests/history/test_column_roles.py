@@ -44,7 +44,15 @@ def test_amount_per_energy_is_not_the_load(tmp_path, header):
 
 @pytest.mark.parametrize(
     "header",
-    ["charge_kwh", "Price Street [kWh]", "Jasper kWh", "Leistung / kW", "PER_kwh", "Rate (kW)"],
+    [
+        "charge_kwh",
+        "Price Street [kWh]",
+        "Jasper kWh",
+        "Leistung / kW",
+        "PER_kwh",
+        "Rate (kW)",
+        "Wallbox Pro [kW]",
+    ],
 )
 def test_load_with_a_similar_header_keeps_its_unit(tmp_path, header):
     assert list(read_loads(tmp_path, format_table(header, "5")).values()) == [5]
@@ -149,13 +157,15 @@ def test_production_gas_and_totals_are_not_sites(tmp_path, label):
         "Depot mean [kW],Depot max [kW]",
         "Depot mean [kW],Depot peak [kW]",
         "Depot consumption [kWh],Max demand [kW]",
-        "Avg Power,Peak Demand",
+        "Power (kW),Peak Demand (kW)",
+        "Avg Power (kW),Min Demand (kW)",
+        "depot_mean_kw,depot_min_kw",
         "Avg power 15 min [kW],Max power 15 min [kW]",
         "Mittelwert [kW],Maximalwert [kW]",
     ],
 )
 def test_mean_is_preferred_to_a_maximum_or_an_estimate(tmp_path, header):
-    assert list(read_loads(tmp_path, format_table(header, "5,9"), unit="kW").values()) == [5]
+    assert list(read_loads(tmp_path, format_table(header, "5,9")).values()) == [5]
 
 
 @pytest.mark.parametrize(
@@ -164,6 +174,10 @@ def test_mean_is_preferred_to_a_maximum_or_an_estimate(tmp_path, header):
         ("Peak usage [kWh],Off-peak usage (estimated) [kWh]", "1,2", {"consumption": 3}),
         ("Peak import [kW],Off-peak import [kW],Net [kW]", "1,2,9", {"consumption": 3}),
         ("Estimated usage,Rate", "1,9", {"Estimated usage": 1}),
+        ("Avg Power,Peak Demand", "1,9", {"Avg Power": 1}),
+        ("Day usage,Night usage,Avg rate", "1,2,9", {"consumption": 3}),
+        ("Max demand [kW],Avg PF", "1,9", {"Max demand": 1}),
+        ("Verbrauch,Produktion", "1,9", {"Verbrauch": 1}),
         ("Max demand,Rate", "1,9", {"Max demand": 1}),
         ("site,energy_kwh,event", "depot,1,--", {"depot": 1}),
         ("site,energy_kwh,export_kwh", "depot,1,not metered", {"depot": 1}),
@@ -173,6 +187,20 @@ def test_mean_is_preferred_to_a_maximum_or_an_estimate(tmp_path, header):
 )
 def test_load_is_kept_beside_similar_columns(tmp_path, header, cells, expected):
     assert read_loads(tmp_path, format_table(header, cells), unit="kWh") == expected
+
+
+def test_type_of_a_site_does_not_leave_it_out(tmp_path):
+    rows = [f"{time},{cells}" for cells in ("a,Office,5", "b,Production,7") for time in TIMES]
+    text = "\n".join(["start_utc,site,type,energy_kwh", *rows])
+
+    assert read_loads(tmp_path, text) == {"a": 5, "b": 7}
+
+
+@pytest.mark.parametrize("header", ["Depot [kWh],Comment", "Usage [kWh],Peak demand (kW)"])
+def test_late_number_in_a_column_that_is_no_load_is_ignored(tmp_path, header):
+    text = format_table(header, "5,--").removesuffix("--") + "7"
+
+    assert list(read_loads(tmp_path, text).values()) == [5]
 
 
 def test_column_named_produktion_is_ambiguous(tmp_path):

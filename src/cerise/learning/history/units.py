@@ -31,8 +31,8 @@ _VOLUME_UNIT = re.compile(r"[NSns]?m[3³]|M³|ft[3³]|(?i:[cm]cf)")
 _BRACKETED_UNIT = re.compile(r"(.*?)\s*[\[(]([^\[\]()]*)[\])][^\[\]()]*")
 # Labels and units of an amount for each unit of energy or power, such as `price_per_mwh`.
 _RATIO = re.compile(
-    r"(?i)(\w[_ ](per|pro|je)|(?<![^\W_])(prices?|\w*preis|prijs|prix|pris|costs?|kosten"
-    r"|lb?mp|rrp))[\W_]+[kmg]?wh?$|^(rate|tariff?)[\W_]+[kmg]?wh$"
+    r"(?i)(\w[_ ]per|(?<![^\W_])(prices?|\w*preis|prijs|prix|pris|costs?|kosten|lb?mp|rrp)"
+    r"([_ ](pro|je))?)[\W_]+[kmg]?wh?$|^(rate|tariff?)[\W_]+[kmg]?wh$"
 )
 
 

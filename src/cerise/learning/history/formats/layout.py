@@ -43,17 +43,17 @@ _ATTRIBUTE_CELL = re.compile(rf"[{CURRENCY_SIGNS}%]|^\d{{12,}}$")
 _UNIT_HEADER = re.compile(r"units?|uom|einheit")
 # These columns are often empty for many rows.
 _TEXT_HEADER = re.compile(
-    rf"{_UNIT_HEADER.pattern}|(\w+ )?(comments?|notes?|remarks?|description|status|flags?|quality"
+    r"unit|uom|einheit|(\w+ )?(comments?|notes?|remarks?|description|status|flags?|quality"
     r"|kommentar|bemerkung(en)?|anmerkung(en)?|hinweis)"
 )
 _COMMODITY_HEADER = re.compile(
-    r"(fuel|commodity|medium|utility|service)( type)?|((energy|meter|supply) )?type"
+    r"(fuel|commodity|medium|utility|resource)( type| name)?|energy (type|source)"
     r"|sparte|energieträger|energieart"
 )
 _ELECTRICITY = re.compile(r"(?i)electric|strom")
 # A spreadsheet's error value, or a placeholder such as `--`.
 _PLACEHOLDER_CELL = re.compile(r"#[A-Z][A-Z/0]+[!?]?|[-\u2013\u2014]+")
-_OFFSET_SUFFIX = re.compile(r":\d\d ?(Z|[-+]\d\d:?\d\d)$")
+_OFFSET_SUFFIX = re.compile(r":\d\d(\.\d+)? ?(Z|[-+]\d\d:?\d\d)$")
 _HOURS_PER_DAY = 24
 _COUNTER_HEADER = re.compile(r"|index|row|step|id|unnamed 0|index level 0")
 
@@ -188,6 +188,7 @@ def infer_layout(
         is_timezone_certain=is_plain_utc(time_headers, options.timezone),
     )
     is_electricity = any(_ELECTRICITY.search(column.label) for column in value_columns)
+    doubtful_columns = []
     for index in text_indices:
         if names[index] == "region" and site_indices:
             layout = replace(layout, region_index=index)
@@ -196,10 +197,17 @@ def infer_layout(
         elif index in name_indices:
             continue
         elif _may_have_readings(headers[index], columns[index], bool(name_indices)):
-            layout = replace(layout, doubtful_indices=(*layout.doubtful_indices, index))
+            doubtful_columns.append(ValueColumn(index, *split_header(headers[index])))
         elif _COMMODITY_HEADER.fullmatch(names[index]) and index != register_index:
-            layout = replace(layout, commodity_index=None if is_electricity else index)
-    return layout
+            is_commodity = not is_electricity and any(map(_ELECTRICITY.search, columns[index]))
+            layout = replace(layout, commodity_index=index) if is_commodity else layout
+    classified = _infer_kinds((*value_columns, *doubtful_columns), sample_rows, bool(site_indices))
+    doubtful_indices = tuple(
+        column.index
+        for column in classified[len(value_columns) :]
+        if column.inferred_kind is not SeriesKind.OTHER
+    )
+    return replace(layout, doubtful_indices=doubtful_indices)
 
 
 def _is_text_column(name: str, cells: Sequence[str]) -> bool:
@@ -214,7 +222,8 @@ def _may_have_readings(header: str, cells: Sequence[str], has_name_column: bool)
     label, unit = split_header(header)
     if parse_label(label).classes & {"attribute", "other_quantity"} or not cells:
         return False
-    has_placeholders = not has_name_column and all(map(_PLACEHOLDER_CELL.fullmatch, cells))
+    may_be_site = not has_name_column and not _TEXT_HEADER.fullmatch(" ".join(split_words(header)))
+    has_placeholders = may_be_site and all(map(_PLACEHOLDER_CELL.fullmatch, cells))
     return classify_unit(unit) is SeriesKind.LOAD or has_placeholders
 
 

@@ -32,13 +32,14 @@ _WORD_PATTERNS = {
     "tariff": r"day|night|(off|on)?peak|shoulder|controlled|[hn]t|tag|nacht|dag|dal|normaal"
     r"|(hoch|nieder)tarif|(dal|normaal|piek)tarief",
     "total": r"total|net|sum|summe|(ins)?gesamt",
-    "extreme": r"max|maximum|minimum|(maximal|minimal)(wert)?",
-    "mean": r"average|avg|mean|mittelwert",
-    "estimate": r"estimated",
     "neutral": r"energy|energie|power|leistung|electric(ity)?|active|real|grid|meter|register"
     r"|reading|read|value|wert|volume|quantity|menge|interval|period|rate|tariff?|tarief|natural|actual"
-    r"|min|from|to|in|of|off|on",
+    r"|average|avg|mean|max|maximum|min|minimum|estimated|from|to|in|of|off|on",
 }
+# After a number, `min` is a duration.
+_EXTREME = re.compile(r"\b(max|maximum|(?<!\d )min|minimum|maximalwert|minimalwert)\b")
+_MEAN = re.compile(r"\b(average|avg|mean|mittelwert)\b")
+_POWER = re.compile(r"\b(power|leistung)\b")
 _NON_PRICE_CLASSES = {"attribute", "consumption", "other_quantity"}
 _WORD = re.compile("|".join(f"(?P<{name}>{words})" for name, words in _WORD_PATTERNS.items()))
 # Phrases and codes in a label, with words of the same meaning.
@@ -118,25 +119,25 @@ def classify_prices(columns: Sequence[tuple[str, str]]) -> list[SeriesKind]:
     return [kind or (SeriesKind.PRICE if is_known else SeriesKind.UNKNOWN) for kind in kinds]
 
 
-def _find_extremes(labels: Sequence[Label], units: Sequence[str]) -> set[int]:
-    """Return the indexes of the maxima and minima of a load that another column has."""
-    indices = {index for index, label in enumerate(labels) if "extreme" in label.classes}
-    mean_names = {label.name for label in labels if "mean" in label.classes}
-    for index, label in enumerate(labels):
-        # Beside a mean power, `peak` names no tariff.
-        is_peak = "tariff" in label.classes and "mean" not in label.classes
-        if is_peak and label.name in mean_names and not is_energy_unit(units[index]):
-            indices.add(index)
-    load_names = {
-        label.name
-        for index, label in enumerate(labels)
-        if index not in indices
-        and label.classes.isdisjoint({"attribute", "other_quantity"})
-        and (units[index] or label.classes & {"consumption", "mean"})
-    }
-    return {
-        i for i in indices if labels[i].name in load_names or (load_names and not labels[i].name)
-    }
+def _find_extremes(columns: Sequence[tuple[str, str]]) -> set[int]:
+    """Return the indexes of the maxima and minima of a load that another column clearly has."""
+    tariff_count = sum("tariff" in parse_label(text).classes for text, _ in columns)
+    extreme_names, peak_names, load_names, has_consumption = {}, {}, set(), False
+    for index, (text, unit) in enumerate(columns):
+        label, words = parse_label(text), " ".join(split_words(text))
+        name = _MEAN.sub("", _EXTREME.sub("", label.name)).strip()
+        is_consumption = "consumption" in label.classes
+        if _EXTREME.search(words):
+            extreme_names[index] = name
+        elif "peak" in words.split() and tariff_count == 1 and not is_energy_unit(unit):
+            peak_names[index] = name
+        elif label.classes.isdisjoint({"attribute", "other_quantity"}) and (
+            is_consumption or _POWER.search(words) or (unit and _MEAN.search(words))
+        ):
+            load_names.add(name)
+            has_consumption |= is_consumption
+    indices = {i for i, name in (extreme_names | peak_names).items() if name in load_names}
+    return indices | {i for i, name in extreme_names.items() if has_consumption and not name}
 
 
 def classify_columns(
@@ -148,7 +149,7 @@ def classify_columns(
     """
     kinds = [SeriesKind.OTHER] * len(columns)
     labels = [parse_label(text) for text, _ in columns]
-    extreme_indices = _find_extremes(labels, [unit for _, unit in columns])
+    extreme_indices = _find_extremes(columns)
     generic, named = [], []
     for index, label in enumerate(labels):
         if "other_quantity" in label.classes or index in extreme_indices:
@@ -163,7 +164,7 @@ def classify_columns(
     def rank_column(index: int) -> tuple[bool, ...]:
         classes, unit = labels[index].classes, columns[index][1]
         is_whole = "tariff" not in classes
-        is_measured = "estimate" not in classes or not is_whole
+        is_measured = "estimated" not in split_words(columns[index][0]) or not is_whole
         is_consumption = "consumption" in classes
         return is_energy_unit(unit), is_consumption, is_whole, is_measured, "total" not in classes
 
@@ -184,7 +185,7 @@ def classify_columns(
     has_tariff = any("tariff" in labels[index].classes for index in best)
     for index in named:
         classes, unit = labels[index].classes, columns[index][1]
-        if labels[index].name == "produktion" and "consumption" not in classes:
+        if labels[index].name == "produktion" and "consumption" not in classes and not best:
             # The word means generation, or a factory's production hall.
             kinds[index] = SeriesKind.UNKNOWN
         elif tariff_counts[labels[index].name] > 1:

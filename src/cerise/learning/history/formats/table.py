@@ -1,6 +1,7 @@
 """Turns the batches of a CSV or Parquet table into series."""
 
 import itertools
+import re
 import unicodedata
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
@@ -34,6 +35,7 @@ from cerise.learning.history.units import classify_unit, is_volume_unit, parse_u
 # Cells that are converted and grouped at once. It bounds memory and the number of extents.
 BATCH_CELL_COUNT = 3_000_000
 _NO_TIMESTAMP, _REPEATED_HEADER = -1, -2
+_GAS = re.compile(r"(?i)(natural[ _]|erd)?gas")
 
 
 @dataclass(frozen=True)
@@ -399,11 +401,6 @@ def _build_keys(
     return [_build_key(layout, column, cells, options) for column in layout.value_columns]
 
 
-def _is_other_quantity(cell: str) -> bool:
-    label = parse_label(cell)
-    return label.is_generic and "other_quantity" in label.classes
-
-
 def _build_key(
     layout: Layout, column: ValueColumn, cells: dict[int, str], options: ReadOptions
 ) -> SeriesKey:
@@ -414,11 +411,13 @@ def _build_key(
         unit = parse_unit(unit_text) or unit_text
     unit = unit or options.unit or ""
     inferred_kind = column.inferred_kind
-    if any(map(_is_other_quantity, parts)):
+    if any(
+        each.is_generic and "other_quantity" in each.classes for each in map(parse_label, parts)
+    ):
         inferred_kind = SeriesKind.OTHER
     if layout.is_label_in_name:
         parts.append(column.label)
-    if layout.commodity_index is not None and _is_other_quantity(cells[layout.commodity_index]):
+    if layout.commodity_index is not None and _GAS.fullmatch(cells[layout.commodity_index]):
         parts.append(cells[layout.commodity_index])
         inferred_kind = SeriesKind.OTHER
     register = "" if layout.register_index is None else cells[layout.register_index]
