@@ -1,6 +1,6 @@
-"""Record random log entries and snapshots of release 0.3.0, with the effects of each.
+"""Record random log entries and snapshots of this release, with the effects of each.
 
-Run it in a checkout of that release: `PYTHONPATH=. python THIS_FILE OUTPUT_PATH`.
+Usage: python -m tests.compatibility.generate_transitions OUTPUT.msgpack.xz
 """
 
 import lzma
