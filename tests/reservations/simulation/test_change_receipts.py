@@ -7,6 +7,9 @@ from cerise.errors import UnavailableError
 from cerise.protocol.codes import Status
 from cerise.protocol.control import ChangeResult, SetClosed, SetLimit, SetQuota
 from cerise.protocol.lines import describe_result
+from cerise.reservations.leader.leader import RegionLeader
+from cerise.reservations.leader.peer_channel import PeerChannel
+from cerise.reservations.node import line_service
 from cerise.reservations.node.control_service import handle_call
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.test_line_changes import (
@@ -39,7 +42,27 @@ def test_change_is_pending_until_another_region_has_it(change_type, fields):
     assert "no other region has received it" in text
 
     grid.simulation.network.heal()
+    grid.simulation.run_for(0.1)
     assert call_leader(grid, change).status == "applied"
+
+
+def test_region_that_is_cut_off_replies_without_waiting():
+    grid = SimulatedGrid(0)
+    isolate_replicas(grid, CENTRAL)
+    grid.simulation.run_for(1)
+    start_seconds = grid.simulation.now
+
+    assert call_leader(grid, create_change(SetClosed, closed=True)) == ChangeResult("pending")
+    assert grid.simulation.now - start_seconds < 0.05
+
+
+def test_wait_for_reachable_regions_is_shorter_than_an_attempt_of_a_client(monkeypatch):
+    grid = SimulatedGrid(0)
+    monkeypatch.setattr(PeerChannel, "is_acknowledged", lambda *_: False)
+    start_seconds = grid.simulation.now
+
+    assert call_leader(grid, create_change(SetClosed, closed=True)) == ChangeResult("pending")
+    assert grid.simulation.now - start_seconds < 0.5
 
 
 def test_region_that_is_cut_off_curtails():
@@ -66,8 +89,10 @@ def test_change_does_not_wait_for_an_unreachable_region(version, isolated_region
     assert grid.simulation.now - start_seconds < 0.5
 
 
-def test_waiting_change_is_answered_when_leadership_ends():
+def test_waiting_change_is_answered_when_leadership_ends(monkeypatch):
     grid, results = SimulatedGrid(0), []
+    monkeypatch.setattr(line_service, "_MAX_RECEIPT_TICK_COUNT", 200)
+    monkeypatch.setattr(RegionLeader, "is_reachable", lambda *_: True)
     isolate_replicas(grid, CENTRAL)
     node = grid.groups[CENTRAL].get_leader()
     change = create_change(SetLimit, limit_kw=100)

@@ -41,8 +41,8 @@ from cerise.reservations.state.validation import check_change, check_range, chec
 
 _REPORTED_CHANGE_COUNT = 100
 _LISTED_VICTIM_COUNT = 10_000
-# Half of a gateway's CALL_TIMEOUT_SECONDS.
-_MAX_RECEIPT_TICK_COUNT = 200
+# Below a client's default `attempt_seconds`, after which it may close the link with all its calls.
+_MAX_RECEIPT_TICK_COUNT = 45
 # No caller's ID equals it, because it is not printable.
 _PREVIEW_CHANGE_ID = "\n"
 
@@ -157,7 +157,7 @@ def _reply_after_receipt(
 
     def check_receipts(tick_count: int, is_leading: bool) -> None:
         receivers = {peer for peer, (each, end) in markers.items() if each.is_acknowledged(end)}
-        is_complete = receivers and not any(map(leader.is_reachable, markers.keys() - receivers))
+        is_complete = not any(map(leader.is_reachable, markers.keys() - receivers))
         if not is_leading:
             reply(UnavailableError(LEADER_CHANGED))
         elif is_complete or tick_count == _MAX_RECEIPT_TICK_COUNT:
