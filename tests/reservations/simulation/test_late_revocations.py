@@ -1,8 +1,10 @@
 """An attestation on a transit line, whose region has yet to hear of a revocation."""
 
 import pytest
+from msgspec.structs import replace
 
 from cerise.protocol.control import AttestStopped, SetLimit
+from tests.reservations.simulation.clock_scenario import set_clocks
 from tests.reservations.simulation.test_line_changes import (
     call_leader,
     create_booked_grid,
@@ -33,7 +35,7 @@ def check_final_hold(grid, change, expected_kw):
 
 @pytest.mark.parametrize("version", [4, 5])
 @pytest.mark.parametrize("changes_leader", [False, True])
-def test_attestation_covers_an_earlier_revocation_of_a_cut_off_source(changes_leader, version):
+def test_attestation_is_pending_while_a_source_is_cut_off(changes_leader, version):
     grid, shift = create_booked_grid(active_version=version)
     isolate_region(grid, NORTH)
     revoke_in_source(grid)
@@ -45,7 +47,37 @@ def test_attestation_covers_an_earlier_revocation_of_a_cut_off_source(changes_le
         grid.groups[CENTRAL].get_leader().restart()
     grid.simulation.run_for(70)
     assert call_leader(grid, change).status == "pending"
+    grid.simulation.network.heal()
+    grid.simulation.run_for(2)
+    check_final_hold(grid, replace(change, change_id="second"), 0)
+
+
+@pytest.mark.xfail(
+    reason="a repetition orders a revocation by its arrival", raises=AssertionError, strict=True
+)
+def test_attestation_covers_an_earlier_revocation_of_a_cut_off_source():
+    grid, shift = create_booked_grid()
+    isolate_region(grid, NORTH)
+    revoke_in_source(grid)
+    grid.simulation.run_for(1)
+    change = create_attestation(shift.site_key)
+    call_leader(grid, change)
+
     check_final_hold(grid, change, 0)
+
+
+def test_attestation_covers_no_later_revocation_of_a_source_whose_clock_is_behind():
+    grid, shift = create_booked_grid()
+    set_clocks(grid.groups[NORTH].nodes, -5000)
+    # Log time follows the clocks by 10 ms per second.
+    grid.simulation.run_for(50)
+    change = create_attestation(shift.site_key)
+    assert call_leader(grid, change).status == "applied"
+    grid.simulation.run_for(0.1)
+
+    revoke_in_source(grid)
+
+    check_final_hold(grid, change, 300_000)
 
 
 def test_attestation_covers_no_later_revocation_of_a_cut_off_source():

@@ -16,7 +16,7 @@ from cerise.protocol import control
 from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Flag, Kind, Status
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.scanning import ANY, Selection
-from cerise.reservations.kernels.source_times import mark_curtailed_shifts, move_times_to_timestamps
+from cerise.reservations.kernels.source_times import mark_curtailed_shifts
 from cerise.reservations.leader.bulk_work import create_directives
 from cerise.reservations.leader.curtailment import create_current_open_view
 from cerise.reservations.leader.leader import RegionLeader
@@ -225,9 +225,6 @@ def _create_search(
         for page in view.iterate_pages():
             is_covered = page["flags"] & tested_flags.value == Flag.UNACKNOWLEDGED.value
             is_earlier = page["ended_timestamp"] <= last_timestamp
-            # A revocation can precede the first call in its source, and arrive after it.
-            move_times_to_timestamps(source_rows := page.compress(is_covered))
-            is_earlier[is_covered] |= source_rows["ended_timestamp"] <= last_timestamp
             is_earlier |= mark_curtailed_shifts(page, last_timestamp)
             rows = page.compress(is_covered & is_earlier)
             flags = page["flags"] & (tested_flags | Flag.CURTAILING).value
