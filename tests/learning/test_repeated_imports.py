@@ -6,8 +6,9 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from cerise.learning.history import directions
+from cerise.learning.history import directions, meter_names
 from tests.learning.test_distinct_meters import FLEET, HOURS, METER, count_budgets, create_site
+from tests.learning.test_open_privacy_bugs import expect_failure
 from tests.learning.test_renumbered_sites import Operator
 
 
@@ -82,3 +83,61 @@ def test_round_compares_an_unconfirmed_site_with_one_other(tmp_path):
         [replace(METER, name=name)], replace_values=True, is_forwarded=True
     )
     assert operator.run_round() == 42
+
+
+@pytest.mark.parametrize("has_trained", [False, True])
+def test_copy_in_daily_files_gets_no_second_budget(tmp_path, has_trained):
+    operator = Operator(tmp_path)
+    copy = replace(METER, name="copy", values=np.roll(METER.values, 10).round(-2))
+    operator.store.append_series([FLEET[0]])
+
+    for day in range(35):
+        file = [select_hours(each, 24 * day, 24 * day + 24) for each in (METER, copy)]
+        operator.store.append_series(file, allow_duplicates=True)
+        if has_trained and day == 10:
+            assert operator.run_round() == operator.run_round() == 1
+
+    assert operator.run_round() == 2
+
+
+def test_reading_of_a_long_meter_compares_no_loads(tmp_path):
+    store = Operator(tmp_path).store
+    idle = [create_site(number, np.zeros(len(HOURS))) for number in (1, 2)]
+    store.append_series([select_hours(replace(METER, name="site-0"), 0, 840), *idle])
+    assert len(store.list_unconfirmed_names()) == 1
+
+    with mock.patch.object(directions, "_compute_masks", wraps=directions._compute_masks) as spy:
+        store.append_series([select_hours(replace(METER, name="site-0"), 840, 841)])
+
+    assert spy.call_count == 0
+
+
+def test_round_compares_sites_that_could_be_the_same_meter_together(tmp_path):
+    operator = Operator(tmp_path)
+    assert count_budgets(operator, select_hours(create_site(100, METER.values), 0, 840)) == 1
+    sites = [select_hours(create_site(i, FLEET[i].values), 840, 1680) for i in range(10)]
+    assert count_budgets(operator, *sites) == 1
+
+    function = meter_names.list_disjoint_names
+    with mock.patch.object(meter_names, "list_disjoint_names", wraps=function) as spy:
+        assert operator.run_round() == 1
+
+    assert spy.call_count == 2
+
+
+@pytest.mark.parametrize(
+    "case", ["rename", pytest.param("upgrade", marks=expect_failure("0.3.0 did not record it"))]
+)
+def test_confirmation_lasts_as_the_meter_grows(tmp_path, case):
+    store, meter = Operator(tmp_path).store, FLEET[0]
+    store.append_series([select_hours(METER, 0, 720)])
+    store.append_series([select_hours(meter, 840, 912)])
+    with store.open_meter_names("IMMEDIATE") as names:
+        (names.mark_confirmed if case == "upgrade" else names.record_confirmation)([meter.name])
+    if case == "rename":
+        store.rename_meter(meter.name, "renamed", lambda name: None)
+        meter = replace(meter, name="renamed")
+
+    store.append_series([select_hours(meter, 912, 1680)])
+
+    assert not store.list_unconfirmed_names()

@@ -10,7 +10,7 @@ import sqlite3
 import time
 from collections.abc import Callable, Collection, Iterable
 
-from cerise.learning.history.overlap import list_disjoint_names, list_short_names
+from cerise.learning.history.overlap import REVIEW_SPAN_HOURS, list_disjoint_names, list_short_names
 
 FORWARDED_NAME_PREFIX = "site-"
 # Earlier releases lacked these tables, so each is created if missing.
@@ -63,8 +63,9 @@ class MeterNames:
     def list_confirmed(self) -> set[str]:
         return self._list_stored("confirmed")
 
-    def list_short(self) -> set[str]:
-        return list_short_names(self._connection)
+    def list_short(self) -> list[set[str]]:
+        """Return, for each of REVIEW_SPAN_HOURS, the loads that do not exceed it."""
+        return [list_short_names(self._connection, hours) for hours in REVIEW_SPAN_HOURS]
 
     def get_trained_by(self) -> str | None:
         """Return the ID of the operator that has trained on the store, if one has."""
@@ -100,10 +101,15 @@ class MeterNames:
         new_names = new_names - self._list_stored("unconfirmed")
         confirmed = new_names & self.list_confirmed()
         new_names, known_names = new_names - confirmed, known_names | confirmed
-        names: set[str] = set()
+        names_by_conflict: dict[str, list[str]] = {}
         for name in new_names:
             if (conflict := conflict_by_name.get(name, "")) in known_names:
-                names.update(list_disjoint_names(self._connection, [name], [conflict]))
+                names_by_conflict.setdefault(conflict, []).append(name)
+        names: set[str] = set()
+        for conflict, group in names_by_conflict.items():
+            current_conflicts: dict[str, str] = {}
+            list_disjoint_names(self._connection, group, [conflict], current_conflicts)
+            names.update(name for name in group if current_conflicts.get(name) == conflict)
         names.update(
             list_disjoint_names(self._connection, new_names - names, known_names, conflict_by_name)
         )
@@ -149,18 +155,26 @@ class MeterNames:
                 self.set_ledger_name(name, f"{name}\n{time.time_ns()}")
                 self.mark_unconfirmed([name])
 
-    def review_import(self, previous_names: Collection[str], short_names: set[str]) -> None:
+    def review_import(
+        self, previous_names: Collection[str], short_name_sets: list[set[str]]
+    ) -> None:
         """Compare the loads of an import with the stored ones, after `record_additions`.
 
-        The arguments are the loads before the import, and those of them that `list_short` returned.
-        A load is compared when it is new, and again when it becomes long enough to train. Before
-        the first training, each import also reviews the names that a comparison has excluded.
+        The arguments are the loads before the import, and what `list_short` returned then.
+        A load is compared when it is new, and again when it exceeds one of REVIEW_SPAN_HOURS.
+        Before the first training, the latter also reviews the names that a comparison has excluded.
         """
         has_trained = self.get_trained_by() is not None
         accepted = self.get_ledger_names().keys() - self.list_unconfirmed()
-        short_names = (short_names & accepted) - self.list_confirmed()
-        new_names = accepted.difference(previous_names) | (short_names - self.list_short())
-        if not has_trained:
+        revocable_names = accepted - self.list_confirmed()
+        short_names = short_name_sets[0] & revocable_names
+        grown_names = {
+            name
+            for before, after in zip(short_name_sets, self.list_short(), strict=True)
+            for name in before - after
+        }
+        new_names = accepted.difference(previous_names) | (grown_names & revocable_names)
+        if grown_names and not has_trained:
             new_names |= self._list_stored("indistinct")
         names = list_disjoint_names(self._connection, new_names, accepted - new_names)
         if len(names) > 1 and not has_trained and short_names - new_names:
@@ -199,10 +213,13 @@ class MeterNames:
         kept_name = min(
             (name for name in (old_name, new_name) if name not in taken_names), key=rank_name
         )
+        is_confirmed = kept_name in self.list_confirmed()
         self._forget_names([old_name, new_name])
         self.set_ledger_name(new_name, ledger_names.get(kept_name, kept_name))
         if kept_name in unconfirmed:
             self.mark_unconfirmed([new_name])
+        elif is_confirmed:
+            self.record_confirmation([new_name])
 
     def set_ledger_name(self, name: str, ledger_name: str) -> None:
         """`ledger_name` must not be that of another stored load."""

@@ -15,6 +15,11 @@ _CHUNK_DAY_COUNT = 28
 _MIN_DAY_COVERAGE = 0.75
 # The comparisons of about two weeks. A load with more is no easier to tell from others.
 _SUFFICIENT_COMPARISON_COUNT = 640
+# A longer load can train. Training rounds both ends of a load outward to whole hours.
+_MAX_SHORT_HOURS = EXAMPLE_HOURS - 2
+# An imported load is compared again when its span exceeds each of these. With the second, one chunk
+# has the two weeks that `has_altered_copy` needs, and the load is still too short to get a budget.
+REVIEW_SPAN_HOURS = (_MAX_SHORT_HOURS, 24 * _CHUNK_DAY_COUNT)
 
 
 def _list_orders(end_by_index: dict[int, int], directions: DirectionIndex) -> list[list[int]]:
@@ -41,11 +46,10 @@ def _list_orders(end_by_index: dict[int, int], directions: DirectionIndex) -> li
     return [order] if order == other_order else [order, other_order]
 
 
-def list_short_names(connection: sqlite3.Connection) -> set[str]:
-    """Return the loads that are too short to train."""
+def list_short_names(connection: sqlite3.Connection, max_hours: int) -> set[str]:
+    """Return the loads that span at most `max_hours`."""
     query = """SELECT name FROM series WHERE kind = 'load' AND "end" - first_start <= ?"""
-    # Training rounds both ends of a load outward to whole hours.
-    return {name for (name,) in connection.execute(query, (3600 * (EXAMPLE_HOURS - 2),))}
+    return {name for (name,) in connection.execute(query, (3600 * max_hours,))}
 
 
 def list_disjoint_names(
@@ -96,7 +100,7 @@ def list_disjoint_names(
                 return
 
     directions = DirectionIndex(starts_by_index, lambda i, start: read_values(names[i], start))
-    short_names = list_short_names(connection)
+    short_names = list_short_names(connection, _MAX_SHORT_HOURS)
     is_sparse = np.zeros(len(names), np.bool_)
     sparse_days_by_name: dict[str, set[tuple[int, int]]] = {}
 

@@ -179,7 +179,7 @@ class HistoryStore:
         self._create_file()
         with self._open_transaction("IMMEDIATE") as connection:
             names = MeterNames(connection)
-            previous_names, short_names = names.get_ledger_names(), names.list_short()
+            previous_names, short_name_sets = names.get_ledger_names(), names.list_short()
             trimmed = (series.trim_missing() for series in series_list)
             detector = duplicates.DuplicateDetector(connection, is_forwarded)
             results = [
@@ -191,7 +191,7 @@ class HistoryStore:
                 detector.check_duplicates()
             names.record_additions(previous_names, is_forwarded)
             if not is_forwarded:
-                names.review_import(previous_names, short_names)
+                names.review_import(previous_names, short_name_sets)
             return results
 
     def erase_values(self, masks: Iterable[Series]) -> None:
