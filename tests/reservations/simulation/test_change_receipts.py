@@ -65,6 +65,17 @@ def test_wait_for_reachable_regions_is_shorter_than_an_attempt_of_a_client(monke
     assert grid.simulation.now - start_seconds < 0.5
 
 
+@pytest.mark.xfail(reason="`pending` has a second meaning", raises=AssertionError, strict=True)
+def test_closure_does_not_read_as_a_curtailment_in_release_0_3_0():
+    """That command line explains every `pending` with "the newest shifts are revoked"."""
+    grid, _ = create_booked_grid()
+    isolate_replicas(grid, CENTRAL)
+
+    result = call_leader(grid, create_change(SetClosed, closed=True))
+
+    assert result != ChangeResult("pending")
+
+
 def test_region_that_is_cut_off_curtails():
     grid = SimulatedGrid(0)
     shift = grid.request_shift(CENTRAL, SOUTH, 300_000)
