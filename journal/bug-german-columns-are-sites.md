@@ -5,5 +5,5 @@
 - **Cause.** The vocabulary lacked the words and their compounds.
 - **Fix.** It has them. `Produktion` alone is refused as ambiguous.
 - **Failed attempt.** Taking that word for generation left out `Verbrauch Produktion`.
-- **Cost.** A hall named only `Produktion` needs `--series`.
+- **Cost.** A hall named only `Produktion` needs `--series`. As in English, so do a total beside submeters that cover only part of it, and `Verbrauch ohne Photovoltaik`.
 - **Test.** `tests/history/test_column_roles.py::test_production_gas_and_totals_are_not_sites`

@@ -28,6 +28,21 @@ def read_loads(directory, text, **options):
 PRICE_HEADERS = ["price_per_mwh", "spot_price_mwh", "Preis pro kWh", "Price (kWh)", "price / kWh"]
 
 
+@pytest.mark.parametrize(
+    ("header", "expected"),
+    [
+        ("LMP ($/MWh)", ("LMP", "$/MWh")),
+        ("Price ($/kWh)", ("Price", "$/kWh")),
+        ("Preis [€/MWh]", ("Preis", "EUR/MWh")),
+        ("price_eur_per_mwh", ("price", "EUR/MWh")),
+    ],
+)
+def test_price_keeps_its_stated_unit(tmp_path, header, expected):
+    (series,) = read_text(tmp_path, format_table(header, "90"))
+
+    assert (series.name, series.unit) == expected
+
+
 @pytest.mark.parametrize("header", PRICE_HEADERS)
 def test_price_per_energy_takes_the_unit_option(tmp_path, header):
     kinds = read_kinds(tmp_path, format_table(header, "90"), unit="EUR/MWh")
@@ -80,7 +95,6 @@ def test_gas_after_the_first_rows_is_not_a_load(tmp_path, fuel, direction_cells)
     [
         "comment",
         "Bemerkung",
-        "quality flag",
         pytest.param(
             "technician",
             marks=pytest.mark.xfail(
@@ -177,6 +191,8 @@ def test_mean_is_preferred_to_a_maximum_or_an_estimate(tmp_path, header):
         ("Avg Power,Peak Demand", "1,9", {"Avg Power": 1}),
         ("Day usage,Night usage,Avg rate", "1,2,9", {"consumption": 3}),
         ("Max demand [kW],Avg PF", "1,9", {"Max demand": 1}),
+        ("Max demand [kW],Time of use", "1,9", {"Max demand": 1}),
+        ("site,energy_kwh,flag", "depot,1,", {"depot energy": 1}),
         ("Verbrauch,Produktion", "1,9", {"Verbrauch": 1}),
         ("Max demand,Rate", "1,9", {"Max demand": 1}),
         ("site,energy_kwh,event", "depot,1,--", {"depot": 1}),

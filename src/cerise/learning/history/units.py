@@ -52,7 +52,8 @@ def split_header(header: str) -> tuple[str, str]:
     The unit is empty if there is none. Unknown text in square brackets is kept as the unit.
     """
     label, unit = _split_unit(header)
-    return (header, "") if _RATIO.search(f"{label} {unit}") else (label, unit)
+    is_denominator = classify_unit(unit) is SeriesKind.LOAD and _RATIO.search(f"{label} {unit}")
+    return (header, "") if is_denominator else (label, unit)
 
 
 def _split_unit(header: str) -> tuple[str, str]:

@@ -41,9 +41,9 @@ _REGISTER_HEADER = re.compile(r".*(register|channel|suffix|obis|zählwerk).*")
 # Money, a percentage, or an identifier.
 _ATTRIBUTE_CELL = re.compile(rf"[{CURRENCY_SIGNS}%]|^\d{{12,}}$")
 _UNIT_HEADER = re.compile(r"units?|uom|einheit")
-# These columns are often empty for many rows.
+# These columns are often empty for many rows, and never numeric, unlike a status or a flag.
 _TEXT_HEADER = re.compile(
-    r"unit|uom|einheit|(\w+ )?(comments?|notes?|remarks?|description|status|flags?|quality"
+    r"unit|uom|einheit|(\w+ )?(comments?|notes?|remarks?|description"
     r"|kommentar|bemerkung(en)?|anmerkung(en)?|hinweis)"
 )
 _COMMODITY_HEADER = re.compile(
@@ -53,7 +53,7 @@ _COMMODITY_HEADER = re.compile(
 _ELECTRICITY = re.compile(r"(?i)electric|strom")
 # A spreadsheet's error value, or a placeholder such as `--`.
 _PLACEHOLDER_CELL = re.compile(r"#[A-Z][A-Z/0]+[!?]?|[-\u2013\u2014]+")
-_OFFSET_SUFFIX = re.compile(r":\d\d(\.\d+)? ?(Z|[-+]\d\d:?\d\d)$")
+_OFFSET_SUFFIX = re.compile(r":\d\d(\.\d+)? ?(Z|[-+]\d\d(:?\d\d)?)$")
 _HOURS_PER_DAY = 24
 _COUNTER_HEADER = re.compile(r"|index|row|step|id|unnamed 0|index level 0")
 

@@ -32,7 +32,7 @@ _SUMMER_WORD = re.compile(r"[bdi]st|[cew]est|mesz|(a[ce]|[ecmp])dt|s[ou]mmer\w*|
 _SECOND_OFFSET = re.compile(r"\d ?(/|,|or|oder) ?[-+]?\d(?![\da-z]| ?min| h)|(utc|gmt) ?/ ?[-+]\d")
 # Hours ahead of UTC. Abbreviations that several regions use, such as EST and CST, are omitted.
 _STANDARD_OFFSETS = {"cet": 1, "mez": 1, "eet": 2, "aest": 10, "awst": 8}
-_SUMMER_OFFSETS = {"cest": 2, "mesz": 2, "eest": 3, "aedt": 11, "edt": -4, "mdt": -6, "pdt": -7}
+_SUMMER_OFFSETS = {"cest": 2, "mesz": 2, "eest": 3, "aedt": 11, "edt": -4, "pdt": -7}
 
 
 class Marker(enum.Enum):
