@@ -124,6 +124,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 
 ## Bugs
 
+- [`CET` in a header did not have to agree with `--timezone`](bug-abbreviated-zone-is-ignored.md)
 - [An aborted download kept its slot](bug-aborted-download-keeps-slot.md)
 - [`line acknowledge` reported a transit line that it had not freed](bug-acknowledge-applied-across-partition.md)
 - [An acknowledgement was applied without effect](bug-acknowledge-applied-without-effect.md)
@@ -131,6 +132,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [`line acknowledge` failed on a region's second line](bug-acknowledge-second-line.md)
 - [Acknowledged revocations were listed again](bug-acknowledged-revocation-returns.md)
 - [An acknowledgement after a recovery revokes an accepted shift](bug-acknowledgement-revokes-shift-after-recovery.md)
+- [The round that was open during the activation could abort](bug-activation-aborts-open-round.md)
 - [Added operators that did not run stopped training](bug-added-operators-stop-training.md)
 - [A clock correction that is adopted late credits time that never ran (given up)](bug-adopted-correction-credits-future-time.md)
 - [A daemon cancels a begun shift instead of adopting it](bug-adoption-cancels-started-shift.md)
@@ -147,6 +149,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A backup omitted the model checkpoints](bug-backup-omits-checkpoints.md)
 - [An operator's backup omitted the latest model](bug-backup-omits-latest-model.md)
 - [A batch was decided out of order](bug-batch-decided-out-of-order.md)
+- [One site's batches make a failover late for the others](bug-batches-delay-failover.md)
 - [A late revision discharged an empty battery bank](bug-battery-revision-exceeds-capacity.md)
 - [A bfloat16 trainer was reported as not clipping](bug-bfloat16-trainer-fails.md)
 - [A self-clipping trainer was called once for each block](bug-block-trainer-times-out.md)
@@ -157,7 +160,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A rebuilt region exported `cancelled` shifts as `cancelling`](bug-cancelled-shift-returns-to-cancelling.md)
 - [Overload outlasts a burst if all clients ignore their pauses](bug-careless-clients-prolong-overload.md)
 - [A key replacement never spread from the new node](bug-carried-replacement-never-spreads.md)
-- [A changed job stays admitted when every apply_command becomes slow (open)](bug-changed-job-ignores-call-duration.md)
+- [An admitted job finished late when every apply_command became slow](bug-changed-job-ignores-call-duration.md)
 - [A gradient on a checkpoint could enter an ordinary sum](bug-checkpoint-gradient-in-ordinary-sum.md)
 - [The child of a closed parent never acknowledged](bug-child-of-closed-parent-never-acknowledges.md)
 - [A client acknowledged a shift that the daemon had adopted](bug-client-acknowledges-adopted-shift.md)
@@ -168,6 +171,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A planned stop logged "I/O operation on closed epoll object"](bug-closed-epoll-during-stop.md)
 - [`loop.close()` lost the subscriptions](bug-closed-event-loop-loses-subscriptions.md)
 - [A closed meter left recent ones unconfirmed](bug-closed-meter-excludes-recent-meters.md)
+- [A cold cache makes requests about old shifts late](bug-cold-cache-delays-old-shifts.md)
 - [The leader guessed which requests form a batch](bug-cold-replacement-batch-boundary.md)
 - [A lower collection timeout aborted every round](bug-collection-timeout-not-adopted.md)
 - [Log time follows a drift of all wall clocks](bug-common-drift-is-followed.md)
@@ -192,6 +196,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A curtailment revoked a shift that fitted](bug-curtailment-revokes-fitting-shift.md)
 - [A curtailment revoked the older shift](bug-curtailment-revokes-older-shift.md)
 - [A participant that is cut off beyond retention missed an ending](bug-cut-off-participant-misses-ending.md)
+- [A later daily file confirmed a copy, which got a second budget](bug-daily-import-confirms-copy.md)
 - [One wrong reading hid a daily register](bug-daily-register-with-dropout.md)
 - [A daily register with a gap was stored as interval energy](bug-daily-register-with-gap.md)
 - [The dashboard showed figures where it had none](bug-dashboard-figures-for-unknown-values.md)
@@ -204,6 +209,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [The dashboard opened for a revoked token while the cluster was stopped](bug-dashboard-opens-for-revoked-token.md)
 - [The dashboard took its p99 from one gateway of each region](bug-dashboard-reads-one-gateway.md)
 - [The dashboard's line report waited for a scan](bug-dashboard-report-still-scans.md)
+- [A job lost its admission or its progress once the next interval was decided](bug-decision-ends-running-job.md)
 - [The listings before a decision exhausted the operator's call limit](bug-decision-listings-exhaust-call-limit.md)
 - [A decision omitted a shift that another program had just booked](bug-decision-omits-recent-shift.md)
 - [A default token outlived its predecessor's revocation](bug-default-token-outlives-revocation.md)
@@ -214,6 +220,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [An earlier apply_command confirmed a changed job's admission](bug-earlier-call-confirms-changed-job.md)
 - [An early decision started a cancelled shift](bug-early-decision-starts-cancelled-shift.md)
 - [A cancellation with the body `{}` got 413](bug-empty-object-too-large.md)
+- [A text column that starts empty renames the sites (partly fixed)](bug-empty-text-column-renames-sites.md)
 - [Running operators ignored `[training] enabled = true`](bug-enabled-training-not-adopted.md)
 - [An ENTSO-E time such as 14.30 was read as 14:00](bug-entsoe-fractional-time.md)
 - [An unchanged total power hid a slow apply_command](bug-equal-power-hides-slow-call.md)
@@ -231,6 +238,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [One exception in a coroutine filter dropped a revocation](bug-failing-coroutine-filter-drops-revocation.md)
 - [Failing trainers formed the gradient quorum](bug-failing-trainers-expose-operator.md)
 - [Trainers that started to fail left one gradient in a sum](bug-failing-trainers-leave-lone-gradient.md)
+- [A silent leader makes slow decisions late](bug-failover-adds-to-slow-decisions.md)
 - [A site stays on its local policy after a fast clock is corrected](bug-fast-clock-costs-two-models.md)
 - [Correct measurements overcharged a battery under a fast operator clock](bug-fast-operator-clock-overcharges-battery.md)
 - [Adopting a fast operator clock left a gap in the setpoints](bug-fast-operator-clock-skips-setpoints.md)
@@ -240,6 +248,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [The feed kept an acceptance after deleting its cancellation](bug-feed-keeps-acceptance-without-ending.md)
 - [A fence ends before its member has replayed the log](bug-fence-ends-before-log-replay.md)
 - [A finished shift was revoked](bug-finished-shift-revoked.md)
+- [A lost packet makes a decision late, or refuses a shift that fits](bug-first-packet-loss-refuses-shift.md)
 - [The first slow apply_command made an admitted job late](bug-first-slow-command-makes-job-late.md)
 - [A recovered round log was behind the operators](bug-forced-recovery-needs-operator-restart.md)
 - [A forced recovery refused or moved an accepted shift](bug-forced-recovery-refuses-accepted-shift.md)
@@ -254,6 +263,8 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A replica's memory grew while its disk was full](bug-full-disk-grows-memory.md)
 - [A full disk kept a revoked token valid](bug-full-disk-keeps-revoked-token.md)
 - [A node at the limit dropped a reported revocation](bug-full-node-drops-revocation.md)
+- [German production, gas and total columns were stored as sites](bug-german-columns-are-sites.md)
+- [One Green Button meter gave two loads](bug-green-button-meter-stored-twice.md)
 - [Do not read GMT/BST headers as UTC](bug-header-overrides-timezone-option.md)
 - [`held_mwh` includes power that a replacement also counts (given up)](bug-held-energy-includes-replacement.md)
 - [Hints omitted a site's share](bug-hints-omit-site-share.md)
@@ -261,10 +272,13 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A follower with a hung disk made the leader keep 16 GiB of log](bug-hung-follower-holds-log.md)
 - [A hung trainer leaked one model in every round](bug-hung-trainer-leaks-models.md)
 - [An idle or slightly different day gave a new site number a second budget](bug-idle-day-grants-second-budget.md)
+- [One unconfirmed idle site could time out the trainer in every round](bug-idle-site-times-out-trainer.md)
 - [An idle worker ran the callback and could not exit](bug-idle-worker-callback-blocks-exit.md)
 - [An ignored clock correction dropped the running setpoint](bug-ignored-clock-correction-drops-setpoints.md)
+- [An imported name was compared only in its first import](bug-imported-name-compared-once.md)
 - [An inactive tariff register dropped readings](bug-inactive-tariff-register-drops-readings.md)
 - [`--include-refused` hid retained events](bug-include-refused-hides-events.md)
+- [Independent chargers are taken for copies of one another (open)](bug-independent-chargers-unconfirmed.md)
 - [Two unequal daily ramps are refused as a register (given up)](bug-inexact-ramp-is-refused.md)
 - [An interrupted `member apply` could not be repeated](bug-interrupted-apply-cannot-repeat.md)
 - [An interrupted attestation became `applied` without its rest](bug-interrupted-attestation-reads-applied.md)
@@ -276,6 +290,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [An operator's lead of over 300 s released a running interval](bug-large-operator-lead-unbooks-load.md)
 - [Jobs of a large plan lost the partial intervals of their windows](bug-large-plans-are-approximate.md)
 - [A model that was signed during the activation could become invalid](bug-late-activation-voids-model.md)
+- [A gas meter after the first rows was stored as a load](bug-late-gas-rows-are-load.md)
 - [A late departure invalidated published models](bug-late-manifest-voids-models.md)
 - [Late samples overwrote their neighbors, or were not stored](bug-late-samples-overwrite-or-vanish.md)
 - [A change of leader restarted a snapshot download](bug-leader-change-restarts-download.md)
@@ -288,7 +303,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [During a backlog, line reports made other sites' listings fail](bug-line-reports-starve-site-listings.md)
 - [`line show` named the sites of the previous call](bug-line-show-names-stale-sites.md)
 - [A large listing pinned the gateway's memory](bug-listing-pins-gateway-memory.md)
-- [The listings of all sites were never measured](bug-listings-of-all-sites-unmeasured.md)
+- [Sites that listed their shifts at once could not request any](bug-listings-of-all-sites-unmeasured.md)
 - [A new leader's long backlog refuses shifts that fit](bug-long-backlog-refuses-shifts.md)
 - [After a step of over 21 hours, `line show` marked nothing as pending](bug-long-step-hides-pending-limit.md)
 - [A restart beside an absent member stopped the group](bug-long-timers-skip-fence.md)
@@ -296,18 +311,23 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A site with scattered gaps kept later sites out of training](bug-lossy-site-blocks-later-sites.md)
 - [A lost cancellation was reported as done](bug-lost-cancellation-reported-done.md)
 - [A lost increase of a limit revoked valid shifts](bug-lost-increase-curtails-shifts.md)
+- [A lower power cap left an impossible job admitted](bug-lowered-cap-keeps-admission.md)
+- [A bank with a lowered capacity was discharged when empty](bug-lowered-capacity-discharges-empty-bank.md)
 - [Revocations stopped with the main thread](bug-main-thread-exit-stops-revocations.md)
 - [`14.30` was read as 14:00](bug-malformed-time-misread.md)
 - [The poll for revoked keys asked only one other gateway](bug-manifest-poll-one-gateway.md)
 - [Many line changes stalled a region in every interval](bug-many-changes-stall-region.md)
+- [The maximum was stored instead of the mean](bug-maximum-stored-instead-of-mean.md)
+- [A mid-peak register became a second site](bug-mid-peak-register-is-site.md)
 - [Store a gap where a channel's value is missing](bug-missing-channel-counts-as-zero.md)
 - [A negated copy got a second budget](bug-negated-copy-gets-second-budget.md)
 - [Refuse NEM12 files that lack a configured channel](bug-nem12-channel-correction-replaces-sum.md)
 - [A network outage got a correct operator suspended](bug-network-outage-blames-operator.md)
 - [A new site with a failing apply_command kept its whole booking](bug-new-failing-site-keeps-bookings.md)
 - [A new site's first reading got a 500](bug-new-history-is-locked.md)
+- [One new meter left the meters of a slower provider unconfirmed](bug-new-meter-excludes-lagging-meters.md)
 - [A new event loop lost the subscriptions](bug-next-event-loop-loses-subscriptions.md)
-- [One block with NaN can time out a custom trainer (open)](bug-nonfinite-block-times-out-trainer.md)
+- [One block with NaN could time out a custom trainer](bug-nonfinite-block-times-out-trainer.md)
 - [Trainers that returned only NaN stayed active](bug-nonfinite-trainers-leave-lone-gradient.md)
 - [A NEM12 channel's null first day counted as 0](bug-null-channel-day-counts-as-zero.md)
 - [A NEM12 import stored nothing and succeeded](bug-null-channel-import-stores-nothing.md)
@@ -340,11 +360,13 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Pipelined shift requests missed the deadline](bug-pipelined-requests-miss-deadline.md)
 - [A follower's planned restart just after its leader went silent stopped the group](bug-planned-stop-after-leader-loss.md)
 - [A planned stop ended the fence of a replica that was still downloading](bug-planned-stop-ends-fence-too-early.md)
+- [Under CPU load, a planned stop beside a paused replica skipped its fence](bug-planned-stop-misses-fence-under-load.md)
 - [An operator that biases its updates is not identified (given up)](bug-poisoning-operator-is-not-identified.md)
 - [One posted job ended the daemon at every start](bug-posted-job-prevents-daemon-start.md)
 - [Posted or imported readings did not revise the plan](bug-posted-readings-do-not-revise-plan.md)
 - [Posted readings changed intervals that they did not cover](bug-posted-readings-rewrite-history.md)
 - [A preview listed nothing, or described another change](bug-preview-without-curtail-lists-nothing.md)
+- [A price column was stored as a load](bug-price-column-is-load.md)
 - [Keep a stored price in its region](bug-price-import-moves-other-region.md)
 - [Do not take a total price for a SMARD column](bug-private-price-taken-for-smard.md)
 - [Progress was credited to an expired job](bug-progress-goes-to-expired-job.md)
@@ -402,6 +424,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A replaced operator got revoked default tokens](bug-replaced-operator-gets-revoked-tokens.md)
 - [A transit line counted a replacement twice](bug-replacement-counts-twice-after-attestation.md)
 - [Calls on a later event loop raised RuntimeError](bug-replacement-event-bound-to-old-loop.md)
+- [A replacement was accepted after its base had ended](bug-replacement-of-ended-shift-accepted.md)
 - [Restarted operators accepted an older model as the latest](bug-restart-accepts-older-model.md)
 - [`cluster restart` hung after an address change](bug-restart-hangs-after-address-change.md)
 - [A restarted leader was ready before its first commit](bug-restarted-leader-ready-too-early.md)
@@ -451,6 +474,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A site with a wrong clock ran remote load outside its booking](bug-site-clock-skew-runs-unbooked-load.md)
 - [A power loss could lose a site's new directories](bug-site-directories-not-synced.md)
 - [Hints of site shares stalled the leader of a full line](bug-site-hints-stall-leader.md)
+- [A site's name can be taken for a statistic, and the reverse (open)](bug-site-name-resembles-statistic.md)
 - [A new site share ignored earlier shifts](bug-site-share-ignores-earlier-shifts.md)
 - [A corrected clock still counted as skewed through a gateway of 0.3.0](bug-skew-persists-with-old-gateway.md)
 - [One slow aggregator aborted every round](bug-slow-aggregator-stops-training.md)
@@ -470,7 +494,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A temporary refusal of the token ended a client's revocations](bug-stale-gateway-ends-revocations.md)
 - [A region stopped if a replica stalled during another one's planned stop](bug-stall-during-planned-stop.md)
 - [Stalls make decisions late](bug-stalls.md)
-- [A standby meter leaves later sites unconfirmed (open)](bug-standby-meter-blocks-later-sites.md)
+- [A standby meter leaves later sites unconfirmed (given up)](bug-standby-meter-blocks-later-sites.md)
 - [Read headers that name a start as interval starts](bug-start-header-read-as-end.md)
 - [Stated intervals were ignored](bug-stated-interval-is-ignored.md)
 - [An expired certificate hid the other actions in /status](bug-status-action-overwritten.md)
@@ -480,9 +504,10 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [An abandoned apply_command moved load after the acknowledgement](bug-surviving-apply-command-overloads-line.md)
 - [A callback that failed in a TaskGroup was not repeated](bug-task-group-callback-not-repeated.md)
 - [A temporary NEM12 channel made gaps of other days](bug-temporary-channel-drops-other-days.md)
-- [A rounded, time-shifted copy gets a second budget (open)](bug-time-shifted-copy-gets-budget.md)
+- [A rounded copy got a second budget if it was shifted in time or counted in pulses](bug-time-shifted-copy-gets-budget.md)
 - [A trainer that called `sys.exit` ended its operator](bug-trainer-exit-ends-operator.md)
 - [An acknowledgement counted shifts that it did not free](bug-transit-acknowledgement.md)
+- [An attestation on a transit line was `applied` without a revoked shift](bug-transit-attestation-omits-revoked-shift.md)
 - [A transit line's export omitted an accepted shift](bug-transit-export-omits-accepted-shift.md)
 - [A transit line exported a revoked shift as accepted](bug-transit-exports-revoked-shift-as-accepted.md)
 - [A transit region ended its rebuild before the source](bug-transit-rebuild-ends-before-source.md)
@@ -497,6 +522,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A forced recovery ended a shift whose replacement was refused](bug-uncommitted-replacement-ends-shift.md)
 - [A forced recovery billed a shift from an uncommitted vote](bug-uncommitted-vote-billed-early.md)
 - [An unconfirmed line revoked other shifts than its previews listed](bug-unconfirmed-curtailment-differs-from-preview.md)
+- [A column that started with an unknown marker was dropped](bug-unknown-marker-drops-column.md)
 - [`?preview=true` curtailed for real](bug-unknown-query-parameter-ignored.md)
 - [A shift that only read `unknown` was billed, and exports waited](bug-unknown-shift-billed-early.md)
 - [A corrupt file made a running node ignore revocations](bug-unparsable-file-keeps-revoked-token.md)
@@ -506,6 +532,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A node that a revocation has not reached accepts the token](bug-unreached-node-accepts-revoked-token.md)
 - [A node started with a corrupt manifest](bug-unverified-manifest.md)
 - [An upgrade exposed the last operator of 0.3.0](bug-upgrade-exposes-last-operator.md)
+- [A confirmation made with 0.3.0 can be revoked after the upgrade](bug-upgrade-revokes-confirmation.md)
 - [The rolling upgrade test failed for four hours in every 36](bug-upgrade-test-time-of-day.md)
 - [A partly regular load that 0.3.0 had imported could be copied](bug-upgraded-store-misses-partly-regular-copy.md)
 - [A regular load that 0.3.0 had imported could be copied](bug-upgraded-store-misses-regular-copy.md)

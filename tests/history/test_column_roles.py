@@ -205,6 +205,26 @@ def test_load_is_kept_beside_similar_columns(tmp_path, header, cells, expected):
     assert read_loads(tmp_path, format_table(header, cells), unit="kWh") == expected
 
 
+def expect_misread(*values):
+    mark = pytest.mark.xfail(
+        reason="The words have two meanings.", raises=AssertionError, strict=True
+    )
+    return pytest.param(*values, marks=mark)
+
+
+@pytest.mark.parametrize(
+    ("header", "expected"),
+    [
+        expect_misread("Meter 1 Avg (kW),Meter 1 Min (kW)", [1]),
+        expect_misread("Depot (kWh),Depot Max Demand (kW)", [1]),
+        expect_misread("Max Consumption (kWh),Anna Consumption (kWh)", [1, 2]),
+        expect_misread("Verbrauch ohne Photovoltaik (kWh),Verbrauch Lager (kWh)", [1, 2]),
+    ],
+)
+def test_site_names_are_told_from_statistics_and_generation(tmp_path, header, expected):
+    assert list(read_loads(tmp_path, format_table(header, "1,2")).values()) == expected
+
+
 def test_type_of_a_site_does_not_leave_it_out(tmp_path):
     rows = [f"{time},{cells}" for cells in ("a,Office,5", "b,Production,7") for time in TIMES]
     text = "\n".join(["start_utc,site,type,energy_kwh", *rows])
