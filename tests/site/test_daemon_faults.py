@@ -1,6 +1,7 @@
 """The daemon under clock steps, restarts, bad files and slow equipment. No server runs."""
 
 import asyncio
+import collections
 import contextlib
 import errno
 import time
@@ -613,3 +614,40 @@ async def test_admitted_job_finishes_whether_or_not_the_calls_stay_slow(
 
         (progress,) = site.list_jobs()
         assert progress.is_admitted and progress.delivered_kwh == pytest.approx(10)
+
+
+class SteadyEquipment:
+    """Follows each call's setpoints after `delay_seconds` of simulated time."""
+
+    def __init__(self, depot, monkeypatch, delay_seconds):
+        self.depot, self.delay_seconds = depot, delay_seconds
+        self.call_end_seconds, self.energies_kwh = 0, collections.defaultdict(float)
+        monkeypatch.setattr("cerise.site.apply_command.ApplyCommand.run_command", self.run_command)
+        # The daemon measures its calls in real time.
+        depot.daemon._apply_durations.append(delay_seconds)
+
+    async def run_command(self, _path):
+        self.call_end_seconds = self.depot.seconds + self.delay_seconds
+        await self.depot.wait_until(lambda: self.depot.seconds >= self.call_end_seconds)
+
+    def is_idle(self):
+        """Return whether the daemon has nothing to do until the time advances."""
+        daemon, site = self.depot.daemon, self.depot.daemon.site
+        return (
+            daemon._planned_change_count == daemon._change_count
+            and not site._planning_lock.locked()
+            and (site.is_equipment_current or self.depot.seconds < self.call_end_seconds)
+        )
+
+    async def run_until(self, seconds):
+        """Advance the time in steps of 5 s, and add up the energy of the applied setpoints."""
+        while self.depot.seconds < seconds:
+            for _ in range(3):
+                await asyncio.sleep(0.01)
+                await self.depot.wait_until(self.is_idle)
+            start = START + self.depot.seconds
+            for each in self.depot.daemon.site._state.applied:
+                hours = max(min(each.end, start + 5) - max(each.start, start), 0) / 3600
+                for name, power_kw in each.job_power_kw.items():
+                    self.energies_kwh[name] += hours * power_kw
+            self.depot.seconds += 5
