@@ -141,3 +141,39 @@ def test_confirmation_lasts_as_the_meter_grows(tmp_path, case):
     store.append_series([select_hours(meter, 912, 1680)])
 
     assert not store.list_unconfirmed_names()
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        "one file",
+        pytest.param("late file", marks=expect_failure("both loads already exceed 28 days")),
+        pytest.param("gap", marks=expect_failure("both loads already exceed 28 days")),
+    ],
+)
+def test_copy_whose_common_days_arrive_late_gets_no_second_budget(tmp_path, case):
+    operator = Operator(tmp_path)
+    copy = replace(METER, name="copy", values=np.roll(METER.values, 10).round(-2))
+    files = {
+        "one file": [[(METER, 0, 70), (copy, 35, 70)]],
+        "late file": [[(METER, 0, 45)], [(copy, 35, 70)], [(METER, 45, 70)]],
+        "gap": [[(METER, *days), (copy, *days)] for days in [(35, 43), (69, 70), (43, 69)]],
+    }[case]
+
+    for file in files:
+        loads = [select_hours(each, 24 * first, 24 * end) for each, first, end in file]
+        operator.store.append_series(loads, allow_duplicates=True)
+
+    assert operator.run_round() == 1
+
+
+@expect_failure("the comparison at 28 days includes the confirmed meter")
+def test_confirmed_closed_meter_excludes_no_meter_that_was_stored_before_it(tmp_path):
+    store = Operator(tmp_path).store
+    store.append_series([select_hours(each, 840, 1176) for each in FLEET[:3]])
+    store.append_series([select_hours(METER, 0, 720)])
+    store.confirm_meters([METER.name])
+
+    store.append_series([select_hours(each, 1176, 1680) for each in FLEET[:3]])
+
+    assert not store.list_unconfirmed_names()
