@@ -25,7 +25,16 @@ def read_loads(directory, text, **options):
     }
 
 
-PRICE_HEADERS = ["price_per_mwh", "spot_price_mwh", "Preis pro kWh", "Price (kWh)", "price / kWh"]
+PRICE_HEADERS = [
+    "price_cents_kwh",
+    "Preis in ct pro kWh",
+    "pris_ore_kwh",
+    "price_per_mwh",
+    "spot_price_mwh",
+    "Preis pro kWh",
+    "Price (kWh)",
+    "price / kWh",
+]
 
 
 @pytest.mark.parametrize(

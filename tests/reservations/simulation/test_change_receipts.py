@@ -102,7 +102,7 @@ def test_change_does_not_wait_for_an_unreachable_region(version, isolated_region
 
 def test_waiting_change_is_answered_when_leadership_ends(monkeypatch):
     grid, results = SimulatedGrid(0), []
-    monkeypatch.setattr(line_service, "_MAX_RECEIPT_TICK_COUNT", 200)
+    monkeypatch.setattr(line_service, "MAX_PEER_WAIT_TICK_COUNT", 200)
     monkeypatch.setattr(RegionLeader, "is_reachable", lambda *_: True)
     isolate_replicas(grid, CENTRAL)
     node = grid.groups[CENTRAL].get_leader()

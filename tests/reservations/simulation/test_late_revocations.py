@@ -101,6 +101,16 @@ def test_attestation_awaits_the_backlog_of_a_reachable_source(monkeypatch):
     assert call_leader(grid, create_attestation(shift.site_key)).shift_count == 1
 
 
+def test_wait_for_a_backlog_is_shorter_than_an_attempt_of_a_client(monkeypatch):
+    grid, shift = create_booked_grid()
+    monkeypatch.setattr(grid.get_machine(NORTH).streams, "load_messages", lambda *_: False)
+    revoke_in_source(grid)
+    start_seconds = grid.simulation.now
+
+    assert call_leader(grid, create_attestation(shift.site_key)).status == "pending"
+    assert grid.simulation.now - start_seconds < 0.5
+
+
 def test_attestation_needs_only_the_sources_of_its_site():
     grid, shift = create_booked_grid()
     assert call_leader(grid, create_attestation(shift.site_key)).status == "applied"

@@ -32,7 +32,8 @@ _BRACKETED_UNIT = re.compile(r"(.*?)\s*[\[(]([^\[\]()]*)[\])][^\[\]()]*")
 # Labels and units of an amount for each unit of energy or power, such as `price_per_mwh`.
 _RATIO = re.compile(
     r"(?i)(\w[_ ]per|(?<![^\W_])(prices?|\w*preis|prijs|prix|pris|costs?|kosten|lb?mp|rrp)"
-    r"([_ ](pro|je))?)[\W_]+[kmg]?wh?$|^(rate|tariff?)[\W_]+[kmg]?wh$"
+    r"([_ ](in|cents?|ct|[oöø]re|pence|euro?|pro|je)){0,3})"
+    r"[\W_]+[kmg]?wh?$|^(rate|tariff?)[\W_]+[kmg]?wh$"
 )
 
 

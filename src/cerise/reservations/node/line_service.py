@@ -28,6 +28,7 @@ from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.node.partial_intervals import RangeChange, round_range
 from cerise.reservations.node.stopped_loads import (
     LEADER_CHANGED,
+    MAX_PEER_WAIT_TICK_COUNT,
     acknowledge_for_site,
     attest_for_site,
 )
@@ -41,8 +42,6 @@ from cerise.reservations.state.validation import check_change, check_range, chec
 
 _REPORTED_CHANGE_COUNT = 100
 _LISTED_VICTIM_COUNT = 10_000
-# Below a client's default `attempt_seconds`, after which it may close the link with all its calls.
-_MAX_RECEIPT_TICK_COUNT = 45
 # No caller's ID equals it, because it is not printable.
 _PREVIEW_CHANGE_ID = "\n"
 
@@ -160,7 +159,7 @@ def _reply_after_receipt(
         is_complete = not any(map(leader.is_reachable, markers.keys() - receivers))
         if not is_leading:
             reply(UnavailableError(LEADER_CHANGED))
-        elif is_complete or tick_count == _MAX_RECEIPT_TICK_COUNT:
+        elif is_complete or tick_count == MAX_PEER_WAIT_TICK_COUNT:
             reply(result if receivers else control.ChangeResult("pending"))
         else:
             leader.call_at_next_tick(partial(check_receipts, tick_count + 1))

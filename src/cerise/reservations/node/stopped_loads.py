@@ -28,8 +28,9 @@ from cerise.reservations.state.state_machine import StateMachine
 LEADER_CHANGED = "the leader changed; repeat the call with the same change_id"
 # A call commits directives for at most this many shifts, and is `pending` if more remain.
 _MAX_DIRECTIVE_KEY_COUNT = 2**17
-# How long an attestation awaits the backlog of a reachable source.
-_MAX_TICK_COUNT = 100
+# How long a line change awaits reachable peers. It is below a client's default `attempt_seconds`,
+# after which the client may close the link with all its calls.
+MAX_PEER_WAIT_TICK_COUNT = 45
 
 _Declaration = control.AcknowledgeSite | control.AttestStopped
 
@@ -80,7 +81,9 @@ def attest_for_site(
         complete_ms_by_source = leader.find_lagging_peers(start_seconds)
         if not is_leading:
             reply(UnavailableError(LEADER_CHANGED))
-        elif tick_count < _MAX_TICK_COUNT and any(map(leader.is_reachable, complete_ms_by_source)):
+        elif tick_count < MAX_PEER_WAIT_TICK_COUNT and any(
+            map(leader.is_reachable, complete_ms_by_source)
+        ):
             leader.call_at_next_tick(partial(check_progress, tick_count + 1))
         else:
             _attest_shifts(machine, leader, change, complete_ms_by_source, reply)
