@@ -651,3 +651,42 @@ class SteadyEquipment:
                 for name, power_kw in each.job_power_kw.items():
                     self.energies_kwh[name] += hours * power_kw
             self.depot.seconds += 5
+
+
+@run_in_loop
+async def test_admitted_job_finishes_after_a_revision_with_steady_slow_calls(depot, monkeypatch):
+    depot.create_files(apply_command=("true",))
+    async with depot.run_daemon() as site:
+        await site.start_synchronization()
+        equipment = SteadyEquipment(depot, monkeypatch, 25)
+        depot.daemon.replace_posted_jobs({"van"}, [create_job(3.8, 240, 0, 155)])
+        await equipment.run_until(15)
+        depot.daemon.replace_posted_jobs({"car"}, [create_job(0.8, 120, 0, 80, "car")])
+        await equipment.run_until(150)
+        is_admitted = site.list_jobs()[0].is_admitted
+
+        await equipment.run_until(155)
+
+        assert (is_admitted, equipment.energies_kwh["van"]) == (True, pytest.approx(3.8))
+
+
+@pytest.mark.parametrize("changed_values", [None, (10, 120, 0, 280), (4, 240, 0, 280)])
+@run_in_loop
+async def test_steady_slow_calls_do_not_defer_a_withdrawal_or_a_lower_limit(
+    depot, monkeypatch, changed_values
+):
+    depot.create_files(apply_command=("true",))
+    async with depot.run_daemon() as site:
+        await depot.post_job(create_job(15, 240, 0, 280))
+        await depot.post_job(create_job(5, 120, 0, 280, "car"))
+        equipment = SteadyEquipment(depot, monkeypatch, 25)
+        await equipment.run_until(50)
+
+        jobs = [create_job(*changed_values)] if changed_values else []
+        depot.daemon.replace_posted_jobs({"van"}, jobs)
+        await equipment.run_until(80)
+
+        (running,) = site._accounts.slice_commitments(START + 76, START + 77)
+        assert running.job_power_kw.get("van", 0) <= (120.001 if jobs else 0)
+        assert running.power_kw == pytest.approx(sum(running.job_power_kw.values()))
+        assert running.job_power_kw["car"] > 0

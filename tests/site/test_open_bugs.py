@@ -6,7 +6,7 @@ import pytest
 
 from tests.site.test_accounts import create_job, stopped_cluster
 from tests.site.test_bookings import harness
-from tests.site.test_daemon_faults import SteadyEquipment, announce_time, depot, follow_operator
+from tests.site.test_daemon_faults import announce_time, depot, follow_operator
 from tests.site.test_freshness import Machine
 from tests.support.clusters import create_cluster, format_topology
 from tests.support.event_loop import run_in_loop, wait_until_true
@@ -91,21 +91,3 @@ async def test_late_adoption_of_a_clock_correction_credits_no_future_time(depot)
         await follow_operator(depot, 0)
 
         assert site.list_jobs()[0].delivered_kwh == pytest.approx(300 * 5 / 3600)
-
-
-@pytest.mark.xfail(reason="a revision plans from the present", raises=AssertionError, strict=True)
-@run_in_loop
-async def test_admitted_job_finishes_after_a_revision_with_steady_slow_calls(depot, monkeypatch):
-    depot.create_files(apply_command=("true",))
-    async with depot.run_daemon() as site:
-        await site.start_synchronization()
-        equipment = SteadyEquipment(depot, monkeypatch, 25)
-        depot.daemon.replace_posted_jobs({"van"}, [create_job(3.8, 240, 0, 155)])
-        await equipment.run_until(15)
-        depot.daemon.replace_posted_jobs({"car"}, [create_job(0.8, 120, 0, 80, "car")])
-        await equipment.run_until(150)
-        is_admitted = site.list_jobs()[0].is_admitted
-
-        await equipment.run_until(155)
-
-        assert (is_admitted, equipment.energies_kwh["van"]) == (True, pytest.approx(3.8))

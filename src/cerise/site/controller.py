@@ -160,7 +160,7 @@ class Site:
         self._is_listing_due = True
         # By job ID.
         self._provisional_admissions: dict[int, _ProvisionalAdmission] = {}
-        # When the call that makes up for a late one is expected to have ended, or 0.
+        # When the slow call for the next revision is expected to have ended, or 0.
         self._catch_up_start = 0
         self._schedule: Schedule | None = None
         self._planning_lock = asyncio.Lock()
@@ -260,7 +260,7 @@ class Site:
 
         An admitted job meets its deadline if every interval is decided and applied in time. Any
         other job gets the capacity that is left. A new job must fit although the equipment takes
-        `delay_seconds` to follow.
+        `delay_seconds` to follow, and the next revision tries to keep the setpoints until then.
         """
         self._accounts.settle_energy(min(self._get_time(), start))
         earliest_start = self._get_time() + delay_seconds if delay_seconds else 0
@@ -269,6 +269,15 @@ class Site:
         reasons = self._workload.replace_jobs(jobs, start, earliest_start)
         if active_jobs != [each.job for each in self._state.jobs if each.is_active]:
             self._catch_up_start = 0
+        plan_start = math.ceil(earliest_start)
+        if start < plan_start < self.decided_until and self._workload.can_keep_commitments(
+            start, plan_start
+        ):
+            # The equipment cannot follow an earlier change, so a plan must not rely on one.
+            new_ids = {each.job_id for each in self._state.jobs} - admitted.keys()
+            reasons = self._workload.repeat_admissions(new_ids, plan_start) | reasons
+            if any(each.is_admitted and each.is_active for each in self._state.jobs):
+                self._catch_up_start = max(self._catch_up_start, plan_start)
         for progress in self._state.jobs:
             if progress.is_admitted and progress.job != admitted.get(progress.job_id):
                 self._provisional_admissions[progress.job_id] = _ProvisionalAdmission(
@@ -392,7 +401,7 @@ class Site:
                 plan_start = start
             end = max(self.decided_until, start - start % step + step)
             await self._commit_plan(
-                plan_start, end, self._accounts.slice_commitments(start, plan_start)
+                plan_start, end, self._workload.slice_active_commitments(start, plan_start)
             )
 
     async def reconcile_shifts(self) -> None:
@@ -559,7 +568,8 @@ class Site:
             # The call that makes up for the delay may take as long, or slightly longer. The present
             # setpoints run until it ends, so the admission and the next plan both start then.
             start = int(now + max(delays_seconds.values()) + FAST_APPLY_SECONDS)
-            if self._workload.repeat_admissions(delays_seconds, start):
+            self._workload.repeat_admissions(delays_seconds, start)
+            if any(each.is_admitted and each.job_id in delays_seconds for each in self._state.jobs):
                 self._catch_up_start = start
 
     def _record_application(self, applied: list[Commitment]) -> None:

@@ -296,14 +296,46 @@ class Workload:
             progress.is_admitted = False
             self._admit_jobs([progress], int(now), {})
 
-    def repeat_admissions(self, job_ids: Collection[int], start: int) -> bool:
-        """Keep each of `job_ids` admitted only if it fits from `start`. Return whether any does."""
+    def repeat_admissions(self, job_ids: Collection[int], start: int) -> dict[str, str]:
+        """Keep each of `job_ids` admitted only if it fits from `start`. Returns why any is not."""
         records = [each for each in self._state.jobs if each.is_admitted and each.job_id in job_ids]
         for progress in records:
             progress.is_admitted = False
         # `replace_jobs` tests those that a decision has ended.
-        self._admit_jobs([each for each in records if each.is_active], start, {})
-        return any(each.is_admitted for each in records)
+        return self._admit_jobs([each for each in records if each.is_active], start, {})
+
+    def slice_active_commitments(self, start: int, end: int) -> list[Commitment]:
+        """Return the parts of the commitments in [start, end), without the withdrawn jobs."""
+        jobs = {each.job_id: each.job for each in self._state.jobs if each.is_active}
+        parts = []
+        for part in self.accounts.slice_commitments(start, end):
+            powers_kw = {key: kw for key, kw in part.power_kw_by_job_id.items() if key in jobs}
+            total_kw = min(sum(powers_kw.values()), part.power_kw)
+            by_name = sum_by_name((jobs[key], kw) for key, kw in powers_kw.items())
+            is_unchanged = powers_kw == part.power_kw_by_job_id
+            parts.append(
+                part
+                if is_unchanged
+                else Commitment(part.start, part.end, total_kw, by_name, powers_kw)
+            )
+        return parts
+
+    def can_keep_commitments(self, start: int, end: int) -> bool:
+        """Return whether [start, end) keeps each active job within its window, power and energy."""
+        records = {each.job_id: each for each in self._state.jobs}
+        pending_kwh = self.accounts.compute_pending_kwh(end)
+        for part in self.slice_active_commitments(start, end):
+            for job_id, power_kw in part.power_kw_by_job_id.items():
+                job = records[job_id].job
+                delivered_kwh = records[job_id].delivered_kwh - pending_kwh[job_id]
+                if (
+                    part.start < job.release.timestamp()
+                    or part.end > job.deadline.timestamp()
+                    or power_kw > job.max_power_kw * (1 + ENERGY_TOLERANCE)
+                    or delivered_kwh > job.energy_kwh * (1 + ENERGY_TOLERANCE)
+                ):
+                    return False
+        return True
 
     def can_finish_admitted_jobs(self, start: int) -> bool:
         """Return whether a plan from `start`, after the commitments until then, completes them."""
@@ -313,11 +345,16 @@ class Workload:
             for each in self._state.jobs
             if each.is_admitted and each.job_id in unfinished
         ]
+        if not jobs:
+            return True
         try:
-            plan_site(self._create_home_site(jobs), self._create_home_outlook())
+            shares = compute_feasible_shares(
+                self._create_home_site(jobs), self._create_home_outlook()
+            )
         except InputError:
             return False
-        return True
+        # A plan at the cap may leave them short by its rounding.
+        return bool((shares >= 1 - ENERGY_TOLERANCE).all())
 
     def select_open_jobs(self, jobs: Sequence[Job], start: int) -> list[Job]:
         """Drop the jobs that were due by the last decision, and the least urgent of too many."""
