@@ -6,6 +6,6 @@ Case `site16/steady_slow_calls_make_admitted_jobs_late`, found on real processes
 - **Fix:** Once a call has taken over 5 s, a revision keeps the present setpoints for twice that duration, without those of withdrawn jobs. Its plan and the admission of new jobs start then. It still plans from the present if the setpoints exceed a job's new limits, or if an admitted job could not finish.
 - **Result in simulated time:** In 60 random cases, 29 of 183 admitted jobs lacked over 3 s before, and none of 193 lacked over 0.1 s after. A first version left 4 short by up to 2.4 s, because its test of the admitted jobs had no tolerance for the solver's rounding.
 - **Result on real processes:** One run each of 330 s with 20 depots, on overloaded cores. Before, 8 of 33 admitted jobs lacked 3.4 to 15.9 s. After, 3 of 23 lacked 3.6, 9.0 and 26.6 s. The runs had the same seeds, but began at different times within an interval.
-- **Still open:** Each of those 3 was its depot's first job, was posted within 50 s of the run's start, and was due at the end of that interval. The cause is unknown, and the fix is not ruled out. The guess that an early decision confirms a provisional admission during the first slow call did not reproduce in 12 simulated cases, with or without the fix. No test shows this remainder.
+- **Still open:** Each of those 3 was its depot's first job, was posted within 50 s of the run's start, and was due at the end of that interval. `tests/site/test_open_bugs.py::test_job_posted_during_the_first_slow_call_is_refused_or_finishes`, an expected failure, has that timing: the job stays admitted with 6.6 of 11 kWh, with and without the fix. From the code, the next interval's decision ends the provisional admission in `_confirm_robust_admissions` before the job's call returns, because that interval's plan can absorb a delay. No fix was tried.
 - **Cost:** For about a day after one slow call, new prices and jobs take effect twice its duration later. In the simulated cases, the jobs got 843 of 899 kWh instead of 833.
 - **Test:** `tests/site/test_daemon_faults.py::test_admitted_job_finishes_after_a_revision_with_steady_slow_calls` and `test_steady_slow_calls_do_not_defer_a_withdrawal_or_a_lower_limit`.

@@ -6,7 +6,7 @@ import pytest
 
 from tests.site.test_accounts import create_job, stopped_cluster
 from tests.site.test_bookings import harness
-from tests.site.test_daemon_faults import announce_time, depot, follow_operator
+from tests.site.test_daemon_faults import SteadyEquipment, announce_time, depot, follow_operator
 from tests.site.test_freshness import Machine
 from tests.support.clusters import create_cluster, format_topology
 from tests.support.event_loop import run_in_loop, wait_until_true
@@ -91,3 +91,25 @@ async def test_late_adoption_of_a_clock_correction_credits_no_future_time(depot)
         await follow_operator(depot, 0)
 
         assert site.list_jobs()[0].delivered_kwh == pytest.approx(300 * 5 / 3600)
+
+
+@pytest.mark.xfail(reason="a decision confirms the admission", raises=AssertionError, strict=True)
+@run_in_loop
+async def test_job_posted_during_the_first_slow_call_is_refused_or_finishes(depot, monkeypatch):
+    # A decision waits this long for the equipment, in real time.
+    monkeypatch.setattr("cerise.site.controller.DECISION_LEAD_SECONDS", 0.01)
+    depot.create_files(apply_command=("true",))
+    depot.seconds = 205
+    async with depot.run_daemon() as site:
+        await site.start_synchronization()
+        equipment = SteadyEquipment(depot, monkeypatch, 25)
+        duration_seconds = depot.daemon._apply_durations.pop()
+        depot.daemon.replace_posted_jobs({"car"}, [create_job(0.1, 10, 0, 7200, "car")])
+        await equipment.run_until(220)
+        depot.daemon.replace_posted_jobs({"van"}, [create_job(11, 600, 0, 300)])
+        await equipment.run_until(230)
+        depot.daemon._apply_durations.append(duration_seconds)
+        await equipment.run_until(300)
+
+        is_admitted = site._state.jobs[1].is_admitted
+        assert not is_admitted or equipment.energies_kwh["van"] == pytest.approx(11)
