@@ -1,12 +1,14 @@
 """When a log changes its cluster version. Only the number changes here, and no format or rule."""
 
+import threading
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from cerise.cluster.membership import activate_version, renew_certificates
-from cerise.config.alliance import read_manifest
+from cerise.cluster.versions import check_nodes_speak
+from cerise.config.alliance import Role, read_manifest
 from cerise.config.cluster_version import MAX_CLUSTER_VERSION, MIN_CLUSTER_VERSION
 from cerise.config.layout import ClusterDirectory
 from cerise.errors import AuthorizationError, InputError
@@ -24,7 +26,7 @@ from cerise.runtime.context import NodeContext
 from cerise.transport import ProtocolError
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.support import CENTRAL, NORTH, SOUTH
-from tests.support.clusters import create_cluster
+from tests.support.clusters import create_cluster, format_topology
 
 NEXT_VERSION = MAX_CLUSTER_VERSION + 1
 
@@ -148,3 +150,16 @@ def test_node_that_skipped_an_activation_refuses_to_start(tmp_path, monkeypatch)
 
     with pytest.raises(InputError, match=f"at least {NEXT_VERSION}.*member activate"):
         NodeContext(cluster.get_node_directory("north-replica-0"))
+
+
+def test_activation_awaits_a_node_that_stalls(tmp_path):
+    with create_cluster(tmp_path, format_topology(("north", "south"))) as cluster:
+        cluster.start([Role.GATEWAY, Role.REPLICA])
+        nodes = tuple(cluster.list_nodes([Role.GATEWAY]))
+        cluster.pause_node(nodes[0].name)
+        timer = threading.Timer(6, cluster.resume_node, [nodes[0].name])
+        timer.start()
+        try:
+            check_nodes_speak(replace(cluster.alliance, nodes=nodes), MAX_CLUSTER_VERSION)
+        finally:
+            timer.join()

@@ -18,6 +18,8 @@ from cerise.identity.tls import (
 from cerise.transport.addresses import connect_socket
 
 _TIMEOUT_SECONDS = 5.0
+# An operator runs at a low priority, and may get no CPU time for seconds.
+_ACTIVATION_TIMEOUT_SECONDS = 30.0
 # A probe also recognizes the nodes of later releases.
 _PROBED_VERSIONS = range(FIRST_CLUSTER_VERSION, MAX_CLUSTER_VERSION + 32)
 
@@ -52,7 +54,8 @@ async def fetch_node_versions(
 def check_nodes_speak(alliance: Alliance, version: int) -> None:
     """Raise InputError if a node is too old for `version`, or UnavailableError if one is silent."""
     too_old_names, silent_names = [], []
-    for name, each in asyncio.run(fetch_node_versions(alliance)).items():
+    versions = asyncio.run(fetch_node_versions(alliance, _ACTIVATION_TIMEOUT_SECONDS))
+    for name, each in versions.items():
         if each.max_version is None:
             silent_names.append(name)
         elif each.max_version < version:

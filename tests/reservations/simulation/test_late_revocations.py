@@ -11,7 +11,7 @@ from tests.reservations.simulation.test_line_changes import (
     get_line_status,
 )
 from tests.reservations.simulation.test_simulation import isolate_region
-from tests.reservations.support import CENTRAL, NORTH, NORTH_TO_CENTRAL, create_change
+from tests.reservations.support import CENTRAL, NORTH, NORTH_TO_CENTRAL, SOUTH, create_change
 
 
 def revoke_in_source(grid):
@@ -109,6 +109,20 @@ def test_wait_for_a_backlog_is_shorter_than_an_attempt_of_a_client(monkeypatch):
 
     assert call_leader(grid, create_attestation(shift.site_key)).status == "pending"
     assert grid.simulation.now - start_seconds < 0.5
+
+
+@pytest.mark.xfail(reason="a rebuilding peer always lags", raises=AssertionError, strict=True)
+def test_attestation_does_not_wait_for_a_rebuilding_source():
+    grid, shift = create_booked_grid()
+    survivor = grid.groups[NORTH].nodes[0]
+    isolate_region(grid, SOUTH)
+    grid.force_recovery(NORTH, survivor, survivor.copy_disk())
+    grid.simulation.run_for(3)
+    start_seconds = grid.simulation.now
+
+    call_leader(grid, create_attestation(shift.site_key))
+
+    assert grid.simulation.now - start_seconds < 0.2
 
 
 def test_attestation_needs_only_the_sources_of_its_site():
