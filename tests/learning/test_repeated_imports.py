@@ -7,6 +7,10 @@ import numpy as np
 import pytest
 
 from cerise.learning.history import directions, meter_names
+from cerise.learning.privacy import ledger
+from cerise.learning.privacy.ledger import LedgerConfirmation
+from cerise.learning.training.update import UpdateProducer
+from tests.learning.builders import create_schedule
 from tests.learning.test_distinct_meters import FLEET, HOURS, METER, count_budgets, create_site
 from tests.learning.test_open_privacy_bugs import expect_failure
 from tests.learning.test_renumbered_sites import Operator
@@ -143,14 +147,7 @@ def test_confirmation_lasts_as_the_meter_grows(tmp_path, case):
     assert not store.list_unconfirmed_names()
 
 
-@pytest.mark.parametrize(
-    "case",
-    [
-        "one file",
-        pytest.param("late file", marks=expect_failure("both loads already exceed 28 days")),
-        pytest.param("gap", marks=expect_failure("both loads already exceed 28 days")),
-    ],
-)
+@pytest.mark.parametrize("case", ["one file", "late file", "gap"])
 def test_copy_whose_common_days_arrive_late_gets_no_second_budget(tmp_path, case):
     operator = Operator(tmp_path)
     copy = replace(METER, name="copy", values=np.roll(METER.values, 10).round(-2))
@@ -165,6 +162,23 @@ def test_copy_whose_common_days_arrive_late_gets_no_second_budget(tmp_path, case
         operator.store.append_series(loads, allow_duplicates=True)
 
     assert operator.run_round() == 1
+
+
+@pytest.mark.parametrize("first_round", [0, 4])
+def test_only_the_round_that_registers_imported_names_compares_them(tmp_path, first_round):
+    operator = Operator(tmp_path)
+    schedule = create_schedule(unit="site", backlog_first_round=first_round)
+    operator.producer = UpdateProducer(tmp_path, schedule, LedgerConfirmation(True))
+    operator.store.append_series(FLEET[:3])
+
+    function = meter_names.list_disjoint_names
+    with (
+        mock.patch.object(ledger, "MAX_SITE_COUNT", 2),
+        mock.patch.object(meter_names, "list_disjoint_names", wraps=function) as spy,
+    ):
+        assert [operator.run_round() for _ in range(5)][-1] == 2
+
+    assert [len(call.args[1]) for call in spy.call_args_list if call.args[1]] == [3]
 
 
 @expect_failure("the comparison at 28 days includes the confirmed meter")

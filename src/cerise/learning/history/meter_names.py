@@ -117,6 +117,17 @@ class MeterNames:
         self._delete_names(previous - names, "disjoint")
         self._connection.executemany("INSERT INTO disjoint VALUES (?)", zip(names - previous))
 
+    def review_copies(self, new_names: set[str], known_names: set[str]) -> None:
+        """Make those `new_names` unconfirmed that are another load, shifted or in pulses.
+
+        Call it before they enter the ledger: their common days may have followed the last
+        `review_import`. Other conflicts are left to that, because 0.3.0 may have confirmed them.
+        """
+        new_names = new_names - self.list_unconfirmed() - self.list_confirmed()
+        conflict_by_name: dict[str, str] = {}
+        names = list_disjoint_names(self._connection, new_names, known_names, conflict_by_name)
+        self.mark_unconfirmed(set(names) - conflict_by_name.keys())
+
     def has_lost_meter(self) -> bool:
         return self._has_marker(_LOST_METER) or self.has_missing_meter()
 

@@ -114,12 +114,17 @@ def load_ledger(data_directory: Path) -> Ledger | None:
     return ledger
 
 
+def can_register_site(schedule: PrivacySchedule, round_number: int, site_count: int) -> bool:
+    """Return whether a ledger with `site_count` entries accepts another in `round_number`."""
+    return round_number + 1 >= schedule.settings.backlog_first_round and site_count < MAX_SITE_COUNT
+
+
 def register_sites(
     schedule: PrivacySchedule, round_number: int, sites: Iterable[Span], confirmed_round: int
 ) -> PrivacySchedule:
     """Let each new site that has enough history begin at the next start after `round_number`."""
     first_rounds = dict(schedule.first_round_by_site)
-    if round_number + 1 >= schedule.settings.backlog_first_round:
+    if can_register_site(schedule, round_number, len(first_rounds)):
         start_round = schedule.site_rounds.find_start(round_number + 1)
         for site in sites:
             if site.has_start_history and len(first_rounds) < MAX_SITE_COUNT:

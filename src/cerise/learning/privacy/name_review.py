@@ -29,10 +29,13 @@ class NameReview:
         self._membership = membership
         self._conflict_by_name: dict[str, str] = {}
 
-    def review_names(self, first_round_by_site: dict[str, int], round_number: int) -> set[str]:
+    def review_names(
+        self, first_round_by_site: dict[str, int], round_number: int, can_register: bool
+    ) -> set[str]:
         """Update the unconfirmed names. Call it before `round_number` adds ledger entries.
 
         Returns the stored names that had enough history to be reviewed. No other may enter it.
+        Imported names are compared only if `can_register`, so that waiting ones delay no round.
         """
         sites = map(Span.from_summary, self._store.list_series(SeriesKind.LOAD))
         ready_names = {site.name for site in sites if site.has_start_history}
@@ -40,14 +43,14 @@ class NameReview:
             # Nearly every round changes nothing, and must not wait for a long import.
             with self._store.open_meter_names("DEFERRED") as names:
                 self._update_names(names, first_round_by_site, round_number)
-                _review_forwarded_names(
-                    names, first_round_by_site, ready_names, self._conflict_by_name
+                _review_ready_names(
+                    names, first_round_by_site, ready_names, self._conflict_by_name, can_register
                 )
         except StorageError:
             with self._store.open_meter_names("IMMEDIATE") as names:
                 self._update_names(names, first_round_by_site, round_number)
-                _review_forwarded_names(
-                    names, first_round_by_site, ready_names, self._conflict_by_name
+                _review_ready_names(
+                    names, first_round_by_site, ready_names, self._conflict_by_name, can_register
                 )
         return ready_names
 
@@ -93,11 +96,12 @@ class NameReview:
         names.set_trained_by(operator_id)
 
 
-def _review_forwarded_names(
+def _review_ready_names(
     names: MeterNames,
     first_rounds: dict[str, int],
     ready_names: set[str],
     conflict_by_name: dict[str, str],
+    can_register: bool,
 ) -> None:
     ledger_names = names.get_ledger_names()
     known_names = {
@@ -105,3 +109,6 @@ def _review_forwarded_names(
     }
     new_names = set(filter(is_forwarded_name, ready_names & ledger_names.keys())) - known_names
     names.review_overlap(new_names, known_names, conflict_by_name)
+    imported_names = (ready_names & ledger_names.keys()) - known_names - new_names
+    if imported_names and can_register:
+        names.review_copies(imported_names, known_names)

@@ -12,7 +12,12 @@ from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.learning.privacy.accounting import calibrate_sampling_rate
 from cerise.learning.privacy.budget import CohortBudget, compute_budget
 from cerise.learning.privacy.eligibility import PrivacySchedule
-from cerise.learning.privacy.ledger import LedgerConfirmation, charge_round, load_ledger
+from cerise.learning.privacy.ledger import (
+    LedgerConfirmation,
+    can_register_site,
+    charge_round,
+    load_ledger,
+)
 from cerise.learning.privacy.name_review import Membership, NameReview
 from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.privacy.sampling import Sample, Span, sample_units
@@ -76,7 +81,8 @@ class UpdateProducer:
         if self._confirmation.is_current and has_site_ledger:
             ledger = load_ledger(self._data_directory)
             first_rounds = ledger.schedule.first_round_by_site if ledger else {}
-            reviewed_names = self._review.review_names(first_rounds, round_number)
+            can_register = can_register_site(self._schedule, round_number, len(first_rounds))
+            reviewed_names = self._review.review_names(first_rounds, round_number, can_register)
         meter_by_stored_name = {
             name: meter
             for name, meter in self._store.list_training_meters().items()
