@@ -133,6 +133,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Acknowledged revocations were listed again](bug-acknowledged-revocation-returns.md)
 - [An acknowledgement after a recovery revokes an accepted shift](bug-acknowledgement-revokes-shift-after-recovery.md)
 - [The round that was open during the activation could abort](bug-activation-aborts-open-round.md)
+- [`member activate` gave up on a busy node](bug-activation-gives-up-on-busy-node.md)
 - [Added operators that did not run stopped training](bug-added-operators-stop-training.md)
 - [A clock correction that is adopted late credits time that never ran (given up)](bug-adopted-correction-credits-future-time.md)
 - [A daemon cancels a begun shift instead of adopting it](bug-adoption-cancels-started-shift.md)
@@ -144,6 +145,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [An attestation was applied without effect](bug-attest-applied-without-effect.md)
 - [Before activation, a silent source blocked a whole attestation](bug-attestation-blocked-before-activation.md)
 - [An attestation removed shifts from the export of an earlier time](bug-attestation-erases-past-export.md)
+- [Attestations delay a curtailment while a region rebuilds (partly fixed)](bug-attestations-delay-curtailment.md)
 - [The authority's backup lost signing keys](bug-authority-restore-loses-signing-keys.md)
 - [A backup included old key shares](bug-backup-includes-old-key-shares.md)
 - [A backup omitted the model checkpoints](bug-backup-omits-checkpoints.md)
@@ -178,6 +180,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Check a region's price under the write lock](bug-concurrent-imports-store-two-prices.md)
 - [`node confirm-time` misses the successor of a paused leader](bug-confirm-time-misses-new-leader.md)
 - [A confirmation read `applied` above the limit](bug-confirmation-reads-applied.md)
+- [A confirmed closed meter makes current meters unconfirmed at 28 days](bug-confirmed-meter-excludes-fleet.md)
 - [A shared constant history granted a second budget](bug-constant-history-grants-second-budget.md)
 - [An `async def` callback was acknowledged without running](bug-coroutine-callback-acknowledged-unrun.md)
 - [An `async def on_token_refused` never ran](bug-coroutine-token-callback-never-runs.md)
@@ -290,6 +293,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [An operator's lead of over 300 s released a running interval](bug-large-operator-lead-unbooks-load.md)
 - [Jobs of a large plan lost the partial intervals of their windows](bug-large-plans-are-approximate.md)
 - [A model that was signed during the activation could become invalid](bug-late-activation-voids-model.md)
+- [A copy got a second budget if the common days arrived late](bug-late-file-hides-copy.md)
 - [A gas meter after the first rows was stored as a load](bug-late-gas-rows-are-load.md)
 - [A late departure invalidated published models](bug-late-manifest-voids-models.md)
 - [Late samples overwrote their neighbors, or were not stored](bug-late-samples-overwrite-or-vanish.md)
@@ -498,6 +502,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Read headers that name a start as interval starts](bug-start-header-read-as-end.md)
 - [Stated intervals were ignored](bug-stated-interval-is-ignored.md)
 - [An expired certificate hid the other actions in /status](bug-status-action-overwritten.md)
+- [Admitted jobs fall short when every apply_command takes 25 s (partly fixed)](bug-steady-slow-calls-make-jobs-late.md)
 - [A transit region that was stopped beyond retention settled a revoked shift in full](bug-stopped-transit-bills-revoked-shift.md)
 - [A stored copy of forwarded readings got a second budget](bug-stored-copy-second-budget.md)
 - [`subscribe` refused an added region](bug-subscribe-refuses-added-region.md)
