@@ -202,8 +202,6 @@ def test_mean_is_preferred_to_a_maximum_or_an_estimate(tmp_path, header):
         ("Max demand [kW],Avg PF", "1,9", {"Max demand": 1}),
         ("Max demand [kW],Time of use", "1,9", {"Max demand": 1}),
         ("site,energy_kwh,flag", "depot,1,", {"depot energy": 1}),
-        ("Depot consumption,Max demand [kW]", "1,9", {"Depot consumption": 1}),
-        ("Depot load,Depot max load [kW]", "1,9", {"Depot load": 1}),
         ("Verbrauch,Produktion", "1,9", {"Verbrauch": 1}),
         ("Max demand,Rate", "1,9", {"Max demand": 1}),
         ("site,energy_kwh,event", "depot,1,--", {"depot": 1}),

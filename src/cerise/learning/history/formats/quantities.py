@@ -52,7 +52,6 @@ _PHRASES = {
         r"gesamt(?=verbrauch|bezug|summe)|grand[ _]total": "total",
         r"(?<![a-z])(mid|semi|partial|super|critical)[-_ ]?(off[-_ ]?)?peak": "peak",
         r"(?<![a-z])week(day|end)(?=[ _](usage|consumption|import|energy))": "peak",
-        r"^time[-_ ]of[-_ ]use$": "code",
         r"\bA\+(?!\w)": "import",
         r"\b(A-|R[-+])(?!\s*\w)": "export",
         r"(?<![a-z])(low|high|normal|standard|laag|hoog)[ _](tariff?|tarief|rate)": "peak",
@@ -123,6 +122,7 @@ def classify_prices(columns: Sequence[tuple[str, str]]) -> list[SeriesKind]:
 def _find_extremes(columns: Sequence[tuple[str, str]]) -> set[int]:
     """Return the indexes of the maxima and minima of a load that another column clearly has."""
     tariff_count = sum("tariff" in parse_label(text).classes for text, _ in columns)
+    has_units = any(unit for _, unit in columns)
     extreme_names, peak_names, load_names, has_consumption = {}, {}, set(), False
     for index, (text, unit) in enumerate(columns):
         label, words = parse_label(text), " ".join(split_words(text))
@@ -132,6 +132,8 @@ def _find_extremes(columns: Sequence[tuple[str, str]]) -> set[int]:
             extreme_names[index] = name
         elif "peak" in words.split() and tariff_count == 1 and not is_energy_unit(unit):
             peak_names[index] = name
+        elif has_units and not unit:
+            continue
         elif label.classes.isdisjoint({"attribute", "other_quantity"}) and (
             is_consumption or _POWER.search(words) or (unit and _MEAN.search(words))
         ):
