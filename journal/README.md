@@ -202,6 +202,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A later daily file confirmed a copy, which got a second budget](bug-daily-import-confirms-copy.md)
 - [One wrong reading hid a daily register](bug-daily-register-with-dropout.md)
 - [A daily register with a gap was stored as interval energy](bug-daily-register-with-gap.md)
+- [One damaged page keeps an operator's new meters out of the ledger (open)](bug-damaged-page-blocks-ledger-entries.md)
 - [The dashboard showed figures where it had none](bug-dashboard-figures-for-unknown-values.md)
 - [The dashboard said "Healthy" beside a gateway that rejected everything](bug-dashboard-healthy-beside-cut-off-gateway.md)
 - [The dashboard was healthy beside an isolated replica](bug-dashboard-healthy-beside-isolated-member.md)

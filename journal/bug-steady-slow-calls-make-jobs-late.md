@@ -8,4 +8,5 @@ Case `site16/steady_slow_calls_make_admitted_jobs_late`, found on real processes
 - **Result on real processes:** One run each of 330 s with 20 depots, on overloaded cores. Before, 8 of 33 admitted jobs lacked 3.4 to 15.9 s. After, 3 of 23 lacked 3.6, 9.0 and 26.6 s. The runs had the same seeds, but began at different times within an interval.
 - **Still open:** Each of those 3 was its depot's first job, was posted within 50 s of the run's start, and was due at the end of that interval. `tests/site/test_open_bugs.py::test_job_posted_during_the_first_slow_call_is_refused_or_finishes`, an expected failure, has that timing: the job stays admitted with 6.6 of 11 kWh, with and without the fix. From the code, the next interval's decision ends the provisional admission in `_confirm_robust_admissions` before the job's call returns, because that interval's plan can absorb a delay. No fix was tried.
 - **Cost:** For about a day after one slow call, new prices and jobs take effect twice its duration later. In the simulated cases, the jobs got 843 of 899 kWh instead of 833.
+- **A second tester's finds:** In four campaigns on each commit, 3 of 212 admitted jobs lacked over 3 s, against 26 of 211 before. After one call of 30 s, a job that is not admitted and is due in 55 s gets no energy, which `missed_kwh` reports. A restart with a lower `power_cap_kw` kept the old setpoint for up to 4 s longer (`lowered_cap_is_deferred`); the cap is now one of the limits that end a deferral (`test_setpoints_above_a_lowered_cap_are_not_kept`).
 - **Test:** `tests/site/test_daemon_faults.py::test_admitted_job_finishes_after_a_revision_with_steady_slow_calls` and `test_steady_slow_calls_do_not_defer_a_withdrawal_or_a_lower_limit`.

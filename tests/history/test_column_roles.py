@@ -226,12 +226,13 @@ def expect_misread(*values):
     [
         expect_misread("Meter 1 Avg (kW),Meter 1 Min (kW)", [1]),
         expect_misread("Depot (kWh),Depot Max Demand (kW)", [1]),
+        expect_misread("Depot consumption,Max demand [kW]", [1]),
         expect_misread("Max Consumption (kWh),Anna Consumption (kWh)", [1, 2]),
         expect_misread("Verbrauch ohne Photovoltaik (kWh),Verbrauch Lager (kWh)", [1, 2]),
     ],
 )
 def test_site_names_are_told_from_statistics_and_generation(tmp_path, header, expected):
-    assert list(read_loads(tmp_path, format_table(header, "1,2")).values()) == expected
+    assert list(read_loads(tmp_path, format_table(header, "1,2"), unit="kW").values()) == expected
 
 
 def test_type_of_a_site_does_not_leave_it_out(tmp_path):

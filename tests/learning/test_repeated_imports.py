@@ -1,11 +1,13 @@
 """A name's confirmation does not depend on how its readings are divided into imports."""
 
+import contextlib
 from dataclasses import replace
 from unittest import mock
 
 import numpy as np
 import pytest
 
+from cerise.errors import StorageError
 from cerise.learning.history import directions, meter_names
 from cerise.learning.privacy import ledger
 from cerise.learning.privacy.ledger import LedgerConfirmation
@@ -191,3 +193,21 @@ def test_confirmed_closed_meter_excludes_no_meter_that_was_stored_before_it(tmp_
     store.append_series([select_hours(each, 1176, 1680) for each in FLEET[:3]])
 
     assert not store.list_unconfirmed_names()
+
+
+@expect_failure("the comparison at the ledger entry reads every meter")
+def test_unreadable_meter_keeps_no_other_out_of_the_ledger(tmp_path, monkeypatch):
+    operator = Operator(tmp_path)
+    operator.store.append_series(FLEET)
+    read_hours, budget_count = directions.DirectionIndex._read_hours, 0
+
+    def fail_first_meter(self, index, start):
+        if index == 0:
+            raise StorageError("the page is damaged")
+        return read_hours(self, index, start)
+
+    monkeypatch.setattr(directions.DirectionIndex, "_read_hours", fail_first_meter)
+    with contextlib.suppress(StorageError):
+        budget_count = operator.run_round()
+
+    assert budget_count >= len(FLEET) - 1

@@ -7,6 +7,7 @@ import errno
 import time
 from unittest import mock
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -690,3 +691,16 @@ async def test_steady_slow_calls_do_not_defer_a_withdrawal_or_a_lower_limit(
         assert running.job_power_kw.get("van", 0) <= (120.001 if jobs else 0)
         assert running.power_kw == pytest.approx(sum(running.job_power_kw.values()))
         assert running.job_power_kw["car"] > 0
+
+
+@run_in_loop
+async def test_setpoints_above_a_lowered_cap_are_not_kept(depot):
+    depot.create_files(apply_command=("true",))
+    async with depot.run_daemon() as site:
+        await depot.post_job(create_job(15, 240, 0, 280))
+        workload = site._workload
+        assert workload.can_keep_commitments(START + 10, START + 20)
+
+        workload._settings = msgspec.structs.replace(workload._settings, power_cap_kw=100)
+
+        assert not workload.can_keep_commitments(START + 10, START + 20)

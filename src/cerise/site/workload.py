@@ -325,6 +325,8 @@ class Workload:
         records = {each.job_id: each for each in self._state.jobs}
         pending_kwh = self.accounts.compute_pending_kwh(end)
         for part in self.slice_active_commitments(start, end):
+            if part.power_kw > self._settings.power_cap_kw * (1 + ENERGY_TOLERANCE):
+                return False
             for job_id, power_kw in part.power_kw_by_job_id.items():
                 job = records[job_id].job
                 delivered_kwh = records[job_id].delivered_kwh - pending_kwh[job_id]
