@@ -33,6 +33,8 @@ A sampler read the machine's steal time and disk statistics four times a second.
 - Another 10,791 were late when the writes to the one disk took up to eight times as long as usual for half a second. Every region had a commit of over 100 ms.
   Whether the host or the servers' own writes slowed the disk is not known.
 
+A [rolling upgrade from 0.3.0](../docs/performance/operations.md#rolling-restart) still had one burst of late decisions, and shifts refused with `timeout` (KR22). It was not traced.
+
 ## What remains
 A region whose processes get no CPU time for 150 ms cannot vote, and the source cannot tell that from a partition. A longer election
 timeout would avoid KR35, but make every real failover late. [A silent machine](bug-failover-adds-to-slow-decisions.md) (KR37),

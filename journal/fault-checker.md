@@ -394,3 +394,13 @@ definitions. Line totals and shift listings are read through the public client.
 A review found two of them too wide, with synthetic histories. A lost cancellation also excused a shift that had been accepted before it, and a
 replacement could inherit the power of a shift that its site already knew to be cancelled. Both are narrowed, and tested. The campaigns ran with the
 wider checks, and their records were not kept.
+
+## Release 0.4.0
+
+An independent tester (a model) supplied four campaigns with checkers of their own. On f03d451 they injected 699 faults with new seeds, including 17 forced recoveries,
+and recorded 2.1 million requests. They do not check the deadline, clock steps, full disks, training or sites. One run reported two things, which a developer (a model) traced in its record:
+
+- An interval ended above its limit. The curtailment came 1 s before that end and was answered `pending`, and the two shifts finished before their revocation. The limit was never in force.
+- A transit line still held a replaced shift's 40 kW, 7 s after the acknowledgement was sent. The source had no leader meanwhile and had not confirmed it. The checker allows 5 s after a fault.
+
+Neither breaks a promise. The checker was not changed.

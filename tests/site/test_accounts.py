@@ -332,3 +332,19 @@ async def test_decision_adds_no_energy_to_a_bank_that_was_just_reported_empty(st
     await harness.revise_setpoints(3585)
 
     assert min(each.home_kw for each in harness.applied) >= -1e-3
+
+
+@pytest.mark.xfail(
+    reason="a decision keeps the running interval", raises=AssertionError, strict=True
+)
+@run_in_loop
+async def test_first_decision_after_a_restart_follows_a_lowered_cap(stopped_cluster, tmp_path):
+    settings, prices = msgspec.structs.replace(BANK, interval_minutes=60), [900] + [50] * 47
+    await Harness(stopped_cluster, settings, prices, data_directory=tmp_path).decide_intervals(1)
+    settings = msgspec.structs.replace(settings, power_cap_kw=100)
+    harness = Harness(stopped_cluster, settings, prices, data_directory=tmp_path)
+    harness.now = START + 3585
+
+    await harness.decide_intervals(1)
+
+    assert max(abs(each.home_kw) for each in harness.applied) <= 100.001
