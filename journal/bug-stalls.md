@@ -20,18 +20,20 @@ whose other cores were busy. A tracer recorded loop iterations over 30 ms in mos
 - **A catch-up is not the cause on a shaped link** (KR34). A follower was stopped for 20 s, and the leader's traffic of about 40 Mbit/s was limited to 100, 180 or 250, with a queue of 0.1 to 2 MB. No request was late during any of the four catch-ups. Two of those runs had late requests about 10 s afterwards, 84 and 40,426, with 1.0 and 1.5 cores of steal. They were not traced.
 
 ## Ten minutes at the rated load
-These runs of `cerise bench shifts --duration 600` had six regions and all 32 cores. Only editors ran beside them, but the host disturbed each.
+These runs of `cerise bench shifts --duration 600` had six regions and all 32 cores. The host disturbed each. Only editors ran beside the first two, and a test on four cores beside the start of the third.
 A sampler read the machine's steal time and disk statistics four times a second.
 
 | Commit | Options | Steal, cores | Acceptance p99, ms | Late, of 15 million | `timeout` | Elections |
 | --- | --- | --- | --- | --- | --- | --- |
 | 6253a42 | `--seed 1` | 2.4 | 115 | 9 | 0 | 0 |
 | 6253a42 | `--seed 2` | 3.8 | 161 | 37,104 | 2,476 | 1 |
+| 8c28979 | `--seed 3 --mix refused` | 0.57 | 79 | 0 | 0 | 0 |
 
 - The first run's nine were within 20 ms, at about the time of its highest sample of steal time, 8.6 cores.
 - The second run had none in its first three minutes, and a p99 of 64 ms in the minute with 0.1 cores of steal. 25,531 were late in the two minutes with 6.8 and 5.2 cores.
 - Another 10,791 were late when the writes to the one disk took up to eight times as long as usual for half a second. Every region had a commit of over 100 ms.
   Whether the host or the servers' own writes slowed the disk is not known.
+- The slowest of the third run's 13 million refusals took 143 ms.
 
 A [rolling upgrade from 0.3.0](../docs/performance/operations.md#rolling-restart) still had one burst of late decisions, and shifts refused with `timeout` (KR22). It was not traced.
 
