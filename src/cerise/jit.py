@@ -1,10 +1,13 @@
 """Typed Numba decorators. Importing this module imports Numba, which takes about 0.5 s."""
 
+import inspect
 import warnings
 from collections.abc import Callable
+from types import ModuleType
 from typing import ParamSpec, TypeVar, cast
 
 import numba
+import numba.extending
 from numba.core import errors
 
 from cerise.kernel_cache import KernelCache
@@ -52,6 +55,12 @@ def compile_subroutine(function: Callable[Parameters, Result]) -> Callable[Param
 def compile_cold_subroutine(function: Callable[Parameters, Result]) -> Callable[Parameters, Result]:
     """Compile a subroutine that is not forced inline: a large one, off the most common path."""
     return _create_subroutine(function, forceinline=False)
+
+
+def register_functions(module: ModuleType) -> None:
+    """Let kernels call the plain functions of `module`, which then need not import Numba."""
+    for _, function in inspect.getmembers(module, inspect.isfunction):
+        numba.extending.register_jitable(_nrt=False, forceinline=True)(function)
 
 
 def _create_subroutine(

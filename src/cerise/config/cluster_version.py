@@ -1,6 +1,7 @@
 """The versions of the wire formats, stored formats and decision rules that this release speaks.
 
-The manifest names the active one. docs/development.md says how to add the next.
+The manifest names the active one, and `version_rules.py` what differs between them.
+docs/development.md says how to add the next.
 """
 
 from cerise import __version__
@@ -12,7 +13,7 @@ FIRST_CLUSTER_VERSION = 4
 CLUSTER_VERSION_5 = 5
 # A release speaks its own version and at most its predecessor's.
 MIN_CLUSTER_VERSION = 4
-MAX_CLUSTER_VERSION = 5
+MAX_CLUSTER_VERSION = 6
 
 
 def check_active_version(active_version: int) -> None:
