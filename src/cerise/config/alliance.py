@@ -73,6 +73,18 @@ class RevocationFile(msgspec.Struct, frozen=True):
     revocations: tuple[Revocation, ...]
 
 
+class RegionRecovery(msgspec.Struct, frozen=True):
+    """A replacement of a region's Raft group by one with a new `epoch`."""
+
+    region_index: int
+    epoch: int
+    # Only the replica whose disk holds this random ID founds the group, and only once.
+    founder_id: str = ""
+    # The new log continues the log of `source_epoch` after `source_index`, or is empty with 0.
+    source_epoch: int = 0
+    source_index: int = 0
+
+
 class Alliance(msgspec.Struct, frozen=True):
     """One revision of the manifest."""
 
@@ -99,6 +111,8 @@ class Alliance(msgspec.Struct, frozen=True):
     active_version: int = FIRST_CLUSTER_VERSION
     # A random ID for this revision and for each ancestor. Release 0.3.0 ignores and omits them.
     revision_ids: dict[int, str] = {}
+    # Every `cerise region recover`, oldest first.
+    recoveries: tuple[RegionRecovery, ...] = ()
 
     def list_nodes(self, role: Role, region_index: int | None = None) -> list[Node]:
         """Return the nodes of `role` by region and index, optionally those of one region."""
@@ -111,6 +125,17 @@ class Alliance(msgspec.Struct, frozen=True):
     def get_node(self, name: str) -> Node:
         """Return the node called `name`, or raise InputError."""
         return self.nodes[find_name_index("node", name, [node.name for node in self.nodes])]
+
+    def list_recoveries(self, region_index: int) -> list[RegionRecovery]:
+        """Return the recoveries of a region, oldest first."""
+        return [each for each in self.recoveries if each.region_index == region_index]
+
+    def get_region_epoch(self, region_index: int) -> int:
+        """Return the epoch below which a group of the region has been replaced.
+
+        It is 0 without a recovery. The epoch of a `cerise node force-recover` is only in the logs.
+        """
+        return max((each.epoch for each in self.list_recoveries(region_index)), default=0)
 
 
 class ManifestFile(msgspec.Struct, frozen=True):
