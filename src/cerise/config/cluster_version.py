@@ -12,7 +12,7 @@ FIRST_CLUSTER_VERSION = 4
 # The rules and formats of release 0.4.0.
 CLUSTER_VERSION_5 = 5
 # A release speaks its own version and at most its predecessor's.
-MIN_CLUSTER_VERSION = 4
+MIN_CLUSTER_VERSION = 5
 MAX_CLUSTER_VERSION = 6
 
 

@@ -5,7 +5,7 @@ Pass the version that docs/development.md names for what changes. Kernels call t
 recompiles every kernel of a region.
 """
 
-# Version 6.
+# Version 6. Nodes also run version 5, which lacks these.
 
 
 def stores_line_changes_at_peers(version: int) -> bool:
@@ -31,3 +31,116 @@ def takes_epochs_from_manifest(version: int) -> bool:
 def confirms_cold_start(version: int) -> bool:
     """After all its voters restarted, a region books nothing until peers confirm its log."""
     return version >= 6
+
+
+# Versions 3 to 5. These are false only while a stored entry of an earlier version is replayed.
+
+
+def answers_after_commit(version: int) -> bool:
+    """No leader answered before its entry committed, so a new term inherits no holds."""
+    return version >= 5
+
+
+def detects_rollbacks(version: int) -> bool:
+    """Every line change marks the streams, and one contradicted stream halts them all."""
+    return version >= 5
+
+
+def reports_before_finishing(version: int) -> bool:
+    """A resend has two end markers, and covers regions that a recovery may have forgotten."""
+    return version >= 5
+
+
+def reconciles_bookings(version: int) -> bool:
+    """A rebuild replaces a booking or acceptance that never committed, and repairs routes."""
+    return version >= 5
+
+
+def restores_refusals(version: int) -> bool:
+    """Participants report refusals to a rebuilding source."""
+    return version >= 5
+
+
+def keeps_forgotten_outcomes(version: int) -> bool:
+    """A resend changes no outcome or total of a shift that is past retention."""
+    return version >= 5
+
+
+def withholds_endings_in_rebuild(version: int) -> bool:
+    """A rebuild applies and announces no ending that a report may still precede."""
+    return version >= 5
+
+
+def counts_reported_releases(version: int) -> bool:
+    """A reported release counts toward a cancellation."""
+    return version >= 5
+
+
+def keeps_finished_shifts(version: int) -> bool:
+    """A late REVOKE or ABORT leaves an accepted shift that has finished as it is."""
+    return version >= 5
+
+
+def attests_curtailing_shifts(version: int) -> bool:
+    """An attestation covers a shift whose revocation the line's owner has only requested."""
+    return version >= 5
+
+
+def checks_base_at_acceptance(version: int) -> bool:
+    """A replacement whose base ended during the votes is refused."""
+    return version >= 5
+
+
+def refuses_missing_bases(version: int) -> bool:
+    """A replacement whose base does not arrive gets a final answer."""
+    return version >= 5
+
+
+def maintains_pairs(version: int) -> bool:
+    """A pair lasts until every line is released, is restored in a rebuild, and cannot wrap."""
+    return version >= 5
+
+
+def tracks_site_shares(version: int) -> bool:
+    """Site usage includes every shift, and hints tell what is left of a site's share."""
+    return version >= 5
+
+
+def bounds_time_error(version: int) -> bool:
+    """Log time is within MAX_TIME_ERROR_MS, and a prepare that may be untimely is refused."""
+    return version >= 4
+
+
+def records_release_times(version: int) -> bool:
+    """A revoked shift has a release time and attestations, whether or not it was accepted."""
+    return version >= 4
+
+
+def counts_late_endings(version: int) -> bool:
+    """Repeated endings are flagged, and a new one counts although its shift is forgotten."""
+    return version >= 4
+
+
+def lowers_backoff(version: int) -> bool:
+    """An acceptance lowers the backoff of hinted starts."""
+    return version >= 4
+
+
+def refuses_preempted_replacements(version: int) -> bool:
+    """A replacement of a revoked base is refused, not invalid."""
+    return version >= 4
+
+
+def broadcasts_lost_replacements(version: int) -> bool:
+    """A replaced replacement whose acceptance was lost still ends its own base."""
+    return version >= 4
+
+
+def verifies_peer_messages(version: int) -> bool:
+    """A peer's report decides no hold, and its bookings are checked against this region's lines."""
+    return version >= 3
+
+
+def defers_deletion_after_steps(version: int) -> bool:
+    """A step of log time does not count toward retention at once."""
+    return version >= 3

@@ -17,19 +17,20 @@ from cerise.reservations.kernels import planning, scanning
 from cerise.reservations.kernels.clock import advance_log_time, compute_first_unfinished_interval
 from cerise.reservations.kernels.directives import apply_directives
 from cerise.reservations.kernels.hints import RUN_DTYPE, encode_runs
-from cerise.reservations.kernels.inheritance import inherit_holds, put_holds_in_doubt
 from cerise.reservations.kernels.markers import send_change_markers, send_final_markers
 from cerise.reservations.kernels.messages import apply_messages, receive_messages
 from cerise.reservations.kernels.rebuilding import (
+    put_holds_in_doubt,
     resend_totals,
     revoke_undecided_shifts,
-    send_unverified_endings,
 )
 from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.kernels.requests import apply_requests
 from cerise.reservations.kernels.site_hints import encode_site_ranges
 from cerise.reservations.kernels.site_recount import add_site_usage, subtract_site_overlaps
 from cerise.reservations.kernels.source_times import move_times_to_timestamps
+from cerise.reservations.legacy.inheritance import inherit_holds
+from cerise.reservations.legacy.unverified_endings import send_unverified_endings
 from cerise.reservations.records import (
     KEY_DTYPE,
     MESSAGE_DTYPE,

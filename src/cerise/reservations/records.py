@@ -35,7 +35,7 @@ ROW_DTYPE = np.dtype(
         *STATUS_FIELDS,
         # Counts the row's changes. It orders the copies that have the same timestamps.
         ("revision", "<u2"),
-        # The yes votes that an inherited hold lacks (`kernels/inheritance.py`). In a participant,
+        # The yes votes that an inherited hold lacks (`legacy/inheritance.py`). In a participant,
         # 1 from that hold's ending until its source has counted them. Otherwise 0.
         ("missing_vote_mask", "<u2"),
         *TIMESTAMP_FIELDS,

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from cerise.protocol.codes import Kind, Status
 from cerise.protocol.control import ReadEvents, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE, view_records
-from cerise.reservations.kernels.inheritance import inherit_holds, stop_counting_votes
+from cerise.reservations.legacy.inheritance import inherit_holds, stop_counting_votes
 from cerise.reservations.queries.jobs import create_job
 from tests.reservations.exports import check_totals, read_export
 from tests.reservations.recovery import force_recovery, recover_without_loss, resend_records

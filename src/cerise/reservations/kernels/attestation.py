@@ -12,6 +12,7 @@ from typing import Any
 
 import numpy as np
 
+from cerise.config.version_rules import attests_curtailing_shifts, records_release_times
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Kind, Status
 from cerise.protocol.records import Records
@@ -26,7 +27,7 @@ from cerise.reservations.kernels.ledger import find_owned_direction, set_status,
 from cerise.reservations.kernels.markers import get_restoring_mask
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.merging import copy_route_and_terms
-from cerise.reservations.kernels.releases import finish_hold, get_attested_flag, tracks_releases
+from cerise.reservations.kernels.releases import finish_hold, get_attested_flag
 from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
     count_hops,
@@ -51,8 +52,9 @@ def apply_attestation_directive(state: State, source: int, key: Record) -> None:
     if row_index < 0:
         return
     shift = state.table.rows[row_index]
+    version = state.registers[0].entry_version
     # The source gets the request to revoke such a shift before the attestation.
-    is_curtailed = shift.flags & CURTAILING_FLAG and state.registers[0].entry_version >= 5
+    is_curtailed = shift.flags & CURTAILING_FLAG and attests_curtailing_shifts(version)
     if source == state.registers[0].region:
         _attest_line(state, shift, np.int64(0))
     elif (is_unacknowledged(shift) or is_curtailed) and find_owned_direction(
@@ -64,7 +66,7 @@ def apply_attestation_directive(state: State, source: int, key: Record) -> None:
 @compile_cold_subroutine
 def apply_attestation_message(state: State, peer: int, message: Record) -> None:
     """Apply a REQUEST_ATTESTATION, ATTESTATION or REPORT_ATTESTATION."""
-    if not tracks_releases(state):
+    if not records_release_times(state.registers[0].entry_version):
         return
     registers = state.registers[0]
     source = peer if message.kind == Kind.ATTESTATION else registers.region

@@ -5,6 +5,7 @@ a booking by time alone, a deletion or the expiry of a revocation, counts only t
 passed between entries on the monotonic clock.
 """
 
+from cerise.config.version_rules import bounds_time_error, defers_deletion_after_steps
 from cerise.jit import compile_loop_kernel
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, TIMESTAMP_COUNTER_BITS
 from cerise.protocol.records import Records
@@ -28,8 +29,10 @@ def advance_log_time(
     gap_ms = time_ms - registers.log_time_ms
     # A running region commits twice a second, and a running clock makes no shorter step.
     is_step, lag_duration_ms = gap_ms > AGREEMENT_MS, _STEP_LAG_MS
-    if registers.entry_version < 4:
-        is_step = registers.entry_version == 3 and gap_ms > _VERSION_3_MAX_GAP_MS
+    if not bounds_time_error(registers.entry_version):
+        is_step = (
+            defers_deletion_after_steps(registers.entry_version) and gap_ms > _VERSION_3_MAX_GAP_MS
+        )
         lag_duration_ms = 1000 * min(retention_seconds, _VERSION_3_MAX_LAG_SECONDS)
     if is_step and registers.log_time_ms > 0:
         registers.deletion_lag_ms += gap_ms
@@ -69,6 +72,6 @@ def compute_first_unfinished_interval(register_array: Records) -> int:
     """Return the first interval that may not have ended in true time."""
     registers = register_array[0]
     time_ms = registers.log_time_ms
-    if registers.entry_version >= 4:
+    if bounds_time_error(registers.entry_version):
         time_ms -= registers.deletion_lag_ms + MAX_TIME_ERROR_MS
     return int(time_ms // INTERVAL_MS)

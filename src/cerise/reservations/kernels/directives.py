@@ -3,7 +3,7 @@
 The leader only nominates shifts. Whether a directive changes anything depends on replicated state.
 """
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
+from cerise.config.version_rules import attests_curtailing_shifts
 from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import Kind, Reason
 from cerise.protocol.records import Records
@@ -100,7 +100,7 @@ def _curtail(state: State, source: int, key: Record) -> None:
         curtail_shift(state, shift, direction, interval)
     else:
         set_status(state, shift, shift.status, CURTAILING_FLAG)
-        if state.registers[0].entry_version >= CLUSTER_VERSION_5:
+        if attests_curtailing_shifts(state.registers[0].entry_version):
             offset = convert_to_offset(shift, state.registers[0].timestamp)
             view_as_revoked(shift).curtailment_offset_ms = offset
         check_result = CheckResult(Reason.CURTAILED.value, interval, 0, 0)

@@ -2,7 +2,11 @@
 
 from typing import Any
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
+from cerise.config.version_rules import (
+    counts_late_endings,
+    keeps_forgotten_outcomes,
+    withholds_endings_in_rebuild,
+)
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.reservations.kernels.capacity import CheckResult
@@ -117,7 +121,8 @@ def send_shift(state: State, peer: int, shift: Record, kind: int) -> None:
 @compile_cold_subroutine
 def repeat_outcome(state: State, participant: int, shift: Record) -> None:
     """Send a RESTORE or RELEASE with transitions that `participant` may already know."""
-    has_ending = shift.ended_timestamp != 0 and state.registers[0].entry_version >= 4
+    version = state.registers[0].entry_version
+    has_ending = shift.ended_timestamp != 0 and counts_late_endings(version)
     kind = Kind.RESTORE.value if is_holding(shift) else Kind.RELEASE.value
     _send_flagged_shift(state, participant, shift, kind, REPEATED_OUTCOME_FLAG * has_ending)
 
@@ -162,7 +167,7 @@ def send_to_participants(state: State, shift: Record, kind: int) -> None:
 @compile_subroutine
 def send_revocation_update(state: State, shift: Record, kind: int) -> None:
     """Send `kind` to the participants of `shift`, whose revocation was sent before."""
-    flags = REPEATED_OUTCOME_FLAG * (state.registers[0].entry_version >= CLUSTER_VERSION_5)
+    flags = REPEATED_OUTCOME_FLAG * keeps_forgotten_outcomes(state.registers[0].entry_version)
     for hop in range(count_hops(shift.route)):
         participant = state.routing.importers[shift.route[hop]] + 0
         _send_flagged_shift(state, participant, shift, kind, flags)
@@ -196,8 +201,12 @@ def copy_to_response(response: Record, shift: Record) -> None:
 def is_revocation_withheld(state: State, shift: Record) -> Any:
     """Return whether the shift is replaced, but a report may still have an earlier cancellation."""
     registers = state.registers[0]
-    is_rebuilding = registers.rebuilding_mask != 0 and registers.entry_version >= CLUSTER_VERSION_5
-    return is_rebuilding and shift.reason == Reason.REPLACED and is_unacknowledged(shift)
+    return (
+        registers.rebuilding_mask != 0
+        and withholds_endings_in_rebuild(registers.entry_version)
+        and shift.reason == Reason.REPLACED
+        and is_unacknowledged(shift)
+    )
 
 
 @compile_subroutine

@@ -6,7 +6,7 @@ that was recovered from a backup of that age sends outdated records of such shif
 
 from typing import Any
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
+from cerise.config.version_rules import counts_late_endings, keeps_forgotten_outcomes
 from cerise.jit import compile_cold_subroutine
 from cerise.protocol.codes import INTERVAL_MS, TIMESTAMP_COUNTER_BITS
 from cerise.reservations.kernels.layout import State
@@ -33,7 +33,7 @@ def may_undo_forgotten_outcome(state: State, source: int, message: Record, outco
     That is so unless its own release is past retention too. A later one may repeat a lost release.
     """
     return (
-        state.registers[0].entry_version >= CLUSTER_VERSION_5
+        keeps_forgotten_outcomes(state.registers[0].entry_version)
         and get_restoring_mask(state) >> source & 1 == 0
         and is_past_retention(state, message)
         and outcome.release_offset_ms >= convert_to_offset(message, _compute_floor_timestamp(state))
@@ -48,7 +48,7 @@ def find_late_row(state: State, key: Record, source: int) -> Any:
     not have added that event to its totals yet.
     """
     registers, row_index = state.registers[0], find_live_row(state.table, key, source)
-    if row_index < 0 or registers.entry_version < 4:
+    if row_index < 0 or not counts_late_endings(registers.entry_version):
         return -1
     shift = state.table.rows[row_index]
     floor_timestamp = _compute_floor_timestamp(state)
@@ -62,7 +62,7 @@ def count_late_ending(state: State, shift: Record, outcome: Outcome) -> None:
     # A region that is rebuilding gets the totals of forgotten shifts from the source.
     is_rebuilding = get_restoring_mask(state) >> shift.source & 1 != 0
     is_counted = shift.is_excluded_from_totals and outcome.acceptance_offset_ms != 0
-    if is_counted and registers.entry_version >= 4 and not is_rebuilding:
+    if is_counted and counts_late_endings(registers.entry_version) and not is_rebuilding:
         shift.is_excluded_from_totals = 0
         shift.acceptance_offset_ms = outcome.acceptance_offset_ms
         shift.decided_timestamp = _COUNTED_TIMESTAMP

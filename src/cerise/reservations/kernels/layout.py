@@ -77,7 +77,6 @@ REGISTERS_DTYPE = np.dtype(
         ("reported_retention_floor_interval", "<i8"),
     ]
 )
-VERSION_4_REGISTER_COUNT = REGISTERS_DTYPE.fields["unreported_mask"][1] // 8  # type: ignore[index]
 
 CELL_DTYPE = np.dtype(
     [

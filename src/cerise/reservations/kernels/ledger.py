@@ -8,8 +8,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.config.sharing import UNLIMITED_PERCENT
+from cerise.config.version_rules import maintains_pairs, tracks_site_shares
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Status
 from cerise.reservations.kernels.layout import (
@@ -109,7 +109,7 @@ def set_booking(state: State, shift: Record, status: Any, flags: Any, power_kw: 
 
     direction = find_owned_direction(state.ledger, shift)
     if direction < 0 or _measure_usage(state, shift) == old_usage:
-        if is_paired(shift) and registers.entry_version >= CLUSTER_VERSION_5:
+        if is_paired(shift) and maintains_pairs(registers.entry_version):
             _unpair_if_released(state, shift)
         return
     if old_status == 0 and registers.site_share_percent < UNLIMITED_PERCENT:
@@ -137,7 +137,7 @@ def holds_owned_line(shift: Record) -> Any:
 @compile_subroutine
 def _counts_for_site(state: State, shift: Record) -> Any:
     # `recount_site_usage` counts shifts without changing their rows.
-    if state.registers[0].entry_version >= CLUSTER_VERSION_5:
+    if tracks_site_shares(state.registers[0].entry_version):
         return _is_under_site_share(state, shift)
     return shift.counts_for_site != 0
 
@@ -197,7 +197,7 @@ def _unpair_if_released(state: State, shift: Record) -> None:
     registers = state.registers[0]
     # The source must admit no further replacement while another region may still have the pair.
     holds_other_line = (
-        registers.entry_version >= CLUSTER_VERSION_5
+        maintains_pairs(registers.entry_version)
         and shift.source == registers.region
         and is_holding(shift)
         and get_attested_mask(shift) != (1 << count_hops(shift.route)) - 1

@@ -9,8 +9,8 @@ from typing import Any
 
 import numpy as np
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.config.topology import MAX_REGION_COUNT
+from cerise.config.version_rules import reports_before_finishing
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import Kind
 from cerise.reservations.kernels.effects import finish_message, start_message
@@ -44,7 +44,7 @@ def finish_resend(state: State, peer: int) -> None:
     """Tell `peer` that this region has resent its records, and how many regions it knows."""
     registers = state.registers[0]
     registers.resending_mask &= ~(1 << peer)
-    if registers.entry_version < CLUSTER_VERSION_5:
+    if not reports_before_finishing(registers.entry_version):
         _send_marker(state, peer, Kind.RESEND_FINISHED.value, 0)
     else:
         _send_marker(state, peer, Kind.REPORTS_FINISHED.value, len(state.outboxes.streams))

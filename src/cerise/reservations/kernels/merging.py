@@ -9,8 +9,8 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.config.routes import MAX_ROUTE_LENGTH
+from cerise.config.version_rules import reconciles_bookings, records_release_times
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.reservations.kernels.effects import view_as_outcome
@@ -20,7 +20,6 @@ from cerise.reservations.kernels.memory import Record, get_address
 from cerise.reservations.kernels.releases import (
     get_attested_flag,
     set_release_offset,
-    tracks_releases,
 )
 from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
@@ -136,7 +135,7 @@ def adopt_booking(state: State, shift: Record, peer: int, message: Record) -> bo
     """
     is_refused = shift.status == Status.REFUSED
     has_accepted_booking = was_accepted(shift) and shift.power_kw != 0
-    if state.registers[0].entry_version < CLUSTER_VERSION_5 or has_accepted_booking:
+    if not reconciles_bookings(state.registers[0].entry_version) or has_accepted_booking:
         return False
     record = view_as_outcome(message)
     is_decided = record.acceptance_offset_ms != 0 or record.ending_offset_ms != 0
@@ -168,10 +167,10 @@ def merge_outcome(state: State, shift: Record, outcome: Outcome) -> bool:
     """Return whether `outcome` has changed the shift."""
     acceptance_offset, ending_offset, reason, granted_kw, is_release = outcome[:5]
     known_ending_offset = get_ending_offset(shift)
+    version = state.registers[0].entry_version
     # Of two acceptances, the earlier is from an entry that a cut-off leader never committed.
-    replaces_acceptance = (
+    replaces_acceptance = reconciles_bookings(version) and (
         0 < get_acceptance_offset(shift) < acceptance_offset
-        and state.registers[0].entry_version >= CLUSTER_VERSION_5
     )
     adds_acceptance = replaces_acceptance or (
         acceptance_offset != 0 and shift.decided_timestamp == 0
@@ -183,7 +182,7 @@ def merge_outcome(state: State, shift: Record, outcome: Outcome) -> bool:
         adds_ending = 0 < ending_offset < known_ending_offset
     known_mask, known_release_offset = get_attested_mask(shift), get_release_offset(shift)
     attested_mask, release_offset = known_mask, known_release_offset
-    if tracks_releases(state) and (is_release or ending_offset != 0):
+    if records_release_times(version) and (is_release or ending_offset != 0):
         attested_mask |= outcome.attested_mask if is_holding(shift) else 0
         release_offset = min(release_offset, outcome.release_offset_ms)
     adds_release_time = has_release_offset(shift) and release_offset != known_release_offset
@@ -222,7 +221,9 @@ def merge_outcome(state: State, shift: Record, outcome: Outcome) -> bool:
         view_as_revoked(shift).attested_mask = attested_mask
         flags |= get_attested_flag(state, shift, attested_mask)
     set_booking(state, shift, status, 0 if is_release else flags, power_kw)
-    has_new_ending = tracks_releases(state) and shift.ended_timestamp != known_ended_timestamp
+    has_new_ending = (
+        records_release_times(version) and shift.ended_timestamp != known_ended_timestamp
+    )
     if status == Status.REVOKED and (has_new_ending or adds_release_time):
         set_release_offset(state, shift, release_offset)
     return True

@@ -2,8 +2,13 @@
 
 from typing import Any
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.config.routes import MAX_ROUTE_LENGTH
+from cerise.config.version_rules import (
+    bounds_time_error,
+    keeps_finished_shifts,
+    records_release_times,
+    verifies_peer_messages,
+)
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.protocol.records import Records
@@ -21,7 +26,6 @@ from cerise.reservations.kernels.effects import (
     view_as_outcome,
     view_as_reply,
 )
-from cerise.reservations.kernels.inheritance import count_inherited_vote, follow_inheritance
 from cerise.reservations.kernels.late_endings import (
     count_late_ending,
     find_late_row,
@@ -50,9 +54,7 @@ from cerise.reservations.kernels.rebuilding import (
     apply_refusal_report,
     apply_replaced,
     apply_report,
-    checks_peers,
     import_total,
-    repeat_lost_vote,
     revoke_refused_shift,
 )
 from cerise.reservations.kernels.replacement import (
@@ -75,6 +77,11 @@ from cerise.reservations.kernels.shifts import (
 )
 from cerise.reservations.kernels.source_times import unpack_window
 from cerise.reservations.kernels.table import find_live_row, insert_row, load_row
+from cerise.reservations.legacy.inheritance import (
+    count_inherited_vote,
+    follow_inheritance,
+    repeat_lost_vote,
+)
 from cerise.reservations.records import REPEATED_OUTCOME_FLAG
 
 
@@ -135,18 +142,21 @@ def apply_messages(state: State, peer: int, messages: Records) -> None:
 def _apply_prepare(state: State, source: int, prepare: Record) -> None:
     """Record the shift, holding this region's line if it is in transit, and vote."""
     registers, terms = state.registers[0], state.outboxes.received_terms[source]
+    version = registers.entry_version
     check_result = CheckResult(Reason.NONE.value, 0, 0, prepare.power_kw + 0)
     row_index, base_index = load_row(state, prepare, source), -1
     direction = find_owned_direction(state.ledger, prepare)
     if row_index >= 0:
         check_result = _repeat_vote(state, state.table.rows[row_index], prepare, direction)
-    elif registers.entry_version >= 4 and registers.unreachable_mask >> registers.region & 1:
+    elif bounds_time_error(version) and registers.unreachable_mask >> registers.region & 1:
         check_result = CheckResult(Reason.REGION_UNREACHABLE.value, 0, 0, 0)
-    elif prepare.destination != registers.region or (direction >= 0 and checks_peers(state)):
+    elif prepare.destination != registers.region or (
+        direction >= 0 and verifies_peer_messages(version)
+    ):
         if direction < 0 or registers.rebuilding_mask != 0:
             # The line is missing from this region's topology, or its bookings are incomplete.
             check_result = CheckResult(Reason.LINE_CLOSED.value, prepare.start_interval + 0, 0, 0)
-        elif registers.entry_version >= 4 and prepare.start_interval < registers.current_interval:
+        elif bounds_time_error(version) and prepare.start_interval < registers.current_interval:
             # No limit change reaches that interval, although it may be to come for the source.
             check_result = CheckResult(Reason.EXPIRED.value, prepare.start_interval + 0, 0, 0)
         else:
@@ -200,7 +210,7 @@ def _apply_decision(state: State, source: int, decision: Record) -> None:
     row_index = load_row(state, decision, source)
     if row_index >= 0 and is_holding(state.table.rows[row_index]):
         shift = state.table.rows[row_index]
-        is_settled = was_accepted(shift) and state.registers[0].entry_version >= CLUSTER_VERSION_5
+        is_settled = was_accepted(shift) and keeps_finished_shifts(state.registers[0].entry_version)
         if decision.kind == Kind.ABORT and is_settled:
             # The source has forgotten the shift or seen it finish, and so will not release it.
             set_status(state, shift, shift.status, 0)
@@ -228,7 +238,7 @@ def _apply_source_record(state: State, source: int, message: Record) -> None:
     # A shift that was revoked while undecided may be running, on a hold that this region has lost.
     is_lost_hold = (
         message.kind == Kind.RESTORE
-        and state.registers[0].entry_version >= 4
+        and records_release_times(state.registers[0].entry_version)
         and get_restoring_mask(state) >> source & 1 != 0
     )
     is_missing = row_index < 0 and (outcome.acceptance_offset_ms != 0 or is_lost_hold)
@@ -258,7 +268,7 @@ def _apply_source_record(state: State, source: int, message: Record) -> None:
 def _admit_restored_shift(state: State, source: int, message: Record) -> Any:
     """Return whether an unknown shift may be booked. If not, ask its source to revoke it."""
     direction = find_owned_direction(state.ledger, message)
-    if direction < 0 or not checks_peers(state):
+    if direction < 0 or not verifies_peer_messages(state.registers[0].entry_version):
         return True
     window = unpack_window(view_as_outcome(message))
     interval = find_unrestorable_interval(state, direction, window, message.power_kw + 0)
@@ -273,7 +283,7 @@ def _has_finished(state: State, shift: Record) -> Any:
     """Return whether `shift` has run to its end, so that a late request must not revoke it."""
     return (
         shift.status == Status.ACCEPTED
-        and state.registers[0].entry_version >= CLUSTER_VERSION_5
+        and keeps_finished_shifts(state.registers[0].entry_version)
         and get_end_interval(shift) <= compute_first_unfinished_interval(state.registers)
     )
 

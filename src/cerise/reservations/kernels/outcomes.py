@@ -2,7 +2,11 @@
 
 from typing import Any
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
+from cerise.config.version_rules import (
+    checks_base_at_acceptance,
+    lowers_backoff,
+    records_release_times,
+)
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.reservations.kernels.backoff import record_collision, record_success
@@ -16,7 +20,7 @@ from cerise.reservations.kernels.effects import (
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import set_booking, set_status
 from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.releases import finish_hold, start_hold, tracks_releases
+from cerise.reservations.kernels.releases import finish_hold, start_hold
 from cerise.reservations.kernels.replacement import load_base
 from cerise.reservations.kernels.shifts import (
     HINTED_START_FLAG,
@@ -42,8 +46,7 @@ def accept_shift(state: State, shift: Record) -> None:
     if is_replacement(shift) and _has_ended_base(state, shift):
         refuse_shift(state, shift, Reason.REPLACED_SHIFT_REVOKED.value)
         return
-    # Before version 4, no acceptance lowered the backoff.
-    if shift.flags & HINTED_START_FLAG and state.registers[0].entry_version >= 4:
+    if shift.flags & HINTED_START_FLAG and lowers_backoff(state.registers[0].entry_version):
         record_success(state, shift)
     set_status(state, shift, Status.ACCEPTED.value, 0)
     state.registers[0].accepted_count += 1
@@ -56,7 +59,7 @@ def accept_shift(state: State, shift: Record) -> None:
 @compile_cold_subroutine
 def _has_ended_base(state: State, replacement: Record) -> bool:
     """Return whether the base was cancelled or revoked while `replacement` awaited its votes."""
-    if state.registers[0].entry_version < CLUSTER_VERSION_5:
+    if not checks_base_at_acceptance(state.registers[0].entry_version):
         return False
     base_index = load_base(state, replacement, replacement.source + 0)
     return bool(base_index < 0 or state.table.rows[base_index].status != Status.ACCEPTED)
@@ -134,7 +137,7 @@ def revoke_shift(state: State, shift: Record, reason: int) -> None:
     announce_revocation(state, shift)
     if not was_accepted(shift):
         respond_to_waiter(state, shift)
-    if was_accepted(shift) or tracks_releases(state):
+    if was_accepted(shift) or records_release_times(state.registers[0].entry_version):
         # Without this, a forced recovery would lose every unacknowledged revocation.
         send_to_participants(state, shift, Kind.RESTORE.value)
 

@@ -7,11 +7,18 @@ the site may have been told that it was accepted.
 
 from typing import Any
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
+from cerise.config.version_rules import (
+    broadcasts_lost_replacements,
+    counts_reported_releases,
+    keeps_forgotten_outcomes,
+    reconciles_bookings,
+    records_release_times,
+    restores_refusals,
+    verifies_peer_messages,
+)
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.capacity import CheckResult
 from cerise.reservations.kernels.effects import (
     announce_revocation,
     finish_message,
@@ -21,7 +28,6 @@ from cerise.reservations.kernels.effects import (
     respond_to_waiter,
     respond_without_shift,
     send_message,
-    send_reply,
     send_shift,
     send_to_participants,
     start_message,
@@ -52,7 +58,6 @@ from cerise.reservations.kernels.outcomes import (
     refuse_shift,
     revoke_shift,
 )
-from cerise.reservations.kernels.releases import tracks_releases
 from cerise.reservations.kernels.replacement import load_base
 from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
@@ -79,7 +84,8 @@ from cerise.reservations.kernels.table import (
     find_live_row,
     load_row,
 )
-from cerise.reservations.kernels.unverified_endings import (
+from cerise.reservations.legacy.inheritance import set_missing_votes
+from cerise.reservations.legacy.unverified_endings import (
     has_unverified_ending,
     send_without_ending,
     verify_ending,
@@ -91,11 +97,21 @@ _view_as_total = create_record_cast(TOTAL_MESSAGE_DTYPE)
 
 
 @compile_loop_kernel
+def put_holds_in_doubt(state: State) -> None:
+    """Stop awaiting votes after a forced recovery, whose lost entries may have decided a hold."""
+    for shift in state.table.rows[: state.table.header[0].row_count]:
+        if shift.status == Status.PENDING:
+            shift.awaited_mask = 0
+            if is_inherited(shift):
+                set_missing_votes(state, shift, 0)
+
+
+@compile_loop_kernel
 def revoke_undecided_shifts(state: State, keys: Records) -> None:
     """Revoke those shifts of `keys` that are still in doubt after every peer has reported."""
     for key in keys:
         shift = state.table.rows[find_live_row(state.table, key, key.source)]
-        if state.registers[0].entry_version < CLUSTER_VERSION_5:
+        if not keeps_forgotten_outcomes(state.registers[0].entry_version):
             revoke_shift(state, shift, Reason.REGION_RECOVERED.value)
         elif is_in_doubt(shift):
             _end_shift_in_doubt(state, key, shift)
@@ -119,20 +135,12 @@ def _end_shift_in_doubt(state: State, key: Record, shift: Record) -> None:
         revoke_shift(state, shift, Reason.REGION_RECOVERED.value)
 
 
-@compile_loop_kernel
-def send_unverified_endings(state: State, rows: Records) -> None:
-    """Send those unverified endings of `rows` that no report has contradicted."""
-    for shift in rows:
-        if has_unverified_ending(state, shift):
-            repeat_to_participants(state, shift)
-
-
 @compile_cold_subroutine
 def _load_repairable_row(state: State, key: Record) -> Any:
     """Like `load_row` for an own shift, but also find one that is forgotten without a window."""
     registers = state.registers[0]
     row_index = load_row(state, key, registers.region)
-    if row_index >= 0 or registers.entry_version < CLUSTER_VERSION_5:
+    if row_index >= 0 or not reconciles_bookings(registers.entry_version):
         return row_index
     row_index = find_late_row(state, key, registers.region)
     return row_index if row_index >= 0 and state.table.rows[row_index].power_kw == 0 else -1
@@ -168,7 +176,8 @@ def _send_outcome(state: State, participant: int, shift: Record) -> None:
     elif shift.status == ATTESTATION_STATUS:
         kind = Kind.ATTESTATION.value
     else:
-        is_revoked = shift.status == Status.REVOKED and tracks_releases(state)
+        version = state.registers[0].entry_version
+        is_revoked = shift.status == Status.REVOKED and records_release_times(version)
         if has_unverified_ending(state, shift):
             send_without_ending(state, participant, shift)
         elif is_revoked or was_accepted(shift) or not is_holding(shift):
@@ -185,7 +194,7 @@ def resend_as_source(state: State, participant: int, key: Record) -> None:
     shift = state.table.rows[row_index]
     hop = find_hop(state.routing.importers, shift.route, participant)
     is_resent = hop >= 0 and shift.status != Status.REFUSED
-    if not is_resent and state.registers[0].entry_version >= CLUSTER_VERSION_5:
+    if not is_resent and restores_refusals(state.registers[0].entry_version):
         # The leader names the base of a replacement without reading its row.
         return
     if is_inherited(shift):
@@ -200,19 +209,6 @@ def resend_as_source(state: State, participant: int, key: Record) -> None:
     _send_outcome(state, participant, shift)
 
 
-@compile_cold_subroutine
-def repeat_lost_vote(state: State, source: int, prepare: Record) -> None:
-    """Vote yes on an inherited hold that has ended, with the power that this region granted.
-
-    If the region has no record of it, the site may still have been told `accepted`. The vote books
-    nothing: it only has the shift settled until its ending.
-    """
-    row_index = load_row(state, prepare, source)
-    granted_kw = state.table.rows[row_index].power_kw if row_index >= 0 else prepare.power_kw
-    check_result = CheckResult(Reason.NONE.value, 0, 0, granted_kw + 0)
-    send_reply(state, source, prepare, Kind.VOTE.value, check_result)
-
-
 @compile_subroutine
 def resend_as_participant(state: State, source: int, key: Record) -> None:
     row_index = load_row(state, key, source)
@@ -225,7 +221,7 @@ def resend_as_participant(state: State, source: int, key: Record) -> None:
         if shift.flags == CURTAILING_FLAG:
             # The REVOKE message may be lost, so the shift must be selected again.
             set_status(state, shift, shift.status, 0)
-    elif row_index >= 0 and state.registers[0].entry_version >= CLUSTER_VERSION_5:
+    elif row_index >= 0 and restores_refusals(state.registers[0].entry_version):
         _report_refusal(state, source, state.table.rows[row_index])
 
 
@@ -244,7 +240,7 @@ def apply_refusal_report(state: State, participant: int, report: Record) -> None
     """Restore a refusal, unless the ID has another decision or another booking."""
     registers = state.registers[0]
     is_rebuilding = registers.rebuilding_mask >> participant & 1 != 0
-    if not is_rebuilding or registers.entry_version < CLUSTER_VERSION_5:
+    if not is_rebuilding or not restores_refusals(registers.entry_version):
         return
     row_index = load_row(state, report, registers.region)
     if row_index >= 0:
@@ -276,7 +272,11 @@ def apply_report(state: State, participant: int, report: Record) -> None:
             return
         row_index = insert_lost_shift(state, participant, report, region)
     shift = state.table.rows[row_index]
-    if shift.status == Status.PENDING and not is_in_doubt(shift) and checks_peers(state):
+    if (
+        shift.status == Status.PENDING
+        and not is_in_doubt(shift)
+        and verifies_peer_messages(state.registers[0].entry_version)
+    ):
         # Only the votes decide a shift that no forced recovery has interrupted.
         return
     outcome = read_outcome(state, participant, report)
@@ -290,7 +290,7 @@ def apply_report(state: State, participant: int, report: Record) -> None:
     if is_adopted and not has_changed and shift.ended_timestamp != 0:
         _publish_outcome(state, shift, had_waiter, shift.status == Status.REVOKED)
         has_changed = True
-    counts_release = state.registers[0].entry_version >= CLUSTER_VERSION_5
+    counts_release = counts_reported_releases(state.registers[0].entry_version)
     if counts_release and report.kind == Kind.REPORT_RELEASE and shift.status == Status.CANCELLING:
         hop = find_hop(state.routing.importers, shift.route, participant)
         if hop >= 0:
@@ -299,12 +299,6 @@ def apply_report(state: State, participant: int, report: Record) -> None:
         _send_outcome(state, participant, shift)
     if is_replacement(shift) and was_accepted(shift) and get_restoring_mask(state) != 0:
         _restore_replacement(state, shift)
-
-
-@compile_subroutine
-def checks_peers(state: State) -> Any:
-    """Return False for an entry of format version 2, which must have its original effect."""
-    return state.registers[0].entry_version != 2
 
 
 @compile_cold_subroutine
@@ -328,7 +322,11 @@ def _publish_outcome(state: State, shift: Record, had_waiter: bool, was_revoked:
     if was_revoked or shift.status == Status.REVOKED:
         announce_revocation(state, shift)
     is_acceptance_lost = shift.reason == Reason.REPLACED and not was_accepted(shift)
-    if is_acceptance_lost and is_replacement(shift) and state.registers[0].entry_version >= 4:
+    if (
+        is_acceptance_lost
+        and is_replacement(shift)
+        and broadcasts_lost_replacements(state.registers[0].entry_version)
+    ):
         # Only an accepted shift can be replaced, so this one had replaced its own base. The peers
         # report that ending, which bounds the work for one message in a chain of any length.
         _broadcast_replacement(state, shift)
@@ -338,7 +336,7 @@ def _publish_outcome(state: State, shift: Record, had_waiter: bool, was_revoked:
 def _was_refused(state: State, shift: Record) -> Any:
     """Return whether the accepted `shift` has the ending of `revoke_refused_shift`."""
     return (
-        state.registers[0].entry_version >= CLUSTER_VERSION_5
+        reconciles_bookings(state.registers[0].entry_version)
         and shift.reason == Reason.REGION_RECOVERED
         and get_ending_offset(shift) == get_acceptance_offset(shift)
     )
@@ -429,7 +427,7 @@ def import_total(state: State, peer: int, message: Record) -> None:
     is_on_route = is_source or find_hop(importers, message.route, peer) >= 0
     is_restoring = get_restoring_mask(state) >> peer & 1 != 0
     is_needed = is_on_route and is_restoring
-    if registers.entry_version >= CLUSTER_VERSION_5:
+    if keeps_forgotten_outcomes(registers.entry_version):
         # The reset of the source's stream may have dropped the ending of a forgotten shift.
         is_resending = is_source and registers.unreported_mask >> peer & 1 != 0
         interval = _view_as_total(message).interval

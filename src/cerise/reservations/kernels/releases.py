@@ -4,6 +4,7 @@ from typing import Any
 
 import numpy as np
 
+from cerise.config.version_rules import records_release_times
 from cerise.jit import compile_subroutine
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import take_timestamp
@@ -18,12 +19,6 @@ from cerise.reservations.kernels.shifts import (
 )
 from cerise.reservations.kernels.source_times import convert_to_offset
 from cerise.reservations.records import NO_RELEASE_OFFSET
-
-
-@compile_subroutine
-def tracks_releases(state: State) -> Any:
-    """Return False for an entry before version 4, which must have its original effect."""
-    return state.registers[0].entry_version >= 4
 
 
 @compile_subroutine
@@ -47,7 +42,7 @@ def set_release_offset(state: State, shift: Record, release_offset: Any) -> None
 @compile_subroutine
 def start_hold(state: State, shift: Record) -> None:
     """Count the shift, which the source has just revoked, as held until `finish_hold`."""
-    if tracks_releases(state):
+    if records_release_times(state.registers[0].entry_version):
         view_as_revoked(shift).release_offset_ms = NO_RELEASE_OFFSET
 
 

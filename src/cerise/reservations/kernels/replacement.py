@@ -4,7 +4,11 @@ from typing import Any
 
 import numpy as np
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
+from cerise.config.version_rules import (
+    maintains_pairs,
+    refuses_missing_bases,
+    refuses_preempted_replacements,
+)
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import InvalidField, Reason, Status
 from cerise.reservations.kernels.layout import Key, State
@@ -49,7 +53,7 @@ def _find_missing_base_error(state: State, request: Record) -> int:
     """
     registers = state.registers[0]
     if (
-        registers.entry_version < CLUSTER_VERSION_5
+        not refuses_missing_bases(registers.entry_version)
         or get_id_time_ms(request) >= registers.log_time_ms - _MISSING_BASE_TIMEOUT_MS
     ):
         return InvalidField.REPLACED_UNKNOWN.value
@@ -67,7 +71,7 @@ def find_base_validation_error(state: State, request: Record, base_index: int) -
     is_preempted = (
         base.status == Status.REVOKED
         and base.reason != Reason.REPLACED
-        and state.registers[0].entry_version >= 4
+        and refuses_preempted_replacements(state.registers[0].entry_version)
     )
     if base.status != Status.ACCEPTED and base.status != Status.PENDING and not is_preempted:
         return InvalidField.REPLACED_NOT_ACCEPTED.value
@@ -79,7 +83,8 @@ def find_base_validation_error(state: State, request: Record, base_index: int) -
 @compile_subroutine
 def is_replaceable(state: State, base: Record) -> Any:
     """Return whether `base` can lend its capacity, which it does to one paired shift at a time."""
-    may_wrap = base.revision >= _MAX_BASE_REVISION and state.registers[0].entry_version >= 5
+    version = state.registers[0].entry_version
+    may_wrap = base.revision >= _MAX_BASE_REVISION and maintains_pairs(version)
     return base.status == Status.ACCEPTED and not (is_paired(base) or may_wrap)
 
 
@@ -117,7 +122,7 @@ def _is_pair_obsolete(state: State, base: Record, replacement: Record) -> Any:
 def restore_pair(state: State, message: Record, source: int) -> None:
     """Pair the shift that `message` has restored with its base, if both hold the same line."""
     row_index = find_live_row(state.table, message, source)
-    if row_index < 0 or state.registers[0].entry_version < CLUSTER_VERSION_5:
+    if row_index < 0 or not maintains_pairs(state.registers[0].entry_version):
         return
     shift = state.table.rows[row_index]
     direction = -1 if is_paired(shift) else _find_pairable_direction(state, shift)

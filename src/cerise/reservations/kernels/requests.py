@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
+from cerise.config.version_rules import keeps_forgotten_outcomes, withholds_endings_in_rebuild
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,
@@ -54,7 +54,7 @@ from cerise.reservations.kernels.terms import (
     is_retry,
     record_terms,
 )
-from cerise.reservations.kernels.unverified_endings import has_unverified_ending
+from cerise.reservations.legacy.unverified_endings import has_unverified_ending
 
 
 @compile_loop_kernel
@@ -82,7 +82,7 @@ def _is_retained_for_pair(state: State, shift: Record) -> bool:
     registers = state.registers[0]
     return bool(
         shift.status == Status.ACCEPTED
-        and registers.entry_version >= CLUSTER_VERSION_5
+        and keeps_forgotten_outcomes(registers.entry_version)
         and is_below_floors(shift, registers.refusal_floor_ms, registers.retention_floor_interval)
     )
 
@@ -145,7 +145,7 @@ def _may_have_lost_release(state: State, shift: Record) -> bool:
 def _may_repeat_lost_ending(state: State, request: Record, shift: Record) -> bool:
     """Return whether `request` would end a shift whose ending a peer may still report."""
     registers = state.registers[0]
-    if registers.rebuilding_mask == 0 or registers.entry_version < CLUSTER_VERSION_5:
+    if registers.rebuilding_mask == 0 or not withholds_endings_in_rebuild(registers.entry_version):
         return False
     if request.kind == Kind.ACKNOWLEDGE_REVOCATION:
         return _may_have_lost_revocation(state, shift)

@@ -8,8 +8,8 @@ from typing import Any
 
 import numpy as np
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.config.sharing import UNLIMITED_PERCENT
+from cerise.config.version_rules import tracks_site_shares
 from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import MAX_POWER_KW
 from cerise.protocol.records import Records
@@ -39,7 +39,7 @@ def encode_site_ranges(state: State, direction: int, ranges: Records) -> int:
     """
     ledger, registers = state.ledger, state.registers[0]
     percent = registers.site_share_percent
-    if registers.entry_version < CLUSTER_VERSION_5 or percent >= UNLIMITED_PERCENT:
+    if not tracks_site_shares(registers.entry_version) or percent >= UNLIMITED_PERCENT:
         return 0
     start = registers.first_shared_interval
     end = registers.current_interval - 1 + HINTED_INTERVAL_COUNT

@@ -9,7 +9,6 @@ from collections.abc import Callable
 import numpy as np
 from msgspec.structs import replace
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.protocol.codes import Kind, Status
 from cerise.protocol.records import (
     Records,
@@ -116,7 +115,7 @@ class BulkWork:
         """Scan the next page for endings that a rebuild before version 5 left without a booking."""
         machine, start_key = self._machine, self._routeless_scan_key
         has_recovered = machine.streams.get_own_epoch() > 0
-        if start_key is None or machine.log_version < CLUSTER_VERSION_5 or not has_recovered:
+        if start_key is None or not has_recovered:
             return
         status_mask, region = 1 << Status.CANCELLING | 1 << Status.REVOKED, machine.region
         # Without floors, because a row without a window is below them while its shift is retained.
@@ -154,9 +153,8 @@ class BulkWork:
 
     def _resend_page(self, peer: int, epochs: tuple[int, int], start_key: Key) -> None:
         machine = self._machine
-        is_version_5 = machine.log_version >= CLUSTER_VERSION_5
         # Only a region that has had a forced recovery can lack its own refusals.
-        status_mask = ANY if is_version_5 and epochs[0] > 0 else ~REFUSED_MASK
+        status_mask = ANY if epochs[0] > 0 else ~REFUSED_MASK
         view = machine.store.create_view(
             machine.select_retained()._replace(status_mask=status_mask)
         )
@@ -174,7 +172,7 @@ class BulkWork:
                 (Kind.RESEND_AS_SOURCE, is_own & np.isin(rows["route"], directions).any(axis=1)),
                 (Kind.RESEND_AS_PARTICIPANT, rows["source"] == peer),
             ):
-                keys = _list_resent_keys(rows[is_resent]) if is_version_5 else rows[is_resent]
+                keys = _list_resent_keys(rows[is_resent])
                 directives += create_directives(kind, peer, keys, epochs)
             return [replace(directive, page_key=start_key) for directive in directives]
 
@@ -185,8 +183,7 @@ class BulkWork:
         # Only a region that has had a forced recovery can lack totals.
         lost_end_interval = machine.get_register("current_interval") if epochs[0] > 0 else 0
         # Any participant can lack an ending, and forget its shift before this resend arrives.
-        sends_own_totals = machine.log_version >= CLUSTER_VERSION_5
-        sends_own_totals &= machine.get_register("unverified_timestamp") == 0
+        sends_own_totals = machine.get_register("unverified_timestamp") == 0
         end_interval = MAX_INTEGER if sends_own_totals else lost_end_interval
         view = machine.store.create_totals_view(
             Selection(start_interval=start_interval, end_interval=end_interval)

@@ -11,13 +11,12 @@ from cerise.reservations.state.batch import Batch
 
 
 class CommitRecords:
-    """Belongs to one term. Before cluster version 5 nothing is recorded, so nothing waits."""
+    """Belongs to one term."""
 
-    def __init__(self, raft: RaftMember, has_records: bool) -> None:
-        """`has_records` tells whether the entries of earlier terms record commit indexes."""
+    def __init__(self, raft: RaftMember) -> None:
         self._raft = raft
         # A recorded commit index of at least this covers every operation applied so far.
-        self._required_index = raft.state.commit_index if has_records else 0
+        self._required_index = raft.state.commit_index
         self._proposed_index = self._recorded_index = 0
         self._callbacks: deque[tuple[int, Callable[[bool], None]]] = deque()
         self._is_closed = False

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.config.alliance import Alliance, Role
-from cerise.config.cluster_version import CLUSTER_VERSION_5
+from cerise.config.version_rules import answers_after_commit
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.protocol.control import ChangeResult, LineChange
 from cerise.protocol.records import (
@@ -24,7 +24,6 @@ from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels.planning import add_route_hints
 from cerise.reservations.kernels.reference import create_reference
-from cerise.reservations.kernels.residency import refresh_rows
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.leader.cold_messages import ColdMessages
 from cerise.reservations.leader.cold_requests import ColdRequests
@@ -39,7 +38,6 @@ from cerise.reservations.leader.stored_rows import ColdDirectives, RowReader
 from cerise.reservations.leader.timeouts import Timeouts
 from cerise.reservations.queries.curtailed_sites import CurtailedSites
 from cerise.reservations.queries.scheduler import QueryScheduler
-from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.state.batch import (
     Batch,
     Chunk,
@@ -91,7 +89,7 @@ class RegionLeader:
         self._timeouts = Timeouts(
             machine, settings.prepare_timeout_ms / 1000, host.get_monotonic_seconds()
         )
-        self._has_proposed = self._has_applied = False
+        self._has_proposed = False
         self._bulk_work = BulkWork(machine, host)
         self._revocations = Revocations(machine, host)
         self._reader = reader = RowReader(machine, host)
@@ -123,7 +121,7 @@ class RegionLeader:
         self._message_deadline_seconds = math.inf
         # If no other entry has recorded the commit of the last operations by this time, one is due.
         self._commit_record_deadline_seconds = math.inf
-        self.commit_records = CommitRecords(raft, self._entry_version >= CLUSTER_VERSION_5)
+        self.commit_records = CommitRecords(raft)
         # The latest ID time that a rolled-back log can have admitted, once this leader knows of it.
         self._lost_id_ceiling_ms = math.inf
         # No line export whose pages this leader serves has started later.
@@ -157,7 +155,7 @@ class RegionLeader:
     def has_inherited_holds(self) -> bool:
         """Return whether an earlier leader may have answered for a shift that is not accepted."""
         machine = self._machine
-        will_inherit = machine.permits_early_responses and not self._has_applied
+        will_inherit = not answers_after_commit(machine.entry_version)
         if will_inherit and len(machine.select_pending_shifts()) > 0:
             return True
         return machine.get_register("inherited_count") > 0
@@ -226,10 +224,6 @@ class RegionLeader:
             return
         if self.is_rolled_back():
             payload = self._reject_earlier_ids(gateway_index, payload)
-        if self._entry_version < CLUSTER_VERSION_5 and (
-            self._is_rebuild_due() or self._machine.get_register("rebuilding_mask") != 0
-        ):
-            payload = self._reject_new_endings(gateway_index, payload)
         payload, excess = self._intake.split_excess(payload, now)
         if excess:
             self._reject_requests(gateway_index, excess, Reason.OVERLOADED)
@@ -254,28 +248,8 @@ class RegionLeader:
         """Until its first batch, a recovered region's state does not show the recovery."""
         return self._machine.streams.get_own_epoch() < self._raft.epoch
 
-    def _reject_new_endings(self, gateway_index: int, payload: bytes) -> bytes:
-        """Reject the requests that may end a shift whose ending was lost. Return the others.
-
-        Before cluster version 5, the state machine would apply them during a rebuild.
-        """
-        machine, requests = self._machine, view_records(payload, REQUEST_DTYPE)
-        rows = np.zeros(len(requests), ROW_DTYPE)
-        for field in ("id_high", "id_low", "site_key"):
-            rows[field] = requests[field]
-        rows["source"] = machine.region
-        refresh_rows(machine.table, rows, machine.get_register("timestamp"))
-        has_ending = np.isin(rows["status"], (Status.CANCELLED, Status.REVOKED))
-        may_end = np.isin(requests["kind"], (Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION))
-        is_rejected = may_end & ~has_ending
-        self._reject_requests(gateway_index, requests[is_rejected].tobytes(), Reason.REBUILDING)
-        return bytes(view_bytes(requests.compress(~is_rejected)))
-
     def _mark_later_ids(self, records: Records) -> NDArray[np.bool_]:
-        """Return for each record whether its ID is too late for the lost log, and will be refused.
-
-        Before cluster version 5 only one stream halts, so no ID is.
-        """
+        """Return for each record whether its ID is too late for the lost log, and so refused."""
         are_all_halted = self._machine.region in self._machine.streams.halted_regions
         return np.asarray(are_all_halted & (records["id_high"] >> 16 > self._lost_id_ceiling_ms))
 
@@ -355,7 +329,6 @@ class RegionLeader:
         ):
             hints, self._unlogged_hints = self._unlogged_hints, {}
         is_outdated = machine.configuration.revision < self._configuration.revision
-        is_version_5 = self._entry_version >= CLUSTER_VERSION_5
         batch = Batch(
             self._entry_version,
             self._raft.epoch,
@@ -372,8 +345,8 @@ class RegionLeader:
             resumptions,
             not self._has_proposed,
             self._invalid_changes,
-            self.commit_records.take_commit_index() if is_version_5 else 0,
-            is_version_5 and self.detect_rollback(),
+            self.commit_records.take_commit_index(),
+            self.detect_rollback(),
         )
         self._changes, self._invalid_changes = [], []
         self._has_proposed = True
@@ -403,7 +376,6 @@ class RegionLeader:
                 callback(True)
         if batch.commit_index != 0 and has_operations:
             self._commit_record_deadline_seconds = self._host.get_monotonic_seconds() + TICK_SECONDS
-        self._has_applied = True
 
     def send_stream_messages(self) -> None:
         """Send what the entries that were just applied have put in the outboxes."""

@@ -224,12 +224,8 @@ class PeerChannel:
     def _read_checkpoint(self) -> tuple[int, float] | None:
         inbox = self._inbox
         chunk, state, progress = inbox.latest_chunk, inbox.receiver_state, inbox.progress
-        if chunk is None or chunk.epochs != self.epochs:
+        if chunk is None or state is None or progress is None or chunk.epochs != self.epochs:
             return None
-        if state is None or progress is None:
-            # Release 0.3.0 shows only how far it has sent, and not even that in a frame of hints.
-            is_hint = chunk.end_sequence < self._received_sequence
-            return None if is_hint else (chunk.end_sequence, inbox.last_contact_seconds)
         if progress.echoed_ms is None or state.leadership != (self._epoch, self._term):
             return None
         return progress.next_sequence, progress.echoed_ms / 1000

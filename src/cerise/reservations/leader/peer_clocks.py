@@ -48,7 +48,6 @@ class PeerClocks:
         clock.confirm_by_readings(now, readings or [clock.get_reading(now)])
         chunk = Chunk(self._region, _NO_EPOCHS, 0, 0, 0, 0, memoryview(b""))
         time_ms, unconfirmed_time_ms = clock.get_reading(now)
-        # Release 0.3.0 would read a negative time as a running clock that agrees with no time.
         reading = ClockReading(max(time_ms, 0), unconfirmed_time_ms)
         payload = encode_message(
             StreamFrame(self._raft.term, chunk, None, reading, objection_time_ms=max(-time_ms, 0))

@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.protocol.codes import Flag, Reason, Status
 from cerise.protocol.records import RESPONSE_DTYPE, Records, view_bytes
 from cerise.protocol.replica_wire import REBUILDING_PAYLOAD, FrameKind
@@ -113,7 +112,7 @@ class Revocations:
         if self._replay is None:
             return
         rows = self._replay.take_rows()
-        if self._is_rebuilding and self._machine.log_version >= CLUSTER_VERSION_5:
+        if self._is_rebuilding:
             # See `is_revocation_withheld`.
             rows = rows.compress(rows["reason"] != Reason.REPLACED)
         if len(rows) > 0:

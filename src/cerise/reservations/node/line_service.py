@@ -7,7 +7,6 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
 from cerise.protocol.codes import (
@@ -112,7 +111,7 @@ def _commit_change(
     machine: StateMachine, leader: RegionLeader, change: control.LineChange, reply: Reply
 ) -> None:
     def count_victims(result: control.ChangeResult | None) -> None:
-        if result is not None and result.status == "applied" and _needs_receipt(machine, change):
+        if result is not None and result.status == "applied" and _needs_receipt(change):
             _reply_after_receipt(machine, leader, result, reply)
             return
         if result is None or result.status != "pending":
@@ -140,10 +139,9 @@ def _commit_change(
     leader.submit_change(change, count_victims)
 
 
-def _needs_receipt(machine: StateMachine, change: control.LineChange) -> bool:
-    """Return whether `change` has sent markers, and its undetected loss could overbook a line."""
-    may_restrict = isinstance(change, RangeChange | control.SetQuota)
-    return may_restrict and machine.log_version >= CLUSTER_VERSION_5
+def _needs_receipt(change: control.LineChange) -> bool:
+    """Return whether the undetected loss of `change` could overbook a line."""
+    return isinstance(change, RangeChange | control.SetQuota)
 
 
 def _reply_after_receipt(

@@ -13,7 +13,6 @@ import msgspec
 import structlog
 
 from cerise.config.alliance import Alliance, Role
-from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.protocol.records import (
     REQUEST_DTYPE,
 )
@@ -58,7 +57,7 @@ class Replica:
         self.machine = StateMachine(region)
         self.leader: RegionLeader | None = None
         self.applied_index = 0
-        raft.snapshot_store.can_request_offer = alliance.active_version >= CLUSTER_VERSION_5
+        raft.snapshot_store.can_request_offer = True
         raft.snapshot_store.request_snapshot_repair = self._start_snapshot_repair
         self._snapshot_repairer: SnapshotRepairer | None = None
         regions = alliance.topology.regions

@@ -10,7 +10,6 @@ from functools import partial
 import msgspec
 import numpy as np
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
 from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Flag, Kind, Status
@@ -219,9 +218,6 @@ def _create_search(
         for source, time_ms in (complete_ms_by_source or {}).items()
         if time_ms <= last_timestamp >> TIMESTAMP_COUNTER_BITS
     ]
-    covers_unrevoked = (
-        isinstance(change, control.AcknowledgeSite) or machine.log_version >= CLUSTER_VERSION_5
-    )
 
     def find_unacknowledged() -> _Unacknowledged:
         shift_count, unrevoked_count, found_rows = 0, 0, join_rows([])
@@ -232,9 +228,9 @@ def _create_search(
             rows = page.compress(is_covered & is_earlier)
             flags = page["flags"] & (tested_flags | Flag.CURTAILING).value
             unrevoked = page.compress(flags == Flag.CURTAILING.value)
-            shift_count += len(rows) + covers_unrevoked * len(unrevoked)
+            shift_count += len(rows) + len(unrevoked)
             unrevoked_count += len(unrevoked)
-            if record is None and covers_unrevoked:
+            if record is None:
                 # The attestation follows the request to revoke them in their source's stream.
                 rows = join_rows([rows, unrevoked])
             if len(found_rows) <= _MAX_DIRECTIVE_KEY_COUNT:

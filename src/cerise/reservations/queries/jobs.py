@@ -11,7 +11,6 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.errors import InputError
 from cerise.protocol import control
 from cerise.protocol.codes import (
@@ -208,8 +207,7 @@ def _create_events_job(
                 "events after this cursor were deleted after their retention; there is data from "
                 f"{_format_time_after(zone.max_timestamp)}, so pass that or a later time as since"
             )
-        # A gateway of release 0.3.0 refuses a cursor with a deletion mark.
-        if call.deletion_mark is None or machine.log_version < CLUSTER_VERSION_5:
+        if call.deletion_mark is None:
             returns_mark = False
             selection = selection._replace(after_timestamp=zone.max_timestamp)
     selection = _exclude_deleted_shifts(machine, selection, mark)

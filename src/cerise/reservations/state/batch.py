@@ -16,12 +16,12 @@ from cerise.protocol.records import (
 )
 from cerise.raft.core.clock import ClockReading
 from cerise.raft.storage.force_recovery import CommitRecord
+from cerise.reservations.legacy import version_2
 from cerise.reservations.records import (
     KEY_DTYPE,
     MESSAGE_DTYPE,
     ROW_DTYPE,
 )
-from cerise.reservations.state import version_2
 from cerise.reservations.state.packing import get_unpacked_size, pack_records, unpack_records
 
 # An entry or snapshot has the cluster version of its log. This is the newest.
@@ -126,7 +126,7 @@ class StreamFrame(msgspec.Struct, frozen=True, array_like=True, gc=False):
     clock: ClockReading | None = None
     # The version of the sender's log. The receiver logs the chunk under that or a later one.
     log_version: int = FIRST_CLUSTER_VERSION
-    # Release 0.3.0 ignores and omits these.
+    # None in a frame with `clock`.
     receiver_state: ReceiverState | None = None
     progress: StreamProgress | None = None
     # The saved time by which the sender of `clock` objects to slow wall clocks, or 0.
@@ -177,9 +177,9 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     deferred_sequences: dict[int, list[int]] = {}
     # Messages that earlier entries deferred. They are applied before `chunks`.
     resumptions: list[Resumption] = []
-    # True in a leader's first batch, which inherits the undecided holds (`kernels/inheritance.py`).
+    # True in a leader's first batch, which may inherit undecided holds (`legacy/inheritance.py`).
     starts_term: bool = False
-    # Changes that the leader answers as invalid. Release 0.3.0 ignores this element.
+    # Changes that the leader answers as invalid.
     invalid_changes: list[LineChange] = []
     # The leader's commit index when it proposed this entry, or 0 before cluster version 5. A forced
     # recovery drops the entries after the last one recorded.

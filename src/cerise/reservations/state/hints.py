@@ -4,8 +4,9 @@ from collections.abc import Iterable, Mapping
 
 import numpy as np
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
+from cerise.config.cluster_version import MIN_CLUSTER_VERSION
 from cerise.config.topology import MAX_OPERATOR_COUNT
+from cerise.config.version_rules import tracks_site_shares
 from cerise.protocol.codes import MAX_POWER_KW
 from cerise.protocol.records import view_bytes, view_records
 from cerise.reservations.kernels.hints import (
@@ -51,12 +52,12 @@ def _split_hint(hint: bytes, format_version: int) -> tuple[bytes, bytes]:
     """Return the runs and the site ranges of `hint`."""
     indexes = np.frombuffer(hint, RUN_DTYPE, len(hint) // RUN_DTYPE.itemsize)["index"]
     offsets = np.flatnonzero(indexes == _SEPARATOR_INDEX) * RUN_DTYPE.itemsize
-    if format_version < CLUSTER_VERSION_5 or len(offsets) == 0:
+    if not tracks_site_shares(format_version) or len(offsets) == 0:
         return hint, b""
     return hint[: offsets[0]], hint[offsets[0] + len(_SEPARATOR) :]
 
 
-def is_valid_hint(hint: bytes, format_version: int = CLUSTER_VERSION_5) -> bool:
+def is_valid_hint(hint: bytes, format_version: int = MIN_CLUSTER_VERSION) -> bool:
     hint, ranges = _split_hint(hint, format_version)
     range_count, remainder = divmod(len(ranges), SITE_RANGE_DTYPE.itemsize)
     if remainder or range_count > MAX_SITE_RANGE_COUNT:

@@ -5,15 +5,14 @@ import zlib
 import msgspec
 import numpy as np
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.protocol.control import ChangeRecord, Excess, LineChange
 from cerise.protocol.records import view_bytes
 from cerise.raft.interface import Snapshot
 from cerise.reservations.host import FileStorage
-from cerise.reservations.kernels.layout import VERSION_4_REGISTER_COUNT
 from cerise.reservations.kernels.site_usage import dump_site_rows, load_site_rows
+from cerise.reservations.legacy import version_2
+from cerise.reservations.legacy.version_2_files import OldFileInfo, convert_files
 from cerise.reservations.records import ROW_DTYPE
-from cerise.reservations.state import version_2
 from cerise.reservations.state.batch import Configuration, check_format_version
 from cerise.reservations.state.hints import (
     dump_allowances,
@@ -23,7 +22,6 @@ from cerise.reservations.state.hints import (
 )
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.streams import StreamImage
-from cerise.reservations.state.version_2_files import OldFileInfo, convert_files
 from cerise.reservations.store.file_set import FileSet
 from cerise.reservations.store.kernels.zones import ZONE_DTYPE
 from cerise.reservations.store.retention import StoreTimes
@@ -56,7 +54,7 @@ class Image(msgspec.Struct, frozen=True, array_like=True):
     # By peer, the files of the messages that precede those in `streams`.
     outbox_files: list[list[FileInfo]] = []
     remote_allowances: bytes = b""
-    # Release 0.3.0 ignores the elements from here on.
+    # Snapshots before version 5 may lack the elements from here on.
     refused_limits: list[tuple[LineChange, Excess]] = []
     remote_site_ranges: dict[int, bytes] = {}
 
@@ -64,9 +62,6 @@ class Image(msgspec.Struct, frozen=True, array_like=True):
 def create_image(machine: StateMachine) -> Image:
     """Copy all state but the files. The live table must just have been frozen."""
     lines, registers = machine.lines, machine.register_array.view(np.int64).tolist()
-    if machine.log_version < CLUSTER_VERSION_5:
-        # Release 0.3.0 fails on further registers.
-        del registers[VERSION_4_REGISTER_COUNT:]
     return Image(
         machine.log_version,
         machine.configuration,

@@ -7,9 +7,15 @@ import math
 
 import numpy as np
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5, MIN_CLUSTER_VERSION
+from cerise.config.cluster_version import MIN_CLUSTER_VERSION
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.sharing import UNLIMITED_PERCENT
+from cerise.config.version_rules import (
+    answers_after_commit,
+    detects_rollbacks,
+    reports_before_finishing,
+    tracks_site_shares,
+)
 from cerise.protocol.codes import (
     INTERVAL_MS,
     NO_DIRECTION,
@@ -28,7 +34,6 @@ from cerise.protocol.records import (
 )
 from cerise.reservations.kernels.clock import advance_log_time, compute_first_unfinished_interval
 from cerise.reservations.kernels.directives import apply_directives
-from cerise.reservations.kernels.inheritance import inherit_holds, put_holds_in_doubt
 from cerise.reservations.kernels.layout import (
     BACKOFF_DTYPE,
     OUTPUT_COUNTS_DTYPE,
@@ -43,14 +48,16 @@ from cerise.reservations.kernels.layout import (
 from cerise.reservations.kernels.markers import send_change_markers, send_final_markers
 from cerise.reservations.kernels.messages import apply_messages, receive_messages
 from cerise.reservations.kernels.rebuilding import (
+    put_holds_in_doubt,
     resend_totals,
     revoke_undecided_shifts,
-    send_unverified_endings,
 )
 from cerise.reservations.kernels.requests import apply_requests
 from cerise.reservations.kernels.residency import load_stored_rows
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.kernels.windows import Measure
+from cerise.reservations.legacy.inheritance import inherit_holds
+from cerise.reservations.legacy.unverified_endings import send_unverified_endings
 from cerise.reservations.records import (
     KEY_DTYPE,
     MESSAGE_DTYPE,
@@ -166,14 +173,14 @@ class StateMachine:
         self._register_values[_REGISTER_INDEXES[name]] = value
 
     @property
-    def log_version(self) -> int:
-        """The cluster version of what this state writes and sends: that of the last entry."""
-        return max(self.get_register("entry_version"), MIN_CLUSTER_VERSION)
+    def entry_version(self) -> int:
+        """The version of the last entry, which selects the rules. It is 0 in an empty log."""
+        return self.get_register("entry_version")
 
     @property
-    def permits_early_responses(self) -> bool:
-        """Whether the last entry may be by release 0.3.0, which answers before the commit."""
-        return self.log_version < CLUSTER_VERSION_5
+    def log_version(self) -> int:
+        """The cluster version of what this state writes and sends."""
+        return max(self.entry_version, MIN_CLUSTER_VERSION)
 
     def select_retained(self) -> Selection:
         """Return the selection of all shifts that are not forgotten."""
@@ -230,11 +237,10 @@ class StateMachine:
 
     def apply_batch(self, batch: Batch, time_ms: int) -> list[ChangeResult]:
         """Apply `batch`, for which the live table has room. Return the results of its changes."""
-        # The batch's own version does not tell which release the previous leader ran.
-        inherits_holds = batch.starts_term and self.permits_early_responses
+        follows_early_responses = not answers_after_commit(self.entry_version)
         first_counted_interval = self._get_first_counted_interval()
         previous_timestamp = self.get_register("timestamp")
-        starts_version_5 = self.log_version < CLUSTER_VERSION_5 <= batch.format_version
+        starts_version_5 = follows_early_responses and answers_after_commit(batch.format_version)
         if starts_version_5:
             self._set_register("unreported_mask", self.get_register("rebuilding_mask"))
         self._set_register("entry_version", batch.format_version)
@@ -242,7 +248,7 @@ class StateMachine:
             known_region_count = len(self.streams.epochs)
             self.apply_configuration(batch.configuration)
             self._restore_from_added_regions(known_region_count)
-        if inherits_holds:
+        if batch.starts_term and follows_early_responses:
             inherit_holds(self.arrays)
         previous_interval = self.lines.current_interval
         self._advance_time(time_ms)
@@ -299,7 +305,7 @@ class StateMachine:
                 self.lines.apply_change(change, time_ms << TIMESTAMP_COUNTER_BITS)
                 for change in batch.changes
             ]
-            if batch.changes and batch.format_version >= CLUSTER_VERSION_5:
+            if batch.changes and detects_rollbacks(batch.format_version):
                 send_change_markers(self.arrays)
             if batch.requests:
                 apply_requests(self.arrays, view_records(batch.requests, REQUEST_DTYPE))
@@ -311,7 +317,7 @@ class StateMachine:
     def _get_first_counted_interval(self) -> float:
         """Return the interval from which site usage must include every shift, or infinity."""
         has_site_share = self.configuration.sharing.site_percent < UNLIMITED_PERCENT
-        if has_site_share and self.log_version >= CLUSTER_VERSION_5:
+        if has_site_share and tracks_site_shares(self.entry_version):
             return self.get_register("first_shared_interval")
         return math.inf
 
@@ -357,7 +363,7 @@ class StateMachine:
 
     def _restore_from_added_regions(self, known_region_count: int) -> None:
         """Have new peers resend their records. A forced recovery may have lost their addition."""
-        if self.streams.get_own_epoch() > 0 and self.log_version >= CLUSTER_VERSION_5:
+        if self.streams.get_own_epoch() > 0 and reports_before_finishing(self.entry_version):
             mask_name = "rebuilding_mask" if self.get_register("rebuilding_mask") else "added_mask"
             for peer in range(known_region_count, len(self.streams.epochs)):
                 self._restart_stream(peer)
@@ -382,7 +388,7 @@ class StateMachine:
     def _restart_stream(self, peer: int) -> None:
         self.streams.reset_stream(peer)
         self.registers["resending_mask"] |= 1 << peer
-        if self.log_version >= CLUSTER_VERSION_5:
+        if reports_before_finishing(self.entry_version):
             self.registers["unreported_mask"] |= 1 << peer
             self.registers["unfinished_mask"] &= ~(1 << peer)
 
@@ -418,7 +424,7 @@ class StateMachine:
         # The peer has seen more than this log holds, so this log has lost committed entries.
         if chunk.exceeds_positions(next_sequence, received_sequence):
             streams.halted_regions.add(peer)
-            if self.log_version >= CLUSTER_VERSION_5:
+            if detects_rollbacks(self.entry_version):
                 streams.halt_all_streams()
             return
         if chunk.received_sequence > acknowledged_sequence:

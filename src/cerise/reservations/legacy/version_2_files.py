@@ -19,8 +19,8 @@ from cerise.protocol.codes import (
 from cerise.protocol.records import SHIFT_DTYPE, Records
 from cerise.reservations.host import FileStorage
 from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK, Selection
+from cerise.reservations.legacy.version_2 import convert_rows, verify_rows
 from cerise.reservations.state.state_machine import StateMachine
-from cerise.reservations.state.version_2 import convert_rows, verify_rows
 from cerise.reservations.store.file_set import Catalog, FileSet
 from cerise.reservations.store.kernels.groups import RowCategory
 from cerise.reservations.store.kernels.zones import Zone

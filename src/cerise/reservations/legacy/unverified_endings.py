@@ -8,8 +8,9 @@ from typing import Any
 
 import numpy as np
 
-from cerise.jit import compile_cold_subroutine, compile_subroutine
+from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
+from cerise.protocol.records import Records
 from cerise.reservations.kernels.effects import repeat_to_participants, send_shift
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import set_status
@@ -71,3 +72,11 @@ def verify_ending(state: State, shift: Record, committed_offset: Any) -> None:
         shift.ending_offset_ms = committed_offset
         shift.revision += 1
         repeat_to_participants(state, shift)
+
+
+@compile_loop_kernel
+def send_unverified_endings(state: State, rows: Records) -> None:
+    """Send those unverified endings of `rows` that no report has contradicted."""
+    for shift in rows:
+        if has_unverified_ending(state, shift):
+            repeat_to_participants(state, shift)

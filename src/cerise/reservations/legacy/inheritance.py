@@ -9,8 +9,9 @@ Until then, the event feeds of the source and of the participants omit that endi
 from typing import Any
 
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
-from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS, Reason, Status
-from cerise.reservations.kernels.effects import repeat_to_participants
+from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS, Kind, Reason, Status
+from cerise.reservations.kernels.capacity import CheckResult
+from cerise.reservations.kernels.effects import repeat_to_participants, send_reply
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import set_booking, take_timestamp
 from cerise.reservations.kernels.memory import Record
@@ -24,6 +25,7 @@ from cerise.reservations.kernels.shifts import (
     was_accepted,
 )
 from cerise.reservations.kernels.source_times import convert_to_offset, get_ending_offset
+from cerise.reservations.kernels.table import load_row
 from cerise.reservations.records import INHERITED_OUTCOME_FLAG, NO_RELEASE_OFFSET
 
 
@@ -38,16 +40,6 @@ def inherit_holds(state: State) -> None:
             # No early answer precedes this time, so settlement covers all that the site has run.
             timestamp = state.registers[0].log_time_ms << TIMESTAMP_COUNTER_BITS
             shift.acceptance_offset_ms = convert_to_offset(shift, timestamp)
-
-
-@compile_loop_kernel
-def put_holds_in_doubt(state: State) -> None:
-    """Stop awaiting votes after a forced recovery, whose lost entries may have decided a hold."""
-    for shift in state.table.rows[: state.table.header[0].row_count]:
-        if shift.status == Status.PENDING:
-            shift.awaited_mask = 0
-            if is_inherited(shift):
-                set_missing_votes(state, shift, 0)
 
 
 @compile_subroutine
@@ -105,3 +97,16 @@ def count_inherited_vote(state: State, shift: Record, hop: int, vote: Record) ->
         set_limiting_line(shift, direction, interval, shift.free_kw + 0)
         state.registers[0].accepted_count += 1
         repeat_to_participants(state, shift)
+
+
+@compile_cold_subroutine
+def repeat_lost_vote(state: State, source: int, prepare: Record) -> None:
+    """Vote yes on an inherited hold that has ended, with the power that this region granted.
+
+    If the region has no record of it, the site may still have been told `accepted`. The vote books
+    nothing: it only has the shift settled until its ending.
+    """
+    row_index = load_row(state, prepare, source)
+    granted_kw = state.table.rows[row_index].power_kw if row_index >= 0 else prepare.power_kw
+    check_result = CheckResult(Reason.NONE.value, 0, 0, granted_kw + 0)
+    send_reply(state, source, prepare, Kind.VOTE.value, check_result)
