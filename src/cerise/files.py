@@ -6,11 +6,13 @@ import fcntl
 import os
 import signal
 import sys
-from collections.abc import Iterable, Iterator
+import time
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
 _WRITE_STEP_BYTES = 256 * 1024
+_READ_RETRY_DELAYS_SECONDS = (0.1, 1.0, 4.0)
 
 
 def sync_directory(directory: Path) -> None:
@@ -84,6 +86,38 @@ def overwrite_file_in_steps(path: Path, data: bytes) -> None:
 def is_resource_error(error: OSError) -> bool:
     """Return whether the process lacked descriptors or memory, which says nothing about a file."""
     return error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+
+
+def is_disk_error(error: OSError) -> bool:
+    """Return whether the device has failed a read, or the file system has found corruption."""
+    return error.errno in (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
+
+
+def is_content_lost(error: OSError) -> bool:
+    """Return whether `error`, raised by `retry_read`, shows that the file must be replaced."""
+    return is_disk_error(error) or isinstance(error, FileNotFoundError)
+
+
+def retry_read(read: Callable[[], bytes]) -> bytes:
+    """Call `read` again after a disk error. One that outlasts every attempt counts as permanent."""
+    for delay_seconds in _READ_RETRY_DELAYS_SECONDS:
+        try:
+            return read()
+        except OSError as error:
+            if not is_disk_error(error):
+                raise
+        time.sleep(delay_seconds)
+    return read()
+
+
+def read_file_range(path: Path, offset: int, size: int) -> bytes:
+    """Return up to `size` bytes from `offset`, with the attempts of `retry_read`."""
+
+    def read() -> bytes:
+        with path.open("rb", buffering=0) as file:
+            return os.pread(file.fileno(), size, offset)
+
+    return retry_read(read)
 
 
 @contextlib.contextmanager

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from cerise.errors import InputError
-from cerise.files import sync_directory
+from cerise.files import read_file_range, sync_directory
 
 
 class MemberDirectory:
@@ -66,11 +66,7 @@ class MemberDirectory:
         return (self.files_directory / name).stat().st_size
 
     def read_file(self, name: str, offset: int, size: int) -> bytes:
-        descriptor = os.open(self.files_directory / name, os.O_RDONLY)
-        try:
-            return os.pread(descriptor, size, offset)
-        finally:
-            os.close(descriptor)
+        return read_file_range(self.files_directory / name, offset, size)
 
     def write_file(self, name: str, offset: int, data: bytes | memoryview) -> None:
         flags = os.O_WRONLY | os.O_DSYNC | (os.O_CREAT | os.O_TRUNC if offset == 0 else 0)

@@ -4,13 +4,13 @@ It is written after the frame is durable, and before the frame is acknowledged. 
 before the marker has lost a complete write, whereas a torn write is never covered by it.
 """
 
-import contextlib
 import os
 import struct
 import zlib
 from pathlib import Path
 from typing import NamedTuple
 
+from cerise.files import is_disk_error, retry_read
 from cerise.raft.storage.block_buffer import BLOCK_BYTES
 from cerise.raft.storage.directory import write_fully
 
@@ -30,14 +30,24 @@ def encode_end_marker(end: LogEnd) -> bytearray:
     return bytearray(fields + zlib.crc32(fields).to_bytes(4, "little"))
 
 
-def read_end_marker(log_directory: Path) -> LogEnd:
-    """Return the default if the marker is missing or invalid. Its own write can be torn."""
-    with contextlib.suppress(OSError, struct.error):
-        data = (log_directory / END_MARKER_NAME).read_bytes()
-        end = LogEnd(*_FIELDS.unpack_from(data))
-        if data.startswith(encode_end_marker(end)):
-            return end
-    return LogEnd()
+def check_log_end(log_directory: Path, end: LogEnd) -> str | None:
+    """Return why a log that ends at `end` may have lost a durable frame, or None.
+
+    A marker that is missing or invalid shows no loss, because its own write can be torn.
+    """
+    path = log_directory / END_MARKER_NAME
+    try:
+        data = retry_read(path.read_bytes)
+        marker = LogEnd(*_FIELDS.unpack_from(data))
+    except (FileNotFoundError, struct.error):
+        return None
+    except OSError as error:
+        if not is_disk_error(error):
+            raise
+        return f"cannot read {path}: {error}"
+    if data.startswith(encode_end_marker(marker)) and end < marker:
+        return f"the log ends at {end}, but was durable up to {marker}"
+    return None
 
 
 def allocate_end_marker(log_directory: Path) -> None:

@@ -24,8 +24,8 @@ from cerise.raft.storage.end_marker import (
     END_MARKER_NAME,
     LogEnd,
     allocate_end_marker,
+    check_log_end,
     encode_end_marker,
-    read_end_marker,
 )
 from cerise.raft.storage.segment_format import HEADER_BYTES, decode_frame, encode_frame, seal_frame
 from cerise.raft.storage.segments import CorruptSegmentError, Segment
@@ -110,8 +110,7 @@ class SegmentedLog:
             corruption = str(error)
             paths = segments.list_segment_paths(self._directory.log_directory)
             self._directory.quarantine_paths(path for path in paths if path >= error.path)
-        if corruption is None and end < (marker := read_end_marker(self._directory.log_directory)):
-            corruption = f"the log ends at {end}, but was durable up to {marker}"
+        corruption = corruption or check_log_end(self._directory.log_directory, end)
         for path in empty_paths:
             segments.retire_segment(path, _MAX_SPARE_COUNT)
         return StoredLog(hard_state, log, corruption)

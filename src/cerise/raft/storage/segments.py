@@ -2,11 +2,12 @@
 
 import os
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from cerise.errors import StorageError
-from cerise.files import sync_directory
+from cerise.files import is_disk_error, retry_read, sync_directory
 from cerise.raft.core.log import HardState, LogWrite
 from cerise.raft.storage.block_buffer import BLOCK_BYTES, round_up_to_block
 from cerise.raft.storage.directory import write_fully
@@ -96,15 +97,24 @@ def retire_segment(path: Path, max_spare_count: int) -> None:
     sync_directory(path.parent)
 
 
+def _read_durable_content(path: Path) -> bytes:
+    with path.open("rb") as file:
+        try:
+            # A killed process can leave a frame that is readable but not yet durable.
+            os.fdatasync(file.fileno())
+        except OSError:
+            # Linux marks the pages of a failed sync as clean, so no later read may use them.
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            raise
+        return file.read()
+
+
 def replay_segments(log_directory: Path) -> Iterator[tuple[Segment, list[Frame]]]:
     """Yield each intact segment, oldest first. Raise CorruptSegmentError at the first other one."""
     next_number = None
     for path in list_segment_paths(log_directory):
         try:
-            with path.open("rb") as file:
-                # A killed process can leave a frame that is readable but not yet durable.
-                os.fdatasync(file.fileno())
-                data = file.read()
+            data = retry_read(partial(_read_durable_content, path))
             header = decode_header(data[:HEADER_BYTES])
             if path.stem != f"{header.sequence:016d}":
                 raise StorageError(f"the header has sequence={header.sequence}")
@@ -113,9 +123,11 @@ def replay_segments(log_directory: Path) -> Iterator[tuple[Segment, list[Frame]]
                 if next_number is not None and frame.number != next_number:
                     raise StorageError(f"expected frame {next_number}, found {frame.number}")
                 next_number = frame.number + 1
-        except (UnsupportedVersionError, PermissionError):
+        except UnsupportedVersionError:
             raise
         except (StorageError, OSError) as error:
+            if isinstance(error, OSError) and not is_disk_error(error):
+                raise
             raise CorruptSegmentError(path, error) from error
         yield Segment(path, header), frames
 

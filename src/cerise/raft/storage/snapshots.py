@@ -13,7 +13,7 @@ from typing import NamedTuple
 import msgspec
 
 from cerise.errors import StorageError
-from cerise.files import is_resource_error
+from cerise.files import is_content_lost
 from cerise.raft.core.messages import (
     CHUNK_BYTES,
     DECODE_ERRORS,
@@ -307,7 +307,7 @@ class SnapshotStore:
         try:
             return self.files.read_file(name, first_index * CHUNK_BYTES, chunk_count * CHUNK_BYTES)
         except OSError as error:
-            if is_resource_error(error):
+            if not is_content_lost(error):
                 raise
             raise FileReadError(f"cannot read snapshot file {name}: {error}") from error
 

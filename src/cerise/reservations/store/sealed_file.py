@@ -5,7 +5,6 @@ ordinary result.
 """
 
 import contextlib
-import errno
 import os
 import struct
 import zlib
@@ -19,7 +18,7 @@ import structlog
 from numpy.typing import NDArray
 
 from cerise.errors import CeriseError, StorageError, UnavailableError
-from cerise.files import is_resource_error
+from cerise.files import is_content_lost, is_disk_error, is_resource_error, read_file_range
 from cerise.protocol.records import Records
 from cerise.raft.host import is_disk_full_error
 from cerise.raft.storage.snapshots import CORRUPTION_SUFFIX, READ_ERROR_SUFFIX
@@ -38,8 +37,6 @@ HEADER = struct.Struct("<8sII")
 # Small groups are written together, since a thread takes the GIL back from the event loop after
 # each system call or kernel (journal/stalls.md).
 _MIN_WRITE_PAGE_COUNT = 128
-# A failed read of the device, a wrong file system checksum, and corrupt file system metadata.
-_DISK_ERROR_NUMBERS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 
 # (id_high, id_low, site_key, source)
 Key = tuple[int, int, int, int]
@@ -157,7 +154,7 @@ class SealedFile:
             if not self._is_corrupt():
                 raise UnreadableFileError(self)
         except OSError as error:
-            if error.errno not in _DISK_ERROR_NUMBERS:
+            if not is_disk_error(error):
                 raise
             suffix = READ_ERROR_SUFFIX
         self._storage.set_file_aside(self.name, suffix)
@@ -263,10 +260,9 @@ class SealedFile:
 def read_version(storage: FileStorage, name: str) -> int | None:
     """Return the file's format version, or None if its header is corrupt."""
     try:
-        with storage.get_path(name).open("rb") as file:
-            header = file.read(HEADER.size)
+        header = read_file_range(storage.get_path(name), 0, HEADER.size)
     except OSError as error:
-        if is_resource_error(error):
+        if not is_content_lost(error):
             raise
         return None
     version: int = HEADER.unpack(header.ljust(HEADER.size, b"\0"))[1]
