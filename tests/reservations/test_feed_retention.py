@@ -99,21 +99,6 @@ def test_reader_without_a_deletion_mark_can_continue():
     assert create_job(machine, ReadEvents(cursor=first_page.next_cursor))().rows
 
 
-def test_cursor_has_the_released_format_before_activation(monkeypatch):
-    monkeypatch.setattr("tests.reservations.scripted.FORMAT_VERSION", 4)
-    grid = create_grid()
-    book_retained_shift(grid, CENTRAL, 1)
-    grid.decide(grid.regions[CENTRAL], grid.create_request(SOUTH, 2))
-    delete_past_rows(grid)
-    for power_kw in (3, 4):
-        book_retained_shift(grid, CENTRAL, power_kw)
-
-    cursor = read_event(grid).cursor
-
-    assert "-" not in cursor
-    assert read_event(grid, cursor).events
-
-
 def test_acceptance_leaves_the_feed_with_its_cancellation():
     grid = create_grid()
     _, central, south = grid.regions

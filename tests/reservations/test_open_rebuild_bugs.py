@@ -49,23 +49,6 @@ def test_participant_counts_an_ending_whose_resend_arrives_after_retention():
         recover_without_loss(grid, north)
 
 
-@mark_known_issue("KR8: a source with unverified endings sends no totals")
-def test_participant_counts_an_undelivered_ending_of_a_version_4_disk():
-    grid = ScriptedGrid()
-    north, central, _ = grid.regions
-    north.submit(book_running_shift(grid, is_commit_delivered=True), Kind.CANCEL)
-    grid.exchange_messages(excluded=[central])
-    for _ in range(12):
-        advance_days(grid, 1)
-    with Survivor(north) as survivor:
-        expected = read_totals(north.machine, direction=CENTRAL_TO_SOUTH)
-
-    survivor.force_recovery()
-    resend_records(grid)
-
-    assert read_totals(central.machine, direction=CENTRAL_TO_SOUTH) == expected
-
-
 @mark_known_issue("KR9: only the lost log and the site have the acceptance")
 def test_acceptance_that_no_other_region_received_is_settled():
     grid = ScriptedGrid()

@@ -52,17 +52,12 @@ def fail_reads_of_quarantined_files(node):
     return mock.patch.object(node.disk, "read_file", read_or_fail)
 
 
-@pytest.mark.parametrize("active_version", [4, 5])
 @pytest.mark.parametrize("fails_at_start", [False, True])
-def test_transient_disk_error_of_every_replica_loses_nothing(active_version, fails_at_start):
-    grid = SimulatedGrid(0, snapshot_interval_seconds=0.4, active_version=active_version)
+def test_transient_disk_error_of_every_replica_loses_nothing(fails_at_start):
+    grid = SimulatedGrid(0, snapshot_interval_seconds=0.4)
 
     for node in fail_reads_of_every_replica(grid):
-        if fails_at_start and active_version == 4:
-            with fail_reads_of_quarantined_files(node), pytest.raises(StorageError):
-                node.start()
-            node.crash()
-        elif fails_at_start:
+        if fails_at_start:
             with fail_reads_of_quarantined_files(node):
                 node.start()
         node.start()

@@ -1,7 +1,5 @@
 """A rebuild under cluster version 4 adds an acceptance to a tombstone, but no booking."""
 
-from unittest.mock import patch
-
 import pytest
 
 from cerise.protocol.codes import Kind, Status
@@ -9,13 +7,12 @@ from tests.reservations.exports import read_export, read_release_times, read_tot
 from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import CENTRAL_TO_SOUTH
-from tests.reservations.test_known_line_issues import mark_known_issue
-from tests.reservations.test_uncommitted_entries import check_agreement
+from tests.reservations.test_uncommitted_entries import check_agreement, write_version_4
 
 
 def rebuild_over_tombstone(is_replaced):
     """Return a grid that version 4 has rebuilt, and the lost shift that its site has cancelled."""
-    with patch("tests.reservations.scripted.FORMAT_VERSION", 4):
+    with write_version_4():
         grid = ScriptedGrid()
         north, central, south = grid.regions
         window = {"start_interval": START_INTERVAL, "interval_count": 48}
@@ -81,7 +78,7 @@ def test_late_activation_settles_a_routeless_revocation(hour_count, is_restarted
     expected = read_export(central.machine)[shift_id]
     grid.time_ms += hour_count * 3_600_000
     if is_restarted:
-        with patch("tests.reservations.scripted.FORMAT_VERSION", 4):
+        with write_version_4():
             for region in grid.regions * 2:
                 region.commit()
                 region.restore_snapshot(region.take_snapshot())
@@ -93,13 +90,3 @@ def test_late_activation_settles_a_routeless_revocation(hour_count, is_restarted
     assert shift_id in read_release_times(central.machine)
     check_agreement(grid, request)
     assert count_shifts(north) == 3
-
-
-@mark_known_issue("the source deletes a row without a window after retention_seconds")
-def test_activation_after_retention_settles_a_routeless_revocation():
-    grid, _ = rebuild_over_tombstone(is_replaced=True)
-    grid.time_ms += 8 * 24 * 3_600_000
-
-    resend_records(grid)
-
-    assert count_shifts(grid.regions[0]) == 3

@@ -6,7 +6,6 @@ from cerise.errors import UnavailableError
 from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.control import SetLimit
 from cerise.reservations.state.batch import create_configuration
-from cerise.reservations.state.snapshots import decode_image
 from tests.reservations import scripted
 from tests.reservations.exports import read_export, read_totals
 from tests.reservations.recovery import (
@@ -85,8 +84,6 @@ def test_rebuild_spans_the_activation_of_version_5(monkeypatch, old_step_count):
     for region in [south, north, central, south, north][:old_step_count]:
         grid.exchange_messages()
         region.run_bulk_work()
-    # Release 0.3.0 has this many.
-    assert len(decode_image(north.take_snapshot().data).registers) == 45
 
     monkeypatch.undo()
     resend_records(grid)

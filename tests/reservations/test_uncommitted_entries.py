@@ -3,6 +3,7 @@
 That takes a disk from before cluster version 5, whose entries record no commit index.
 """
 
+import contextlib
 from unittest.mock import patch
 
 import numpy as np
@@ -11,6 +12,7 @@ import pytest
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.control import ReadEvents, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE
+from cerise.reservations.leader.bulk_work import BulkWork
 from cerise.reservations.queries.jobs import create_job
 from tests.reservations.exports import check_totals, read_export
 from tests.reservations.recovery import force_recovery, resend_records
@@ -25,6 +27,16 @@ from tests.reservations.support import (
 )
 
 
+@contextlib.contextmanager
+def write_version_4():
+    """Have scripted regions write entries as release 0.3.0 did, which had no repair scan."""
+    with (
+        patch("tests.reservations.scripted.FORMAT_VERSION", 4),
+        patch.object(BulkWork, "_start_routeless_scan"),
+    ):
+        yield
+
+
 class Survivor:
     """The disk of a cut-off leader. Entries within its `with` block reach no other disk."""
 
@@ -36,7 +48,7 @@ class Survivor:
         return self
 
     def __exit__(self, *_):
-        with patch("tests.reservations.scripted.FORMAT_VERSION", 4):
+        with write_version_4():
             self._region.commit()
         self._snapshot = self._region.take_snapshot()
         self._contents = dict(self._region.files.contents)
@@ -254,12 +266,6 @@ def test_uncommitted_acceptance_of_a_refused_replacement_keeps_the_old_shift():
     assert north.get_status(base) == Status.ACCEPTED
 
 
-@pytest.mark.xfail(reason="version 4 removes no ending", raises=AssertionError, strict=True)
-def test_version_4_rebuild_keeps_the_base_of_a_refused_replacement():
-    with patch("tests.reservations.scripted.FORMAT_VERSION", 4):
-        test_uncommitted_acceptance_of_a_refused_replacement_keeps_the_old_shift()
-
-
 def check_agreement(grid, request):
     assert grid.count_open_shifts() == 0
     shift_id = request["id_low"].item()
@@ -344,7 +350,7 @@ def test_uncontradicted_ending_reaches_every_region(is_replaced, is_reported, is
 
 
 def test_activation_finishes_a_cancellation_that_a_version_4_rebuild_left_without_a_route():
-    with patch("tests.reservations.scripted.FORMAT_VERSION", 4):
+    with write_version_4():
         grid = ScriptedGrid()
         north, _, south = grid.regions
         request = grid.create_request(SOUTH, 300_000)
@@ -364,7 +370,7 @@ def test_activation_finishes_a_cancellation_that_a_version_4_rebuild_left_withou
 
 
 def test_activation_restores_the_route_of_a_revocation_from_a_version_4_rebuild():
-    with patch("tests.reservations.scripted.FORMAT_VERSION", 4):
+    with write_version_4():
         grid = ScriptedGrid()
         north, central, _ = grid.regions
         request = grid.create_request(SOUTH, 300_000)

@@ -54,7 +54,7 @@ class _Faults:
 
     def handle_acceptance(self, shift):
         """A committed response is sent after the first check that `handle_last_vote` schedules."""
-        if not self._grid.has_early_responses:
+        if not self._grid.writes_version_4:
             self.counts["committed_responses"] += 1
             self._grid.simulation.call_later(0.001, self._check_export, shift)
 

@@ -43,10 +43,14 @@ class SimulatedGrid:
         has_early_responses=False,
         **options,
     ):
-        """With `has_early_responses`, leaders answer as in release 0.3.0, at cluster version 4."""
+        """With `has_early_responses`, the first leaders answer and write as release 0.3.0 did.
+
+        That ends when any region gets its second leader, which stands for the upgrade.
+        """
         if has_early_responses:
-            options["active_version"] = 4
-        self.has_early_responses = has_early_responses
+            options["active_version"] = 5
+        self.has_early_responses = self.writes_version_4 = has_early_responses
+        self.first_leader_by_region = {}
         self.simulation = Simulation(seed)
         self.simulation.now = start_seconds
         self.generator = self.simulation.random

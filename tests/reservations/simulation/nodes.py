@@ -96,6 +96,13 @@ class SimulatedReplica(Replica):
         self._answered_index = 0
 
     def take_proposal(self):
+        grid = self._grid
+        if grid.has_early_responses and self.leader is not None:
+            first_leader = grid.first_leader_by_region.setdefault(self.machine.region, self.leader)
+            grid.writes_version_4 &= first_leader is self.leader
+            self.leader._entry_version = (
+                4 if grid.writes_version_4 else self.alliance.active_version
+            )
         payload = super().take_proposal()
         if payload is not None and self._grid.handle_last_vote is not None:
             self._report_last_votes(decode_batch(payload))
@@ -110,7 +117,7 @@ class SimulatedReplica(Replica):
         self._unapplied_batches.append(batch)
         del self._unapplied_batches[: -(self.raft.state.log.last_index + 1 - self.applied_index)]
         for response in predict_acceptances(self.machine, self._unapplied_batches):
-            if self._grid.has_early_responses and batch.format_version == 4:
+            if batch.format_version == 4:
                 self._answered_index = self.raft.state.log.last_index + 1
                 gateway_index = response["gateway_index"].item()
                 self.host.send_to_gateway(gateway_index, FrameKind.ANSWERS, response.tobytes())

@@ -65,17 +65,6 @@ def test_wait_for_reachable_regions_is_shorter_than_an_attempt_of_a_client(monke
     assert grid.simulation.now - start_seconds < 0.5
 
 
-@pytest.mark.xfail(reason="`pending` has a second meaning", raises=AssertionError, strict=True)
-def test_closure_does_not_read_as_a_curtailment_in_release_0_3_0():
-    """That command line explains every `pending` with "the newest shifts are revoked"."""
-    grid, _ = create_booked_grid()
-    isolate_replicas(grid, CENTRAL)
-
-    result = call_leader(grid, create_change(SetClosed, closed=True))
-
-    assert result != ChangeResult("pending")
-
-
 def test_region_that_is_cut_off_curtails():
     grid = SimulatedGrid(0)
     shift = grid.request_shift(CENTRAL, SOUTH, 300_000)
@@ -90,10 +79,10 @@ def test_region_that_is_cut_off_curtails():
     assert get_line_status(grid).intervals[2].limit_kw == 100
 
 
-@pytest.mark.parametrize(("version", "isolated_region"), [(5, SOUTH), (4, CENTRAL)])
-def test_change_does_not_wait_for_an_unreachable_region(version, isolated_region):
+@pytest.mark.parametrize("version", [5, 6])
+def test_change_does_not_wait_for_an_unreachable_region(version):
     grid = SimulatedGrid(0, active_version=version)
-    isolate_replicas(grid, isolated_region)
+    isolate_replicas(grid, SOUTH)
     start_seconds = grid.simulation.now
 
     assert call_leader(grid, create_change(SetLimit, limit_kw=100)).status == "applied"

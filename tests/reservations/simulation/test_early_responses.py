@@ -1,7 +1,6 @@
 """`accepted` follows the outcome's commit, and the early answers of release 0.3.0 stay true."""
 
 import pytest
-from msgspec.structs import replace
 
 from cerise.errors import UnavailableError
 from cerise.protocol.codes import Kind, Reason, Status
@@ -66,16 +65,7 @@ def export_shifts(grid):
 
 def check_inherited_hold_awaits_its_votes(grid):
     shift = accept_and_lose_votes(grid)
-    heal_and_check(grid)
-    assert shift.last_status == Status.ACCEPTED
-
-
-def check_hold_is_inherited_by_a_leader_of_version_5(grid):
-    for node in grid.groups[NORTH].nodes:
-        if node.application.leader is None:
-            node.application.alliance = replace(grid.alliance, active_version=5)
-    shift = accept_and_lose_votes(grid)
-    assert grid.get_machine(NORTH).log_version == 5
+    assert grid.get_machine(NORTH).entry_version == 5
     heal_and_check(grid)
     assert shift.last_status == Status.ACCEPTED
 
@@ -203,7 +193,7 @@ CASES = [
     (check_recovered_participant_books_an_inherited_hold, bugs.plant_unrestored_hold, "overloaded"),
     (check_export_awaits_inherited_holds, bugs.plant_export_before_votes, "export lacks"),
     (
-        check_hold_is_inherited_by_a_leader_of_version_5,
+        check_inherited_hold_awaits_its_votes,
         bugs.plant_inheritance_by_own_version,
         "two decisions",
     ),
@@ -216,7 +206,7 @@ def test_early_answer_stays_true(check_case):
     check_case(SimulatedGrid(0, has_early_responses=True))
 
 
-@pytest.mark.parametrize("active_version", [4, 5])
+@pytest.mark.parametrize("active_version", [5, 6])
 @pytest.mark.parametrize(
     "check_case",
     [

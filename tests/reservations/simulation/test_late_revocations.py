@@ -33,7 +33,7 @@ def check_final_hold(grid, change, expected_kw):
     assert get_line_status(grid).intervals[2].held_kw == expected_kw
 
 
-@pytest.mark.parametrize("version", [4, 5])
+@pytest.mark.parametrize("version", [5, 6])
 @pytest.mark.parametrize("changes_leader", [False, True])
 def test_attestation_is_pending_while_a_source_is_cut_off(changes_leader, version):
     grid, shift = create_booked_grid(active_version=version)

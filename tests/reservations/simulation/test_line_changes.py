@@ -349,32 +349,6 @@ def test_export_at_lists_a_shift_until_its_attestation():
     assert [len(ExportQuery(moment=each).measure_page(page)[0]) for each in moments] == [1, 0]
 
 
-def test_attestation_of_an_unrevoked_shift_is_invalid_before_activation():
-    grid, shift = create_booked_grid(active_version=4)
-    isolate_region(grid, NORTH)
-    call_leader(grid, create_change(SetLimit, limit_kw=0, curtail=True))
-    grid.simulation.run_for(1)
-    change = create_change(AttestStopped, operator_index=0, site_index=shift.site_key)
-
-    assert isinstance(call_leader(grid, change), InputError)
-
-
-def test_attestation_frees_the_revoked_shifts_before_activation():
-    grid, _ = create_booked_grid(active_version=4)
-    grid.request_shift(CENTRAL, SOUTH, 7, start_interval=START_INTERVAL + 20)
-    grid.simulation.run_for(0.5)
-    isolate_region(grid, NORTH)
-    call_leader(grid, create_change(SetLimit, limit_kw=0, curtail=True))
-    grid.simulation.run_for(1)
-
-    result = call_leader(grid, create_change(AttestStopped, operator_index=0, site_index=None))
-    grid.simulation.run_for(1)
-
-    assert (result.status, result.shift_count) == ("pending", 1)
-    preview = create_change(AttestStopped, operator_index=0, site_index=None, preview=True)
-    assert call_leader(grid, preview).shift_count == 0
-
-
 @pytest.mark.parametrize("is_isolated", [False, True])
 def test_acknowledgement_is_pending_until_the_transit_line_is_free(is_isolated):
     grid, shift = create_booked_grid()

@@ -233,9 +233,8 @@ def test_majority_whose_replay_needs_a_corrupt_page_keeps_its_log(seed):
     grid.check_final_state()
 
 
-@pytest.mark.parametrize("active_version", [4, 5])
-def test_missing_file_is_replaced_by_a_snapshot_at_each_cluster_version(active_version):
-    grid = SimulatedGrid(0, snapshot_interval_seconds=0.4, active_version=active_version)
+def test_missing_file_is_replaced_by_a_snapshot():
+    grid = SimulatedGrid(0, snapshot_interval_seconds=0.4)
     grid.request_shift(NORTH, SOUTH, 1)
     grid.simulation.run_for(2)
     follower = next(node for node in grid.groups[NORTH].nodes if not node.raft.is_leader)
@@ -245,8 +244,7 @@ def test_missing_file_is_replaced_by_a_snapshot_at_each_cluster_version(active_v
 
     follower.start()
 
-    # A leader of version 4 offers a snapshot only to a member that lacks entries.
-    assert (follower.raft.state.log.last_index > 0) == (active_version == 5)
+    assert follower.raft.state.log.last_index > 0
     grid.simulation.run_until(lambda: follower.raft.get_status().installed_snapshot_count == 1)
     grid.check_final_state()
 

@@ -153,7 +153,7 @@ def test_deposed_leader_that_hears_of_a_later_term_halts_nothing(grid):
     assert not grid.get_machine(NORTH).streams.halted_regions
 
 
-@pytest.mark.parametrize("active_version", [4, 5])
+@pytest.mark.parametrize("active_version", [5, 6])
 @pytest.mark.parametrize("seed", range(3))
 def test_region_that_knows_of_its_rollback_serves_no_old_state(seed, active_version):
     grid = SimulatedGrid(seed, lines=TRIANGLE, active_version=active_version)
@@ -194,7 +194,7 @@ def test_rolled_back_region_refuses_no_accepted_id_that_is_ahead(grid):
         grid.simulation.run_for(1)
 
 
-@pytest.mark.parametrize("active_version", [4, 5])
+@pytest.mark.parametrize("active_version", [5, 6])
 @pytest.mark.parametrize("is_detected_late", [False, True])
 def test_revocations_are_incomplete_from_a_rollback_until_the_rebuild_ends(
     monkeypatch, active_version, is_detected_late

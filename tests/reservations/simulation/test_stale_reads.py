@@ -25,8 +25,6 @@ from cerise.protocol.control import (
 from cerise.protocol.lines import describe_lines
 from cerise.protocol.records import SHIFT_DTYPE
 from cerise.protocol.shifts import get_interval_start
-from cerise.reservations.leader import peer_channel
-from cerise.reservations.state.batch import encode_stream_frame
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
 from tests.reservations.simulation.test_line_changes import call_leader, create_booked_grid
 from tests.reservations.support import (
@@ -41,19 +39,12 @@ from tests.reservations.support import (
 LINE = ShiftFilter(direction=CENTRAL_TO_SOUTH)
 
 
-def encode_old_frame(frame):
-    return encode_stream_frame(replace(frame, progress=None))
-
-
 def isolate_replicas(grid, region):
     grid.simulation.network.isolate(grid.groups[region].node_names)
 
 
-@pytest.mark.parametrize("is_release_0_3", [False, True])
 @pytest.mark.parametrize("kind", [Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION])
-def test_transit_export_fails_until_it_has_the_ending(kind, is_release_0_3, monkeypatch):
-    if is_release_0_3:
-        monkeypatch.setattr(peer_channel, "encode_stream_frame", encode_old_frame)
+def test_transit_export_fails_until_it_has_the_ending(kind):
     grid, shift = create_booked_grid()
     if kind == Kind.ACKNOWLEDGE_REVOCATION:
         call_leader(grid, create_change(SetLimit, limit_kw=0, curtail=True))
@@ -73,17 +64,7 @@ def test_transit_export_fails_until_it_has_the_ending(kind, is_release_0_3, monk
     assert call_leader(grid, ReadTotals(filter=LINE)).totals == own_totals != []
 
 
-UNREPORTED_BACKLOG = pytest.mark.xfail(
-    reason="a frame of release 0.3.0 omits the end of the outbox",
-    raises=AssertionError,
-    strict=True,
-)
-
-
-@pytest.mark.parametrize("is_release_0_3", [False, pytest.param(True, marks=UNREPORTED_BACKLOG)])
-def test_transit_export_fails_while_the_source_has_a_backlog(is_release_0_3, monkeypatch):
-    if is_release_0_3:
-        monkeypatch.setattr(peer_channel, "encode_stream_frame", encode_old_frame)
+def test_transit_export_fails_while_the_source_has_a_backlog(monkeypatch):
     grid, shift = create_booked_grid()
     # The source sends only heartbeats, as it does while it reads its outbox from a file.
     monkeypatch.setattr(grid.get_machine(NORTH).streams, "load_messages", lambda *_: False)
@@ -253,7 +234,7 @@ def test_lines_are_listed_only_after_the_rebuild():
 
 
 @pytest.mark.parametrize("kind", [Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION])
-@pytest.mark.parametrize("version", [4, 5])
+@pytest.mark.parametrize("version", [5, 6])
 def test_request_during_a_rebuild_adds_no_second_ending(kind, version):
     grid = SimulatedGrid(0, active_version=version)
     grid.acknowledges_revocations = False
@@ -279,7 +260,7 @@ def test_request_during_a_rebuild_adds_no_second_ending(kind, version):
     assert grid.get_machine(NORTH).get_register("open_count") == 0
 
 
-@pytest.mark.parametrize("version", [4, 5])
+@pytest.mark.parametrize("version", [5, 6])
 def test_known_revocation_is_acknowledged_during_a_rebuild(version):
     grid, shift = create_booked_grid(active_version=version)
     call_leader(grid, create_change(SetLimit, limit_kw=0, curtail=True))
@@ -294,7 +275,7 @@ def test_known_revocation_is_acknowledged_during_a_rebuild(version):
     assert grid.get_machine(NORTH).get_register("open_count") == 0
 
 
-@pytest.mark.parametrize("version", [4, 5])
+@pytest.mark.parametrize("version", [5, 6])
 def test_cancelled_shift_does_not_read_cancelling_after_a_recovery(version):
     grid = SimulatedGrid(0, active_version=version)
     survivor = grid.groups[NORTH].nodes[0]

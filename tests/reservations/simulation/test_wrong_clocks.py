@@ -524,7 +524,7 @@ def test_clock_steps_find_a_missing_rule(monkeypatch, plant_bug):
             run_clock_scenario(seed)
 
 
-def test_release_0_3_0_reads_no_objection_as_a_running_clock(grid, monkeypatch):
+def test_frame_carries_an_objection_apart_from_the_running_clock(grid, monkeypatch):
     frames = []
     monkeypatch.setattr(
         peer_clocks, "encode_message", lambda frame: frames.append(frame) or encode_message(frame)

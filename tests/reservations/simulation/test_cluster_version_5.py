@@ -1,4 +1,4 @@
-"""The random scenarios at cluster version 4, which is active until an upgrade ends."""
+"""The random scenarios at cluster version 5, which is active until an upgrade ends."""
 
 from collections import Counter
 
@@ -9,7 +9,7 @@ from tests.reservations.simulation.clock_scenario import run_clock_scenario
 from tests.reservations.simulation.scenario import run_random_scenario
 
 
-@pytest.mark.parametrize("has_early_responses", [False, True], ids=["upgraded", "released"])
+@pytest.mark.parametrize("has_early_responses", [False, True], ids=["new-log", "log-of-version-4"])
 @pytest.mark.parametrize(
     ("options", "count_name"),
     [
@@ -23,7 +23,7 @@ def test_promises_hold_under_faults_and_forced_recoveries(options, count_name, h
     counts = Counter()
     for seed in (2, 3, 34700059) if has_early_responses else (0, 1, 19):
         counts += run_random_scenario(
-            seed, active_version=4, has_early_responses=has_early_responses, **options
+            seed, active_version=5, has_early_responses=has_early_responses, **options
         )
 
     assert counts[count_name] and counts["second_recovery"]
@@ -31,10 +31,14 @@ def test_promises_hold_under_faults_and_forced_recoveries(options, count_name, h
 
 @pytest.mark.parametrize("seed", range(2))
 def test_healthy_majorities_accept_shifts(seed):
-    assert liveness_scenario.run_random_scenario(seed, active_version=4)["returns_without_election"]
+    assert liveness_scenario.run_random_scenario(seed, active_version=5)["returns_without_election"]
 
 
 def test_limits_hold_in_true_time_under_clock_steps():
-    counts = sum((run_clock_scenario(seed, active_version=4) for seed in range(4)), Counter())
+    counts = Counter()
+    for seed in range(64):
+        counts += run_clock_scenario(seed, active_version=5)
+        if seed >= 3 and counts["ahead"]:
+            break
 
     assert counts["ahead"] and counts["synchronized"] and counts["limit_changes"]
