@@ -18,7 +18,7 @@ from cerise.bench.faults.run import (
 )
 from cerise.bench.faults.session import MAX_SITE_COUNT, RunOptions
 from cerise.bench.load.record import Record, load_record, load_timeline
-from cerise.cli.common import format_option, format_table, print_result
+from cerise.cli.common import LocalPath, format_option, format_table, print_result
 from cerise.config.alliance import Role, load_alliance
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError
@@ -96,7 +96,7 @@ _check_times_option = click.option(
 @click.option(
     "--record",
     "record_directory",
-    type=click.Path(file_okay=False, resolve_path=True, path_type=Path),
+    type=LocalPath(file_okay=False, resolve_path=True),
     help="Keep the record, and a local cluster's logs and disks, in this new directory.",
 )
 @_check_times_option

@@ -19,7 +19,7 @@ from cerise.bench.shifts.history_file import write_history
 from cerise.bench.shifts.options import ROLLING_FAULTS, Fault, RunOptions
 from cerise.bench.shifts.report import build_report, merge_shards
 from cerise.bench.shifts.run import ShiftRun
-from cerise.cli.common import format_option, format_table, print_result
+from cerise.cli.common import LocalPath, format_option, format_table, print_result
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.config.units import parse_duration_seconds, parse_time_seconds
 from cerise.errors import CeriseError, InputError
@@ -145,7 +145,7 @@ _TEXT_KEYS = (
 @click.option("--trace", type=_INPUT_FILE, help="Replay this CSV file instead of a mix.")
 @click.option(
     "--history",
-    type=click.Path(dir_okay=False, writable=True, path_type=Path),
+    type=LocalPath(dir_okay=False, writable=True),
     help="Write every request and answer as CSV, or as Parquet to a .parquet file.",
 )
 @click.option("--cluster", type=_INPUT_DIRECTORY, help="Load this running cluster.")
@@ -171,7 +171,7 @@ _TEXT_KEYS = (
 @click.option("--start-at", help="RFC 3339 time at which all shards start to send.")
 @click.option(
     "--keep",
-    type=click.Path(file_okay=False, path_type=Path),
+    type=LocalPath(file_okay=False),
     help="Keep the binary history in this new directory, for --merge.",
 )
 @click.option(

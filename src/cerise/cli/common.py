@@ -1,5 +1,6 @@
 """Options and output that all commands share."""
 
+import re
 import sys
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
@@ -10,6 +11,9 @@ import msgspec
 
 from cerise.errors import CeriseError
 from cerise.imports import import_entry_point
+
+# As for scp and rsync, a colon before the first slash. One between digits is part of a time.
+_REMOTE_PATH_PATTERN = re.compile(r"[^/]*(?:(?<!\d):|:(?!\d))")
 
 _selected_format = "text"
 
@@ -37,6 +41,26 @@ cluster_option = click.option(
     envvar="CERISE_CLUSTER",
     help="Directory that holds the alliance manifest.",
 )
+
+
+class LocalPath(click.Path):
+    """A path that a command may create. It refuses what other programs read as another target.
+
+    Otherwise `s3://bucket/x`, `host:x` or `-` would put private keys into the working directory.
+    """
+
+    def __init__(self, **options: bool) -> None:
+        super().__init__(path_type=Path, **options)
+
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        if value == "-" or _REMOTE_PATH_PATTERN.match(str(value)):
+            self.fail(
+                f"{value!r} is not a local path; use one and copy the result, "
+                f"or write './{value}' if that is its name",
+                param,
+                ctx,
+            )
+        return super().convert(value, param, ctx)
 
 
 class LazyGroup(click.Group):

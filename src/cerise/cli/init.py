@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from cerise.cli.common import format_option, print_result
+from cerise.cli.common import LocalPath, format_option, print_result
 from cerise.cluster.provisioning import initialize_cluster
 from cerise.config.alliance import LOCAL_HOSTS
 from cerise.config.layout import ClusterDirectory
@@ -17,7 +17,7 @@ from cerise.files import write_file_atomically
 
 
 @click.command("init")
-@click.argument("directory", type=click.Path(file_okay=False, path_type=Path))
+@click.argument("directory", type=LocalPath(file_okay=False))
 @click.option(
     "--topology",
     "topology_path",

@@ -7,7 +7,7 @@ from pathlib import Path
 import click
 import msgspec
 
-from cerise.cli.common import cluster_option, format_option, format_table, print_result
+from cerise.cli.common import LocalPath, cluster_option, format_option, format_table, print_result
 from cerise.cluster.joining import compute_fingerprint, create_request, decode_requests
 from cerise.cluster.machine import (
     create_machine_requests,
@@ -41,7 +41,7 @@ from cerise.errors import InputError
 from cerise.files import write_file_atomically
 
 _EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
-_DIRECTORY = click.Path(file_okay=False, path_type=Path)
+_DIRECTORY = LocalPath(file_okay=False)
 
 
 def _read_input_file(path: Path) -> bytes:

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import click
 
-from cerise.cli.common import cluster_option, format_option, print_result
+from cerise.cli.common import LocalPath, cluster_option, format_option, print_result
 from cerise.cli.model_recovery import list_checkpoints, vote_for_checkpoint
 from cerise.config.alliance import load_alliance
 from cerise.errors import InputError
@@ -43,7 +43,7 @@ command.add_command(vote_for_checkpoint)
 
 @command.command("export")
 @cluster_option
-@click.argument("output_path", metavar="FILE", type=click.Path(dir_okay=False, path_type=Path))
+@click.argument("output_path", metavar="FILE", type=LocalPath(dir_okay=False))
 @round_option
 @click.option(
     "--kind",

@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING, Any
 import click
 import msgspec
 
-from cerise.cli.common import format_option, format_table, print_result
+from cerise.cli.common import LocalPath, format_option, format_table, print_result
 from cerise.cli.data import add_read_options
 from cerise.cli.policy_budget import opt_in, show_budget
 from cerise.cli.policy_score import score_model
@@ -74,7 +74,7 @@ def _check_plot_path(_context: click.Context, _option: click.Option, path: Path 
 @click.option(
     "--plot",
     "plot_path",
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=LocalPath(dir_okay=False),
     callback=_check_plot_path,
     help="Write a plot of the scores to this PNG, SVG or PDF file.",
 )

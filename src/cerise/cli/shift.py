@@ -16,7 +16,7 @@ from cerise.cli.client_options import (
     report_unavailable_regions,
     window_options,
 )
-from cerise.cli.common import format_option, format_table, print_result
+from cerise.cli.common import LocalPath, format_option, format_table, print_result
 from cerise.client import AsyncClient, Shift, ShiftRequest, create_shift_id
 from cerise.config.units import format_power, parse_power_kw
 from cerise.errors import InputError, UnavailableError
@@ -195,7 +195,7 @@ def print_new_id() -> None:
 @click.option(
     "--output",
     "output_path",
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=LocalPath(dir_okay=False),
     help="A .csv or .parquet file. Default: CSV on standard output.",
 )
 @click.option("--line", help="Every operator's shifts on this line. Needs its owner's token.")

@@ -4,7 +4,9 @@ import asyncio
 import contextlib
 import functools
 import os
+import shutil
 import sys
+import tempfile
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -146,11 +148,24 @@ async def _scan_pages(
 
 
 @contextlib.contextmanager
-def _open_output(path: Path | None) -> Iterator[BinaryIO]:
-    """Yield standard output, or a file that replaces `path` only if the export completes."""
-    if path is None:
-        yield sys.stdout.buffer
-        return
+def _buffer_standard_output() -> Iterator[BinaryIO]:
+    """Yield a temporary file, and print it only if the export completes."""
+    with tempfile.TemporaryFile(buffering=0) as raw_file:
+        try:
+            with open(raw_file.fileno(), "wb", closefd=False) as file:
+                yield file
+        except OSError as error:
+            raise InputError(
+                f"cannot write a temporary file in {tempfile.gettempdir()}: "
+                f"{error.strerror or error}; pass --output FILE or set TMPDIR"
+            ) from None
+        raw_file.seek(0)
+        shutil.copyfileobj(raw_file, sys.stdout.buffer)
+
+
+@contextlib.contextmanager
+def _replace_file(path: Path) -> Iterator[BinaryIO]:
+    """Yield a file that replaces `path` only if the export completes."""
     temporary_path = path.with_name(f".{path.name}.{os.getpid()}.tmp")
     try:
         with temporary_path.open("wb") as file:
@@ -187,7 +202,8 @@ def _open_writer(path: Path | None, schema: pa.Schema) -> Iterator[Callable[[pa.
     writer_type = pyarrow.parquet.ParquetWriter if is_parquet else pyarrow.csv.CSVWriter
     if not is_parquet:
         schema = export.format_timestamps(schema.empty_table()).schema
-    with _open_output(path) as file, writer_type(file, schema) as writer:
+    output = _buffer_standard_output() if path is None else _replace_file(path)
+    with output as file, writer_type(file, schema) as writer:
         yield write_table
     if path is not None:
         document = {"row_count": row_count, "output": str(path)}
@@ -212,8 +228,6 @@ def run_export(
     # Listed once, so that an operator that leaves during the export is not scanned twice.
     departed_indexes = access.list_departed_operators(TokenRole.OPERATOR)
     plan_scans = functools.partial(_plan_scans, access, query, line, source, departed_indexes)
-    # An unknown name or a missing token fails before anything is written.
-    plan_scans()
     with _open_writer(
         output_path, SUMMARY_SCHEMA if is_summary else export.SHIFT_SCHEMA
     ) as write_table:

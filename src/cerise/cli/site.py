@@ -11,7 +11,13 @@ import click
 import msgspec
 import uvloop
 
-from cerise.cli.common import cluster_option, format_option, is_json_selected, print_result
+from cerise.cli.common import (
+    LocalPath,
+    cluster_option,
+    format_option,
+    is_json_selected,
+    print_result,
+)
 from cerise.concurrency import run_until_first
 from cerise.config.alliance import load_alliance
 from cerise.config.units import format_power, format_time, parse_duration_seconds, parse_power_kw
@@ -87,7 +93,7 @@ def command() -> None:
 
 
 @command.command("init")
-@click.argument("directory", type=click.Path(file_okay=False, path_type=Path))
+@click.argument("directory", type=LocalPath(file_okay=False))
 @cluster_option
 @click.option(
     "--token-file",

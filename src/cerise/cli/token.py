@@ -12,7 +12,7 @@ import click
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from cerise.cli.common import cluster_option, format_option, format_table, print_result
+from cerise.cli.common import LocalPath, cluster_option, format_option, format_table, print_result
 from cerise.cluster.fetching import fetch_revocations
 from cerise.cluster.publishing import publish_directory
 from cerise.config.alliance import Alliance, Revocation, Role, load_alliance
@@ -178,13 +178,13 @@ def command() -> None:
 @click.option(
     "--output",
     "output_path",
-    type=click.Path(dir_okay=False, path_type=Path),
+    type=LocalPath(dir_okay=False),
     help="Write the token to this file with mode 0600, instead of printing it. A site's renewal "
     "secret goes to the same path plus .secret.",
 )
 @click.option(
     "--output-directory",
-    type=click.Path(file_okay=False, path_type=Path),
+    type=LocalPath(file_okay=False),
     help="With --sites: write each token to site-NUMBER.token in this directory.",
 )
 @format_option
