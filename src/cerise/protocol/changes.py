@@ -133,7 +133,7 @@ def encode_change(topology: Topology, direction: int, change: LineChange) -> con
         return control.SetQuota(**fields, operator_index=operator_index, quota_kw=change.quota_kw)
     fields["start_interval"] = convert_to_interval("start", change.start, round_up=False)
     fields["end_interval"] = convert_to_interval("end", change.end, round_up=True)
-    if change.start is not None and change.end is not None and change.end <= change.start:
+    if change.start and change.end and change.end.timestamp() <= change.start.timestamp():
         raise InputError(f"end={change.end} is not after start={change.start}; choose a later end")
     if change.start is not None:
         offset_seconds = get_unix_seconds("start", change.start) % INTERVAL_SECONDS

@@ -1,7 +1,7 @@
 """What an owner states about a site and its jobs. Power is in kW, prices per MWh."""
 
 import math
-from datetime import datetime
+from datetime import datetime, timezone
 from typing import Annotated, Literal
 
 import msgspec
@@ -26,8 +26,11 @@ class Job(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True)
     deadline: _Time
 
     def __post_init__(self) -> None:
-        if self.release.utcoffset() is None or self.deadline.utcoffset() is None:
-            raise InputError(f"job {self.name!r}: release and deadline need a time zone")
+        for name, moment in (("release", self.release), ("deadline", self.deadline)):
+            if (offset := moment.utcoffset()) is None:
+                raise InputError(f"job {self.name!r}: release and deadline need a time zone")
+            # Two datetimes of one zone compare by wall time, which repeats when summer time ends.
+            msgspec.structs.force_setattr(self, name, moment.replace(tzinfo=timezone(offset)))
         if self.deadline <= self.release:
             raise InputError(f"job {self.name!r}: deadline={self.deadline} is not after release")
         sites.Job(self.energy_kwh, self.max_power_kw, 0, 0)
