@@ -1,5 +1,7 @@
 # A feasible job missed its admission
 
+Superseded by [job-admission.md](job-admission.md): admission is exact.
+
 KT33, recorded in `planner.md`. Behind more than three conflicting jobs, it ran without the deadline guarantee.
 
 - **Cause.** Each pass refuses one job for certain, and there were four passes.

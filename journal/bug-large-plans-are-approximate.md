@@ -1,5 +1,7 @@
 # Jobs of a large plan lost the partial intervals of their windows
 
+Superseded by [job-admission.md](job-admission.md): admission is exact.
+
 KT34, found by a review of the journal and documents (a model). Among 1,000 jobs with distinct times, one could use only 95 of its 96 intervals.
 
 - **Cause:** Splits of intervals are limited to 30,000 variables, and a job could use only the periods that it spanned.

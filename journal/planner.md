@@ -58,6 +58,11 @@ The excess needs one constant: how many hours above the planned peak count as on
 Five was chosen. Starting each month from the base load's peak of the last 28 days was expected to
 help, but gained only 0.1 on 69 meters and was dropped.
 
+A plan that crosses the end of the billing month has one planned peak for each month, and the second starts from the base load.
+With a single peak, a depot moved 600 kWh into the new month to save 1 EUR/MWh, and paid 1,560 EUR instead of 61. The time after the
+outlook is cut at the month's end too; without that cut, a job due in 12 days lost the room that this month still had.
+Forbidding any deferral into the next month (considered) fails when the deadline needs it.
+
 ## Jobs beyond the outlook, and jobs that cannot finish
 
 A job was ignored until its deadline was within 24 hours, when 270 MWh at 10 MW no longer fitted.

@@ -159,6 +159,34 @@ def test_peak_is_raised_only_if_the_rest_of_the_billing_period_repays_it(
     assert 50 + plan.power_kw.max() == pytest.approx(expected_peak_kw)
 
 
+@pytest.mark.parametrize(
+    "create_site",
+    [
+        lambda tariff: DataCenterPark([Job(600, 200, 0, 12)], 200, tariff),
+        lambda tariff: DataCenterPark([Job(600, 200, 0, 100)], 200, tariff, movable_kw=50),
+        lambda tariff: BatteryBank(600, 200, 0, 600, tariff, 1),
+    ],
+)
+@pytest.mark.parametrize("remaining_hours", [6, 6.5])
+def test_peak_of_this_billing_period_does_not_cover_the_next(create_site, remaining_hours) -> None:
+    outlook = Outlook(3600, np.repeat([101.0, 100], [6, 18]), np.full(24, 20.0))
+    tariff = Tariff(demand_price=15, peak_kw=300, remaining_days=remaining_hours / 24)
+
+    plan = plan_site(create_site(tariff), outlook)
+
+    assert plan.power_kw[:6].sum() == pytest.approx(600)
+
+
+def test_job_is_deferred_only_as_far_as_this_billing_period_has_room() -> None:
+    """The period ends 2 hours after the outlook, and half of that time is cheap."""
+    outlook = Outlook(3600, np.repeat([101.0, 100], [12, 12]), np.full(24, 20.0))
+    tariff = Tariff(demand_price=15, peak_kw=300, remaining_days=26 / 24)
+
+    plan = plan_site(DataCenterPark([Job(4000, 200, 0, 300)], 200, tariff), outlook)
+
+    assert plan.power_kw.sum() == pytest.approx(4000 - 200)
+
+
 def test_load_in_another_region_does_not_count_toward_the_peak() -> None:
     outlook = Outlook(3600, np.full(24, 50.0), np.zeros(24), {"south": np.full(24, 60.0)})
     site = DataCenterPark([Job(100, 100, 0, 1)], 100, Tariff(demand_price=10, peak_kw=30), 100)

@@ -1,10 +1,14 @@
 """Which jobs are admitted, which keep their admission, and which gets a progress report."""
 
 from datetime import UTC, datetime
+from zoneinfo import ZoneInfo
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
+from cerise.errors import InputError
+from cerise.site.settings import Job
 from cerise.site.workload import Workload
 from tests.site.test_workload import FALLING_PRICES, START, HourlyWorkload, create_job, decide_hour
 
@@ -97,7 +101,6 @@ def test_extreme_job_does_not_keep_another_from_running(energy_kwh, power_kw):
     assert "van" not in missed_kwh
 
 
-@pytest.mark.xfail(reason="an admission has a solver budget", raises=AssertionError, strict=True)
 def test_first_plan_admits_a_feasible_job_behind_90_conflicting_ones():
     workload = HourlyWorkload()
     conflicting = [create_job(str(index), 60, 100, 0, 2) for index in range(90)]
@@ -105,6 +108,58 @@ def test_first_plan_admits_a_feasible_job_behind_90_conflicting_ones():
     workload.replace_jobs([BUS, *conflicting, create_job("van", 50, 100, 0, 2)], START)
 
     assert list_admitted(workload) == ["bus", "van"]
+
+
+@pytest.mark.parametrize(("energy_kwh", "runs_at_once"), [(10, False), (45, True)])
+def test_large_overloaded_site_ignores_prices_only_for_its_admitted_jobs(
+    monkeypatch, energy_kwh, runs_at_once
+):
+    """Without splits, the program counts the two jobs of hour 5 as if they overlapped."""
+    monkeypatch.setattr("cerise.learning.planning.periods.MAX_SPLIT_VARIABLE_COUNT", 0)
+    workload = HourlyWorkload()
+    jobs = [
+        create_job("first", energy_kwh, 100, 5, 5.5),
+        create_job("second", energy_kwh, 100, 5.5, 6),
+        create_job("flexible", 100, 100, 0, 12),
+        create_job("refused", 50, 100, 5, 5.5),
+    ]
+    assert list(workload.replace_jobs(jobs, START)) == ["refused"]
+
+    commitments, missed_kwh = decide_hour(workload, 0, FALLING_PRICES)
+
+    assert list(missed_kwh) == ["refused"]
+    assert (commitments[0].power_kw > 0) == runs_at_once
+
+
+def test_job_without_a_near_deadline_is_planned_by_price():
+    workload = HourlyWorkload()
+    distant = replace(create_job("a", 500, 50, 0, 1), deadline=datetime(9999, 12, 1, tzinfo=UTC))
+    assert workload.replace_jobs([distant, create_job("van", 60, 100, 0, 9)], START) == {}
+
+    commitments, _ = decide_hour(workload, 0, FALLING_PRICES)
+
+    assert commitments[0].power_kw == 0
+
+
+def test_times_in_the_repeated_autumn_hour_are_distinct():
+    release = datetime(2027, 10, 31, 2, 20, tzinfo=ZoneInfo("Europe/Berlin"))
+    first = Job(
+        name="van",
+        energy_kwh=1,
+        max_power_kw=11,
+        release=release,
+        deadline=release.replace(minute=40),
+    )
+    second = replace(first, deadline=release.replace(minute=40, fold=1))
+    third = replace(first, release=first.deadline, deadline=release.replace(fold=1))
+    workload = HourlyWorkload()
+
+    assert workload.replace_jobs([first, second, third], int(release.timestamp())) == {}
+
+    stored = msgspec.json.decode(msgspec.json.encode([first, second, third]), type=list[Job])
+    assert [each.job for each in workload.state.jobs] == stored
+    with pytest.raises(InputError, match="is not after release"):
+        replace(first, release=release.replace(fold=1), deadline=release.replace(minute=40))
 
 
 def test_job_keeps_its_admission_between_the_next_decision_and_its_deadline():

@@ -4,16 +4,24 @@ Forecasts enter only the objective. Energy, deadlines and power caps are constra
 depend on them, so they hold whatever a model says.
 """
 
+import contextlib
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
 
+from cerise.errors import InputError
 from cerise.learning.history.series import Values
 from cerise.learning.model.dimensions import QUANTILE_COUNT
 from cerise.learning.planning.costs import HOME_SEGMENT_COUNT, Supply, create_supply
-from cerise.learning.planning.periods import Periods, create_periods
-from cerise.learning.planning.solver import maximize_energies, solve_battery, solve_jobs
+from cerise.learning.planning.flow import COMPLETION_TOLERANCE, Flow, compute_flow
+from cerise.learning.planning.periods import Periods, create_outlook_periods, create_periods
+from cerise.learning.planning.solver import (
+    format_overload_message,
+    maximize_energies,
+    solve_battery,
+    solve_jobs,
+)
 from cerise.learning.sites import (
     BatteryBank,
     ChargingDepot,
@@ -54,6 +62,8 @@ class Plan:
     period_bounds: Values
     period_job_power_kw: Values
     shifts: tuple[Shift, ...] = ()
+    # Whether the plan ignores costs, because the linear program has no plan that fits.
+    is_fallback: bool = False
 
 
 def plan_site(
@@ -74,10 +84,15 @@ def plan_site(
     if outlook.load_offsets_kw is not None:
         loads_kw += np.sort(_bound_values(outlook.load_offsets_kw, _MAX_LOAD_KW))
     count, cap_kw = len(outlook.prices), site.power_cap_kw
+    # Rounding must not move a part of an interval into another billing period.
+    billing_end = round(site.tariff.remaining_days * 24 / outlook.interval_hours, 9)
     if isinstance(site, BatteryBank):
         hours = np.full(count, outlook.interval_hours)
         hours[0] *= 1 - site.elapsed_share
-        supply = create_supply(site.tariff, outlook.prices, loads_kw - cap_kw, hours, 2 * cap_kw)
+        shares = np.clip(billing_end - np.arange(count), 0.0, 1.0)
+        supply = create_supply(
+            site.tariff, outlook.prices, loads_kw - cap_kw, hours, 2 * cap_kw, shares
+        )
         power_kw = solve_battery(site, supply)
         no_jobs = np.empty((0, count))
         return Plan(power_kw, power_kw, no_jobs, np.arange(count + 1.0), no_jobs)
@@ -85,21 +100,93 @@ def plan_site(
     jobs = _list_grid_jobs(site)
     for job in jobs:
         job.check_window(outlook.interval_hours, cap_kw)
-    periods = create_periods(jobs, outlook.prices)
+    periods = create_periods(jobs, outlook.prices, billing_end)
     prices, hours = outlook.prices[periods.sources], outlook.interval_hours * periods.durations
-    supply = create_supply(site.tariff, prices, loads_kw[periods.sources], hours, cap_kw)
-    if isinstance(site, DataCenterPark) and (site.movable_kw or accepted):
-        return _plan_with_shifts(site, outlook, periods, supply, accepted, refused)
-    return _create_plan(jobs, periods, solve_jobs(jobs, periods, supply, cap_kw)[0])
+    shares = np.clip((billing_end - periods.starts) / (periods.ends - periods.starts), 0, 1)
+    supply = create_supply(site.tariff, prices, loads_kw[periods.sources], hours, cap_kw, shares)
+    # The program approximates large workloads, and fails on values beyond its numeric range.
+    with contextlib.suppress(InputError):
+        if isinstance(site, DataCenterPark) and (site.movable_kw or accepted):
+            plan = _plan_with_shifts(site, outlook, periods, supply, accepted, refused)
+        else:
+            plan = _create_plan(jobs, periods, solve_jobs(jobs, periods, supply, cap_kw)[0])
+        if not periods.is_merged or _can_finish_later(jobs, outlook, plan, cap_kw):
+            return plan
+    flow = compute_home_flow(site, outlook.interval_hours)
+    if not flow.is_complete.all():
+        raise InputError(format_overload_message(cap_kw))
+    return _convert_flow(jobs, flow, count, accepted)
 
 
-def compute_feasible_shares(site: DataCenterPark | ChargingDepot, outlook: Outlook) -> Values:
-    """Return the largest share of each job's energy that fits. Earlier jobs have priority."""
+def compute_home_flow(
+    site: DataCenterPark | ChargingDepot, interval_hours: float, partial_count: int | None = None
+) -> Flow:
+    """Return what fits of each job, beside those before it. It is exact for any workload.
+
+    A job after the first `partial_count` (default: all) gets all of its energy or none.
+    """
     jobs = _list_grid_jobs(site)
+    partial_count = len(jobs) if partial_count is None else partial_count
+    return compute_flow(jobs, interval_hours, site.power_cap_kw, partial_count)
+
+
+def compute_feasible_shares(
+    site: DataCenterPark | ChargingDepot, outlook: Outlook, exact_count: int | None = None
+) -> Values:
+    """Return the largest share of each job's energy that fits. Earlier jobs have priority.
+
+    A job after the first `exact_count` (default: all) gets less if that avoids a fallback plan.
+    """
+    jobs, hours, cap_kw = _list_grid_jobs(site), outlook.interval_hours, site.power_cap_kw
+    flow = compute_home_flow(site, hours)
+    if exact_count in (None, len(jobs)):
+        return flow.shares
     periods = create_periods(jobs, outlook.prices)
-    hours = outlook.interval_hours * periods.durations
-    energies_kwh = maximize_energies(jobs, periods, hours, site.power_cap_kw)
-    return np.asarray(energies_kwh / [job.energy_kwh or 1.0 for job in jobs])
+    try:
+        energies_kwh = maximize_energies(jobs, periods, hours * periods.durations, cap_kw)
+    except InputError:
+        return flow.shares
+    shares = (energies_kwh / [job.energy_kwh or 1.0 for job in jobs]).clip(0, 1)
+    # Merged periods and the solver's rounding can exceed what fits.
+    shares *= compute_flow(scale_jobs(jobs, shares), hours, cap_kw, len(jobs)).shares
+    is_exact = (shares >= flow.shares - COMPLETION_TOLERANCE)[:exact_count].all()
+    return np.asarray(shares if is_exact else flow.shares)
+
+
+def scale_jobs(jobs: Sequence[Job], shares: Values) -> list[Job]:
+    """Return `jobs` with `shares` of their energy."""
+    return [
+        replace(job, energy_kwh=job.energy_kwh * share)
+        for job, share in zip(jobs, shares.tolist(), strict=True)
+    ]
+
+
+def _can_finish_later(jobs: Sequence[Job], outlook: Outlook, plan: Plan, cap_kw: float) -> bool:
+    """Return whether the energy that `plan` leaves for the time after the outlook fits there."""
+    count = len(outlook.prices)
+    planned_kwh = outlook.interval_hours * plan.job_power_kw.sum(axis=1)
+    later_jobs = [
+        Job(
+            max(job.energy_kwh * (1 - COMPLETION_TOLERANCE) - energy_kwh, 0),
+            job.max_power_kw,
+            max(job.release_index, count),
+            job.deadline_index,
+        )
+        for job, energy_kwh in zip(jobs, planned_kwh.tolist(), strict=True)
+        if job.deadline_index > count
+    ]
+    return bool(compute_flow(later_jobs, outlook.interval_hours, cap_kw, 0).is_complete.all())
+
+
+def _convert_flow(
+    jobs: Sequence[Job], flow: Flow, interval_count: int, accepted: Sequence[Shift]
+) -> Plan:
+    bounds = np.union1d(np.arange(interval_count + 1.0), flow.bounds[flow.bounds < interval_count])
+    # The added period follows the last deadline.
+    power_kw = np.pad(flow.power_kw, ((0, 0), (0, 1)))
+    power_kw = power_kw[:, np.searchsorted(flow.bounds, bounds[:-1], "right") - 1]
+    plan = _create_plan(jobs, create_outlook_periods(bounds), power_kw, accepted)
+    return replace(plan, is_fallback=True)
 
 
 def _list_grid_jobs(site: DataCenterPark | ChargingDepot) -> Sequence[Job]:

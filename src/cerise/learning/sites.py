@@ -46,7 +46,7 @@ class Tariff:
     """Energy that the whole site draws above `subscribed_kw` costs `overrun_price` extra.
 
     Each kW of the whole site's peak in a billing period costs `demand_price`. The peak so far is
-    `peak_kw`, and the period ends in `remaining_days`.
+    `peak_kw`, and the period ends `remaining_days` after the start of the outlook.
     """
 
     subscribed_kw: float = math.inf
@@ -58,7 +58,7 @@ class Tariff:
     def __post_init__(self) -> None:
         _check_range(self, "subscribed_kw peak_kw", high=math.inf)
         _check_range(self, "overrun_price demand_price", high=1e6)
-        _check_range(self, "remaining_days", low=1, high=366)
+        _check_range(self, "remaining_days", low=1e-6, high=366)
 
     def compute_cost_rate(self, prices: Values, base_load_kw: Values, power_kw: Values) -> Values:
         """Return the cost per hour that drawing `power_kw` adds, without the demand charge."""

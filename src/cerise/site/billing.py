@@ -52,5 +52,5 @@ def compute_current_tariff(
     return replace(
         settings.create_tariff(),
         peak_kw=float(totals_kw.max(initial=0)),
-        remaining_days=max((period_end - start) / 86_400, 1),
+        remaining_days=(period_end - start) / 86_400,
     )

@@ -20,6 +20,7 @@ from cerise.errors import CeriseError, InputError
 from cerise.files import create_private_directory, exclude_writers, write_file_atomically
 from cerise.identity.manifests import install_manifest
 from cerise.learning.history.series import Series, SeriesKind
+from cerise.learning.planning.flow import load_kernel
 from cerise.site.apply_command import APPLY_TIMEOUT_SECONDS, ApplyCommand
 from cerise.site.controller import DECISION_LEAD_SECONDS, FAST_APPLY_SECONDS, Site
 from cerise.site.directory import Inputs, SiteDirectory
@@ -76,6 +77,7 @@ class SiteDaemon:
         self._posted_jobs = directory.load_posted_jobs()
         # The plan is current while these counts of input changes are equal.
         self._change_count, self._planned_change_count = 1, 0
+        load_kernel()
         # A history of an unknown format prevents the start.
         directory.history.list_series()
         self._history_digest = b""

@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass, replace
 
 import numpy as np
+import structlog
 
 from cerise.client import Shift
 from cerise.learning import sites
@@ -25,6 +26,7 @@ from cerise.site.workload import HORIZON_SECONDS, Schedule, Workload
 BOOKING_WINDOW_SECONDS = 3600
 # After a refusal or a partial grant the planner tries its next best option, up to this often.
 MAX_REQUEST_ROUND_COUNT = 3
+_logger = structlog.get_logger(__name__)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -69,6 +71,8 @@ class Negotiator:
             schedule = self.workload.create_schedule(
                 start, outlook, tariff, accepted, refused, unusable
             )
+            if schedule.plan.is_fallback:
+                _logger.warning("plan_ignores_costs", job_count=len(schedule.jobs))
             shifts = [shift for shift in schedule.plan.shifts if shift.start_index < window_count]
             if not shifts:
                 return selection, schedule

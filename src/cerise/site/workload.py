@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -12,7 +12,14 @@ from cerise.errors import InputError
 from cerise.learning import sites
 from cerise.learning.history.series import Values
 from cerise.learning.model.dimensions import HORIZON_HOURS
-from cerise.learning.planner import Plan, compute_feasible_shares, plan_site
+from cerise.learning.planner import (
+    Plan,
+    compute_feasible_shares,
+    compute_home_flow,
+    plan_site,
+    scale_jobs,
+)
+from cerise.learning.planning.solver import format_overload_message
 from cerise.site.accounts import Accounts
 from cerise.site.job_identity import match_jobs
 from cerise.site.settings import Job, SiteSettings
@@ -20,20 +27,12 @@ from cerise.site.state import Commitment, Progress, SiteState
 
 HORIZON_SECONDS = 3600 * HORIZON_HOURS
 MAX_JOB_COUNT = 1000
-# Bounds the solver calls of one admission, so that an overloaded site still decides in time.
-_MIN_ADMISSION_PASS_COUNT = 4
-# The passes of one admission times its jobs. It tests each of up to 60 jobs.
-_ADMISSION_BUDGET = 3600
 # The solver's rounding can leave this share of a job's energy undelivered.
 ENERGY_TOLERANCE = 1e-6
 # Without slack, rounding could make a plan with no spare time infeasible one step later.
 _SLACK = ENERGY_TOLERANCE / 1000
 # A lower power is the solver's rounding.
 _MIN_POWER_KW = 1e-9
-_EMPTY_JOB = sites.Job(0, 0, 0, 0)
-
-# A plan, and its jobs with the energy that it gives them.
-_PlannedJobs = tuple[Plan, list[sites.Job]]
 
 
 @dataclass(frozen=True)
@@ -128,32 +127,14 @@ def _is_relaxed(job: Job, previous: Job, start: int) -> bool:
     )
 
 
-def _plan_solvable_jobs(
-    plan_jobs: Callable[[list[sites.Job]], _PlannedJobs], jobs: list[sites.Job]
-) -> _PlannedJobs:
-    """Plan `jobs`, without energy for those whose values exceed the solver's numeric range."""
-    included, ranges = [_EMPTY_JOB] * len(jobs), [(0, len(jobs))]
-    result = None
-    while ranges:
-        first, end = ranges.pop()
-        tried = included[:first] + jobs[first:end] + included[end:]
-        try:
-            result, included = plan_jobs(tried), tried
-        except InputError:
-            if end - first > 1:
-                ranges += [((first + end) // 2, end), (first, (first + end) // 2)]
-    return result or plan_jobs(included)
-
-
 class Workload:
     """Changes the jobs in `state`. A plan from `start` replaces the commitments after it."""
 
     def __init__(self, settings: SiteSettings, state: SiteState) -> None:
         self._settings = settings
         self._state = state
+        self._interval_hours = settings.interval_seconds / 3600
         self.accounts = Accounts(settings, state)
-        # By job ID, the number of the last admission pass that tested the job first and refused it.
-        self._refusal_numbers: dict[int, int] = {}
         # The jobs that were admitted until they were withdrawn, as by a half-written `jobs.toml`.
         self._withdrawn_ids: set[int] = set()
 
@@ -240,31 +221,17 @@ class Workload:
         job_ids = [progress.job_id for progress in records]
         jobs = [remaining[job_id] for job_id in job_ids]
 
-        def create_site(jobs: list[sites.Job]) -> sites.Site:
-            stored_kwh = self.accounts.compute_stored_kwh(start)
-            site = replace(self._settings.create_planner_site(jobs, stored_kwh), tariff=tariff)
-            if isinstance(site, sites.DataCenterPark):
-                return replace(site, unusable_shifts=unusable)
-            if isinstance(site, sites.BatteryBank):
-                step = self._settings.interval_seconds
-                return replace(site, elapsed_share=start % step / step)
-            return site
-
-        def plan_jobs(jobs: list[sites.Job]) -> _PlannedJobs:
-            site = create_site(jobs)
-            try:
-                return plan_site(site, outlook, accepted, refused), jobs
-            except InputError:
-                if isinstance(site, sites.BatteryBank):
-                    raise
-                shares = compute_feasible_shares(site, outlook).clip(0, 1).tolist()
-            jobs = [
-                replace(job, energy_kwh=job.energy_kwh * share * (1 - _SLACK))
-                for job, share in zip(jobs, shares, strict=True)
-            ]
-            return plan_site(create_site(jobs), outlook, accepted, refused), jobs
-
-        plan, planned = _plan_solvable_jobs(plan_jobs, jobs)
+        admitted_count = sum(progress.is_admitted for progress in records)
+        shares = compute_feasible_shares(self._create_home_site(jobs), outlook, admitted_count)
+        is_reduced = (shares < 1 - _SLACK / 2).any()
+        planned = scale_jobs(jobs, shares * (1 - _SLACK)) if is_reduced else jobs
+        stored_kwh, step = self.accounts.compute_stored_kwh(start), self._settings.interval_seconds
+        site = replace(self._settings.create_planner_site(planned, stored_kwh), tariff=tariff)
+        if isinstance(site, sites.DataCenterPark):
+            site = replace(site, unusable_shifts=unusable)
+        elif isinstance(site, sites.BatteryBank):
+            site = replace(site, elapsed_share=start % step / step)
+        plan = plan_site(site, outlook, accepted, refused)
         shortfalls_kwh = [
             job.energy_kwh - part.energy_kwh for job, part in zip(jobs, planned, strict=True)
         ]
@@ -341,22 +308,10 @@ class Workload:
 
     def can_finish_admitted_jobs(self, start: int) -> bool:
         """Return whether a plan from `start`, after the commitments until then, completes them."""
-        unfinished = self._convert_unfinished_jobs(start, {})
-        jobs = [
-            unfinished[each.job_id]
-            for each in self._state.jobs
-            if each.is_admitted and each.job_id in unfinished
-        ]
-        if not jobs:
-            return True
-        try:
-            shares = compute_feasible_shares(
-                self._create_home_site(jobs), self._create_home_outlook()
-            )
-        except InputError:
-            return False
+        jobs = self._select_admitted_jobs(self._convert_unfinished_jobs(start, {}))
+        flow = compute_home_flow(self._create_home_site(jobs), self._interval_hours)
         # A plan at the cap may leave them short by its rounding.
-        return bool((shares >= 1 - ENERGY_TOLERANCE).all())
+        return bool((flow.shares >= 1 - ENERGY_TOLERANCE).all())
 
     def select_open_jobs(self, jobs: Sequence[Job], start: int) -> list[Job]:
         """Drop the jobs that were due by the last decision, and the least urgent of too many."""
@@ -404,61 +359,37 @@ class Workload:
         self, candidates: Sequence[Progress], start: int, earliest_starts: dict[int, float]
     ) -> dict[str, str]:
         """Admit, in order, the `candidates` that fit. Returns why the others do not."""
-        outlook = self._create_home_outlook()
-        unfinished = self._convert_unfinished_jobs(start, earliest_starts)
-        reasons, pending = {}, []
+        settings, unfinished = self._settings, self._convert_unfinished_jobs(start, earliest_starts)
+        reasons, tested = {}, []
         for progress in candidates:
-            if progress.job_id not in unfinished:
+            if (job := unfinished.get(progress.job_id)) is None:
                 progress.is_admitted = True
                 continue
             try:
-                plan_site(self._create_home_site([unfinished[progress.job_id]]), outlook)
-                pending.append(progress)
+                replace(job, energy_kwh=job.energy_kwh / settings.job_efficiency).check_window(
+                    self._interval_hours, settings.power_cap_kw
+                )
+                tested.append(progress)
             except InputError as error:
                 reasons[progress.job.name] = str(error)
-        untested = list(pending)
-        numbers = self._refusal_numbers = {
-            each.job_id: self._refusal_numbers.get(each.job_id, 0) for each in pending
-        }
-        pass_count = max(_MIN_ADMISSION_PASS_COUNT, _ADMISSION_BUDGET // max(len(unfinished), 1))
-        for pass_index in range(pass_count):
-            if not untested:
-                break
-            if pass_index == 1 and len(untested) >= pass_count:
-                # Successive admissions continue where the budget ended.
-                untested.sort(key=lambda each: numbers[each.job_id])
-            self._admit_fitting_jobs(untested, unfinished, outlook)
-            # Only the first refusal is certain, since that job took capacity from the later ones.
-            if untested := [each for each in untested if not each.is_admitted]:
-                numbers[untested.pop(0).job_id] = max(numbers.values()) + 1
-        pending = [each for each in pending if not each.is_admitted]
-        reason = (
-            f"the jobs cannot all meet their deadlines within "
-            f"power_cap_kw={self._settings.power_cap_kw:g}; extend a deadline or raise the cap"
-        )
-        return reasons | {progress.job.name: reason for progress in pending}
+        if tested:
+            admitted = self._select_admitted_jobs(unfinished)
+            jobs = admitted + [unfinished[each.job_id] for each in tested]
+            site = self._create_home_site(jobs)
+            flow = compute_home_flow(site, self._interval_hours, len(admitted))
+            results = flow.is_complete[len(admitted) :]
+            for progress, is_complete in zip(tested, results.tolist(), strict=True):
+                progress.is_admitted = is_complete
+                if not is_complete:
+                    reasons[progress.job.name] = format_overload_message(settings.power_cap_kw)
+        return reasons
 
-    def _admit_fitting_jobs(
-        self, tried: list[Progress], unfinished: dict[int, sites.Job], outlook: sites.Outlook
-    ) -> None:
-        """Admit each of `tried` that fits beside the admitted jobs and all before it."""
-        admitted = [
-            each for each in self._state.jobs if each.is_admitted and each.job_id in unfinished
+    def _select_admitted_jobs(self, unfinished: dict[int, sites.Job]) -> list[sites.Job]:
+        return [
+            unfinished[each.job_id]
+            for each in self._state.jobs
+            if each.is_admitted and each.job_id in unfinished
         ]
-        jobs = [unfinished[each.job_id] for each in admitted + tried]
-        try:
-            shares = compute_feasible_shares(self._create_home_site(jobs), outlook)
-        except InputError:
-            # The values of some job exceed the solver's numeric range.
-            if len(tried) > 1:
-                self._admit_fitting_jobs(tried[: len(tried) // 2], unfinished, outlook)
-            return
-        for progress, share in zip(tried, shares[len(admitted) :].tolist(), strict=True):
-            progress.is_admitted = share >= 1 - _SLACK
-
-    def _create_home_outlook(self) -> sites.Outlook:
-        zeros = np.zeros(HORIZON_SECONDS // self._settings.interval_seconds)
-        return sites.Outlook(self._settings.interval_seconds, zeros, zeros)
 
     def _create_home_site(self, jobs: Sequence[sites.Job]) -> sites.ChargingDepot:
         """Return the constraints of running `jobs` at home, which a depot's can express."""

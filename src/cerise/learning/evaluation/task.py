@@ -82,7 +82,7 @@ class SiteDays:
         power_kw = np.empty_like(self._prices)
         groups = self._billing_periods if self._tariff.demand_price else np.c_[: len(power_kw)]
         for days in groups:
-            site = self._create_site(replace(self._tariff, remaining_days=1), len(days))
+            site = self._create_site(replace(self._tariff, remaining_days=len(days)), len(days))
             outlook = Outlook(
                 self._interval_seconds, self._prices[days].ravel(), self._loads_kw[days].ravel()
             )

@@ -30,6 +30,8 @@ class Periods:
     durations: Values
     sources: Indexes
     outlook_bounds: Values
+    # Whether a later period contains a release or deadline, so that its limits are only means.
+    is_merged: bool = False
 
     @property
     def outlook_period_count(self) -> int:
@@ -51,12 +53,12 @@ class Periods:
 
         Returns the new periods, and the constant power of each (job, period).
         """
-        count, windows = self.outlook_period_count, _list_windows(jobs)
+        count, windows = self.outlook_period_count, list_windows(jobs)
         peaks_kw = (power_kw * self.compute_peak_factors(jobs))[:, :count]
         indexes = np.searchsorted(self.outlook_bounds, windows, "right") - 1
         is_used = np.take_along_axis(peaks_kw, indexes.clip(0, count - 1), axis=1) > 0
         bounds = np.union1d(self.outlook_bounds, windows[is_used].clip(0, self.outlook_bounds[-1]))
-        periods = _create_outlook_periods(bounds)
+        periods = create_outlook_periods(bounds)
         parent_indexes = np.searchsorted(self.outlook_bounds, periods.starts, "right") - 1
         is_inside = (windows[:, :1] <= periods.starts) & (periods.ends <= windows[:, 1:])
         return periods, peaks_kw[:, parent_indexes] * is_inside
@@ -68,7 +70,7 @@ class Periods:
 
     def _compute_window_shares(self, jobs: Sequence[Job]) -> Values:
         """Return for each (job, period) the share of the period that is in the job's window."""
-        releases, deadlines = _list_windows(jobs).T[..., None]
+        releases, deadlines = list_windows(jobs).T[..., None]
         overlaps = np.minimum(deadlines, self.ends) - np.maximum(releases, self.starts)
         shares: Values = np.maximum(overlaps, 0) / (self.ends - self.starts)
         outlook_shares = shares[:, : self.outlook_period_count]
@@ -76,29 +78,31 @@ class Periods:
         return shares
 
 
-def _list_windows(jobs: Sequence[Job]) -> Values:
+def list_windows(jobs: Sequence[Job]) -> Values:
+    """Return each job's release and deadline index."""
     return np.reshape([(job.release_index, job.deadline_index) for job in jobs], (-1, 2))
 
 
-def _create_outlook_periods(bounds: Values) -> Periods:
+def create_outlook_periods(bounds: Values) -> Periods:
+    """Return the periods between `bounds`, which include every interval's."""
     starts, ends = bounds[:-1], bounds[1:]
     return Periods(starts, ends, ends - starts, starts.astype(np.int64), bounds)
 
 
-def create_periods(jobs: Sequence[Job], prices: Values) -> Periods:
+def create_periods(jobs: Sequence[Job], prices: Values, billing_end: float = 0) -> Periods:
     """Return the periods of the intervals of `prices`, followed by those that later deadlines need.
 
     The time after the outlook is cut at every release and deadline, which keeps the constraints
-    exact for up to MAX_LATER_PERIOD_COUNT distinct times. Each part is expected to have cheap and
-    expensive intervals in the outlook's proportions.
+    exact for up to MAX_LATER_PERIOD_COUNT distinct times, and at the index `billing_end`. Each part
+    is expected to have cheap and expensive intervals in the outlook's proportions.
     """
-    windows = _list_windows(jobs)
+    windows = list_windows(jobs)
     outlook_bounds = np.union1d(np.arange(len(prices) + 1.0), _select_splits(windows, len(prices)))
-    outlook = _create_outlook_periods(outlook_bounds)
+    outlook = create_outlook_periods(outlook_bounds)
     if windows.max(initial=0) <= len(prices):
         return outlook
-    bounds = np.unique(np.maximum(np.append(0, windows), len(prices)))
-    if len(bounds) > MAX_LATER_PERIOD_COUNT + 1:
+    bounds = np.unique(np.append([0, billing_end], windows).clip(len(prices), windows.max()))
+    if is_merged := len(bounds) > MAX_LATER_PERIOD_COUNT + 1:
         # Distant parts are merged. They are separated again as they come closer.
         count = MAX_LATER_PERIOD_COUNT // 2
         distant = np.linspace(count, len(bounds) - 1, count + 1).astype(np.int64)
@@ -113,6 +117,7 @@ def create_periods(jobs: Sequence[Job], prices: Values) -> Periods:
             outlook.sources, np.tile(np.argsort(prices, kind="stable")[ranks], len(bounds) - 1)
         ),
         outlook_bounds,
+        is_merged,
     )
 
 

@@ -17,6 +17,13 @@ _DELAY_COST = 1e-5
 _CYCLING_COST = 1e-4
 
 
+def format_overload_message(power_cap_kw: float) -> str:
+    return (
+        f"the jobs cannot all meet their deadlines within power_cap_kw={power_cap_kw:g}; "
+        "extend a deadline or raise the cap"
+    )
+
+
 def solve_jobs(
     jobs: Sequence[Job], periods: Periods, supply: Supply, power_cap_kw: float
 ) -> tuple[Values, Values]:
@@ -38,10 +45,7 @@ def solve_jobs(
     totals = program.add_constraints(energies_kwh, energies_kwh)
     powers = _add_job_powers(program, limits_kw, supply.hours, totals, balances)
     _add_peak_caps(program, powers, limits_kw, periods.compute_peak_factors(jobs), power_cap_kw)
-    solution = program.find_optimum(
-        f"the {len(jobs)} jobs cannot all meet their deadlines within "
-        f"power_cap_kw={power_cap_kw:g}; extend a deadline or raise the cap"
-    )
+    solution = program.find_optimum(format_overload_message(power_cap_kw))
     power_kw = np.zeros(limits_kw.shape)
     power_kw[limits_kw > 0] = solution[powers]
     return power_kw, solution[segments]
