@@ -1,19 +1,35 @@
-"""The forced recovery of a region of a real cluster."""
+"""The recovery of a region of a real cluster."""
 
 import shutil
 from pathlib import Path
+from typing import Any
 
 from cerise.cluster.local import LocalCluster
-from tests.support.clusters import run_cerise
+from tests.support.clusters import run_cerise, run_cerise_json
+
+NORTH_REPLICAS = [f"north-replica-{index}" for index in range(3)]
 
 
-def recover_north_from_backup(cluster: LocalCluster, backup_path: Path) -> None:
-    names = [f"north-replica-{index}" for index in range(3)]
+def destroy_disks(cluster: LocalCluster, names: list[str]) -> None:
     cluster.kill_node(*names)
     for name in names:
         shutil.rmtree(cluster.get_node_directory(name).data_directory)
-    node_path = cluster.get_node_directory(names[0]).path
-    run_cerise("node", "restore", backup_path, node_path)
-    output = run_cerise("node", "force-recover", node_path, "--confirm").stdout
-    assert "cerise line confirm" in output
+
+
+def recover_region(path: Path, *options: object, region: str = "north") -> Any:
+    """Run `cerise region recover --confirm` in the authority's `path`, and return its JSON."""
+    command = ("region", "recover", region, "--cluster", path, "--confirm", "--wait", "2m")
+    return run_cerise_json(*command, *options)
+
+
+def restore_north_from_backup(cluster: LocalCluster, backup_path: Path) -> None:
+    destroy_disks(cluster, NORTH_REPLICAS)
+    run_cerise("node", "restore", backup_path, cluster.get_node_directory(NORTH_REPLICAS[0]).path)
+
+
+def recover_north_from_backup(cluster: LocalCluster, backup_path: Path) -> None:
+    """Use `cerise node force-recover`."""
+    restore_north_from_backup(cluster, backup_path)
+    node_path = cluster.get_node_directory(NORTH_REPLICAS[0]).path
+    run_cerise("node", "force-recover", node_path, "--confirm")
     cluster.start()

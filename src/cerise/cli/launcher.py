@@ -55,6 +55,8 @@ def _run_node(directory: NodeDirectory, stop_on_eof: bool) -> None:
         os.dup2(log.fileno(), sys.stdout.fileno())
         os.dup2(log.fileno(), sys.stderr.fileno())
     sys.argv = ["cerise", *get_node_arguments(directory, stop_on_eof=stop_on_eof)]
+    # A node that restarts itself executes this command.
+    sys.orig_argv = [sys.executable, "-P", "-m", *sys.argv]
     _set_command_line(sys.argv)
     main()
 

@@ -14,6 +14,7 @@ COMMAND_SUMMARIES = {
     "init": "Create a cluster directory with certificates and tokens.",
     "cluster": "Start, inspect and stop a local cluster.",
     "node": "Run, check, back up and recover one node.",
+    "region": "Recover a region that has lost its disks.",
     "member": "Join, renew and change the members of an alliance.",
     "token": "Issue and revoke access tokens.",
     "shift": "Request, look up, cancel and export load shifts.",

@@ -10,18 +10,20 @@ from pathlib import Path
 import click
 import msgspec
 
-from cerise.cli.common import format_option, format_table, print_result
+from cerise.cli.common import LocalPath, format_option, format_table, print_result
 from cerise.cluster.admin_client import fetch_node_status
 from cerise.cluster.backup import BackupIndex, create_backup, restore_backup, verify_backup
 from cerise.cluster.preflight import run_preflight
 from cerise.cluster.recovery import confirm_group_time, recover_group, resume_group
 from cerise.cluster.roles import load_role
+from cerise.config.alliance import Role, load_alliance
 from cerise.config.layout import NodeDirectory
 from cerise.config.units import format_time, parse_duration_seconds, parse_time_seconds
+from cerise.config.version_rules import takes_epochs_from_manifest
 from cerise.errors import CeriseError, InputError, UnavailableError
 from cerise.runtime.process import run_node
 
-_PATH = click.Path(file_okay=False, resolve_path=True, path_type=Path)
+_PATH = LocalPath(file_okay=False, resolve_path=True)
 
 node_argument = click.argument(
     "directory",
@@ -169,7 +171,18 @@ def resume_after_power_loss(directory: NodeDirectory) -> None:
 )
 @format_option
 def force_recovery(directory: NodeDirectory, confirm: bool, discard_log: bool) -> None:
-    """Restart a Raft group from this stopped node, after a majority of its disks were lost."""
+    """Restart a Raft group from this stopped node, after a majority of its disks were lost.
+
+    It is for the aggregators. From cluster version 6, use `cerise region recover` for a region.
+    """
+    alliance = load_alliance(directory.path)
+    node = alliance.get_node(directory.load_settings().name)
+    if node.role is Role.REPLICA and takes_epochs_from_manifest(alliance.active_version):
+        # It imports Numba, which would delay the other `cerise node` commands.
+        from cerise.cli.region import recover_from_node
+
+        recover_from_node(directory, node, confirm, discard_log)
+        return
     report, peer_names = recover_group(directory, is_confirmed=confirm, discard_log=discard_log)
     last_time = format_time(report.last_time_ms / 1000)
     extent = "has ever acknowledged" if discard_log else "acknowledged later"

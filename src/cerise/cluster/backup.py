@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from cerise.config.alliance import Role
-from cerise.config.layout import NodeDirectory
+from cerise.config.layout import FOUNDER_PREFIX, REPLACED_LOG_PREFIX, NodeDirectory
 from cerise.errors import InputError, StorageError
 from cerise.files import write_file_atomically
 from cerise.raft.storage import backup as raft_backup
@@ -39,6 +39,9 @@ _EXCLUDED_PATTERNS = (
     "data/new-group",
     # Raft makes its own consistent copy.
     "data/raft",
+    f"data/{REPLACED_LOG_PREFIX}*",
+    # A restored copy would found its epoch a second time.
+    f"data/{FOUNDER_PREFIX}*",
     # Key shares and ciphertexts are erased when their epoch or round ends. A copy would undo that.
     "data/keys",
     "data/rounds",

@@ -246,12 +246,12 @@ class LocalCluster:
                 for other_name in all_names:
                     if self.get_pid(other_name) is None:
                         raise CeriseError(
-                            f"node {other_name} exited{self._read_log_tail(other_name)}"
+                            f"node {other_name} exited{self.read_log_tail(other_name)}"
                         )
                 if time.monotonic() > deadline:
                     raise UnavailableError(
                         f"node {name} is not ready after {timeout_seconds:g} s"
-                        + self._read_log_tail(name)
+                        + self.read_log_tail(name)
                     )
                 time.sleep(_POLL_SECONDS)
 
@@ -286,7 +286,8 @@ class LocalCluster:
             raise InputError(f"node {name} is not running; start it first")
         return pid
 
-    def _read_log_tail(self, name: str) -> str:
+    def read_log_tail(self, name: str) -> str:
+        """Return the end of the node's log, as the suffix of an error message."""
         path = self.get_node_directory(name).log_path
         if not path.exists():
             return ""

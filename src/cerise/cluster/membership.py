@@ -60,7 +60,7 @@ def approve_requests(
             alliance = _approve_request(authority, alliance, request, allow_replacement)
         return alliance
 
-    return _revise_manifest(directory, approve_all)
+    return revise_manifest(directory, approve_all)
 
 
 def apply_topology(directory: ClusterDirectory, topology: Topology) -> Alliance:
@@ -87,7 +87,7 @@ def apply_topology(directory: ClusterDirectory, topology: Topology) -> Alliance:
         )
         return generate_missing_keys(directory, authority, revised)
 
-    return _revise_manifest(directory, apply_change)
+    return revise_manifest(directory, apply_change)
 
 
 def renew_certificates(
@@ -120,7 +120,7 @@ def renew_certificates(
         )
         return replace(alliance, nodes=nodes)
 
-    return _revise_manifest(directory, renew_all, admin_key=generate_tls_key())
+    return revise_manifest(directory, renew_all, admin_key=generate_tls_key())
 
 
 def activate_version(directory: ClusterDirectory) -> Alliance:
@@ -131,7 +131,7 @@ def activate_version(directory: ClusterDirectory) -> Alliance:
             check_nodes_speak(alliance, MAX_CLUSTER_VERSION)
         return replace(alliance, active_version=MAX_CLUSTER_VERSION)
 
-    return _revise_manifest(directory, raise_version)
+    return revise_manifest(directory, raise_version)
 
 
 def load_certificate(node: Node) -> x509.Certificate:
@@ -162,11 +162,12 @@ def is_key_listed(alliance: Alliance, request: JoinRequest) -> bool:
     )
 
 
-def _revise_manifest(
+def revise_manifest(
     directory: ClusterDirectory,
     revise: Callable[[Authority, Alliance], Alliance],
     admin_key: ec.EllipticCurvePrivateKey | None = None,
 ) -> Alliance:
+    """Sign and store the result of `revise` as the next revision, unless it changes nothing."""
     with lock_public_files(directory.path):
         authority, current = load_authority(directory)
         revised = _record_additions(current, _record_departures(revise(authority, current)))

@@ -11,7 +11,7 @@ from cerise.cluster.admin_client import fetch_node_status
 from cerise.cluster.roles import RAFT_ROLES, get_group_key
 from cerise.config.alliance import Node, Role
 from cerise.config.layout import NodeDirectory
-from cerise.errors import AuthorizationError, InputError, UnavailableError
+from cerise.errors import InputError, UnavailableError
 from cerise.identity.tls import get_node_identity
 from cerise.raft.core.resumption import ATTESTATION_LIFETIME_SECONDS
 from cerise.raft.driver.administrator_calls import (
@@ -23,7 +23,7 @@ from cerise.raft.driver.administrator_calls import (
 from cerise.raft.storage.force_recovery import force_recover
 from cerise.raft.storage.inspection import StorageReport
 from cerise.runtime.context import NodeContext
-from cerise.runtime.gossip import install_update, pull_update
+from cerise.runtime.gossip import install_latest_manifest, pull_update
 from cerise.runtime.lock import check_data_owner, lock_node_directory
 from cerise.transport import open_connection
 
@@ -92,7 +92,8 @@ def recover_group(
         check_data_owner(directory)
         if is_confirmed:
             asyncio.run(_check_peers_are_stopped(context, peers))
-            asyncio.run(_install_latest_manifest(context))
+            # A region rebuilds only from the regions that its manifest has.
+            asyncio.run(install_latest_manifest(context))
         report = force_recover(
             directory.raft_directory,
             is_dry_run=not is_confirmed,
@@ -122,19 +123,6 @@ async def _call_member(context: NodeContext, member: Node, call: AdministratorCa
             timeout_seconds=_CALL_TIMEOUT_SECONDS,
         )
     return msgspec.msgpack.decode(result, type=bool)
-
-
-async def _install_latest_manifest(context: NodeContext) -> None:
-    """Update a backup's manifest. A region rebuilds only from the regions that it knows of."""
-
-    async def pull_from_node(node: Node) -> None:
-        # A node that was replaced after the backup has a key that this manifest does not list.
-        with contextlib.suppress(UnavailableError, AuthorizationError):
-            update = await pull_update(context.alliance, node, context.tls.peer_client)
-            install_update(context.directory.path, update)
-
-    nodes = [node for node in context.alliance.nodes if node.key_fingerprint]
-    await asyncio.gather(*map(pull_from_node, nodes))
 
 
 async def _check_peers_are_stopped(context: NodeContext, peers: list[Node]) -> None:

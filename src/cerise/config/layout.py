@@ -12,6 +12,9 @@ from cerise.versioning import decode_versioned_json
 
 NODE_FORMAT_VERSION = 1
 CA_CERTIFICATE_FILE_NAME = "ca.pem"
+# In a replica's data directory: a log that a recovery set aside, and one that it will start from.
+REPLACED_LOG_PREFIX = "raft-before-"
+FOUNDER_PREFIX = "founder-"
 
 
 class NodeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):

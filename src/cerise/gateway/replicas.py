@@ -69,11 +69,17 @@ class ReplicaGroup:
             )
             for node in self._nodes
         ]
-        context.on_alliance_change(self._update_addresses)
+        self._min_epoch = context.alliance.get_region_epoch(context.node.region_index)
+        context.on_alliance_change(self._update_links)
 
     @property
     def has_leader(self) -> bool:
         return self._leader is not None
+
+    @property
+    def epoch(self) -> int:
+        """The epoch of the latest leader, or -1."""
+        return self._leader_term[0]
 
     def check_leader(self, now: float) -> None:
         """Stop sending to a leader that is silent or not reading."""
@@ -139,9 +145,13 @@ class ReplicaGroup:
                 return msgspec.msgpack.decode(result, type=ReplicaStatus)
         return None
 
-    def _update_addresses(self, _alliance: Alliance) -> None:
+    def _update_links(self, alliance: Alliance) -> None:
+        previous_epoch = self._min_epoch
+        self._min_epoch = alliance.get_region_epoch(self._context.node.region_index)
         for node, link in zip(self._nodes, self._links, strict=True):
             link.host, link.port = self._context.get_address(node)
+            if self._min_epoch > previous_epoch and link.connection is not None:
+                link.connection.close("the region has a new epoch")
 
     def _handle_responses(self, connection: Connection, _kind: int, payload: bytes) -> None:
         now = time.monotonic()
@@ -151,6 +161,9 @@ class ReplicaGroup:
 
     def _handle_leadership(self, connection: Connection, _kind: int, payload: bytes) -> None:
         leadership = self._leadership_decoder.decode(payload)
+        if leadership.epoch < self._min_epoch:
+            connection.close("its group was replaced")
+            return
         self.clock.record_time(leadership.time_ms)
         term = (leadership.epoch, leadership.term)
         if not leadership.is_leader:

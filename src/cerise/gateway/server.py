@@ -85,7 +85,12 @@ class Gateway:
         context.registry.register(CallbackCollector(self._collect_metrics))
         context.on_alliance_change(self._apply_token_revocations)
         context.set_readiness(lambda: services.replicas.has_leader)
-        context.set_status(lambda: {"site_connection_count": services.site_connection_count})
+        context.set_status(
+            lambda: {
+                "site_connection_count": services.site_connection_count,
+                "epoch": services.replicas.epoch,
+            }
+        )
 
     async def check_tokens(self) -> None:
         """Close connections whose token has expired, and check the leader, until cancelled."""

@@ -15,6 +15,39 @@ from cerise.transport.http.plain import start_plain_server
 from cerise.transport.http.server import HttpApplication
 
 
+def encode_status(context: NodeContext) -> bytes:
+    """Return the JSON document of /status."""
+    status = {
+        "leader": False,
+        **context.get_role_status(),
+        "name": context.node.name,
+        "cluster_id": context.alliance.cluster_id,
+        "version": __version__,
+        "cluster_versions": list(range(MIN_CLUSTER_VERSION, MAX_CLUSTER_VERSION + 1)),
+        "active_version": context.alliance.active_version,
+        "pid": os.getpid(),
+        "ready": context.is_ready(),
+        "manifest_revision": context.alliance.revision,
+        "is_certificate_expired": context.is_certificate_expired,
+        "has_free_disk": context.has_free_disk,
+    }
+    actions = [str(status.get("action") or "")]
+    if names := context.tls.list_incompatible_peers(context.alliance):
+        status["incompatible_peers"] = names
+        actions.append(
+            f"refusing {', '.join(names)}, which do not speak cluster version "
+            f"{context.alliance.active_version}; upgrade them to release {__version__}"
+        )
+    if context.is_certificate_expired:
+        actions.append(
+            "the certificate has expired by this machine's clock; if that is right, run "
+            "`cerise member renew`, and then `cerise member install` on this machine"
+        )
+    if any(actions):
+        status["action"] = "; also, ".join(filter(None, reversed(actions)))
+    return msgspec.json.encode(status, enc_hook=str)
+
+
 async def start_admin_server(context: NodeContext) -> asyncio.Server:
     """Listen on `admin_host` and the node's `admin_port`."""
 
@@ -32,35 +65,7 @@ async def start_admin_server(context: NodeContext) -> asyncio.Server:
         return Response(generate_latest(context.registry), 200, CONTENT_TYPE_LATEST)
 
     def get_status(_request: Request[None]) -> Response:
-        status = {
-            "leader": False,
-            **context.get_role_status(),
-            "name": context.node.name,
-            "cluster_id": context.alliance.cluster_id,
-            "version": __version__,
-            "cluster_versions": list(range(MIN_CLUSTER_VERSION, MAX_CLUSTER_VERSION + 1)),
-            "active_version": context.alliance.active_version,
-            "pid": os.getpid(),
-            "ready": context.is_ready(),
-            "manifest_revision": context.alliance.revision,
-            "is_certificate_expired": context.is_certificate_expired,
-            "has_free_disk": context.has_free_disk,
-        }
-        actions = [str(status.get("action") or "")]
-        if names := context.tls.list_incompatible_peers(context.alliance):
-            status["incompatible_peers"] = names
-            actions.append(
-                f"refusing {', '.join(names)}, which do not speak cluster version "
-                f"{context.alliance.active_version}; upgrade them to release {__version__}"
-            )
-        if context.is_certificate_expired:
-            actions.append(
-                "the certificate has expired by this machine's clock; if that is right, run "
-                "`cerise member renew`, and then `cerise member install` on this machine"
-            )
-        if any(actions):
-            status["action"] = "; also, ".join(filter(None, reversed(actions)))
-        return Response(msgspec.json.encode(status, enc_hook=str))
+        return Response(encode_status(context))
 
     handlers = {
         "/livez": get_liveness,

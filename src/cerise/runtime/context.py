@@ -2,8 +2,10 @@
 
 import asyncio
 import math
+import os
+import sys
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 
 import structlog
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -15,16 +17,18 @@ from cerise.config.alliance import (
     LOOPBACK_HOST,
     Alliance,
     Node,
+    Role,
     load_alliance,
     read_manifest,
 )
 from cerise.config.cluster_version import check_active_version
 from cerise.config.layout import NodeDirectory
-from cerise.errors import InputError
+from cerise.errors import AuthorizationError, InputError
 from cerise.files import sync_directory
 from cerise.identity.authority import verify_first_manifest
 from cerise.identity.keys import load_signing_key
 from cerise.identity.tls import NodeTls, get_node_identity
+from cerise.transport import Connection, Router
 from cerise.transport.addresses import ALL_ADDRESSES, is_ip_address
 
 
@@ -62,6 +66,8 @@ class NodeContext:
         self.certificate_expiry_seconds = math.inf
         # False while the data directory's file system is nearly full. Refreshed twice a second.
         self.has_free_disk = True
+        # The calls of the manifest port.
+        self.manifest_router = Router()
         self._alliance_callbacks: list[Callable[[Alliance], None]] = []
         self._is_ready: Callable[[], bool] = lambda: False
         self._get_role_status: Callable[[], Mapping[str, object]] = dict
@@ -120,6 +126,27 @@ class NodeContext:
         )
         for callback in self._alliance_callbacks:
             callback(alliance)
+
+    def add_administrator_handler(
+        self, method: int, handle_request: Callable[[bytes], Awaitable[bytes]]
+    ) -> None:
+        """Serve the call `method` on the manifest port, to the administrator's certificate only."""
+
+        async def handle_call(connection: Connection, request: bytes) -> bytes:
+            if connection.peer.role is not Role.ADMIN:
+                raise AuthorizationError(f"{connection.peer} is not the administrator")
+            return await handle_request(request)
+
+        self.manifest_router.add_call_handler(method, handle_call)
+
+    def restart_process(self) -> None:
+        """Execute this process's command line again, unless it is stopping.
+
+        To the role this is a crash. The process keeps its ID and its lock, and needs no supervisor.
+        """
+        if not self.stop_event.is_set():
+            self.logger.info("node_restarting")
+            os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 
     def set_readiness(self, is_ready: Callable[[], bool]) -> None:
         """Have /readyz call `is_ready`. Until this is called the node is not ready."""

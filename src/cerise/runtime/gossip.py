@@ -25,16 +25,19 @@ from cerise.config.alliance import (
     load_alliance,
 )
 from cerise.config.cluster_version import check_active_version
-from cerise.errors import CeriseError, UnavailableError
+from cerise.errors import AuthorizationError, CeriseError, UnavailableError
 from cerise.identity.authority import verify_manifest
 from cerise.identity.manifests import check_successor, install_manifest, restore_manifest
 from cerise.identity.revocations import combine_revocations, merge_revocations, restore_revocations
 from cerise.identity.tls import get_node_identity
+from cerise.runtime.admin import encode_status
 from cerise.runtime.context import NodeContext
-from cerise.transport import Connection, Limits, Listener, Router, open_connection
+from cerise.transport import Connection, Limits, Listener, open_connection
 
 _PULL_METHOD = 1
 _PUBLISH_METHOD = 2
+# Returns /status to the administrator. Roles add the methods after it.
+STATUS_METHOD = 3
 _MEAN_PULL_INTERVAL_SECONDS = 15.0
 _RETRY_INTERVAL_SECONDS = 1.0
 _CALL_TIMEOUT_SECONDS = 10.0
@@ -97,9 +100,7 @@ def _apply_update(alliance: Alliance, update: Update) -> Alliance:
 
 async def pull_update(alliance: Alliance, node: Node, tls_context: ssl.SSLContext) -> Update:
     """Return what `node` has and `alliance` lacks."""
-    reply = await _call_node(
-        alliance, node, tls_context, _PULL_METHOD, summarize_alliance(alliance)
-    )
+    reply = await call_node(alliance, node, tls_context, _PULL_METHOD, summarize_alliance(alliance))
     try:
         return msgspec.msgpack.decode(reply, type=Update)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
@@ -110,19 +111,38 @@ async def publish_update(
     alliance: Alliance, node: Node, tls_context: ssl.SSLContext, update: Update
 ) -> None:
     """Return once `update` is durable and in force on `node`."""
-    await _call_node(alliance, node, tls_context, _PUBLISH_METHOD, update)
+    await call_node(alliance, node, tls_context, _PUBLISH_METHOD, update)
 
 
-async def _call_node(
-    alliance: Alliance, node: Node, tls_context: ssl.SSLContext, method: int, request: object
+async def install_latest_manifest(context: NodeContext) -> None:
+    """Write what any reachable node has, and `context` lacks, into the node's directory."""
+
+    async def pull_from_node(node: Node) -> None:
+        # A node that was replaced meanwhile has a key that this manifest does not list.
+        with contextlib.suppress(UnavailableError, AuthorizationError):
+            update = await pull_update(context.alliance, node, context.tls.peer_client)
+            install_update(context.directory.path, update)
+
+    nodes = [node for node in context.alliance.nodes if node.key_fingerprint]
+    await asyncio.gather(*map(pull_from_node, nodes))
+
+
+async def call_node(
+    alliance: Alliance,
+    node: Node,
+    tls_context: ssl.SSLContext,
+    method: int,
+    request: object = None,
+    timeout_seconds: float = _CALL_TIMEOUT_SECONDS,
 ) -> bytes:
+    """Make one call on the manifest port of `node`."""
     identity = get_node_identity(alliance, node)
     connection = await open_connection(
         node.host, node.manifest_port, identity, tls_context, limits=_LIMITS
     )
     try:
         encoded = msgspec.msgpack.encode(request)
-        return await connection.call(method, encoded, timeout_seconds=_CALL_TIMEOUT_SECONDS)
+        return await connection.call(method, encoded, timeout_seconds=timeout_seconds)
     finally:
         connection.close()
 
@@ -141,7 +161,8 @@ class GossipService:
         self._unreached_names: set[str] = set()
         if self._accepts_tokens or not context.node.is_founder:
             self._unreached_names = {peer.name for peer in self._list_peers()}
-        router = Router()
+        router = context.manifest_router
+        context.add_administrator_handler(STATUS_METHOD, self._handle_status)
         router.add_call_handler(_PULL_METHOD, self._handle_pull)
         router.add_call_handler(_PUBLISH_METHOD, self._handle_publish)
         self._listener = Listener(
@@ -222,6 +243,9 @@ class GossipService:
             self._context.has_free_disk,
         )
         return msgspec.msgpack.encode(update)
+
+    async def _handle_status(self, _request: bytes) -> bytes:
+        return encode_status(self._context)
 
     async def _handle_publish(self, _connection: Connection, request: bytes) -> bytes:
         await self._install(msgspec.msgpack.decode(request, type=Update))

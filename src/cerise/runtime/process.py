@@ -65,6 +65,8 @@ def run_node(
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     configure_logging(directory.load_settings().name)
     with lock_node_directory(directory) as lock_file:
+        # The lock then lasts through `NodeContext.restart_process`.
+        os.set_inheritable(lock_file.fileno(), True)
         context = NodeContext(directory)
         record_listen_address(lock_file, context.node)
         claim_data_directory(directory)

@@ -11,18 +11,31 @@ from cerise.raft.core.state import MemberState
 ATTESTATION_LIFETIME_SECONDS = 10.0
 
 
-def list_resumable_incarnation_ids(state: MemberState) -> list[int]:
-    """Return the incarnation IDs of the members in contact with established disks, if most are."""
+def _list_incarnation_ids(state: MemberState, disk_state: DiskState) -> list[int]:
+    """Return the incarnation IDs of the members in contact whose disks have `disk_state`."""
     # Leaderless members exchange pre-votes at least this often.
     max_silence_seconds = 2 * state.options.max_election_timeout_seconds
     incarnation_ids = [
         peer.incarnation_id
         for peer in state.contact_by_slot.values()
-        if peer.disk_state is DiskState.ESTABLISHED
+        if peer.disk_state is disk_state
         and peer.contact_time > max(peer.reset_time, state.now - max_silence_seconds)
     ]
-    if state.hard_state.disk_state is DiskState.ESTABLISHED:
+    if state.hard_state.disk_state is disk_state:
         incarnation_ids.append(state.incarnation_id)
+    return incarnation_ids
+
+
+def has_lost_most_disks(state: MemberState) -> bool:
+    """Whether the disks in contact show that no election can succeed without a recovery."""
+    lost_count = len(_list_incarnation_ids(state, DiskState.UNVERIFIED))
+    is_recovery_under_way = bool(_list_incarnation_ids(state, DiskState.FORCED))
+    return 2 * lost_count >= state.member_count and not is_recovery_under_way
+
+
+def list_resumable_incarnation_ids(state: MemberState) -> list[int]:
+    """Return the incarnation IDs of the members in contact with established disks, if most are."""
+    incarnation_ids = _list_incarnation_ids(state, DiskState.ESTABLISHED)
     return incarnation_ids if 2 * len(incarnation_ids) > state.member_count else []
 
 
@@ -32,8 +45,8 @@ def attest_members(state: MemberState) -> None:
     if not incarnation_ids:
         raise UnavailableError(
             f"no majority of the {state.member_count} members is running with a disk that is not "
-            "new, wiped, damaged or restored; start more members, or see "
-            "`cerise node force-recover`"
+            "new, wiped, damaged or restored; start more members, or see `cerise region recover` "
+            "for a region, and `cerise node force-recover` for the aggregators"
         )
     state.attested_incarnation_ids = tuple(incarnation_ids)
     state.attested_term, state.attestation_time = state.hard_state.term, state.now

@@ -5,11 +5,12 @@ from collections.abc import Collection
 import msgspec
 import structlog
 
+from cerise.config.recovery_command import FORCE_RECOVERY_COMMAND
 from cerise.config.units import format_time
 from cerise.errors import AuthorizationError, InputError, UnavailableError
 from cerise.identity.tls import PeerIdentity
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS
-from cerise.raft.core.resumption import attest_members
+from cerise.raft.core.resumption import attest_members, has_lost_most_disks
 from cerise.raft.member.member import RaftMember
 from cerise.transport import Connection, Router
 
@@ -33,8 +34,14 @@ _ACTION_BY_CLOCK_STATE = {
     "unknown": "the group waits for most other regions to confirm its clocks; start them, correct "
     "the clocks, or run `cerise node confirm-time NODE TIME`",
     "ahead": "log time is ahead of the clocks; wait until they reach it, or rebuild the region "
-    "with `cerise node force-recover NODE --discard-log`",
+    "with `{recovery_command} --discard-log`",
 }
+_LOST_DISKS_ACTION = (
+    "most disks of the group are empty, corrupt or restored, so it cannot elect a leader; put "
+    "back the original disks, or run `{recovery_command}`"
+)
+# The members learn the states of each other's disks from their first pre-votes.
+_LOST_DISKS_DELAY_SECONDS = 2.0
 
 _logger = structlog.get_logger(__name__)
 
@@ -50,7 +57,9 @@ class ConfirmTime(msgspec.Struct, tag=True, frozen=True):
 AdministratorCall = Resume | ConfirmTime
 
 
-def describe_member(member: RaftMember) -> dict[str, object]:
+def describe_member(
+    member: RaftMember, recovery_command: str = FORCE_RECOVERY_COMMAND
+) -> dict[str, object]:
     """Return the fields that every Raft member adds to /status."""
     status = member.get_status()
     action = _RESUME_ACTION if status.needs_resumption else None
@@ -61,13 +70,16 @@ def describe_member(member: RaftMember) -> dict[str, object]:
             action = None
         if status.is_recovering and status.commit_index < status.durable_index == status.last_index:
             action = _REJOIN_ACTION
+    elif member.state.now - member.core.leader_contact_time > _LOST_DISKS_DELAY_SECONDS:
+        action = _LOST_DISKS_ACTION if has_lost_most_disks(member.state) else action
     if status.is_disk_stalled:
         action = _STALLED_DISK_ACTION
     return {
         "has_leader": status.leader_slot is not None,
+        "epoch": status.epoch,
         "clock": status.clock_state,
         "clock_error_seconds": status.clock_error_seconds,
-        "action": action,
+        "action": action and action.format(recovery_command=recovery_command),
     }
 
 

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 
 from cerise.config.alliance import Alliance, Role
+from cerise.config.recovery_command import format_recovery_command
 from cerise.identity.tls import get_node_identity
 from cerise.raft.core.timing import WIDE_AREA_OPTIONS, RaftOptions
 from cerise.raft.driver.administrator_calls import describe_member, serve_administrator_calls
@@ -50,7 +51,11 @@ def create_driver(
             driver.set_peer_address(node.index, *context.get_address(node))
 
     def get_raft_status() -> dict[str, object]:
-        status = describe_member(driver.member)
+        if context.node.role is Role.AGGREGATOR:
+            status = describe_member(driver.member)
+        else:
+            command = format_recovery_command(context.alliance, context.node.region_index)
+            status = describe_member(driver.member, command)
         # A duplicate is the cause of any other action, and makes `cerise node resume` unsafe.
         return {**status, "action": driver.duplicate_detector.get_action() or status["action"]}
 

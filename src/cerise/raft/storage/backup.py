@@ -1,6 +1,6 @@
 """Online backup of a member's directory, and verified restore."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -32,7 +32,13 @@ class BackupReport(msgspec.Struct, frozen=True, kw_only=True):
     storage: StorageReport
 
 
-def create_backup(path: Path, output_directory: Path, *, group: str) -> BackupReport:
+def create_backup(
+    path: Path,
+    output_directory: Path,
+    *,
+    group: str,
+    copy_snapshot_file: Callable[[Path, Path], None] = copy_file,
+) -> BackupReport:
     """Copy the member directory `path`, which may be in use, to a new verified directory."""
     source = MemberDirectory(path)
     check_log_exists(source)
@@ -40,7 +46,7 @@ def create_backup(path: Path, output_directory: Path, *, group: str) -> BackupRe
         for attempt in range(1, _MAX_ATTEMPT_COUNT + 1):
             # A running member can retire a file during the copy. Snapshot files are copied once.
             try:
-                _copy_storage(source, copy)
+                _copy_storage(source, copy, copy_snapshot_file)
                 report = BackupReport(group=group, storage=inspect_storage(copy.path)[0])
                 break
             except (FileNotFoundError, StorageError) as error:
@@ -78,7 +84,7 @@ def restore_backup(backup_directory: Path, path: Path, *, group: str) -> BackupR
             f"group={group!r}; pass a backup of that group"
         )
     with _create_member_directory(path) as copy:
-        _copy_storage(MemberDirectory(backup_directory), copy)
+        _copy_storage(MemberDirectory(backup_directory), copy, copy_file)
         hard_state = _check_storage(copy.path, report)
         append_hard_state(copy.log_directory, replace(hard_state, disk_state=DiskState.UNVERIFIED))
     return report
@@ -99,12 +105,16 @@ def _create_member_directory(path: Path) -> Iterator[MemberDirectory]:
         yield directory
 
 
-def _copy_storage(source: MemberDirectory, copy: MemberDirectory) -> None:
+def _copy_storage(
+    source: MemberDirectory, copy: MemberDirectory, copy_snapshot_file: Callable[[Path, Path], None]
+) -> None:
     metadata = SnapshotStore(source).read_metadata()
     if metadata is not None:
         for file in metadata.files:
             if not (copy.files_directory / file.name).exists():
-                copy_file(source.files_directory / file.name, copy.files_directory / file.name)
+                copy_snapshot_file(
+                    source.files_directory / file.name, copy.files_directory / file.name
+                )
         write_file_atomically(copy.files_directory / METADATA_NAME, encode_metadata(metadata))
     SnapshotStore(copy).delete_unnamed_files(metadata)
     for path in list_segment_paths(copy.log_directory):

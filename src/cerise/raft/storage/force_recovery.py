@@ -49,12 +49,14 @@ CommitRecordDecoder = Callable[[bytes], CommitRecord | None]
 SnapshotSalvager = Callable[[Path, Snapshot, Iterable[Entry]], Snapshot]
 
 
-def create_forced_state(hard_state: HardState, now_seconds: float) -> HardState:
-    """Return `hard_state` in a new epoch.
+def choose_next_epoch(epoch: int, now_seconds: float) -> int:
+    """The result follows the clock, so two recoveries from the same backup do not share it."""
+    return max(epoch + 1, int(now_seconds) - _EPOCH_ORIGIN_SECONDS)
 
-    The epoch follows the clock, so two recoveries from the same backup do not share one.
-    """
-    epoch = max(hard_state.epoch + 1, int(now_seconds) - _EPOCH_ORIGIN_SECONDS)
+
+def create_forced_state(hard_state: HardState, now_seconds: float) -> HardState:
+    """Return `hard_state` in a new epoch."""
+    epoch = choose_next_epoch(hard_state.epoch, now_seconds)
     return replace(hard_state, epoch=epoch, disk_state=DiskState.FORCED)
 
 

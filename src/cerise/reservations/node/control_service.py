@@ -5,6 +5,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from cerise.config.alliance import Alliance
+from cerise.config.recovery_command import format_recovery_command
 from cerise.config.units import format_time
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
@@ -27,7 +29,12 @@ from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.validation import check_regions_restored
 
 _REBUILD_CAUSE = "the region is rebuilding its bookings from the other regions"
-ROLLBACK_ACTION = "the region's log has lost committed entries; run `cerise node force-recover`"
+
+
+def describe_rollback(alliance: Alliance, region: int) -> str:
+    """Return the action for a region whose log is an old copy."""
+    command = format_recovery_command(alliance, region)
+    return f"the region's log has lost committed entries; run `{command}`"
 
 
 def handle_call(replica: Replica, call: control.ControlCall, reply: Reply) -> None:
@@ -41,6 +48,8 @@ def handle_call(replica: Replica, call: control.ControlCall, reply: Reply) -> No
             if not is_current or replica.leader is None:
                 raise UnavailableError("this replica is not the leader; repeat the call")
             _check_first_batch(replica)
+            if replica.leader.is_rolled_back():
+                raise UnavailableError(describe_rollback(replica.alliance, replica.machine.region))
             _serve_call(replica.machine, replica.leader, call, reply)
         except (InputError, UnavailableError) as error:
             reply(error)
@@ -109,12 +118,10 @@ def get_status(replica: Replica) -> control.ReplicaStatus:
 def _serve_call(
     machine: StateMachine, leader: RegionLeader, call: control.ControlCall, reply: Reply
 ) -> None:
-    if leader.is_rolled_back():
-        raise UnavailableError(ROLLBACK_ACTION)
     if leader.detect_rollback():
         raise UnavailableError(
-            "another region has seen entries that this leader lacks; repeat the call, and force a "
-            "recovery if this persists"
+            "another region has seen entries that this leader lacks; repeat the call, and see "
+            "`cerise node status` if this persists"
         )
     if isinstance(call, control.ListLines):
         if call.include_directions:

@@ -15,7 +15,7 @@ from prometheus_client.core import (
 from prometheus_client.registry import Collector
 
 from cerise.reservations.host import Stage
-from cerise.reservations.node.control_service import ROLLBACK_ACTION, get_status
+from cerise.reservations.node.control_service import describe_rollback, get_status
 from cerise.reservations.node.replica import Replica
 
 _SEALING_ACTION = (
@@ -52,12 +52,25 @@ class StageHistograms(Collector):
 
 
 def describe_replica(replica: Replica) -> dict[str, object]:
-    status = get_status(replica)
+    status, machine = get_status(replica), replica.machine
+    rollback_action = describe_rollback(replica.alliance, machine.region)
+    regions = replica.alliance.topology.regions
+    is_new_epoch = machine.streams.get_own_epoch() < replica.raft.epoch
+    awaited_mask = (
+        ~(1 << machine.region) if is_new_epoch else machine.get_register("rebuilding_mask")
+    )
     return {
         **({} if replica.can_store_shifts() else {"action": _SEALING_ACTION}),
-        **({"action": ROLLBACK_ACTION} if status.rejection_cause == "rolled_back" else {}),
+        **({"action": rollback_action} if status.rejection_cause == "rolled_back" else {}),
         "leader": status.is_leader,
-        "log_version": replica.machine.log_version,
+        "log_version": machine.log_version,
+        "region_epochs": machine.streams.epochs,
+        "awaited_regions": [
+            region.name for index, region in enumerate(regions) if awaited_mask >> index & 1
+        ],
+        # Whether a recovery may help although the group has a leader.
+        "needs_recovery": bool(machine.streams.halted_regions or replica.host.files.corrupt_names)
+        or replica.raft.get_clock_state() == "ahead",
         **msgspec.to_builtins(status),
     }
 

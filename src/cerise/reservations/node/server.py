@@ -14,7 +14,13 @@ import msgspec
 
 from cerise.concurrency import run_until_first
 from cerise.config.alliance import Alliance, Node, Role
-from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
+from cerise.errors import (
+    AuthorizationError,
+    CeriseError,
+    InputError,
+    StorageError,
+    UnavailableError,
+)
 from cerise.identity.tls import get_node_identity
 from cerise.protocol.control import ControlCall
 from cerise.protocol.replica_wire import CONTROL_CALL_METHOD, FrameKind
@@ -29,6 +35,7 @@ from cerise.reservations.node.metrics import (
     StageHistograms,
     describe_replica,
 )
+from cerise.reservations.node.recovery_service import RecoveryService, enter_manifest_epoch
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.precompile import load_kernels
 from cerise.reservations.state.batch import STREAM_FRAME_KIND, encode_message, measure_entry
@@ -54,6 +61,7 @@ _FETCH_TIMEOUT_SECONDS = 10.0
 
 async def run_replica(context: NodeContext) -> None:
     """Serve one slot of a region's reservation log until the node is stopped."""
+    enter_manifest_epoch(context)
     retain_freed_memory()
     sys.setswitchinterval(_GIL_SWITCH_SECONDS)
     load_kernels()
@@ -80,6 +88,7 @@ class ReplicaServer:
         }
         self._gateways: dict[int, Connection] = {}
         self._peer_links: dict[tuple[int, int], RedundantLink] = {}
+        self._peer_epochs: list[int] = []
         self._member_links: dict[int, Link] = {}
         histograms = StageHistograms()
         context.registry.register(histograms)
@@ -109,11 +118,16 @@ class ReplicaServer:
         context.set_readiness(self._is_ready)
         context.set_status(lambda: describe_replica(self._replica))
         context.registry.register(ReplicaCollector(self._replica))
+        recovery_service = RecoveryService(context, self._replica)
         try:
             await run_until_first(
                 self._driver.run_until(context.stop_event),
                 report_connections(context, listener, self._update_connections),
+                recovery_service.log_actions(),
             )
+        except StorageError:
+            await recovery_service.restart_if_replaced()
+            raise
         finally:
             listener.close()
             for peer_link in self._peer_links.values():
@@ -232,14 +246,23 @@ class ReplicaServer:
         context = self._context
         router = Router()
         router.add_connect_handler(self._handle_peer_connect)
+        epochs = list(map(alliance.get_region_epoch, range(len(alliance.topology.regions))))
         for node in alliance.list_nodes(Role.REPLICA):
             if node.region_index == self._region:
                 continue
             link = self._peer_links.get((node.region_index, node.index))
+            if (
+                link is not None
+                and epochs[node.region_index] > self._peer_epochs[node.region_index]
+            ):
+                # It may lead to a replaced replica that still runs at the previous address.
+                link.close()
+                link = None
             if link is None:
                 link = RedundantLink(partial(self._create_link, node, router))
                 self._peer_links[node.region_index, node.index] = link
             link.primary.host, link.primary.port = context.get_address(node)
+        self._peer_epochs = epochs
 
     def _create_link(self, node: Node, router: Router) -> Link:
         context = self._context

@@ -1,0 +1,178 @@
+"""Decides whether a region needs a recovery, and from which copy of its log. Nothing is changed."""
+
+from collections.abc import Mapping, Sequence
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from cerise.cluster.replica_access import NodeStatus, ReplicaAccess
+from cerise.config.alliance import Alliance, Node, RegionRecovery, Role
+from cerise.config.version_rules import takes_epochs_from_manifest
+from cerise.errors import InputError, UnavailableError
+from cerise.reservations.node.log_copies import DiskReport, LogCopy
+from cerise.reservations.node.recovery_service import InspectDisk, VerifyCopy
+
+
+class Candidate(msgspec.Struct, frozen=True):
+    """A copy of the region's log on the replica `node`."""
+
+    node: str
+    copy: LogCopy
+
+
+class RecoveryPlan(msgspec.Struct, frozen=True):
+    """`none` if the region has a working leader, and `continue` if a recovery is under way."""
+
+    step: Literal["none", "continue", "recover"]
+    # Best first. Empty logs are omitted.
+    candidates: Sequence[Candidate] = ()
+    # The replicas whose disks are unknown.
+    unreachable_names: Sequence[str] = ()
+    # The replica that starts the new group, and its copy, which is None for an empty log.
+    founder: str | None = None
+    source: LogCopy | None = None
+    # The leader has found that the disks are old copies, so their histories may have forked.
+    is_rolled_back: bool = False
+    # By region, the epochs of `cerise node force-recover` that the manifest lacks.
+    unrecorded_epochs: Mapping[int, int] = {}
+
+
+def find_leader(
+    alliance: Alliance, region_index: int, statuses: Mapping[Node, NodeStatus]
+) -> Node | None:
+    """Return the replica that leads the region's current group."""
+    leaders = [
+        node
+        for node in alliance.list_nodes(Role.REPLICA, region_index)
+        if statuses.get(node, {}).get("leader")
+        and statuses[node]["epoch"] >= alliance.get_region_epoch(region_index)
+    ]
+    return max(
+        leaders, key=lambda node: (statuses[node]["epoch"], statuses[node]["term"]), default=None
+    )
+
+
+def is_committed_prefix(copy: LogCopy, recoveries: Sequence[RegionRecovery]) -> bool:
+    """Whether no recovery started before the end of `copy`, and may have decided otherwise."""
+    return all(
+        (copy.epoch, copy.log_index) <= (recovery.source_epoch, recovery.source_index)
+        for recovery in recoveries
+        if recovery.epoch > copy.epoch
+    )
+
+
+def create_plan(
+    access: ReplicaAccess, region_index: int, source_name: str | None, discard_log: bool
+) -> RecoveryPlan:
+    """Choose the best copy, or that of the replica `source_name`, or none with `discard_log`."""
+    alliance = access.alliance
+    replicas = alliance.list_nodes(Role.REPLICA, region_index)
+    _check_arguments(alliance, replicas, source_name)
+    statuses = access.fetch_statuses(alliance.list_nodes(Role.REPLICA))
+    leader = find_leader(alliance, region_index, statuses)
+    if leader is not None and not statuses[leader]["needs_recovery"]:
+        return RecoveryPlan("none")
+    disks = _inspect_disks(access, replicas, statuses)
+    unreachable_names = [node.name for node in replicas if node.name not in disks]
+    recoveries = alliance.list_recoveries(region_index)
+    founder = _find_founder(disks, recoveries[-1]) if recoveries else None
+    if founder is not None and source_name in (None, founder) and not discard_log:
+        return RecoveryPlan("continue", unreachable_names=unreachable_names, founder=founder)
+
+    epochs = _find_unrecorded_epochs(alliance, region_index, statuses, disks)
+    if region_index in epochs:
+        recoveries.append(RegionRecovery(region_index, epochs[region_index]))
+    candidates = _list_candidates(disks, recoveries)
+    plan = RecoveryPlan(
+        "recover",
+        candidates,
+        unreachable_names,
+        source_name or next(iter(disks), None),
+        is_rolled_back=leader is not None and statuses[leader]["rejection_cause"] == "rolled_back",
+        unrecorded_epochs=epochs,
+    )
+    if discard_log or source_name in unreachable_names:
+        return plan
+    for index, candidate in enumerate(candidates):
+        if candidate.copy.problem is None and source_name in (None, candidate.node):
+            node = alliance.get_node(candidate.node)
+            copy = access.call_replica(node, VerifyCopy(candidate.copy.name), LogCopy)
+            if copy.problem is None:
+                return replace(plan, founder=node.name, source=copy)
+            candidates[index] = Candidate(node.name, replace(candidate.copy, problem=copy.problem))
+    if source_name is not None:
+        problems = [str(each.copy.problem) for each in candidates if each.node == source_name]
+        raise InputError(
+            f"{source_name} has no usable copy of the log ({'; '.join(problems) or 'it is empty'})"
+            "; omit --from to use the best copy, or else the other regions' records alone"
+        )
+    return plan
+
+
+def _check_arguments(alliance: Alliance, replicas: list[Node], source_name: str | None) -> None:
+    if not takes_epochs_from_manifest(alliance.active_version):
+        raise InputError(
+            f"cluster version {alliance.active_version} is active; use `cerise node force-recover`,"
+            " or first run `cerise member activate`"
+        )
+    names = [node.name for node in replicas]
+    if source_name not in (None, *names):
+        raise InputError(f"--from {source_name} is in another group; use one of {', '.join(names)}")
+
+
+def _inspect_disks(
+    access: ReplicaAccess, replicas: list[Node], statuses: Mapping[Node, NodeStatus]
+) -> dict[str, DiskReport]:
+    disks = {}
+    for node in replicas:
+        # The status of a replica that is still loading has no epoch.
+        if "epoch" in statuses.get(node, {}) or access.get_stopped_directory(node):
+            try:
+                disks[node.name] = access.call_replica(node, InspectDisk(), DiskReport)
+            except UnavailableError:
+                continue
+    return disks
+
+
+def _find_founder(disks: Mapping[str, DiskReport], recovery: RegionRecovery) -> str | None:
+    """Return the replica that is about to start the group of `recovery`."""
+    for name, disk in disks.items():
+        if recovery.founder_id in disk.founder_ids or any(
+            copy.is_founder and copy.epoch == recovery.epoch for copy in disk.copies
+        ):
+            return name
+    return None
+
+
+def _find_unrecorded_epochs(
+    alliance: Alliance,
+    region_index: int,
+    statuses: Mapping[Node, NodeStatus],
+    disks: Mapping[str, DiskReport],
+) -> dict[int, int]:
+    own_epochs = [copy.epoch for disk in disks.values() for copy in disk.copies]
+    epochs = {}
+    for index in range(len(alliance.topology.regions)):
+        if index != region_index and (leader := find_leader(alliance, index, statuses)):
+            # Only a region's own leader counts, since a higher epoch would stop its group.
+            epochs[index] = statuses[leader]["epoch"]
+            own_epochs += statuses[leader]["region_epochs"][region_index : region_index + 1]
+    epochs[region_index] = max(own_epochs, default=0)
+    return {
+        index: epoch for index, epoch in epochs.items() if epoch > alliance.get_region_epoch(index)
+    }
+
+
+def _list_candidates(
+    disks: Mapping[str, DiskReport], recoveries: Sequence[RegionRecovery]
+) -> list[Candidate]:
+    candidates = []
+    for name, disk in disks.items():
+        for copy in disk.copies:
+            problem = copy.problem
+            if problem is None and not is_committed_prefix(copy, recoveries):
+                problem = "it extends past the starting point of an earlier recovery"
+            if copy.log_index > 0 or copy.problem:
+                candidates.append(Candidate(name, replace(copy, problem=problem)))
+    return sorted(candidates, key=lambda each: (-each.copy.epoch, -each.copy.log_index))

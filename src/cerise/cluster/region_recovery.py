@@ -1,0 +1,176 @@
+"""Carries out the plan of a region's recovery, and waits until the region serves.
+
+The signed revision is the only step that changes the region. The replicas do the rest once they
+have it, so the command can be interrupted at any point.
+"""
+
+import time
+from collections.abc import Callable, Mapping
+
+from msgspec.structs import replace
+
+from cerise.cluster.local import LocalCluster
+from cerise.cluster.membership import revise_manifest
+from cerise.cluster.publishing import publish_directory, synchronize_authority
+from cerise.cluster.recovery_plan import RecoveryPlan, create_plan, find_leader
+from cerise.cluster.replica_access import NodeStatus, ReplicaAccess
+from cerise.config.alliance import Alliance, Node, RegionRecovery, Role
+from cerise.config.layout import ClusterDirectory
+from cerise.errors import CeriseError, StorageError, UnavailableError
+from cerise.identity.authority import Authority
+from cerise.raft.storage.force_recovery import choose_next_epoch
+from cerise.reservations.node.log_copies import FrozenCopy
+from cerise.reservations.node.recovery_service import AcceptedShift, FreezeCopy, ListAcceptedShifts
+
+ProgressReporter = Callable[[str], None]
+
+# A replica that has just been started answers within this time.
+_REPLICA_TIMEOUT_SECONDS = 30.0
+_POLL_SECONDS = 0.1
+
+
+def start_recovery(
+    cluster: LocalCluster,
+    region_index: int,
+    source_name: str | None,
+    discard_log: bool,
+    report_progress: ProgressReporter,
+) -> RecoveryPlan:
+    """Sign a recovery unless the region works or has one under way, and publish the manifest."""
+    directory = ClusterDirectory(cluster.path)
+    synchronize_authority(directory)
+    access = ReplicaAccess(cluster)
+    plan = _wait_for_plan(access, region_index, source_name, discard_log, report_progress)
+    if plan.step == "recover":
+        _sign_recovery(access, directory, region_index, plan)
+    publish_directory(cluster.path).check_stored("repeat the command once a node is reachable")
+    return plan
+
+
+def _wait_for_plan(
+    access: ReplicaAccess,
+    region_index: int,
+    source_name: str | None,
+    discard_log: bool,
+    report_progress: ProgressReporter,
+) -> RecoveryPlan:
+    """Return a plan for which every replica that may have a better copy has answered."""
+    deadline = time.monotonic() + _REPLICA_TIMEOUT_SECONDS
+    while True:
+        plan = create_plan(access, region_index, source_name, discard_log)
+        is_choice_made = source_name is not None or discard_log
+        has_founder = plan.founder not in (None, *plan.unreachable_names)
+        if plan.step != "recover" or not plan.unreachable_names or (is_choice_made and has_founder):
+            return plan
+        names = ", ".join(plan.unreachable_names)
+        if time.monotonic() > deadline:
+            raise UnavailableError(
+                f"nothing was changed, because {names} did not answer on the manifest port; the "
+                "new group needs every replica, so start them, with empty disks if need be, or "
+                "replace their machines with `cerise member approve --replace`"
+            )
+        report_progress(f"Waiting for {names} to answer.")
+        time.sleep(10 * _POLL_SECONDS)
+
+
+def _sign_recovery(
+    access: ReplicaAccess, directory: ClusterDirectory, region_index: int, plan: RecoveryPlan
+) -> None:
+    """Freeze the copy of `plan` on its founder, and sign the revision that starts from it."""
+    assert plan.founder is not None
+    founder = access.alliance.get_node(plan.founder)
+    call = FreezeCopy(plan.source.name if plan.source else None)
+    frozen = access.call_replica(founder, call, FrozenCopy)
+    if frozen.copy.problem or (plan.source and frozen.copy.epoch != plan.source.epoch):
+        raise StorageError(f"the log of {founder.name} has changed meanwhile; repeat the command")
+
+    def add_recovery(_authority: Authority, alliance: Alliance) -> Alliance:
+        if alliance.list_recoveries(region_index) != access.alliance.list_recoveries(region_index):
+            raise UnavailableError("another command has recovered the region; repeat this one")
+        recorded = [
+            RegionRecovery(index, epoch)
+            for index, epoch in plan.unrecorded_epochs.items()
+            if epoch > alliance.get_region_epoch(index)
+        ]
+        alliance = replace(alliance, recoveries=(*alliance.recoveries, *recorded))
+        recovery = RegionRecovery(
+            region_index,
+            choose_next_epoch(alliance.get_region_epoch(region_index), time.time()),
+            frozen.founder_id,
+            frozen.copy.epoch,
+            # A copy from before a rollback has other entries at the same indexes.
+            0 if plan.is_rolled_back else frozen.copy.log_index,
+        )
+        return replace(alliance, recoveries=(*alliance.recoveries, recovery))
+
+    revise_manifest(directory, add_recovery)
+
+
+def wait_until_serving(
+    cluster: LocalCluster,
+    region_index: int,
+    timeout_seconds: float,
+    report_progress: ProgressReporter,
+) -> tuple[NodeStatus, list[AcceptedShift]]:
+    """Start the region's local replicas. Return its leader's status, and the accepted shifts."""
+    deadline = time.monotonic() + timeout_seconds
+    access = ReplicaAccess(cluster)
+    replicas = access.alliance.list_nodes(Role.REPLICA, region_index)
+    started_nodes = [node for node in replicas if access.get_stopped_directory(node)]
+    for node in started_nodes:
+        cluster.start_node(node.name, wait=False)
+    while True:
+        # A replaced machine may get its address while this waits.
+        if cluster.alliance.revision != access.alliance.revision:
+            access = ReplicaAccess(cluster)
+        alliance = access.alliance
+        statuses = access.fetch_statuses(
+            alliance.list_nodes(Role.REPLICA, region_index)
+            + alliance.list_nodes(Role.GATEWAY, region_index)
+        )
+        leader = find_leader(alliance, region_index, statuses)
+        obstacle = _describe_obstacle(alliance, region_index, statuses, leader)
+        if obstacle is None and leader is not None:
+            try:
+                shifts = access.call_replica(leader, ListAcceptedShifts(), list[AcceptedShift])
+                return statuses[leader], shifts
+            except UnavailableError:
+                obstacle = "a leader"
+        for node in filter(access.get_stopped_directory, started_nodes):
+            raise CeriseError(f"node {node.name} exited{cluster.read_log_tail(node.name)}")
+        if time.monotonic() > deadline:
+            raise UnavailableError(
+                f"the region still waits for {obstacle}; the recovery continues without this "
+                "command, so repeat it to wait longer"
+            )
+        report_progress(f"Waiting for {obstacle}.")
+        time.sleep(_POLL_SECONDS)
+
+
+def _describe_obstacle(
+    alliance: Alliance, region_index: int, statuses: Mapping[Node, NodeStatus], leader: Node | None
+) -> str | None:
+    """Return what the region waits for, or None if it serves."""
+    if leader is None:
+        absent_names = [
+            node.name
+            for node in alliance.list_nodes(Role.REPLICA, region_index)
+            if statuses.get(node, {}).get("epoch", -1) < alliance.get_region_epoch(region_index)
+        ]
+        if absent_names:
+            return f"{', '.join(absent_names)} to run with manifest revision {alliance.revision}"
+        actions = {status["action"] for status in statuses.values() if status.get("action")}
+        return "; ".join(["a leader", *sorted(actions)])
+    status = statuses[leader]
+    if status["awaited_regions"]:
+        return f"the records of {', '.join(status['awaited_regions'])}"
+    if not status["ready"] or status["rejection_cause"] not in ("", "overloaded"):
+        return f"{leader.name}: {status.get('action') or status['rejection_cause'] or 'not ready'}"
+    # A stopped gateway delays nothing.
+    gateway_names = [
+        node.name
+        for node in alliance.list_nodes(Role.GATEWAY, region_index)
+        if node in statuses
+        and (not statuses[node]["ready"] or statuses[node].get("epoch", 0) < status["epoch"])
+    ]
+    return f"{', '.join(gateway_names)} to reach the leader" if gateway_names else None

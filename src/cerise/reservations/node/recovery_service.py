@@ -1,0 +1,126 @@
+"""A replica's part in `cerise region recover`: its calls, and the restart in a new epoch."""
+
+import asyncio
+
+import msgspec
+
+from cerise.config.alliance import Alliance, load_alliance
+from cerise.config.layout import NodeDirectory
+from cerise.errors import InputError, UnavailableError
+from cerise.protocol.records import Records
+from cerise.reservations.node import log_copies
+from cerise.reservations.node.replica import Replica
+from cerise.runtime.context import NodeContext
+from cerise.runtime.gossip import install_latest_manifest
+
+RECOVERY_CALL_METHOD = 4
+# The sender of the manifest gets its reply first.
+_RESTART_DELAY_SECONDS = 0.1
+_ACTION_POLL_SECONDS = 1.0
+
+
+class InspectDisk(msgspec.Struct, tag=True, frozen=True):
+    """Returns a DiskReport."""
+
+
+class VerifyCopy(msgspec.Struct, tag=True, frozen=True):
+    """Returns a LogCopy."""
+
+    name: str
+
+
+class FreezeCopy(msgspec.Struct, tag=True, frozen=True):
+    """Returns a FrozenCopy."""
+
+    name: str | None
+
+
+class ListAcceptedShifts(msgspec.Struct, tag=True, frozen=True):
+    """Returns the undecided shifts that the latest recovery accepted, as AcceptedShift."""
+
+
+class AcceptedShift(msgspec.Struct, frozen=True, array_like=True):
+    id_high: int
+    id_low: int
+    site_key: int
+    destination: int
+    power_kw: int
+    start_interval: int
+    interval_count: int
+
+
+DiskCall = InspectDisk | VerifyCopy | FreezeCopy
+RecoveryCall = DiskCall | ListAcceptedShifts
+
+
+def serve_disk_call(directory: NodeDirectory, call: DiskCall) -> bytes:
+    """Return the encoded result of `call`. It blocks."""
+    result: msgspec.Struct
+    if isinstance(call, VerifyCopy):
+        result = log_copies.verify_copy(directory, call.name)
+    elif isinstance(call, FreezeCopy):
+        result = log_copies.freeze_copy(directory, call.name)
+    else:
+        result = log_copies.inspect_disk(directory)
+    return msgspec.msgpack.encode(result)
+
+
+def enter_manifest_epoch(context: NodeContext) -> None:
+    """Apply the region's latest recovery to the disk. Call it before the log is loaded."""
+    if recoveries := context.alliance.list_recoveries(context.node.region_index):
+        log_copies.enter_epoch(context.directory, recoveries[-1])
+
+
+class RecoveryService:
+    """Restarts the process once the manifest has replaced its group."""
+
+    def __init__(self, context: NodeContext, replica: Replica) -> None:
+        self._context = context
+        self._replica = replica
+        context.add_administrator_handler(RECOVERY_CALL_METHOD, self._handle_call)
+        context.on_alliance_change(self._schedule_restart)
+        # Loading a corrupt log can lose its epoch.
+        self._schedule_restart(context.alliance)
+
+    async def log_actions(self) -> None:
+        """Until cancelled, log what the status asks of an administrator."""
+        logged_action = None
+        while True:
+            await asyncio.sleep(_ACTION_POLL_SECONDS)
+            action = self._context.get_role_status().get("action")
+            if action and action != logged_action:
+                self._context.logger.warning("action_required", action=action)
+            logged_action = action
+
+    async def restart_if_replaced(self) -> None:
+        """Call it when Raft has stopped, as it does on a message of a later epoch."""
+        await install_latest_manifest(self._context)
+        if self._is_replaced(load_alliance(self._context.directory.path)):
+            self._context.restart_process()
+
+    def _is_replaced(self, alliance: Alliance) -> bool:
+        return self._replica.raft.epoch < alliance.get_region_epoch(self._context.node.region_index)
+
+    def _schedule_restart(self, alliance: Alliance) -> None:
+        # A replica with an empty log may adopt the epoch from a message meanwhile, which is safe.
+        if self._is_replaced(alliance):
+            self._context.logger.warning("group_replaced", epoch=self._replica.raft.epoch)
+            loop = asyncio.get_running_loop()
+            loop.call_later(_RESTART_DELAY_SECONDS, self._context.restart_process)
+
+    async def _handle_call(self, request: bytes) -> bytes:
+        try:
+            call: RecoveryCall = msgspec.msgpack.decode(request, type=RecoveryCall)
+        except msgspec.DecodeError as error:
+            raise InputError(f"invalid recovery call: {error}") from None
+        if not isinstance(call, ListAcceptedShifts):
+            return await asyncio.to_thread(serve_disk_call, self._context.directory, call)
+        machine = self._replica.machine
+        is_rebuilt = machine.streams.get_own_epoch() == self._replica.raft.epoch
+        if not is_rebuilt or machine.get_register("rebuilding_mask") != 0:
+            raise UnavailableError("the region is still being rebuilt; repeat the call")
+        return msgspec.msgpack.encode([])
+
+
+def _encode_shifts(shifts: Records) -> bytes:
+    return msgspec.msgpack.encode(shifts[list(AcceptedShift.__struct_fields__)].tolist())
