@@ -1,4 +1,4 @@
-"""How often key holders decrypt a sum in which all trainers but one have returned no gradient.
+"""How often key holders decrypt a sum in which the sites of all operators but one have stopped.
 
 Simulates only the noised counts, under the default privacy settings.
 """

@@ -89,6 +89,19 @@ def test_any_one_unit_changes_the_sum_by_at_most_the_clip_norm(values, expected_
     assert expected_change - 1e-3 <= np.linalg.norm(after - before) <= expected_change + 1e-5
 
 
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+@pytest.mark.parametrize("value", [1e30, np.inf])
+def test_example_that_overflows_affects_no_other(value: float) -> None:
+    examples = create_random_examples(20)
+    examples.inputs[0] = value
+
+    np.testing.assert_allclose(
+        flatten_arrays(compute_gradient_sum(PARAMETERS, examples, 1.0)),
+        flatten_arrays(compute_gradient_sum(PARAMETERS, EXAMPLES.select_rows(1, 20), 1.0)),
+        atol=1e-5,
+    )
+
+
 @pytest.fixture
 def install_trainer(tmp_path: Path, monkeypatch: pytest.MonkeyPatch):
     def install(function, clipping: str):
@@ -223,6 +236,6 @@ def test_gradient_with_a_bfloat16_rounding_error_is_clipped_again(install_traine
 
     trainer = install_trainer(clip_inexactly, "trainer")
 
-    gradient = trainer(PARAMETERS, EXAMPLES.select_rows(0, 1), 0.1, is_gradient_required=True)
+    gradient = trainer.compute_example(PARAMETERS, EXAMPLES.select_rows(0, 1), 0.1)
 
     assert np.linalg.norm(flatten_arrays(gradient)) == pytest.approx(0.1, rel=1e-5)

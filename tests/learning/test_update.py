@@ -111,19 +111,16 @@ def test_without_noise_an_operator_with_no_example_abstains() -> None:
     assert 0.5 < np.linalg.norm(mechanism.compute_update(STATE, SITES, random).values) < 1
 
 
-def return_nan(parameters, _examples, _clip_norm):
-    return {name: array * np.nan for name, array in parameters.items()}
+def test_site_without_readings_is_not_counted() -> None:
+    sites = create_history(3)
+    sites[0].values[:] = np.nan
 
+    first, second = (
+        UpdateMechanism(PrivacySettings()).compute_update(STATE, units, SecureRandom(KEY), 0, False)
+        for units in (sites, sites[1:])
+    )
 
-def raise_error(*_arguments):
-    raise ZeroDivisionError
-
-
-@pytest.mark.parametrize("trainer", [return_nan, raise_error])
-def test_failing_trainer_does_not_keep_the_operator_from_contributing(trainer) -> None:
-    mechanism = UpdateMechanism(PrivacySettings(), trainer)
-
-    assert np.isfinite(mechanism.compute_update(STATE, SITES[:2], SecureRandom()).values).all()
+    assert first.sample_count == second.sample_count
 
 
 def test_month_of_noise_after_training_takes_almost_no_step() -> None:

@@ -18,6 +18,7 @@ _MAX_DIRECT_WIDTH_BY_HOLDER_COUNT = {14: 4707, 15: 2508, 16: 1952, 17: 1063, 18:
 ADJUSTABLE_FIELDS = frozenset(
     {
         "collection_timeout_seconds",
+        "upload_delay_seconds",
         "grace_seconds",
         "completion_timeout_seconds",
         "key_grace_seconds",
@@ -37,6 +38,10 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     period_seconds: _Seconds = 300.0
     # From the opening of a round until it is sealed or aborted at the latest.
     collection_timeout_seconds: _Seconds = 120.0
+    # From the start of an operator's training until its upload. Three fifths of it are divided
+    # among a custom trainer's sites. 0 selects a tenth of the period, and at most a quarter of
+    # the collection timeout.
+    upload_delay_seconds: Annotated[float, msgspec.Meta(ge=0, le=7 * 86_400)] = 0.0
     # How long the seal waits for the remaining operators after the tenth contribution.
     grace_seconds: _Seconds = 10.0
     # From the seal until an unpublished round aborts.
@@ -55,6 +60,18 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     hidden_width: Annotated[int, msgspec.Meta(ge=1, le=8192)] = 1120
     # "regression" fits public synthetic data, so that benchmarks can recompute every sum.
     trainer: Literal["policy", "regression"] = "policy"
+
+    def __post_init__(self) -> None:
+        if self.upload_delay_seconds >= self.collection_timeout_seconds:
+            raise ValueError(
+                f"upload_delay_seconds={self.upload_delay_seconds:g} would miss every round; it "
+                f"must be below collection_timeout_seconds={self.collection_timeout_seconds:g}"
+            )
+
+    def get_upload_delay_seconds(self) -> float:
+        """Return `upload_delay_seconds`, or its default."""
+        default_seconds = min(self.period_seconds / 10, self.collection_timeout_seconds / 4)
+        return self.upload_delay_seconds or default_seconds
 
     @property
     def is_secure(self) -> bool:

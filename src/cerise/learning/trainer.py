@@ -1,5 +1,8 @@
 """The default trainer, and the sum of the gradients of a round's privacy units."""
 
+import functools
+import math
+import time
 from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
@@ -9,7 +12,8 @@ from cerise.learning.model.dimensions import QUANTILE_LEVELS
 from cerise.learning.model.layout import FloatArray, ModelLayout, NamedArrays
 from cerise.learning.model.network import compute_layer_errors, compute_outputs
 from cerise.learning.privacy.noise import SecureRandom
-from cerise.learning.series import HourlySeries
+from cerise.learning.series import HourlySeries, convert_to_hourly
+from cerise.learning.synthetic import generate_meter
 
 # The windows over which a whole site's gradient is averaged before it is clipped.
 SITE_WINDOW_COUNT = 32
@@ -22,6 +26,12 @@ with the names and shapes of `parameters`. Unless `clip_norm` is None, each exam
 first scaled down to that L2 norm."""
 
 
+@functools.cache
+def create_public_site(index: int) -> HourlySeries:
+    """Return a year of synthetic readings, for padding and for probing a custom trainer."""
+    return convert_to_hourly(generate_meter(f"public site {index}", "", 0, 365 * 86_400))
+
+
 def compute_gradient(
     layout: ModelLayout,
     parameters: FloatArray,
@@ -30,22 +40,31 @@ def compute_gradient(
     clip_norm: float | None,
     random: SecureRandom,
     trainer: Trainer,
+    slot_count: int = 0,
+    deadline_seconds: float = math.inf,
 ) -> FloatArray:
     """Return the flat sum of the gradients of `units`, each over `window_count` random windows.
 
-    A unit's gradient depends on that unit alone, and its L2 norm is at most `clip_norm`.
+    A unit's gradient depends on that unit alone, and its L2 norm is at most `clip_norm`. Examples
+    of weight zero pad the work to `slot_count` units. Raises TimeoutError if a batch ends after
+    `deadline_seconds` on the monotonic clock.
     """
     arrays = layout.get_arrays(parameters)
     for array in arrays.values():
         array.flags.writeable = False
     gradient = np.zeros(layout.parameter_count, np.float32)
+    slots = [*units, *[create_public_site(0)] * (slot_count - len(units))]
     batch_size = max(MAX_CALL_WINDOWS // window_count, 1)
-    for start in range(0, len(units), batch_size):
-        batch = units[start : start + batch_size]
+    for start in range(0, len(slots), batch_size):
+        batch = slots[start : start + batch_size]
         positions = random.draw_uniform(len(batch) * window_count).reshape(len(batch), -1)
-        gradients = trainer(arrays, create_examples(batch, positions), clip_norm)
+        examples = create_examples(batch, positions)
+        examples.weights[max(len(units) - start, 0) :] = 0
+        gradients = trainer(arrays, examples, clip_norm)
         for name, total in layout.get_arrays(gradient).items():
             total += gradients[name]
+        if time.monotonic() > deadline_seconds:
+            raise TimeoutError
     return gradient
 
 
@@ -65,6 +84,9 @@ def compute_gradient_sum(
     gradients = {}
     for name, error in errors.items():
         row_factors = np.repeat(factors, len(error) // count)
+        # An example that overflows adds zero. A NaN sum would reveal that it was sampled.
+        is_invalid = ~(row_factors > 0)
+        row_factors[is_invalid] = error[is_invalid] = layer_inputs[name][is_invalid] = 0
         gradients[f"{name}.weight"] = (error * row_factors[:, None]).T @ layer_inputs[name]
         gradients[f"{name}.bias"] = row_factors @ error
     return gradients

@@ -13,6 +13,7 @@ from cerise.learning.history.store import HistoryStore
 from cerise.learning.synthetic import generate_history
 from cerise.learning.training import bounds, gradient
 from cerise.learning.training.gradient_quorum import GradientQuorum
+from cerise.learning.training.sample_counts import SampleCount
 from cerise.rounds.operator import certifier, process
 from tests.rounds.simulation import alliance as alliance_module
 from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
@@ -54,7 +55,7 @@ def gradient_count_by_round(monkeypatch):
 
 
 @contextlib.contextmanager
-def start_alliance(data_operator_count, active_version=5, operator_count=10):
+def start_alliance(data_operator_count, active_version=6, operator_count=10):
     with simulate_alliance(0, 3, operator_count, replace(SETTINGS, trainer="policy")) as alliance:
         alliance.manifest = replace(alliance.manifest, active_version=active_version)
         history = generate_history("a", "north", alliance.manifest.start_time_seconds, 1, 30)
@@ -63,23 +64,7 @@ def start_alliance(data_operator_count, active_version=5, operator_count=10):
         yield alliance
 
 
-@pytest.mark.parametrize(
-    ("data_operator_count", "active_version"),
-    [
-        pytest.param(
-            1,
-            4,
-            marks=pytest.mark.xfail(
-                reason="Before cluster version 5 is active, an operator that trains alone has the "
-                "only gradient in every sum.",
-                raises=AssertionError,
-                strict=True,
-            ),
-        ),
-        (1, 5),
-        (5, 5),
-    ],
-)
+@pytest.mark.parametrize(("data_operator_count", "active_version"), [(1, 5), (1, 6), (5, 6)])
 def test_sums_have_no_gradient_while_few_operators_train(
     gradient_count_by_round, data_operator_count, active_version
 ):
@@ -119,7 +104,8 @@ def test_holders_do_not_decrypt_a_sum_with_one_gradient(gradient_count_by_round,
         run_rounds(alliance, 6)
 
         assert alliance.get_leader_state().finished[-1].sealed_ms is not None
-        assert not gradient_count_by_round
+        # The first round after a start has no sample, so its sum is declared as noise.
+        assert list(gradient_count_by_round.items()) == [(1, pytest.approx(0, abs=0.5))]
 
 
 def test_gradient_on_a_checkpoint_stays_out_of_an_ordinary_sum(
@@ -141,79 +127,60 @@ def test_gradient_on_a_checkpoint_stays_out_of_an_ordinary_sum(
         assert max(gradient_count_by_round.values()) == pytest.approx(10, abs=1)
 
 
-def test_upgraded_operators_cover_one_that_never_withholds(gradient_count_by_round, monkeypatch):
-    compute_update = process.MonitoredTrainer.compute_update
-
-    def compute_update_by_release(trainer, *arguments):
-        producer = trainer._trainer
-        if producer._data_directory == alliance.operators[0].directory:
-            # Release 0.3.0 has no gradient quorum.
-            producer.quorum.is_gradient_permitted = lambda _: True
-        return compute_update(trainer, *arguments)
-
-    monkeypatch.setattr(process.MonitoredTrainer, "compute_update", compute_update_by_release)
-    with start_alliance(9, active_version=4) as alliance:
-        run_rounds(alliance, 5)
-
-        assert list(gradient_count_by_round.values())[-2:] == pytest.approx([9, 9], abs=1)
-
-
-def test_failing_trainers_do_not_form_the_quorum(gradient_count_by_round, monkeypatch):
+def test_trainers_that_time_out_do_not_form_the_quorum(gradient_count_by_round, monkeypatch):
     compute_gradient = gradient.compute_gradient
 
-    def fail_for_broken_units(layout, parameters, units, *arguments):
-        if any(unit.name == "broken" for unit in units):
-            raise RuntimeError
+    def time_out_at_slow_operators(layout, parameters, units, *arguments):
+        if any(unit.name == "slow" for unit in units):
+            raise TimeoutError
         return compute_gradient(layout, parameters, units, *arguments)
 
-    monkeypatch.setattr(gradient, "compute_gradient", fail_for_broken_units)
+    monkeypatch.setattr(gradient, "compute_gradient", time_out_at_slow_operators)
     with start_alliance(1) as alliance:
         _, load = generate_history("a", "north", alliance.manifest.start_time_seconds, 1, 30)
         for operator in alliance.operators[1:]:
             store = HistoryStore(operator.directory / "history")
-            store.append_series([dataclasses.replace(load, name="broken")])
+            store.append_series([dataclasses.replace(load, name="slow")])
         run_rounds(alliance, 6)
 
         assert len(gradient_count_by_round) >= 4
         assert max(gradient_count_by_round.values()) < 0.8
 
 
-@pytest.mark.parametrize("fails_for_every_input", [True, False])
+@pytest.mark.parametrize("active_version", [5, 6])
 def test_trainers_that_start_to_fail_leave_no_single_gradient(
-    gradient_count_by_round, monkeypatch, fails_for_every_input
+    gradient_count_by_round, monkeypatch, active_version
 ):
-    compute_gradient, mechanisms = gradient.UpdateMechanism._compute_gradient, []
+    sum_gradients, mechanisms = gradient.UpdateMechanism._sum_gradients, []
 
-    def fail_except_at_one_operator(mechanism, state, units, random):
+    def time_out_except_at_one_operator(mechanism, *arguments):
         mechanisms.append(mechanism)
-        has_site = any(unit.name == "a site 0" for unit in units)
-        if mechanism is not mechanisms[0] and (fails_for_every_input or has_site):
-            raise RuntimeError
-        return compute_gradient(mechanism, state, units, random)
+        if mechanism is not mechanisms[0]:
+            raise TimeoutError
+        return sum_gradients(mechanism, *arguments)
 
-    with start_alliance(10) as alliance:
+    with start_alliance(10, active_version) as alliance:
         run_rounds(alliance, 5)
         gradient_count_by_round.clear()
         monkeypatch.setattr(
-            gradient.UpdateMechanism, "_compute_gradient", fail_except_at_one_operator
+            gradient.UpdateMechanism, "_sum_gradients", time_out_except_at_one_operator
         )
         # Without noise, the sum shows its exact number of gradients.
         monkeypatch.setattr(gradient.SecureRandom, "add_gaussian_noise", lambda *_: None)
+        # The declarations must suffice, because the counts of small operators show nothing.
+        monkeypatch.setattr(gradient, "create_sample_count", lambda *_: SampleCount(0.0, 0.0))
         run_rounds(alliance, 3)
 
         assert max(gradient_count_by_round.values()) < 0.5
 
 
-@pytest.mark.parametrize("active_version", [4, 5])
-def test_headers_have_sample_counts_from_version_5(
-    gradient_count_by_round, monkeypatch, active_version
-):
+def test_headers_have_sample_counts(gradient_count_by_round, monkeypatch):
     counts = []
     monkeypatch.setattr(GradientQuorum, "record_activities", lambda *each: counts.extend(each[-1]))
-    with start_alliance(1, active_version) as alliance:
+    with start_alliance(1, active_version=5) as alliance:
         run_rounds(alliance, 2)
 
-    assert {count is not None for count in counts} == {active_version == 5}
+    assert counts and None not in counts
 
 
 def test_operators_that_missed_a_round_do_not_abort_the_next(gradient_count_by_round, monkeypatch):

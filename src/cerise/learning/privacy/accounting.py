@@ -10,6 +10,8 @@ from cerise.config.privacy import PrivacySettings
 _LOSS_GRID_STEP = 1e-3
 _SMALLEST_RATE = 1e-7
 _RATE_TOLERANCE = 1.01
+# The part of delta that each eligible round spends on a sample that overflows its slots.
+_OVERFLOW_DELTA_FRACTION = 1e-9
 
 
 def compute_epsilon(settings: PrivacySettings, sampling_rate: float, round_count: int) -> float:
@@ -29,7 +31,22 @@ def compose_epsilon(settings: PrivacySettings, *phases: tuple[float, int]) -> fl
     for sampling_rate, round_count in filter(all, phases):
         event = PoissonSampledDpEvent(sampling_rate, GaussianDpEvent(settings.noise_multiplier))
         accountant.compose(event, round_count)
-    return float(accountant.get_epsilon(settings.delta))
+    overflow_fraction = _OVERFLOW_DELTA_FRACTION * sum(round_count for _, round_count in phases)
+    return float(accountant.get_epsilon(settings.delta * (1 - overflow_fraction)))
+
+
+@functools.cache
+def compute_slot_count(settings: PrivacySettings, sampling_rate: float, site_capacity: int) -> int:
+    """Return the fewest slots that the other sites fill only with the probability in delta."""
+    from scipy.special import bdtrc
+
+    max_probability = _OVERFLOW_DELTA_FRACTION * settings.delta
+    # bdtrc(k, n, p) is the probability of more than k successes in n trials.
+    return next(
+        count
+        for count in range(1, site_capacity + 1)
+        if bdtrc(count - 1, site_capacity - 1, sampling_rate) <= max_probability
+    )
 
 
 @functools.cache

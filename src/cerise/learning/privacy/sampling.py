@@ -16,7 +16,7 @@ _SITE_BATCH_SIZE = 64
 # A site enters the ledger once its readings span this long. Its forecasts read the last 28 days.
 MIN_HISTORY_HOURS = 30 * 24
 # A site trains on this much of its latest readings, so that the model follows a change.
-_RECENT_HOURS = 365 * 24
+RECENT_HOURS = 365 * 24
 
 
 class Span(NamedTuple):
@@ -46,10 +46,24 @@ class Sample(NamedTuple):
     eligible_count: int
 
 
+def find_max_sampling_rate(schedule: PrivacySchedule) -> float:
+    """Return the largest rate at which any round samples a site."""
+    rounds = schedule.site_rounds
+    round_counts = (rounds.initial_calibration_count, rounds.first_year_round_count)
+    return max(calibrate_sampling_rate(schedule.settings, count) for count in round_counts)
+
+
 def sample_units(
-    sites: Sequence[Span], schedule: PrivacySchedule, round_number: int, random: SecureRandom
+    sites: Sequence[Span],
+    schedule: PrivacySchedule,
+    round_number: int,
+    random: SecureRandom,
+    candidate_rate: float = 1.0,
 ) -> Sample:
-    """Include each eligible unit independently (Poisson sampling)."""
+    """Include each eligible unit independently (Poisson sampling).
+
+    The caller must keep only those units that an independent draw at `candidate_rate` included.
+    """
     sites = [site for site in sites if site.has_example]
     if schedule.settings.unit == "none":
         indexes = random.draw_integers(_SITE_BATCH_SIZE if sites else 0, len(sites))
@@ -59,7 +73,8 @@ def sample_units(
     for units, round_count in _list_eligible_units(sites, schedule, round_number):
         if units:
             rate = calibrate_sampling_rate(schedule.settings, round_count)
-            selected += [units[i] for i in np.flatnonzero(random.draw_uniform(len(units)) < rate)]
+            is_selected = candidate_rate * random.draw_uniform(len(units)) < rate
+            selected += [units[index] for index in np.flatnonzero(is_selected)]
             eligible_count += len(units)
     return Sample(selected, eligible_count)
 
@@ -74,7 +89,7 @@ def _list_eligible_units(
         for name, start_hour, end_hour in sites:
             first_round = schedule.first_round_by_site.get(compute_site_id(name))
             if first_round is not None:
-                start_hour = max(start_hour, end_hour - _RECENT_HOURS)
+                start_hour = max(start_hour, end_hour - RECENT_HOURS)
                 sites_by_first_round[first_round].append(Span(name, start_hour, end_hour))
         for first_round, units in sites_by_first_round.items():
             if round_count := schedule.find_calibration_count(first_round, round_number):

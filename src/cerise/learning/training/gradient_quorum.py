@@ -61,9 +61,6 @@ class GradientQuorum:
 
     def __init__(self, schedule: PrivacySchedule) -> None:
         self._schedule = schedule
-        # False while an operator of release 0.3.0 may contribute. It never withholds its gradient,
-        # which would then be the only one in the sum.
-        self.is_enforced = True
         # A round whose update has no gradient, whatever the activity.
         self.withheld_round: int | None = None
         self._active_count_by_round_kind: dict[int, int] = {}
@@ -109,6 +106,5 @@ class GradientQuorum:
 
     def is_gradient_permitted(self, round_number: int) -> bool:
         """Return whether the update of `round_number` may have a gradient."""
-        return not self.is_enforced or (
-            round_number != self.withheld_round and self.get_active_count(round_number) >= THRESHOLD
-        )
+        is_withheld = round_number == self.withheld_round
+        return not is_withheld and self.get_active_count(round_number) >= THRESHOLD

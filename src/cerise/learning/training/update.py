@@ -1,15 +1,16 @@
 """The operator's side of training: its private history, its ledger and its trainer."""
 
-import time
+import itertools
+import math
 from pathlib import Path
 
 import numpy as np
 import structlog
 
 from cerise.errors import StorageError
-from cerise.learning.custom_trainer import load_trainer
+from cerise.learning.custom_trainer import CheckedTrainer, load_trainer
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
-from cerise.learning.privacy.accounting import calibrate_sampling_rate
+from cerise.learning.privacy.accounting import compute_slot_count
 from cerise.learning.privacy.budget import CohortBudget, compute_budget
 from cerise.learning.privacy.eligibility import PrivacySchedule
 from cerise.learning.privacy.ledger import (
@@ -20,17 +21,25 @@ from cerise.learning.privacy.ledger import (
 )
 from cerise.learning.privacy.name_review import Membership, NameReview
 from cerise.learning.privacy.noise import SecureRandom
-from cerise.learning.privacy.sampling import Sample, Span, sample_units
+from cerise.learning.privacy.sampling import (
+    RECENT_HOURS,
+    Sample,
+    Span,
+    find_max_sampling_rate,
+    sample_units,
+)
 from cerise.learning.series import HourlySeries, convert_to_hourly
-from cerise.learning.trainer import compute_gradient_sum
-from cerise.learning.training.gradient import Update, UpdateMechanism
+from cerise.learning.training.gradient import TrainingPlan, Update, UpdateMechanism
 from cerise.learning.training.gradient_quorum import GradientQuorum
 from cerise.learning.training.optimizer import ModelState
+from cerise.learning.training.trainer_process import TrainerProcess
 
 # The rest of the release interval is for the noise and the encryption.
 _TRAINING_FRACTION = 0.75
-# Under a shorter release interval, as in the demonstration, the default trainer has no timeout,
-# because it would rarely finish.
+# The part of the release interval that a custom trainer gets, before the default one.
+_CUSTOM_FRACTION = 0.6
+# Under a shorter release interval, as in the demonstration, the default trainer would rarely
+# finish, so the upload waits for it. Its duration does not depend on the sample.
 _MIN_INTERVAL_SECONDS = 3.0
 _logger = structlog.get_logger(__name__)
 
@@ -48,9 +57,18 @@ class UpdateProducer:
         self._data_directory = data_directory
         self._schedule = schedule
         self._confirmation = confirmation
-        self._trainer = load_trainer(data_directory)
-        self._mechanism = UpdateMechanism(schedule.settings, self._trainer)
-        self._timeout_seconds: float | None = None
+        self._is_private = schedule.settings.unit != "none"
+        trainer = load_trainer(data_directory)
+        if self._is_private and isinstance(trainer, CheckedTrainer):
+            self._mechanism = UpdateMechanism(schedule.settings)
+            self._plan = TrainingPlan(process=TrainerProcess(trainer.settings))
+        else:
+            self._mechanism = UpdateMechanism(schedule.settings, trainer)
+            self._plan = TrainingPlan()
+        # The latest round's sites, each with the name of its series.
+        self._sites: list[tuple[Span, str]] = []
+        # The readings of the sites that the next round may sample. None until they are read.
+        self._candidate_by_name: dict[str, HourlySeries] | None = None
         self._store = HistoryStore(data_directory / DIRECTORY_NAME)
         self.quorum = GradientQuorum(schedule)
         self._review = NameReview(self._store, membership or Membership())
@@ -63,10 +81,21 @@ class UpdateProducer:
 
     def set_release_interval(self, interval_seconds: float) -> None:
         """Limit the training, so that an upload is ready `interval_seconds` after it began."""
-        is_exempt = (
-            self._trainer is compute_gradient_sum and interval_seconds < _MIN_INTERVAL_SECONDS
+        has_timeout = interval_seconds >= _MIN_INTERVAL_SECONDS
+        self._plan = self._plan._replace(
+            timeout_seconds=_TRAINING_FRACTION * interval_seconds if has_timeout else math.inf,
+            custom_seconds=_CUSTOM_FRACTION * interval_seconds,
         )
-        self._timeout_seconds = None if is_exempt else _TRAINING_FRACTION * interval_seconds
+
+    def prepare_sample(self) -> None:
+        """Draw and read the next round's candidates, so that its duration does not show them."""
+        if self._is_private:
+            uniforms = SecureRandom().draw_uniform(len(self._sites))
+            is_candidate = uniforms < find_max_sampling_rate(self._schedule)
+            self._candidate_by_name = {
+                site.name: self._read_series(site, series_name)
+                for site, series_name in itertools.compress(self._sites, is_candidate)
+            }
 
     def compute_update(self, state: ModelState, round_number: int) -> Update | None:
         """Return the update for `round_number`. Its charge is on disk before this returns.
@@ -74,8 +103,9 @@ class UpdateProducer:
         A round that is already charged gets no meter data. After a restore from an old disk, the
         caller must pass only rounds to which this operator has never contributed.
         """
-        self._calibrate_rates()
-        start_seconds = time.monotonic()
+        candidates, self._candidate_by_name = self._candidate_by_name, None
+        # This fills the cache in the first round. Later, the delay would show when data arrived.
+        rate = find_max_sampling_rate(self._schedule) if self._is_private else 1.0
         has_site_ledger = self._schedule.settings.has_site_ledger
         reviewed_names = None
         if self._confirmation.is_current and has_site_ledger:
@@ -100,7 +130,7 @@ class UpdateProducer:
                 self._data_directory, self._schedule, round_number, meters, confirmed_round
             )
         if schedule is not None:
-            sample = sample_units(sites, schedule, round_number, random)
+            sample = sample_units(sites, schedule, round_number, random, rate)
             self.budgets = compute_budget(meters, schedule, round_number)
         self.has_history = any(
             site.has_start_history if has_site_ledger else site.has_example for site in sites
@@ -109,34 +139,37 @@ class UpdateProducer:
         self.unconfirmed_count = len(self._store.list_unconfirmed_names())
         self.has_lifetime_limit = (schedule or self._schedule).common_start_round is None
         stored_names = {meter.name: name for name, meter in meter_by_stored_name.items()}
+        self._sites = [(site, stored_names[site.name]) for site in sites]
+        site_capacity = max(len(sites), 1024)
+
+        if not self._is_private:
+            units = [self._read_series(unit, stored_names[unit.name]) for unit in sample.units]
+            return self._mechanism.compute_update(state, units, random)
+        slot_count = compute_slot_count(self._schedule.settings, rate, site_capacity)
         units = [
-            self._read_unit(unit._replace(name=stored_names[unit.name])) for unit in sample.units
+            candidates[name].select_hours(start_hour, end_hour)
+            for name, start_hour, end_hour in sample.units
+            if candidates and name in candidates
         ]
-        round_kind = self._schedule.get_round_kind(round_number)
-        is_permitted = self.quorum.is_gradient_permitted(round_number)
-        if (timeout_seconds := self._timeout_seconds) is not None:
-            timeout_seconds = max(start_seconds + timeout_seconds - time.monotonic(), 0)
         return self._mechanism.compute_update(
-            state, units, random, round_kind, is_permitted, timeout_seconds
+            state,
+            units[:slot_count],
+            random,
+            self._schedule.get_round_kind(round_number),
+            # The first round after a start has no candidates, whatever the sites are.
+            candidates is not None and self.quorum.is_gradient_permitted(round_number),
+            self._plan._replace(slot_count=slot_count),
         )
 
-    def _calibrate_rates(self) -> None:
-        """Fill the cache in the first round. Later, the delay would show when data arrived."""
-        settings = self._schedule.settings
-        if settings.unit != "none":
-            calibrate_sampling_rate(settings, settings.backlog_round_count)
-        if settings.has_site_ledger:
-            calibrate_sampling_rate(settings, self._schedule.site_rounds.first_year_round_count)
-        if settings.unit == "block":
-            calibrate_sampling_rate(settings, self._schedule.live_round_count)
-
-    def _read_unit(self, unit: Span) -> HourlySeries:
-        start, end = 3600 * unit.start_hour, 3600 * unit.end_hour
+    def _read_series(self, site: Span, series_name: str) -> HourlySeries:
+        start, end = 3600 * max(site.start_hour, site.end_hour - RECENT_HOURS), 3600 * site.end_hour
         try:
-            series = self._store.read_series(unit.name, start=start, end=end, interval_seconds=3600)
-        except (KeyError, StorageError) as error:
-            # A missing update would reveal that this unit was sampled.
-            _logger.error("cannot read a series", reason=str(error))
-            values = np.full(unit.end_hour - unit.start_hour, np.nan, np.float32)
-            return HourlySeries(unit.name, unit.start_hour, values)
+            series = self._store.read_series(
+                series_name, start=start, end=end, interval_seconds=3600
+            )
+        except Exception as error:
+            # A missing update would reveal that this site was sampled.
+            reason = str(error) if isinstance(error, StorageError) else type(error).__name__
+            _logger.error("cannot read a series", reason=reason)
+            return HourlySeries(series_name, site.start_hour, np.empty(0, np.float32))
         return convert_to_hourly(series)

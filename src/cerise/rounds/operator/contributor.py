@@ -5,6 +5,7 @@ import os
 import time
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import structlog
@@ -16,7 +17,7 @@ from cerise.rounds.certificates import compute_digest
 from cerise.rounds.chunk_client import upload_chunks
 from cerise.rounds.log.commands import AddContribution, JoinRound, StoreLedger
 from cerise.rounds.operator.model_recovery import prepare_vote
-from cerise.rounds.operator.services import RoundSession
+from cerise.rounds.operator.services import OperatorServices, RoundSession
 from cerise.rounds.refusals import RefusedError
 from cerise.rounds.signing import Signed, decode_statement
 from cerise.rounds.statements import Header
@@ -72,8 +73,18 @@ async def _run_trainer(session: RoundSession) -> Upload | None:
     await services.trainer_lock.acquire()
     loop = asyncio.get_running_loop()
     future = loop.run_in_executor(services.trainer_executor, create_upload, session)
-    future.add_done_callback(lambda _: services.trainer_lock.release())
+    last_job: asyncio.Future[Any] = future
+    if services.has_noise:
+        # The next round's sample is read after the encryption, and the upload does not wait for it.
+        last_job = asyncio.ensure_future(_prepare_sample(services, future))
+    last_job.add_done_callback(lambda _: services.trainer_lock.release())
     return await asyncio.shield(future)
+
+
+async def _prepare_sample(services: OperatorServices, upload: asyncio.Future[Any]) -> None:
+    await asyncio.wait([upload])
+    loop = asyncio.get_running_loop()
+    await loop.run_in_executor(services.trainer_executor, services.trainer.prepare_sample)
 
 
 async def _train_in_fixed_time(session: RoundSession) -> Upload | None:
@@ -87,16 +98,16 @@ async def _train_in_fixed_time(session: RoundSession) -> Upload | None:
             services.ledger_backup.confirm_round(latest[1].round_number)
     start_seconds = time.monotonic()
     upload = await _run_trainer(session)
-    # The duration of the training would tell the aggregators how many units were sampled.
+    # The training is padded, but the ledger's work would show the number of sites.
     if interval_seconds := services.release_interval_seconds:
         duration_seconds = time.monotonic() - start_seconds
         if duration_seconds > interval_seconds:
             _logger.warning(
-                "training outlasted its fixed wait, so the upload's time reveals the workload",
+                "the update outlasted its fixed delay, so it may miss the round",
                 round=session.round_number,
                 duration_seconds=round(duration_seconds, 2),
                 wait_seconds=interval_seconds,
-                correction="give the operator more processor time",
+                correction="give the operator more processor time, or raise upload_delay_seconds",
             )
         await asyncio.sleep(-duration_seconds % interval_seconds)
     return upload
@@ -107,11 +118,9 @@ def create_upload(session: RoundSession) -> Upload | None:
     services, cipher = session.services, session.cipher
     # A random choice never equals the recorded one, so the trainer runs once per round at most.
     services.record.record_choice("contribution", session.round_number, os.urandom(16))
-    if (quorum := services.gradient_quorum) is not None:
-        quorum.is_enforced = services.active_version >= CLUSTER_VERSION_5
-        # A gradient on a checkpoint must not enter an ordinary sum.
-        if session.is_parent_substituted:
-            quorum.withheld_round = session.round_number
+    # A gradient on a checkpoint must not enter an ordinary sum.
+    if services.gradient_quorum is not None and session.is_parent_substituted:
+        services.gradient_quorum.withheld_round = session.round_number
     update = services.trainer.compute_update(session.parent.state, session.round_number)
     if update is None:
         return None

@@ -5,7 +5,6 @@ import contextlib
 from dataclasses import dataclass
 
 from cerise.concurrency import map_concurrently
-from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.errors import CeriseError
 from cerise.learning.training.gradient_quorum import MIN_GRADIENT_COUNT, is_sum_decryptable
 from cerise.rounds.certificates import compute_digest
@@ -124,8 +123,7 @@ async def endorse_manifest(session: RoundSession, manifest: VerifiedManifest) ->
     services = session.services
     activities = [header.activity for header in manifest.headers]
     counts = [header.sample_count for header in manifest.headers]
-    # An operator of release 0.3.0 never withholds its gradient, and would abort every round.
-    if services.active_version >= CLUSTER_VERSION_5 and not is_sum_decryptable(activities, counts):
+    if not is_sum_decryptable(activities, counts):
         raise VerificationError(
             f"the manifest of round {session.round_number} has gradients, but those of fewer than "
             f"{MIN_GRADIENT_COUNT} active operators; its sum must not be decrypted"

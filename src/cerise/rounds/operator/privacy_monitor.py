@@ -55,6 +55,9 @@ class MonitoredTrainer:
         if isinstance(self._trainer, UpdateProducer):
             self._trainer.set_release_interval(interval_seconds)
 
+    def prepare_sample(self) -> None:
+        self._trainer.prepare_sample()
+
     def compute_update(self, state: ModelState, round_number: int) -> Update | None:
         update = self._trainer.compute_update(state, round_number)
         if isinstance(self._trainer, UpdateProducer):
@@ -68,7 +71,7 @@ class MonitoredTrainer:
         self._withheld.set(self._is_withheld)
         if self._is_withheld and not was_withheld:
             _logger.warning(
-                "too few operators train, so the update is only noise",
+                "too few operators train, or the trainer timed out, so the update is only noise",
                 round=round_number,
                 active_operator_count=producer.quorum.get_active_count(round_number),
                 correction=f"if this lasts, have {THRESHOLD} operators import their sites",

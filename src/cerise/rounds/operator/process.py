@@ -260,9 +260,7 @@ class Operator:
 
 
 def _compute_release_interval(alliance: Alliance, has_noise: bool) -> float:
-    settings = alliance.topology.training
-    seconds = min(settings.period_seconds / 10, settings.collection_timeout_seconds / 4)
-    return seconds if has_noise else 0.0
+    return alliance.topology.training.get_upload_delay_seconds() if has_noise else 0.0
 
 
 def _create_ledger_backup(

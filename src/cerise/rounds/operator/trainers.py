@@ -30,6 +30,9 @@ class Trainer(Protocol):
         It is called at most once per round, from one thread. None abstains from the round.
         """
 
+    def prepare_sample(self) -> None:
+        """Read the data of the next update. It is called after each one, from the same thread."""
+
 
 class RegressionTrainer:
     """Least-squares estimation of a public random vector from noisy observations of it.
@@ -50,6 +53,9 @@ class RegressionTrainer:
         norm = float(np.sqrt(np.square(gradient).sum(dtype=np.float64)))
         gradient *= min(1, 0.9 * UPDATE_NORM_BOUND / norm)
         return Update(gradient.astype(np.float32, copy=False))
+
+    def prepare_sample(self) -> None:
+        """There is no data to read."""
 
 
 def create_true_parameters(parameter_count: int) -> FloatArray:

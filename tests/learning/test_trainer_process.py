@@ -1,0 +1,174 @@
+"""Custom trainers on confidential data: no site affects another's gradient, or the duration."""
+
+import time
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from structlog.testing import capture_logs
+
+from cerise.config.privacy import PrivacySettings
+from cerise.learning.custom_trainer import TrainerSettings
+from cerise.learning.privacy.noise import SecureRandom
+from cerise.learning.training import bounds
+from cerise.learning.training.gradient import COUNT_WEIGHT, TrainingPlan, UpdateMechanism
+from cerise.learning.training.gradient_quorum import is_gradient_withheld
+from cerise.learning.training.trainer_process import TrainerProcess
+from tests.learning.builders import LAYOUT
+from tests.learning.custom_trainers import BEHAVIOURS
+from tests.learning.test_update import SITES, STATE, compute_plain_gradient
+
+SETTINGS = PrivacySettings()
+# A slot needs about 20 ms.
+SLOT_SECONDS = 0.5
+
+
+@pytest.fixture(autouse=True)
+def disable_noise(monkeypatch):
+    monkeypatch.setattr(SecureRandom, "add_gaussian_noise", lambda *_: None)
+
+
+def create_sites(*behaviours):
+    sites = [replace(site, values=site.values.copy()) for site in SITES[: len(behaviours)]]
+    for site, behaviour in zip(sites, behaviours, strict=True):
+        site.values[len(site.values) - BEHAVIOURS.index(behaviour) :] = np.nan
+    return sites
+
+
+def compute_update(process, sites, slot_seconds=SLOT_SECONDS, is_permitted=True):
+    """Return the gradient, the count, and each logged failure's sites and reason."""
+    plan = TrainingPlan(len(sites), 600, process, (len(sites) + 3) * slot_seconds)
+    with capture_logs() as logs:
+        update = UpdateMechanism(SETTINGS).compute_update(
+            STATE, sites, SecureRandom(), 0, is_permitted, plan
+        )
+    assert is_gradient_withheld(update.activity) != is_permitted or not update.activity
+    gradient = update.values * SETTINGS.noise_multiplier / bounds.get_noise_scale(LAYOUT)
+    count = update.sample_count.observed * SETTINGS.noise_multiplier / COUNT_WEIGHT
+    return gradient, round(count), {(log["sites"], log["reason"]) for log in logs}
+
+
+def wait_until_loaded(process, sites=()):
+    """Return the result of the first round in which the trainer has loaded."""
+    for _ in range(100):
+        result = compute_update(process, sites)
+        if ("all", "it is still loading") not in result[2]:
+            return result
+    raise AssertionError("the trainer has not loaded")
+
+
+@pytest.fixture
+def create_process():
+    processes = []
+
+    def create(function, clipping="trainer"):
+        settings = TrainerSettings(f"tests.learning.custom_trainers:{function}", clipping)
+        processes.append(TrainerProcess(settings))
+        return processes[-1]
+
+    yield create
+    for process in processes:
+        process.stop_process()
+
+
+@pytest.mark.parametrize("clipping", ["cerise", "trainer"])
+def test_default_trainer_replaces_a_failed_one(create_process, clipping):
+    process = create_process("compute_by_site", clipping)
+    wait_until_loaded(process)
+    sites = create_sites("error", "nan", "exit", "crash", "hang", "normal", "large", "normal")
+
+    gradient, count, failures = compute_update(process, sites)
+
+    # The custom trainer negates its gradients, so the sum shows which trainer computed each.
+    expected = compute_plain_gradient(sites[:5]) - compute_plain_gradient(sites[5:])
+    np.testing.assert_allclose(gradient, expected, atol=1e-4)
+    assert count == 8
+    assert [sites for sites, _ in failures] == ["some"] * 5
+    assert "confidential" not in str(failures)
+
+
+def test_slow_site_changes_the_update_by_at_most_1(create_process):
+    process = create_process("compute_by_site")
+    wait_until_loaded(process)
+    sites = create_sites("normal", "normal", "normal", "hang")
+
+    (before, before_count, _), (after, after_count, _) = (
+        compute_update(process, sample) for sample in (sites[:3], sites)
+    )
+
+    change = np.append(after - before, COUNT_WEIGHT * (after_count - before_count))
+    assert np.linalg.norm(change) == pytest.approx(1, rel=1e-3)
+
+
+def test_correct_zero_gradient_is_kept(create_process):
+    process, sites = create_process("compute_by_site"), create_sites("zeros", "normal")
+    wait_until_loaded(process)
+
+    gradient, count, failures = compute_update(process, sites)
+
+    np.testing.assert_allclose(gradient, -compute_plain_gradient(sites[1:]), atol=1e-4)
+    assert (count, failures) == (1, set())
+
+
+@pytest.mark.parametrize("is_permitted", [True, False])
+def test_zeros_for_sampled_sites_only_count_no_site(create_process, is_permitted):
+    process = create_process("compute_by_site")
+    wait_until_loaded(process)
+
+    gradient, count, _ = compute_update(process, create_sites("zeros"), is_permitted=is_permitted)
+
+    assert not gradient.any() and count == 0
+
+
+@pytest.mark.parametrize(
+    ("function", "reason"),
+    [("return_zeros", "it returned only zeros"), ("raise_error", "ZeroDivisionError")],
+)
+def test_failure_on_public_sites_disables_the_trainer(create_process, function, reason):
+    gradient, count, failures = wait_until_loaded(create_process(function), SITES[:2])
+
+    np.testing.assert_allclose(gradient, compute_plain_gradient(SITES[:2]), atol=1e-4)
+    assert (count, failures) == (2, {("all", reason)})
+
+
+def test_trainer_that_hangs_while_it_loads_is_replaced(create_process):
+    gradient, count, failures = compute_update(create_process("hang"), SITES[:2], 0.1)
+
+    np.testing.assert_allclose(gradient, compute_plain_gradient(SITES[:2]), atol=1e-4)
+    assert (count, failures) == (2, {("all", "it is still loading")})
+
+
+@pytest.mark.parametrize(
+    ("function", "has_threads"), [("compute_after_compilation", False), ("compute_in_thread", True)]
+)
+def test_trainer_with_a_slow_first_call_or_threads_works(create_process, function, has_threads):
+    process = create_process(function)
+    assert bool(wait_until_loaded(process)[2]) == has_threads
+    wait_until_loaded(process)
+
+    gradient, _, failures = compute_update(process, SITES[:1])
+
+    assert not failures
+    np.testing.assert_allclose(gradient, -compute_plain_gradient(SITES[:1]), atol=1e-4)
+
+
+def test_empty_sample_occupies_every_slot(create_process):
+    process = create_process("compute_by_site")
+    wait_until_loaded(process)
+    start_seconds = time.monotonic()
+
+    process.sum_gradients(STATE, [], 1.0, 2, 5 * SLOT_SECONDS)
+
+    assert time.monotonic() >= start_seconds + 5 * SLOT_SECONDS
+
+
+def test_killed_parent_process_is_restarted(create_process):
+    process = create_process("compute_by_site")
+    wait_until_loaded(process)
+    process._process.kill()
+
+    assert compute_update(process, SITES[:1])[1:] == (
+        1,
+        {("all", "its process has exited or hangs")},
+    )
+    assert wait_until_loaded(process)[2] == set()
