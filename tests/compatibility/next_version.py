@@ -64,7 +64,7 @@ _SHARE_RULE = f"""
         if batch.format_version >= {NEXT_VERSION}:
             percent = min(self.configuration.sharing.operator_percent, {MAX_OPERATOR_PERCENT})
             self._set_register("operator_share_percent", percent)
-        previous_interval = self.lines.current_interval
+        self.advance_time(time_ms)
 """
 _DECODE_ROWS = f"""
     image = msgspec.msgpack.decode(data, type=Image)
@@ -98,7 +98,7 @@ PATCHES = {
         "\n    return msgspec.msgpack.decode(data, type=Image)\n": _DECODE_ROWS,
     },
     "reservations/state/state_machine.py": {
-        "\n        previous_interval = self.lines.current_interval\n": _SHARE_RULE,
+        "\n        self.advance_time(time_ms)\n": _SHARE_RULE,
     },
 }
 

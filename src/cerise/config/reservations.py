@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 
 _Positive = Annotated[int, msgspec.Meta(gt=0, lt=2**31)]
+MIN_VOTE_DELAY_BOUND_MS = 1000
 
 
 class ReservationSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -29,6 +30,11 @@ class ReservationSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=Tru
     def max_wait_seconds(self) -> float:
         """How long a request may wait in a leader's queue: half of the deadline."""
         return self.deadline_ms / 2000
+
+    @property
+    def max_vote_delay_ms(self) -> int:
+        """How long after its hold a shift may be accepted. It is settled from the hold on."""
+        return max(5 * self.deadline_ms, MIN_VOTE_DELAY_BOUND_MS)
 
     def __post_init__(self) -> None:
         if self.prepare_timeout_ms >= self.deadline_ms:

@@ -61,6 +61,8 @@ class Kind(IntEnum):
     REQUEST_ATTESTATION = 54
     # From version 5, after a forced recovery: a refusal that the sender has received.
     REPORT_REFUSAL = 55
+    # From version 6: a REPORT of a hold without a decision. It has the time of the hold.
+    REPORT_HOLD = 56
     # In either direction, after a forced recovery: the sender has nothing more to restore.
     RESEND_FINISHED = 64
     # In either direction: the request and the release state of the shift of the next message.
@@ -71,6 +73,8 @@ class Kind(IntEnum):
     REPORTS_FINISHED = 67
     # From version 5, to every region. It has no effect, but losing it halts the stream.
     LINE_CHANGED = 68
+    # From version 6, to any region: a fragment of line settings or of their receipt.
+    LINE_FRAGMENT = 69
 
 
 class Status(IntEnum):

@@ -13,19 +13,13 @@ from cerise.protocol.records import (
     REQUEST_DTYPE,
     view_records,
 )
+from cerise.reservations.apply.directives import apply_directives
+from cerise.reservations.apply.messages import apply_messages, receive_messages
+from cerise.reservations.apply.requests import apply_requests
 from cerise.reservations.kernels import planning, scanning
 from cerise.reservations.kernels.clock import advance_log_time, compute_first_unfinished_interval
-from cerise.reservations.kernels.directives import apply_directives
 from cerise.reservations.kernels.hints import RUN_DTYPE, encode_runs
-from cerise.reservations.kernels.markers import send_change_markers, send_final_markers
-from cerise.reservations.kernels.messages import apply_messages, receive_messages
-from cerise.reservations.kernels.rebuilding import (
-    put_holds_in_doubt,
-    resend_totals,
-    revoke_undecided_shifts,
-)
 from cerise.reservations.kernels.reference import create_reference
-from cerise.reservations.kernels.requests import apply_requests
 from cerise.reservations.kernels.site_hints import encode_site_ranges
 from cerise.reservations.kernels.site_recount import add_site_usage, subtract_site_overlaps
 from cerise.reservations.kernels.source_times import move_times_to_timestamps
@@ -35,6 +29,12 @@ from cerise.reservations.records import (
     KEY_DTYPE,
     MESSAGE_DTYPE,
     VICTIM_DTYPE,
+)
+from cerise.reservations.recovery.decisions import decide_shifts_in_doubt
+from cerise.reservations.recovery.markers import send_change_markers, send_final_markers
+from cerise.reservations.recovery.rebuilding import (
+    put_holds_in_doubt,
+    send_messages,
 )
 from cerise.reservations.state.batch import FORMAT_VERSION
 from cerise.reservations.state.hints import create_hints, load_hints
@@ -59,7 +59,7 @@ def load_kernels() -> None:
     inherit_holds(machine.arrays)
     put_holds_in_doubt(machine.arrays)
     rows = sort_current_rows(select_rows(machine.store.live_rows, scanning.Selection()))
-    revoke_undecided_shifts(machine.arrays, rows)
+    decide_shifts_in_doubt(machine.arrays, rows)
     add_site_usage(machine.arrays, rows)
     subtract_site_overlaps(machine.arrays, rows)
     send_final_markers(machine.arrays)
@@ -85,7 +85,7 @@ def load_kernels() -> None:
     for mark_victims in (planning.select_victims, planning.spare_victims):
         mark_victims(np.empty(0, VICTIM_DTYPE), np.empty(0, VICTIM_DTYPE), 0, np.empty(0, np.int64))
     send_unverified_endings(machine.arrays, machine.select_pending_shifts())
-    resend_totals(machine.arrays, 0, view_records(b"", MESSAGE_DTYPE))
+    send_messages(machine.arrays, 0, view_records(b"", MESSAGE_DTYPE))
 
 
 if __name__ == "__main__":

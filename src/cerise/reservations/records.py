@@ -24,6 +24,7 @@ MAX_PUBLIC_REVISION = 255
 
 # 20 bytes, with which every other record starts. With a source region, they identify a shift.
 KEY_DTYPE = np.dtype(KEY_FIELDS)
+BOOKING_DTYPE = np.dtype(BOOKING_FIELDS)
 
 # A shift that curtailment considers. The highest `rank` is revoked first, and `pair_index` is -1
 # unless its paired shift is a candidate too.
@@ -77,6 +78,7 @@ ATTESTATION_STATUS = 15
 # Every message between regions has 48 bytes, with `kind` at the same offset.
 _MESSAGE_TAIL: Fields = [("reason", "u1"), ("route", "u1", (MAX_ROUTE_LENGTH,))]
 # PREPARE, ABORT and the FINISHED kinds. It is also the element type of arrays of mixed messages.
+# A PREPARE has the time of its hold where OUTCOME_MESSAGE_DTYPE has `acceptance_offset_ms`.
 MESSAGE_DTYPE = np.dtype([*BOOKING_FIELDS, ("reserved", "u1", (5,)), *_MESSAGE_TAIL])
 # VOTE and REVOKE. They are about the line by which the route leaves the sender.
 REPLY_MESSAGE_DTYPE = np.dtype(

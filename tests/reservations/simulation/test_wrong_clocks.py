@@ -9,8 +9,8 @@ from cerise.protocol.control import SetLimit
 from cerise.raft.core import clock
 from cerise.reservations.leader import peer_clocks
 from cerise.reservations.node import control_service
+from cerise.reservations.recovery.losses import compute_unexpirable_id_time_ms, open_loss
 from cerise.reservations.state.batch import encode_message
-from cerise.reservations.state.losses import compute_unexpirable_id_time_ms, open_loss
 from cerise.reservations.state.state_machine import StateMachine
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.simulation.clock_scenario import (

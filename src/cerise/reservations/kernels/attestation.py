@@ -22,9 +22,9 @@ from cerise.reservations.kernels.effects import (
     send_to_participants,
     view_as_outcome,
 )
+from cerise.reservations.kernels.holds import get_restoring_mask
 from cerise.reservations.kernels.layout import Key, State
 from cerise.reservations.kernels.ledger import find_owned_direction, set_status, take_timestamp
-from cerise.reservations.kernels.markers import get_restoring_mask
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.merging import copy_route_and_terms
 from cerise.reservations.kernels.releases import finish_hold, get_attested_flag

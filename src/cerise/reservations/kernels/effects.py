@@ -10,6 +10,7 @@ from cerise.config.version_rules import (
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.reservations.kernels.capacity import CheckResult
+from cerise.reservations.kernels.holds import get_hold_offset
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.memory import (
     Record,
@@ -154,6 +155,8 @@ def _send_flagged_shift(state: State, peer: int, shift: Record, kind: int, flags
     message = _start_message_about(state, peer, shift, kind, shift.reason + 0)
     if kind != Kind.PREPARE and kind != Kind.ABORT:
         attach_times(view_as_outcome(message), shift)
+    if kind == Kind.PREPARE or kind == Kind.REPORT_HOLD:
+        view_as_outcome(message).acceptance_offset_ms = get_hold_offset(state, shift)
     finish_message(state, peer, message)
 
 

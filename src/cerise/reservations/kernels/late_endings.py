@@ -9,8 +9,8 @@ from typing import Any
 from cerise.config.version_rules import counts_late_endings, keeps_forgotten_outcomes
 from cerise.jit import compile_cold_subroutine
 from cerise.protocol.codes import INTERVAL_MS, TIMESTAMP_COUNTER_BITS
+from cerise.reservations.kernels.holds import get_restoring_mask
 from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.markers import get_restoring_mask
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.merging import Outcome, is_past_retention
 from cerise.reservations.kernels.shifts import get_last_timestamp, was_accepted

@@ -63,7 +63,7 @@ REGISTERS_DTYPE = np.dtype(
         ("deletion_lag_end_ms", "<i8"),
         # The region's own shifts that have a `missing_vote_mask`.
         ("inherited_count", "<i8"),
-        # The masks of version 5 have one bit for each peer (`markers.py`).
+        # The masks of version 5 have one bit for each peer (`recovery/markers.py`).
         # Its REPORTS_FINISHED has not arrived.
         ("unreported_mask", "<i8"),
         # It was sent REPORTS_FINISHED, but not yet RESEND_FINISHED.
@@ -75,8 +75,18 @@ REGISTERS_DTYPE = np.dtype(
         # The highest floors of the peers in a rebuild. Their reports omit the shifts below these.
         ("reported_refusal_floor_ms", "<i8"),
         ("reported_retention_floor_interval", "<i8"),
+        # The registers from here on are 0 before version 6.
+        # A later last vote is a timeout.
+        ("max_vote_delay_ms", "<i8"),
+        # 1 if the latest rebuild is exact (`recovery/phases.py`).
+        ("is_rebuild_exact", "<i8"),
+        # 1 if it started from a halted log, which may have decided a shift a second time.
+        ("was_halted", "<i8"),
+        # One bit for each peer whose stream restarted while this region's records were incomplete.
+        ("incomplete_mask", "<i8"),
     ]
 )
+VERSION_5_REGISTER_COUNT = REGISTERS_DTYPE.fields["max_vote_delay_ms"][1] // 8  # type: ignore[index]
 
 CELL_DTYPE = np.dtype(
     [

@@ -14,6 +14,7 @@ from cerise.config.version_rules import reconciles_bookings, records_release_tim
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.reservations.kernels.effects import view_as_outcome
+from cerise.reservations.kernels.holds import get_hold_offset, get_reported_acceptance
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import set_booking, set_status, take_timestamp
 from cerise.reservations.kernels.memory import Record, get_address
@@ -67,7 +68,7 @@ def read_outcome(state: State, peer: int, message: Record) -> Outcome:
     is_released |= record.kind == Kind.REPLACED and record.reason == Reason.NONE
     default_offset = max(record.ending_offset_ms + 0, 1) if is_released else NO_RELEASE_OFFSET
     return Outcome(
-        record.acceptance_offset_ms + 0,
+        get_reported_acceptance(record),
         record.ending_offset_ms + 0,
         record.reason + 0,
         record.power_kw + 0,
@@ -121,8 +122,15 @@ def has_other_booking(shift: Record, message: Record) -> Any:
     for hop in range(MAX_ROUTE_LENGTH):
         is_other |= shift.route[hop] != record.route[hop]
     # Until the acceptance, the regions of a route hold different grants of a flexible shift.
-    is_power_final = record.acceptance_offset_ms != 0 or not is_flexible(shift)
+    is_power_final = get_reported_acceptance(record) != 0 or not is_flexible(shift)
     return is_other or (is_power_final and trim_power(shift, record.power_kw) != record.power_kw)
+
+
+@compile_subroutine
+def is_same_hold(state: State, shift: Record, message: Record) -> Any:
+    """Return whether `message` reports the hold that the unaccepted `shift` has or had."""
+    is_same_time = get_hold_offset(state, shift) == view_as_outcome(message).acceptance_offset_ms
+    return message.kind == Kind.REPORT_HOLD and is_same_time
 
 
 @compile_cold_subroutine
@@ -138,9 +146,12 @@ def adopt_booking(state: State, shift: Record, peer: int, message: Record) -> bo
     if not reconciles_bookings(state.registers[0].entry_version) or has_accepted_booking:
         return False
     record = view_as_outcome(message)
-    is_decided = record.acceptance_offset_ms != 0 or record.ending_offset_ms != 0
-    # A reported refusal had committed, so a hold with the same booking has only missed its ABORT.
-    replaces_refusal = is_refused and (is_decided or not is_reported_refusal(shift))
+    is_decided = get_reported_acceptance(record) != 0 or record.ending_offset_ms != 0
+    # A hold with the same booking has only missed the ABORT of a refusal that had committed.
+    is_committed = is_reported_refusal(shift) or (
+        is_same_hold(state, shift, message) and not state.registers[0].was_halted
+    )
+    replaces_refusal = is_refused and (is_decided or not is_committed)
     if not (replaces_refusal or has_other_booking(shift, message)):
         return False
     status = Status.PENDING.value if is_refused else shift.status + 0

@@ -17,12 +17,14 @@ from cerise.reservations.kernels.effects import (
     send_revocation_update,
     send_to_participants,
 )
+from cerise.reservations.kernels.holds import is_derivable
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import set_booking, set_status
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.releases import finish_hold, start_hold
 from cerise.reservations.kernels.replacement import load_base
 from cerise.reservations.kernels.shifts import (
+    CURTAILING_FLAG,
     HINTED_START_FLAG,
     REVOKING_FLAGS,
     count_hops,
@@ -33,6 +35,7 @@ from cerise.reservations.kernels.shifts import (
     set_limiting_line,
     was_accepted,
 )
+from cerise.reservations.kernels.source_times import get_replacement_offset
 
 
 @compile_subroutine
@@ -48,12 +51,18 @@ def accept_shift(state: State, shift: Record) -> None:
         return
     if shift.flags & HINTED_START_FLAG and lowers_backoff(state.registers[0].entry_version):
         record_success(state, shift)
-    set_status(state, shift, Status.ACCEPTED.value, 0)
-    state.registers[0].accepted_count += 1
-    send_to_participants(state, shift, Kind.COMMIT.value)
+    commit_shift(state, shift, 0)
     respond_to_waiter(state, shift)
     if is_replacement(shift):
         _end_replaced_shift(state, shift)
+
+
+@compile_subroutine
+def commit_shift(state: State, shift: Record, flags: Any) -> None:
+    """Record the acceptance of a PENDING shift, and tell the participants."""
+    set_status(state, shift, Status.ACCEPTED.value, flags)
+    state.registers[0].accepted_count += 1
+    send_to_participants(state, shift, Kind.COMMIT.value)
 
 
 @compile_cold_subroutine
@@ -70,7 +79,10 @@ def _end_replaced_shift(state: State, replacement: Record) -> None:
     """Revoke the base, which its site runs until it has heard of the replacement."""
     base_index = load_base(state, replacement, replacement.source + 0)
     if base_index >= 0 and state.table.rows[base_index].status == Status.ACCEPTED:
-        revoke_shift(state, state.table.rows[base_index], Reason.REPLACED.value)
+        base = state.table.rows[base_index]
+        if replacement.acceptance_offset_ms != 0:
+            base.ending_offset_ms = get_replacement_offset(replacement)
+        revoke_shift(state, base, Reason.REPLACED.value)
 
 
 @compile_subroutine
@@ -164,5 +176,8 @@ def curtail_shift(state: State, shift: Record, direction: int, interval: int) ->
         set_limiting_line(shift, direction, interval, 0)
         if is_refusable(shift):
             refuse_for_line(state, shift, Reason.CAPACITY.value)
+        elif is_derivable(state, shift):
+            # A revocation now would lose an acceptance (`apply_deferred_revocation`).
+            set_status(state, shift, Status.PENDING.value, shift.flags | CURTAILING_FLAG)
         else:
             revoke_shift(state, shift, Reason.CURTAILED.value)

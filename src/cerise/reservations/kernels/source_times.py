@@ -123,6 +123,12 @@ def get_replacement_offset(replacement: Record) -> Any:
     If a forced recovery has lost that time, return its upper bound, the ending of `replacement`.
     """
     offset = get_acceptance_offset(replacement) or get_ending_offset(replacement)
+    return rebase_offset(replacement, offset)
+
+
+@compile_subroutine
+def rebase_offset(replacement: Record, offset: Any) -> Any:
+    """Convert an `offset` of `replacement` to one of the shift that it replaces."""
     timestamp = _replace_timestamp_time(replacement, 0, offset)
     return convert_to_offset(Key(replacement.replaced_id_high, 0, 0), timestamp)
 

@@ -10,7 +10,7 @@ from cerise.reservations.kernels.clock import compute_first_unfinished_interval
 from cerise.reservations.kernels.residency import refresh_rows
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.records import ROW_DTYPE, convert_to_public
-from cerise.reservations.state.losses import compute_unexpirable_id_time_ms
+from cerise.reservations.recovery.losses import compute_unexpirable_id_time_ms
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import MIN_KEY, Key, UnreadableFileError
 from cerise.reservations.store.view import StoreView

@@ -89,6 +89,9 @@ class Replica:
             frame = decode_stream_frame(payload)
         except msgspec.DecodeError as error:
             raise ProtocolError(f"invalid stream frame: {error}") from None
+        if 0 <= frame.chunk.epochs[0] < self.alliance.get_region_epoch(peer):
+            # A recovery has replaced the sender's group.
+            return
         if frame.clock is not None and self.leader is not None:
             self.leader.peer_clocks.record_reading(peer, frame.clock, frame.objection_time_ms, now)
         streams = self.machine.streams
@@ -239,8 +242,8 @@ class Replica:
 
     def _is_restoring(self) -> bool:
         machine = self.machine
-        has_peers = machine.get_register("rebuilding_mask") or machine.get_register("added_mask")
-        return bool(has_peers) or machine.streams.get_own_epoch() < self.raft.epoch
+        is_rebuild_due = machine.streams.get_own_epoch() < self.raft.epoch
+        return is_rebuild_due or machine.recovery.restoring_mask != 0
 
     def _list_gateway_indexes(self) -> list[int]:
         return [node.index for node in self.alliance.list_nodes(Role.GATEWAY, self.machine.region)]

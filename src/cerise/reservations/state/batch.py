@@ -7,8 +7,10 @@ from msgspec.structs import replace
 
 from cerise.config.alliance import Alliance
 from cerise.config.cluster_version import FIRST_CLUSTER_VERSION, MAX_CLUSTER_VERSION
+from cerise.config.reservations import MIN_VOTE_DELAY_BOUND_MS
 from cerise.config.routes import Route, compute_routes
 from cerise.config.sharing import SharingSettings
+from cerise.config.version_rules import takes_epochs_from_manifest
 from cerise.errors import CeriseError
 from cerise.protocol.control import LineChange
 from cerise.protocol.records import (
@@ -50,11 +52,15 @@ class Configuration(msgspec.Struct, frozen=True, array_like=True):
     refusal_retention_seconds: int = 0
     retention_seconds: int = 0
     sharing: SharingSettings = SharingSettings()
+    # These keep their defaults before version 6, since not every replica would store them.
+    # By region, the epoch below which its groups are replaced.
+    epochs: tuple[int, ...] = ()
+    max_vote_delay_ms: int = MIN_VOTE_DELAY_BOUND_MS
 
 
 def create_configuration(alliance: Alliance, region: int) -> Configuration:
     topology = alliance.topology
-    return Configuration(
+    configuration = Configuration(
         alliance.revision,
         tuple(
             (item.source, item.destination, item.limit_kw) for item in topology.list_directions()
@@ -64,6 +70,13 @@ def create_configuration(alliance: Alliance, region: int) -> Configuration:
         topology.reservations.refusal_retention_seconds,
         topology.reservations.retention_seconds,
         topology.sharing,
+    )
+    if not takes_epochs_from_manifest(alliance.active_version):
+        return configuration
+    return replace(
+        configuration,
+        epochs=tuple(map(alliance.get_region_epoch, range(len(topology.regions)))),
+        max_vote_delay_ms=topology.reservations.max_vote_delay_ms,
     )
 
 

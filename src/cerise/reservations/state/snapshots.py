@@ -5,14 +5,16 @@ import zlib
 import msgspec
 import numpy as np
 
+from cerise.config.version_rules import takes_epochs_from_manifest
 from cerise.protocol.control import ChangeRecord, Excess, LineChange
 from cerise.protocol.records import view_bytes
 from cerise.raft.interface import Snapshot
 from cerise.reservations.host import FileStorage
+from cerise.reservations.kernels.layout import VERSION_5_REGISTER_COUNT
 from cerise.reservations.kernels.site_usage import dump_site_rows, load_site_rows
 from cerise.reservations.legacy import version_2
 from cerise.reservations.legacy.version_2_files import OldFileInfo, convert_files
-from cerise.reservations.records import ROW_DTYPE
+from cerise.reservations.records import BOOKING_DTYPE, ROW_DTYPE
 from cerise.reservations.state.batch import Configuration, check_format_version
 from cerise.reservations.state.hints import (
     dump_allowances,
@@ -57,11 +59,16 @@ class Image(msgspec.Struct, frozen=True, array_like=True):
     # Snapshots before version 5 may lack the elements from here on.
     refused_limits: list[tuple[LineChange, Excess]] = []
     remote_site_ranges: dict[int, bytes] = {}
+    # From version 6: `Recovery.accepted_shifts`.
+    recovered_acceptances: bytes = b""
 
 
 def create_image(machine: StateMachine) -> Image:
     """Copy all state but the files. The live table must just have been frozen."""
     lines, registers = machine.lines, machine.register_array.view(np.int64).tolist()
+    if not takes_epochs_from_manifest(machine.log_version):
+        # A reader of version 5 fails on further registers.
+        del registers[VERSION_5_REGISTER_COUNT:]
     return Image(
         machine.log_version,
         machine.configuration,
@@ -79,6 +86,7 @@ def create_image(machine: StateMachine) -> Image:
         remote_allowances=dump_allowances(machine.routing.hints),
         refused_limits=lines.refused_limits.list_refusals(),
         remote_site_ranges=dump_site_ranges(machine.routing.hints),
+        recovered_acceptances=machine.recovery.accepted_shifts.tobytes(),
     )
 
 
@@ -119,6 +127,7 @@ def restore_machine(
     for change, excess in image.refused_limits:
         lines.refused_limits.add_refusal(change, excess)
     machine.apply_configuration(image.configuration)
+    machine.recovery.accepted_shifts = np.frombuffer(image.recovered_acceptances, BOOKING_DTYPE)
     if image.format_version > 2:
         open_rows = np.frombuffer(bytearray(image.open_rows), ROW_DTYPE)
         view_bytes(lines.ledger.cells.reshape(-1))[:] = image.cells

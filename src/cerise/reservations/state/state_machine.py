@@ -11,9 +11,9 @@ from cerise.config.cluster_version import MIN_CLUSTER_VERSION
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.sharing import UNLIMITED_PERCENT
 from cerise.config.version_rules import (
+    accepts_at_hold_time,
     answers_after_commit,
     detects_rollbacks,
-    reports_before_finishing,
     tracks_site_shares,
 )
 from cerise.protocol.codes import (
@@ -32,8 +32,10 @@ from cerise.protocol.records import (
     view_bytes,
     view_records,
 )
+from cerise.reservations.apply.directives import apply_directives
+from cerise.reservations.apply.messages import apply_messages, receive_messages
+from cerise.reservations.apply.requests import apply_requests
 from cerise.reservations.kernels.clock import advance_log_time, compute_first_unfinished_interval
-from cerise.reservations.kernels.directives import apply_directives
 from cerise.reservations.kernels.layout import (
     BACKOFF_DTYPE,
     OUTPUT_COUNTS_DTYPE,
@@ -45,24 +47,18 @@ from cerise.reservations.kernels.layout import (
     State,
     create_references,
 )
-from cerise.reservations.kernels.markers import send_change_markers, send_final_markers
-from cerise.reservations.kernels.messages import apply_messages, receive_messages
-from cerise.reservations.kernels.rebuilding import (
-    put_holds_in_doubt,
-    resend_totals,
-    revoke_undecided_shifts,
-)
-from cerise.reservations.kernels.requests import apply_requests
 from cerise.reservations.kernels.residency import load_stored_rows
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.kernels.windows import Measure
 from cerise.reservations.legacy.inheritance import inherit_holds
-from cerise.reservations.legacy.unverified_endings import send_unverified_endings
 from cerise.reservations.records import (
     KEY_DTYPE,
     MESSAGE_DTYPE,
     ROW_DTYPE,
 )
+from cerise.reservations.recovery.markers import send_change_markers
+from cerise.reservations.recovery.phases import Recovery
+from cerise.reservations.recovery.rebuilding import send_messages
 from cerise.reservations.state.batch import (
     READ_TIMESTAMP_SIZE,
     Batch,
@@ -74,7 +70,6 @@ from cerise.reservations.state.batch import (
 from cerise.reservations.state.deferral import MESSAGE_SIZE, split_units
 from cerise.reservations.state.hints import create_hints, load_hints
 from cerise.reservations.state.lines import OwnedLines
-from cerise.reservations.state.losses import close_loss, open_loss
 from cerise.reservations.state.refused_limits import INVALID_EXCESS
 from cerise.reservations.state.site_shares import recount_site_usage
 from cerise.reservations.state.streams import Streams
@@ -87,7 +82,7 @@ from cerise.reservations.store.shift_store import (
     compute_warm_timestamp,
     create_table,
 )
-from cerise.reservations.store.view import select_rows, sort_current_rows
+from cerise.reservations.store.view import select_rows
 
 _REGISTER_INDEXES = {name: field[1] // 8 for name, field in (REGISTERS_DTYPE.fields or {}).items()}
 
@@ -141,6 +136,7 @@ class StateMachine:
         self.store = ShiftStore(np.empty(0, ROW_DTYPE), FileSet())
         self.routing = _create_routing(self.configuration)
         self.outputs = _create_outputs(0, 0)
+        self.recovery = Recovery(self)
         self.refresh_arrays()
 
     def refresh_arrays(self) -> None:
@@ -199,9 +195,10 @@ class StateMachine:
 
     def select_pending_shifts(self) -> Records:
         """Return a copy of the region's own undecided shifts."""
-        return self._select_own_shifts(1 << Status.PENDING)
+        return self.select_own_shifts(1 << Status.PENDING)
 
-    def _select_own_shifts(self, status_mask: int) -> Records:
+    def select_own_shifts(self, status_mask: int) -> Records:
+        """Return a copy of the region's own live rows with a status in `status_mask`."""
         selection = Selection(source=self.region, status_mask=status_mask)
         return select_rows(self.store.live_rows, selection)
 
@@ -237,81 +234,70 @@ class StateMachine:
 
     def apply_batch(self, batch: Batch, time_ms: int) -> list[ChangeResult]:
         """Apply `batch`, for which the live table has room. Return the results of its changes."""
-        follows_early_responses = not answers_after_commit(self.entry_version)
-        first_counted_interval = self._get_first_counted_interval()
-        previous_timestamp = self.get_register("timestamp")
-        starts_version_5 = follows_early_responses and answers_after_commit(batch.format_version)
-        if starts_version_5:
-            self._set_register("unreported_mask", self.get_register("rebuilding_mask"))
-        self._set_register("entry_version", batch.format_version)
-        if batch.configuration is not None:
-            known_region_count = len(self.streams.epochs)
-            self.apply_configuration(batch.configuration)
-            self._restore_from_added_regions(known_region_count)
-        if batch.starts_term and follows_early_responses:
-            inherit_holds(self.arrays)
-        previous_interval = self.lines.current_interval
-        self._advance_time(time_ms)
-        if self._get_first_counted_interval() < first_counted_interval:
-            try:
-                recount_site_usage(self)
-            except UnreadableFileError as error:
-                error.file.discard_corrupt()
-        operation_count = batch.count_operations()
-        has_new_epoch = batch.epoch > self.streams.epochs[self.region]
-        is_rebuilding = has_new_epoch or self.get_register("rebuilding_mask") != 0
-        is_restoring = is_rebuilding or self.get_register("added_mask") != 0
-        if is_restoring:
-            # The end of the rebuild revokes undecided shifts, those of this batch included.
-            operation_count += operation_count + min(
-                self.get_register("open_count"), len(self.store.live_rows)
-            )
-        if operation_count > 0:
+        self._apply_header(batch, time_ms)
+        if operation_count := self.recovery.add_decision_count(batch.count_operations()):
             self._reserve_capacity(operation_count)
-        if has_new_epoch:
-            self._start_rebuilding(batch.epoch, previous_interval)
-        if starts_version_5:
-            self._set_register("unverified_timestamp", previous_timestamp if has_new_epoch else 0)
-        if batch.is_rolled_back:
-            self.streams.halt_all_streams()
-        self._set_register("unreachable_mask", batch.unreachable_mask)
         load_hints(self.routing.hints, batch.hints, batch.format_version)
         if batch.stored_rows:
             rows = view_records(batch.stored_rows[READ_TIMESTAMP_SIZE:], ROW_DTYPE)
             read_timestamp = int.from_bytes(batch.stored_rows[:READ_TIMESTAMP_SIZE], "little")
             load_stored_rows(self.store.table, rows, read_timestamp)
-        unreported_mask = self.get_register("unreported_mask")
         try:
             for resumption in batch.resumptions:
                 self._resume_messages(resumption)
             for chunk in batch.chunks:
                 self._apply_chunk(chunk, batch.deferred_sequences.get(chunk.sender))
-            if is_rebuilding and self.get_register("rebuilding_mask") == 0:
-                close_loss(self.registers)
-                self._send_unverified_endings()
-                # Undecided shifts and this batch's requests need the floors that peers reported.
-                self._advance_time(time_ms)
-                self._revoke_undecided_shifts()
-            elif is_restoring and self._has_final_report(unreported_mask):
-                self._revoke_undecided_shifts()
+            self.recovery.finish_messages(time_ms)
             for directive in batch.directives:
                 if directive.epochs in (None, self.streams.get_epochs(directive.region)):
                     self._apply_directive(directive)
-            if self.get_register("unfinished_mask") != 0:
-                send_final_markers(self.arrays)
-            for change in batch.invalid_changes:
-                self.lines.refused_limits.add_refusal(change, INVALID_EXCESS)
-            results = [
-                self.lines.apply_change(change, time_ms << TIMESTAMP_COUNTER_BITS)
-                for change in batch.changes
-            ]
-            if batch.changes and detects_rollbacks(batch.format_version):
-                send_change_markers(self.arrays)
+            self.recovery.finish_directives()
+            results = self._apply_changes(batch, time_ms)
             if batch.requests:
                 apply_requests(self.arrays, view_records(batch.requests, REQUEST_DTYPE))
         except OSError:
             self.store.discard_corrupt_file()
             raise
+        return results
+
+    def _apply_header(self, batch: Batch, time_ms: int) -> None:
+        """Adopt the batch's version, configuration, time and epoch."""
+        previous_registers, known_region_count = (
+            self.register_array.copy(),
+            len(self.streams.epochs),
+        )
+        # The batch's own version does not tell which release the previous leader ran.
+        inherits_holds = batch.starts_term and not answers_after_commit(self.entry_version)
+        first_counted_interval = self._get_first_counted_interval()
+        self._set_register("entry_version", batch.format_version)
+        if batch.configuration is not None:
+            self.apply_configuration(batch.configuration)
+        if accepts_at_hold_time(batch.format_version):
+            self._set_register("max_vote_delay_ms", self.configuration.max_vote_delay_ms)
+        if inherits_holds:
+            inherit_holds(self.arrays)
+        self.advance_time(time_ms)
+        if self._get_first_counted_interval() < first_counted_interval:
+            try:
+                recount_site_usage(self)
+            except UnreadableFileError as error:
+                error.file.discard_corrupt()
+        self.recovery.start_entry(
+            previous_registers, known_region_count, batch.epoch, self.configuration.epochs
+        )
+        if batch.is_rolled_back:
+            self.recovery.halt()
+        self._set_register("unreachable_mask", batch.unreachable_mask)
+
+    def _apply_changes(self, batch: Batch, time_ms: int) -> list[ChangeResult]:
+        for change in batch.invalid_changes:
+            self.lines.refused_limits.add_refusal(change, INVALID_EXCESS)
+        results = [
+            self.lines.apply_change(change, time_ms << TIMESTAMP_COUNTER_BITS)
+            for change in batch.changes
+        ]
+        if batch.changes and detects_rollbacks(batch.format_version):
+            send_change_markers(self.arrays)
         return results
 
     def _get_first_counted_interval(self) -> float:
@@ -321,7 +307,7 @@ class StateMachine:
             return self.get_register("first_shared_interval")
         return math.inf
 
-    def _advance_time(self, time_ms: int) -> None:
+    def advance_time(self, time_ms: int) -> None:
         settings = self.configuration
         advance_log_time(
             self.register_array,
@@ -348,55 +334,11 @@ class StateMachine:
             self.refresh_arrays()
         self.reserve_outputs(operation_count)
 
-    def _start_rebuilding(self, epoch: int, previous_interval: int) -> None:
-        """Begin the first batch after a forced recovery, which may have lost committed entries."""
-        self.streams.epochs[self.region] = epoch
-        self.streams.halted_regions.discard(self.region)
-        open_loss(self.registers, previous_interval)
-        # No confirmation names the new epoch, so this marks every direction as unconfirmed.
-        self.lines.replay_changes()
-        for peer in range(len(self.streams.epochs)):
-            if peer != self.region:
-                self._restart_stream(peer)
-                self.registers["rebuilding_mask"] |= 1 << peer
-        put_holds_in_doubt(self.arrays)
-
-    def _restore_from_added_regions(self, known_region_count: int) -> None:
-        """Have new peers resend their records. A forced recovery may have lost their addition."""
-        if self.streams.get_own_epoch() > 0 and reports_before_finishing(self.entry_version):
-            mask_name = "rebuilding_mask" if self.get_register("rebuilding_mask") else "added_mask"
-            for peer in range(known_region_count, len(self.streams.epochs)):
-                self._restart_stream(peer)
-                self.registers[mask_name] |= 1 << peer
-
-    def _has_final_report(self, previous_unreported_mask: int) -> bool:
-        """Return whether this batch has brought the last report that could decide a shift."""
-        unreported_mask = self.get_register("unreported_mask")
-        restoring_mask = self.get_register("rebuilding_mask") | self.get_register("added_mask")
-        return unreported_mask != previous_unreported_mask and unreported_mask & restoring_mask == 0
-
-    def _revoke_undecided_shifts(self) -> None:
-        # The order of the live rows differs between replicas, and would show in the timestamps.
-        revoke_undecided_shifts(self.arrays, sort_current_rows(self.select_pending_shifts()))
-
-    def _send_unverified_endings(self) -> None:
-        if self.get_register("unverified_timestamp") != 0:
-            rows = self._select_own_shifts(1 << Status.CANCELLING | 1 << Status.REVOKED)
-            send_unverified_endings(self.arrays, sort_current_rows(rows))
-            self._set_register("unverified_timestamp", 0)
-
-    def _restart_stream(self, peer: int) -> None:
-        self.streams.reset_stream(peer)
-        self.registers["resending_mask"] |= 1 << peer
-        if reports_before_finishing(self.entry_version):
-            self.registers["unreported_mask"] |= 1 << peer
-            self.registers["unfinished_mask"] &= ~(1 << peer)
-
     def _apply_directive(self, directive: Directive) -> None:
         if directive.page_key is not None:
             self.last_resends[directive.region] = directive
         if directive.kind == Kind.RESEND_TOTALS:
-            resend_totals(
+            send_messages(
                 self.arrays, directive.region, view_records(directive.keys, MESSAGE_DTYPE)
             )
         else:
@@ -415,17 +357,13 @@ class StateMachine:
 
     def _apply_chunk(self, chunk: Chunk, deferred_sequences: list[int] | None) -> None:
         streams, peer = self.streams, chunk.sender
-        if chunk.epochs[0] > streams.epochs[peer]:
-            streams.epochs[peer] = chunk.epochs[0]
-            self._restart_stream(peer)
+        self.recovery.adopt_epoch(peer, chunk.epochs[0])
         if chunk.epochs != streams.get_epochs(peer) or peer in streams.halted_regions:
             return
         acknowledged_sequence, next_sequence, received_sequence = streams.get_positions(peer)
         # The peer has seen more than this log holds, so this log has lost committed entries.
         if chunk.exceeds_positions(next_sequence, received_sequence):
-            streams.halted_regions.add(peer)
-            if detects_rollbacks(self.entry_version):
-                streams.halt_all_streams()
+            self.recovery.halt(peer)
             return
         if chunk.received_sequence > acknowledged_sequence:
             streams.trim_outbox(peer, chunk.received_sequence)

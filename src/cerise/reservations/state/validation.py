@@ -33,6 +33,7 @@ _RESTORING_KINDS = (
     Kind.RELEASE,
     Kind.RESTORE,
     Kind.REPORT,
+    Kind.REPORT_HOLD,
     Kind.REPORT_RELEASE,
     Kind.REPORT_REFUSAL,
     Kind.TOTAL,

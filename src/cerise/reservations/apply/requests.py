@@ -2,7 +2,11 @@
 
 import numpy as np
 
-from cerise.config.version_rules import keeps_forgotten_outcomes, withholds_endings_in_rebuild
+from cerise.config.version_rules import (
+    keeps_forgotten_outcomes,
+    takes_epochs_from_manifest,
+    withholds_endings_in_rebuild,
+)
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,
@@ -21,6 +25,7 @@ from cerise.reservations.kernels.effects import (
     send_to_participants,
     set_requester,
 )
+from cerise.reservations.kernels.holds import record_hold_time
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import set_status
 from cerise.reservations.kernels.memory import Record
@@ -59,12 +64,17 @@ from cerise.reservations.legacy.unverified_endings import has_unverified_ending
 
 @compile_loop_kernel
 def apply_requests(state: State, requests: Records) -> None:
-    region = state.registers[0].region
+    registers = state.registers[0]
+    region, version = registers.region, registers.entry_version
+    is_rebuilding = registers.rebuilding_mask != 0 and takes_epochs_from_manifest(version)
     for request_index, request in enumerate(requests):
         prefetch_lookups(state.table, requests, request_index)
         validation_error = _find_format_validation_error(state, request)
         if validation_error != InvalidField.NONE:
             _reject_invalid(state, request, validation_error)
+            continue
+        if is_rebuilding:
+            respond_without_shift(state, request, Status.REJECTED.value, Reason.REBUILDING.value, 0)
             continue
         row_index = load_row(state, request, region)
         if row_index >= 0 and not _is_retained_for_pair(state, state.table.rows[row_index]):
@@ -266,6 +276,7 @@ def _decide_new_shift(state: State, request: Record) -> None:
         refuse_shift(state, shift, reason)
         return
     set_status(state, shift, Status.PENDING.value, flags)
+    record_hold_time(state, shift)
     await_participants(shift)
     send_to_participants(state, shift, Kind.PREPARE.value)
     announce_hold(state, shift)

@@ -1,13 +1,13 @@
-"""Reconciles two regions' records after a forced recovery has reset the streams between them.
+"""Reconciles two regions' records after a recovery has reset the streams between them.
 
 Each side resends what it knows of every retained shift that involves the other. A shift that no
-region shows as decided is then revoked, and keeps its capacity until its site acknowledges, since
-the site may have been told that it was accepted.
+region shows as decided stays in doubt, and collects the participants' holds for `decisions.py`.
 """
 
 from typing import Any
 
 from cerise.config.version_rules import (
+    accepts_at_hold_time,
     broadcasts_lost_replacements,
     counts_reported_releases,
     keeps_forgotten_outcomes,
@@ -26,17 +26,21 @@ from cerise.reservations.kernels.effects import (
     repeat_outcome,
     repeat_to_participants,
     respond_to_waiter,
-    respond_without_shift,
     send_message,
     send_shift,
-    send_to_participants,
     start_message,
     view_as_outcome,
+)
+from cerise.reservations.kernels.holds import (
+    add_holder,
+    clear_holders,
+    get_hold_offset,
+    get_restoring_mask,
+    is_derivable,
 )
 from cerise.reservations.kernels.late_endings import find_late_row
 from cerise.reservations.kernels.layout import Key, State
 from cerise.reservations.kernels.ledger import set_booking, set_status
-from cerise.reservations.kernels.markers import get_restoring_mask
 from cerise.reservations.kernels.memory import (
     Record,
     clear_record,
@@ -49,8 +53,10 @@ from cerise.reservations.kernels.merging import (
     adopt_booking,
     has_other_booking,
     insert_lost_shift,
+    is_same_hold,
     merge_outcome,
     read_outcome,
+    trim_power,
 )
 from cerise.reservations.kernels.outcomes import (
     await_participants,
@@ -64,7 +70,6 @@ from cerise.reservations.kernels.shifts import (
     find_hop,
     get_id_time_ms,
     has_waiter,
-    is_below_floors,
     is_holding,
     is_in_doubt,
     is_inherited,
@@ -72,6 +77,7 @@ from cerise.reservations.kernels.shifts import (
     was_accepted,
 )
 from cerise.reservations.kernels.source_times import (
+    convert_to_offset,
     get_acceptance_offset,
     get_ending_offset,
     get_release_offset,
@@ -80,8 +86,6 @@ from cerise.reservations.kernels.source_times import (
 from cerise.reservations.kernels.table import (
     StoreCall,
     call_store,
-    clear_row,
-    find_live_row,
     load_row,
 )
 from cerise.reservations.legacy.inheritance import set_missing_votes
@@ -102,37 +106,12 @@ def put_holds_in_doubt(state: State) -> None:
     for shift in state.table.rows[: state.table.header[0].row_count]:
         if shift.status == Status.PENDING:
             shift.awaited_mask = 0
+            if accepts_at_hold_time(state.registers[0].entry_version):
+                clear_holders(shift)
+                # An inherited hold has the time of its term's start instead.
+                shift.acceptance_offset_ms *= not is_inherited(shift)
             if is_inherited(shift):
                 set_missing_votes(state, shift, 0)
-
-
-@compile_loop_kernel
-def revoke_undecided_shifts(state: State, keys: Records) -> None:
-    """Revoke those shifts of `keys` that are still in doubt after every peer has reported."""
-    for key in keys:
-        shift = state.table.rows[find_live_row(state.table, key, key.source)]
-        if not keeps_forgotten_outcomes(state.registers[0].entry_version):
-            revoke_shift(state, shift, Reason.REGION_RECOVERED.value)
-        elif is_in_doubt(shift):
-            _end_shift_in_doubt(state, key, shift)
-
-
-@compile_cold_subroutine
-def _end_shift_in_doubt(state: State, key: Record, shift: Record) -> None:
-    """Revoke `shift`, or forget it if the peers may have forgotten its decision."""
-    registers = state.registers[0]
-    # The end of the rebuild adopts the reported floors, and ends such a shift.
-    awaits_floors = registers.rebuilding_mask != 0 and is_below_floors(
-        shift, registers.reported_refusal_floor_ms, registers.reported_retention_floor_interval
-    )
-    if is_below_floors(shift, registers.refusal_floor_ms, registers.retention_floor_interval):
-        shift.reason = Reason.EXPIRED.value
-        send_to_participants(state, shift, Kind.ABORT.value)
-        respond_without_shift(state, shift, Status.FORGOTTEN.value, Reason.NONE.value, 0)
-        set_status(state, shift, 0, 0)
-        clear_row(shift, key, key.source)
-    elif not awaits_floors:
-        revoke_shift(state, shift, Reason.REGION_RECOVERED.value)
 
 
 @compile_cold_subroutine
@@ -217,12 +196,21 @@ def resend_as_participant(state: State, source: int, key: Record) -> None:
         kind = Kind.REPORT.value if is_holding(shift) else Kind.REPORT_RELEASE.value
         if shift.status == ATTESTATION_STATUS:
             kind = Kind.REPORT_ATTESTATION.value
+        elif _lacks_decision(state, shift):
+            kind = Kind.REPORT_HOLD.value
         send_shift(state, source, shift, kind)
         if shift.flags == CURTAILING_FLAG:
             # The REVOKE message may be lost, so the shift must be selected again.
             set_status(state, shift, shift.status, 0)
     elif row_index >= 0 and restores_refusals(state.registers[0].entry_version):
         _report_refusal(state, source, state.table.rows[row_index])
+
+
+@compile_subroutine
+def _lacks_decision(state: State, shift: Record) -> Any:
+    """Return whether a participant has a timed hold, and at most the ending of `apply_replaced`."""
+    is_replaced = shift.reason == Reason.REPLACED and not was_accepted(shift) and is_holding(shift)
+    return (shift.status == Status.PENDING or is_replaced) and get_hold_offset(state, shift) != 0
 
 
 @compile_cold_subroutine
@@ -245,6 +233,10 @@ def apply_refusal_report(state: State, participant: int, report: Record) -> None
     row_index = load_row(state, report, registers.region)
     if row_index >= 0:
         shift = state.table.rows[row_index]
+        if registers.was_halted and shift.status == Status.REFUSED and not shift.ending_offset_ms:
+            # No hold may replace the refusal any more.
+            shift.ending_offset_ms = convert_to_offset(shift, shift.decided_timestamp)
+            shift.revision += 1
         if not is_in_doubt(shift) or has_other_booking(shift, report):
             return
         refuse_shift(state, shift, report.reason + 0)
@@ -271,6 +263,9 @@ def apply_report(state: State, participant: int, report: Record) -> None:
             send_message(state, participant, report, Kind.ABORT.value, Reason.EXPIRED.value)
             return
         row_index = insert_lost_shift(state, participant, report, region)
+        if report.kind == Kind.REPORT_HOLD:
+            hold_offset = view_as_outcome(report).acceptance_offset_ms
+            state.table.rows[row_index].acceptance_offset_ms = hold_offset
     shift = state.table.rows[row_index]
     if (
         shift.status == Status.PENDING
@@ -285,8 +280,17 @@ def apply_report(state: State, participant: int, report: Record) -> None:
     is_adopted = (is_rebuilding or outcome.acceptance_offset_ms != 0) and adopt_booking(
         state, shift, participant, report
     )
+    if is_in_doubt(shift) and accepts_at_hold_time(state.registers[0].entry_version):
+        _count_hold(state, shift, participant, report, is_adopted)
+        if report.kind == Kind.REPORT_HOLD and is_derivable(state, shift):
+            shift.ending_offset_ms = shift.ending_offset_ms or outcome.ending_offset_ms
+            return
     verify_ending(state, shift, outcome.ending_offset_ms)
+    replaced_offset = shift.ending_offset_ms * is_in_doubt(shift)
     has_changed = _merge_at_source(state, shift, outcome, had_waiter)
+    if has_changed and replaced_offset != 0:
+        end_replaced_shift(state, shift, replaced_offset)
+    apply_deferred_revocation(state, shift)
     if is_adopted and not has_changed and shift.ended_timestamp != 0:
         _publish_outcome(state, shift, had_waiter, shift.status == Status.REVOKED)
         has_changed = True
@@ -295,10 +299,40 @@ def apply_report(state: State, participant: int, report: Record) -> None:
         hop = find_hop(state.routing.importers, shift.route, participant)
         if hop >= 0:
             count_release(state, shift, hop)
-    if not has_changed and report.kind == Kind.REPORT and not is_holding(shift):
+    if not has_changed and report.kind != Kind.REPORT_RELEASE and not is_holding(shift):
         _send_outcome(state, participant, shift)
     if is_replacement(shift) and was_accepted(shift) and get_restoring_mask(state) != 0:
-        _restore_replacement(state, shift)
+        restore_replacement(state, shift)
+
+
+@compile_cold_subroutine
+def _count_hold(
+    state: State, shift: Record, participant: int, report: Record, is_adopted: bool
+) -> None:
+    """Count the hold and grant of `participant` for a shift in doubt."""
+    if is_adopted:
+        clear_holders(shift)
+    hop = find_hop(state.routing.importers, shift.route, participant)
+    if not is_same_hold(state, shift, report):
+        # Either the report has a decision, or the holds are not of one attempt.
+        shift.acceptance_offset_ms = 0
+    elif hop >= 0:
+        add_holder(shift, hop)
+        power_kw = trim_power(shift, report.power_kw + 0)
+        set_booking(state, shift, shift.status + 0, shift.flags + 0, power_kw)
+
+
+@compile_subroutine
+def apply_deferred_revocation(state: State, shift: Record) -> None:
+    """Revoke an accepted shift that a line's owner had selected while it was in doubt."""
+    if shift.status == Status.ACCEPTED and shift.flags & CURTAILING_FLAG:
+        revoke_shift(state, shift, Reason.CURTAILED.value)
+
+
+@compile_cold_subroutine
+def end_replaced_shift(state: State, base: Record, ending_offset: Any) -> None:
+    outcome = Outcome(0, ending_offset, Reason.REPLACED.value, 0, False, 0, NO_RELEASE_OFFSET)
+    _merge_at_source(state, base, outcome, has_waiter(base))
 
 
 @compile_cold_subroutine
@@ -342,8 +376,8 @@ def _was_refused(state: State, shift: Record) -> Any:
     )
 
 
-@compile_subroutine
-def _restore_replacement(state: State, replacement: Record) -> None:
+@compile_cold_subroutine
+def restore_replacement(state: State, replacement: Record) -> None:
     """End the base of an accepted replacement. The base's route may not have heard of it."""
     region, ending_offset = state.registers[0].region, get_replacement_offset(replacement)
     base_index = load_base(state, replacement, region)
@@ -353,6 +387,9 @@ def _restore_replacement(state: State, replacement: Record) -> None:
             is_replaced = base.reason == Reason.REPLACED and has_unverified_ending(state, base)
             if is_replaced and get_ending_offset(base) == ending_offset:
                 withdraw_ending(state, base)
+    elif base_index >= 0 and is_derivable(state, state.table.rows[base_index]):
+        # Its acceptance must come first.
+        state.table.rows[base_index].ending_offset_ms = ending_offset
     elif base_index >= 0:
         base = state.table.rows[base_index]
         had_waiter = has_waiter(base)
@@ -412,10 +449,10 @@ def revoke_refused_shift(state: State, source: int, shift: Record) -> None:
 
 
 @compile_loop_kernel
-def resend_totals(state: State, peer: int, messages: Records) -> None:
-    for total in messages:
+def send_messages(state: State, peer: int, messages: Records) -> None:
+    for record in messages:
         message = start_message(state, peer)
-        copy_prefix(message, total)
+        copy_prefix(message, record)
         finish_message(state, peer, message)
 
 

@@ -16,18 +16,12 @@ from cerise.reservations.kernels.ledger import (
     find_owned_direction,
     set_status,
 )
-from cerise.reservations.kernels.markers import finish_resend
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.outcomes import (
     complete_revocation,
     curtail_shift,
     is_refusable,
     refuse_shift,
-)
-from cerise.reservations.kernels.rebuilding import (
-    request_booking,
-    resend_as_participant,
-    resend_as_source,
 )
 from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
@@ -38,6 +32,12 @@ from cerise.reservations.kernels.shifts import (
 )
 from cerise.reservations.kernels.source_times import convert_to_offset
 from cerise.reservations.kernels.table import load_row
+from cerise.reservations.recovery.markers import finish_resend
+from cerise.reservations.recovery.rebuilding import (
+    request_booking,
+    resend_as_participant,
+    resend_as_source,
+)
 
 
 @compile_loop_kernel

@@ -3,25 +3,22 @@
 REPORTS_FINISHED follows the records that the sender had. RESEND_FINISHED also follows those that it
 has restored since, and its replies to the receiver's records. Only the second waits for other
 regions, and only for their first, so regions that rebuild at once cannot block each other.
-"""
 
-from typing import Any
+From cluster version 6, REPORTS_FINISHED has Reason.REBUILDING if the sender had lost records when
+the stream restarted. A receiver that had lost none then awaits the sender's RESEND_FINISHED before
+it sends its own. So an exact rebuild ends only once every peer has applied its results.
+"""
 
 import numpy as np
 
 from cerise.config.topology import MAX_REGION_COUNT
 from cerise.config.version_rules import reports_before_finishing
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
-from cerise.protocol.codes import Kind
+from cerise.protocol.codes import Kind, Reason
 from cerise.reservations.kernels.effects import finish_message, start_message
+from cerise.reservations.kernels.holds import get_restoring_mask
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.memory import Record, clear_record
-
-
-@compile_subroutine
-def get_restoring_mask(state: State) -> Any:
-    """Return the peers that may still send shifts which this region has lost."""
-    return state.registers[0].rebuilding_mask | state.registers[0].added_mask
 
 
 @compile_cold_subroutine
@@ -36,6 +33,8 @@ def _send_marker(state: State, peer: int, kind: int, region_count: int) -> None:
     elif kind == Kind.REPORTS_FINISHED:
         message.id_high = state.registers[0].refusal_floor_ms
         message.id_low = state.registers[0].retention_floor_interval
+        if state.registers[0].incomplete_mask >> peer & 1:
+            message.reason = Reason.REBUILDING.value
     finish_message(state, peer, message)
 
 
@@ -53,7 +52,7 @@ def finish_resend(state: State, peer: int) -> None:
 
 @compile_loop_kernel
 def send_final_markers(state: State) -> None:
-    """Send each RESEND_FINISHED that is due. Undecided shifts must have been revoked by then."""
+    """Send each RESEND_FINISHED that is due. Shifts in doubt must be decided by then."""
     registers = state.registers[0]
     if registers.unreported_mask & get_restoring_mask(state) == 0:
         for peer in range(len(state.outboxes.streams)):
@@ -83,8 +82,12 @@ def apply_marker(state: State, peer: int, marker: Record) -> None:
             registers.reported_retention_floor_interval,
             min(np.int64(marker.id_low), registers.current_interval),
         )
+    is_incomplete = marker.reason == Reason.REBUILDING
+    if is_incomplete and registers.rebuilding_mask != 0:
+        registers.is_rebuild_exact = 0
     # A peer that finished its resend in version 4 sends only RESEND_FINISHED.
-    registers.unreported_mask &= ~(1 << peer)
+    if not is_incomplete or (registers.incomplete_mask | get_restoring_mask(state)) >> peer & 1:
+        registers.unreported_mask &= ~(1 << peer)
     if marker.kind == Kind.RESEND_FINISHED:
         registers.rebuilding_mask &= ~(1 << peer)
         registers.added_mask &= ~(1 << peer)

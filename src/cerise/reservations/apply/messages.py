@@ -4,6 +4,7 @@ from typing import Any
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.version_rules import (
+    accepts_at_hold_time,
     bounds_time_error,
     keeps_finished_shifts,
     records_release_times,
@@ -26,6 +27,7 @@ from cerise.reservations.kernels.effects import (
     view_as_outcome,
     view_as_reply,
 )
+from cerise.reservations.kernels.holds import get_hold_offset, get_restoring_mask, is_vote_late
 from cerise.reservations.kernels.late_endings import (
     count_late_ending,
     find_late_row,
@@ -33,7 +35,6 @@ from cerise.reservations.kernels.late_endings import (
 )
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import find_owned_direction, set_booking, set_status
-from cerise.reservations.kernels.markers import apply_marker, get_restoring_mask
 from cerise.reservations.kernels.memory import Record, clear_record, copy_prefix
 from cerise.reservations.kernels.merging import (
     adopt_booking,
@@ -48,15 +49,9 @@ from cerise.reservations.kernels.outcomes import (
     count_release,
     curtail_shift,
     refuse_for_line,
+    refuse_shift,
 )
 from cerise.reservations.kernels.prefetching import prefetch_lookups
-from cerise.reservations.kernels.rebuilding import (
-    apply_refusal_report,
-    apply_replaced,
-    apply_report,
-    import_total,
-    revoke_refused_shift,
-)
 from cerise.reservations.kernels.replacement import (
     is_replaceable,
     load_base,
@@ -83,6 +78,14 @@ from cerise.reservations.legacy.inheritance import (
     repeat_lost_vote,
 )
 from cerise.reservations.records import REPEATED_OUTCOME_FLAG
+from cerise.reservations.recovery.markers import apply_marker
+from cerise.reservations.recovery.rebuilding import (
+    apply_refusal_report,
+    apply_replaced,
+    apply_report,
+    import_total,
+    revoke_refused_shift,
+)
 
 
 @compile_loop_kernel
@@ -119,7 +122,7 @@ def apply_messages(state: State, peer: int, messages: Records) -> None:
             _apply_source_record(state, peer, message)
             if message.kind == Kind.RESTORE:
                 restore_pair(state, message, peer)
-        elif message.kind == Kind.REPORT or message.kind == Kind.REPORT_RELEASE:
+        elif Kind.REPORT <= message.kind <= Kind.REPORT_RELEASE or message.kind == Kind.REPORT_HOLD:
             apply_report(state, peer, message)
             restore_pair(state, message, state.registers[0].region)
         elif message.kind == Kind.REPORT_REFUSAL:
@@ -153,7 +156,9 @@ def _apply_prepare(state: State, source: int, prepare: Record) -> None:
     elif prepare.destination != registers.region or (
         direction >= 0 and verifies_peer_messages(version)
     ):
-        if direction < 0 or registers.rebuilding_mask != 0:
+        # A resend may repeat a prepare, and a no vote must not turn into a hold.
+        may_repeat = accepts_at_hold_time(version) and registers.unreported_mask >> source & 1 != 0
+        if direction < 0 or registers.rebuilding_mask != 0 or may_repeat:
             # The line is missing from this region's topology, or its bookings are incomplete.
             check_result = CheckResult(Reason.LINE_CLOSED.value, prepare.start_interval + 0, 0, 0)
         elif bounds_time_error(version) and prepare.start_interval < registers.current_interval:
@@ -167,6 +172,7 @@ def _apply_prepare(state: State, source: int, prepare: Record) -> None:
     if row_index < 0 and check_result.reason == Reason.NONE:
         shift = insert_row(state.table, prepare, source)
         copy_route_and_terms(state, shift, source, prepare)
+        shift.acceptance_offset_ms = get_hold_offset(state, view_as_outcome(prepare))
         if base_index >= 0:
             pair_shifts(state, state.table.rows[base_index], shift)
         set_booking(state, shift, Status.PENDING.value, 0, check_result.granted_kw)
@@ -304,6 +310,8 @@ def _apply_reply(state: State, participant: int, message: Record) -> None:
     if hop < 0:
         return
     direction = shift.route[hop + 1] if hop + 1 < MAX_ROUTE_LENGTH else NO_DIRECTION
+    # The site of an inherited hold may have been told `accepted`.
+    may_time_out = not is_inherited(shift)
     if reply.kind == Kind.VOTE and is_inherited(shift):
         count_inherited_vote(state, shift, hop, reply)
     if reply.kind == Kind.REVOKE and _has_finished(state, shift):
@@ -320,7 +328,9 @@ def _apply_reply(state: State, participant: int, message: Record) -> None:
         power_kw = apply_grant(shift, shift.power_kw, reply.granted_kw)
         if power_kw != shift.power_kw:
             set_booking(state, shift, shift.status + 0, shift.flags + 0, power_kw)
-        if shift.awaited_mask == 0:
+        if shift.awaited_mask == 0 and may_time_out and is_vote_late(state, shift):
+            refuse_shift(state, shift, Reason.TIMEOUT.value)
+        elif shift.awaited_mask == 0:
             accept_shift(state, shift)
     elif reply.kind == Kind.RELEASED and shift.status == Status.CANCELLING:
         count_release(state, shift, hop)

@@ -1,0 +1,111 @@
+"""Decides the shifts that are still in doubt once every peer has reported.
+
+The lost log accepted a shift only with every vote, and answered no other outcome that all holds
+contradict before a peer had it. So an exact rebuild accepts a shift that every participant holds,
+and refuses the others. Any other rebuild revokes the shift, which keeps its capacity until its site
+acknowledges, since the site may have been told `accepted`.
+"""
+
+from typing import Any
+
+from cerise.config.version_rules import keeps_forgotten_outcomes
+from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
+from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.records import Records
+from cerise.reservations.kernels.effects import respond_without_shift, send_to_participants
+from cerise.reservations.kernels.holds import is_derivable, is_held_by_all
+from cerise.reservations.kernels.layout import State
+from cerise.reservations.kernels.ledger import set_status
+from cerise.reservations.kernels.memory import Record
+from cerise.reservations.kernels.outcomes import commit_shift, refuse_shift, revoke_shift
+from cerise.reservations.kernels.replacement import load_base
+from cerise.reservations.kernels.shifts import (
+    CURTAILING_FLAG,
+    is_below_floors,
+    is_holding,
+    is_in_doubt,
+    is_replacement,
+    was_accepted,
+)
+from cerise.reservations.kernels.source_times import (
+    get_ending_offset,
+    rebase_offset,
+)
+from cerise.reservations.kernels.table import clear_row, find_live_row
+from cerise.reservations.recovery.rebuilding import (
+    apply_deferred_revocation,
+    end_replaced_shift,
+    restore_replacement,
+)
+
+
+@compile_loop_kernel
+def decide_shifts_in_doubt(state: State, rows: Records) -> None:
+    """Decide those of the copied PENDING `rows` that are in doubt, and update the copies."""
+    for key in rows:
+        shift = _get_live_row(state, key)
+        if not keeps_forgotten_outcomes(state.registers[0].entry_version):
+            revoke_shift(state, shift, Reason.REGION_RECOVERED.value)
+        elif is_in_doubt(shift):
+            _decide_shift(state, key, shift)
+    # A base may be in doubt too, and must be accepted before it ends.
+    for key in rows:
+        shift = _get_live_row(state, key)
+        if is_replacement(shift) and was_accepted(shift):
+            restore_replacement(state, shift)
+    for index, key in enumerate(rows):
+        shift = _get_live_row(state, key)
+        apply_deferred_revocation(state, shift)
+        rows[index] = shift
+
+
+@compile_subroutine
+def _get_live_row(state: State, key: Record) -> Record:
+    return state.table.rows[find_live_row(state.table, key, key.source)]
+
+
+@compile_cold_subroutine
+def _decide_shift(state: State, key: Record, shift: Record) -> None:
+    registers, replaced_offset = state.registers[0], shift.ending_offset_ms + 0
+    if is_below_floors(shift, registers.refusal_floor_ms, registers.retention_floor_interval):
+        _forget_shift(state, key, shift)
+    elif registers.rebuilding_mask != 0 and is_below_floors(
+        shift, registers.reported_refusal_floor_ms, registers.reported_retention_floor_interval
+    ):
+        # The end of the rebuild adopts the reported floors, and forgets the shift.
+        return
+    elif is_derivable(state, shift) and is_held_by_all(shift) and _may_replace_base(state, shift):
+        commit_shift(state, shift, shift.flags & CURTAILING_FLAG)
+        if replaced_offset != 0:
+            end_replaced_shift(state, shift, replaced_offset)
+    elif replaced_offset != 0:
+        end_replaced_shift(state, shift, replaced_offset)
+    elif is_derivable(state, shift):
+        refuse_shift(state, shift, Reason.REGION_RECOVERED.value)
+    else:
+        revoke_shift(state, shift, Reason.REGION_RECOVERED.value)
+
+
+@compile_subroutine
+def _may_replace_base(state: State, shift: Record) -> Any:
+    """Return False if the base's site has released it after another ending.
+
+    No request is applied during a rebuild, so the lost log had that ending, and refused `shift`.
+    """
+    base_index = load_base(state, shift, shift.source + 0)
+    if base_index < 0:
+        return True
+    base = state.table.rows[base_index]
+    hold_offset = rebase_offset(shift, shift.acceptance_offset_ms + 0)
+    is_replaced = base.reason == Reason.REPLACED and get_ending_offset(base) == hold_offset
+    return is_replaced or is_holding(base)
+
+
+@compile_subroutine
+def _forget_shift(state: State, key: Record, shift: Record) -> None:
+    """Drop a shift whose decision the peers may have forgotten."""
+    shift.reason = Reason.EXPIRED.value
+    send_to_participants(state, shift, Kind.ABORT.value)
+    respond_without_shift(state, shift, Status.FORGOTTEN.value, Reason.NONE.value, 0)
+    set_status(state, shift, 0, 0)
+    clear_row(shift, key, key.source)

@@ -1,0 +1,266 @@
+"""The state machine of a region's recovery. Every transition happens while an entry is applied.
+
+    From                    Event                                             To
+    any                     a peer has seen more than this log holds          HALTED
+    any                     an entry has a new epoch of this region           REBUILDING
+    REBUILDING              every peer has sent RESEND_FINISHED               SERVING
+    REBUILDING              the same, but line changes may be lost            AWAITING_CONFIRMATION
+    AWAITING_CONFIRMATION   the owners have confirmed every line direction    SERVING
+
+A new epoch of either end restarts a stream, and both ends then resend their records. Each end drops
+the other's old epoch first, so a replaced group that still runs gets no further vote or
+acknowledgement. Once every peer has reported, the region decides the shifts in doubt.
+
+A rebuild is *exact* if the peers have every answer of the lost log: it started from a manifest
+revision and from a committed prefix, and no peer had lost entries too. Only then can it derive the
+lost decisions, and reopen its lines without a confirmation.
+"""
+
+from collections.abc import Sequence
+from enum import StrEnum
+from typing import Any, Protocol
+
+import numpy as np
+
+from cerise.config.version_rules import (
+    answers_after_commit,
+    detects_rollbacks,
+    reports_before_finishing,
+    takes_epochs_from_manifest,
+)
+from cerise.protocol.codes import Status
+from cerise.protocol.records import Records, copy_prefixes
+from cerise.reservations.kernels.layout import State
+from cerise.reservations.legacy.unverified_endings import send_unverified_endings
+from cerise.reservations.records import BOOKING_DTYPE
+from cerise.reservations.recovery.decisions import decide_shifts_in_doubt
+from cerise.reservations.recovery.losses import close_loss, open_loss
+from cerise.reservations.recovery.markers import send_final_markers
+from cerise.reservations.recovery.rebuilding import put_holds_in_doubt
+from cerise.reservations.store.shift_store import ShiftStore
+from cerise.reservations.store.view import sort_current_rows
+
+# An acceptance, its ending and the ending of its base, each with a TERMS message.
+_OPERATIONS_PER_DECISION = 6
+
+
+class Phase(StrEnum):
+    SERVING = "serving"
+    # The log has lost entries. No stream carries messages until the region has a new epoch.
+    HALTED = "halted"
+    # The region rejects requests, and grants no line.
+    REBUILDING = "rebuilding"
+    # The region serves requests, but some of its line directions take no new shifts.
+    AWAITING_CONFIRMATION = "awaiting_confirmation"
+
+
+class _Streams(Protocol):
+    epochs: list[int]
+    halted_regions: set[int]
+
+    def get_own_epoch(self) -> int: ...
+    def halt_all_streams(self) -> None: ...
+    def reset_stream(self, peer: int) -> None: ...
+
+
+class _Lines(Protocol):
+    initial_limits_kw: dict[int, int]
+
+    def is_unconfirmed(self, direction: int) -> bool: ...
+    def replay_changes(self) -> None: ...
+
+
+class _Machine(Protocol):
+    """What a recovery uses of `StateMachine`."""
+
+    region: int
+    registers: Any
+    arrays: State
+    store: ShiftStore
+
+    @property
+    def streams(self) -> _Streams: ...
+    @property
+    def lines(self) -> _Lines: ...
+    @property
+    def entry_version(self) -> int: ...
+    def get_register(self, name: str) -> int: ...
+    def advance_time(self, time_ms: int) -> None: ...
+    def select_own_shifts(self, status_mask: int) -> Records: ...
+
+
+class Recovery:
+    """Call `start_entry`, `finish_messages` and `finish_directives` for each entry, in order."""
+
+    def __init__(self, machine: _Machine) -> None:
+        self._machine = machine
+        # The shifts in doubt that the latest rebuild accepted. Their sites may not have run them.
+        self.accepted_shifts: Records = np.empty(0, BOOKING_DTYPE)
+        # The state before the messages of the current entry.
+        self._was_rebuilding = self._was_restoring = self._was_exact = False
+        self._unreported_mask = 0
+
+    @property
+    def phase(self) -> Phase:
+        machine = self._machine
+        if machine.region in machine.streams.halted_regions:
+            return Phase.HALTED
+        if machine.get_register("rebuilding_mask") != 0:
+            return Phase.REBUILDING
+        if any(map(machine.lines.is_unconfirmed, machine.lines.initial_limits_kw)):
+            return Phase.AWAITING_CONFIRMATION
+        return Phase.SERVING
+
+    @property
+    def restoring_mask(self) -> int:
+        """The peers that may still send shifts which this region has lost."""
+        get_register = self._machine.get_register
+        return get_register("rebuilding_mask") | get_register("added_mask")
+
+    def start_entry(
+        self, previous: Records, known_region_count: int, epoch: int, epochs: Sequence[int]
+    ) -> None:
+        """Adopt the entry's own `epoch`, and the `epochs` of the manifest's regions.
+
+        `previous` are the registers before the entry, and `known_region_count` its region count.
+        """
+        machine, streams = self._machine, self._machine.streams
+        follows_early_responses = not answers_after_commit(previous["entry_version"].item())
+        starts_commit_records = follows_early_responses and answers_after_commit(
+            machine.entry_version
+        )
+        has_new_epoch = epoch > streams.get_own_epoch()
+        if starts_commit_records:
+            machine.registers["unreported_mask"] = machine.registers["rebuilding_mask"]
+            machine.registers["unverified_timestamp"] = previous["timestamp"].item() * has_new_epoch
+        if known_region_count < len(streams.epochs):
+            self._add_peers(range(known_region_count, len(streams.epochs)))
+        if has_new_epoch:
+            self.start_rebuild(epoch, previous["current_interval"].item(), epochs)
+        for peer, peer_epoch in enumerate(epochs):
+            if peer != machine.region:
+                self.adopt_epoch(peer, peer_epoch)
+        self._was_rebuilding = has_new_epoch or machine.get_register("rebuilding_mask") != 0
+        self._was_restoring = has_new_epoch or self.restoring_mask != 0
+        self._was_exact = machine.get_register("is_rebuild_exact") != 0
+        self._unreported_mask = machine.get_register("unreported_mask")
+
+    def add_decision_count(self, operation_count: int) -> int:
+        """Add to an entry's `operation_count` those of deciding the shifts in doubt."""
+        if not self._was_restoring:
+            return operation_count
+        machine = self._machine
+        pending_count = min(machine.get_register("open_count"), len(machine.store.live_rows))
+        return 2 * operation_count + _OPERATIONS_PER_DECISION * pending_count
+
+    def adopt_epoch(self, peer: int, epoch: int) -> None:
+        """Drop the earlier epochs of `peer`, if the manifest or its frame has a new `epoch`."""
+        machine = self._machine
+        if epoch > machine.streams.epochs[peer]:
+            machine.streams.epochs[peer] = epoch
+            is_rebuilding = machine.get_register("rebuilding_mask") != 0
+            if is_rebuilding and takes_epochs_from_manifest(machine.entry_version):
+                # The peer may have lost a hold that it has reported.
+                machine.registers["rebuilding_mask"] |= 1 << peer
+            self.restart_stream(peer)
+
+    def halt(self, peer: int | None = None) -> None:
+        """Call if the log has lost entries, with the `peer` whose stream has shown that."""
+        machine = self._machine
+        if peer is not None and not detects_rollbacks(machine.entry_version):
+            machine.streams.halted_regions.add(peer)
+            return
+        machine.streams.halt_all_streams()
+        if takes_epochs_from_manifest(machine.entry_version):
+            machine.registers["incomplete_mask"] |= machine.registers["resending_mask"]
+
+    def finish_messages(self, time_ms: int) -> None:
+        """Make the transitions that the end markers of the entry's messages allow."""
+        if not self._was_restoring:
+            return
+        machine = self._machine
+        if self._was_exact and not machine.get_register("is_rebuild_exact"):
+            self._mark_incomplete()
+        unreported_mask = machine.get_register("unreported_mask")
+        if self._was_rebuilding and machine.get_register("rebuilding_mask") == 0:
+            self._finish_rebuild(time_ms)
+        elif unreported_mask != self._unreported_mask and not unreported_mask & self.restoring_mask:
+            self._finish_reports()
+
+    def finish_directives(self) -> None:
+        if self._machine.get_register("unfinished_mask") != 0:
+            send_final_markers(self._machine.arrays)
+
+    def start_rebuild(self, epoch: int, previous_interval: int, epochs: Sequence[int]) -> None:
+        machine, streams = self._machine, self._machine.streams
+        registers, region = machine.registers, machine.region
+        if takes_epochs_from_manifest(machine.entry_version):
+            is_prefix = registers["unverified_timestamp"] == 0
+            is_in_manifest = len(epochs) > 0 and epochs[region] == epoch
+            registers["is_rebuild_exact"] = is_prefix and is_in_manifest
+            registers["was_halted"] = region in streams.halted_regions
+        streams.epochs[region] = epoch
+        streams.halted_regions.discard(region)
+        open_loss(registers, previous_interval)
+        if registers["rebuilding_mask"] == 0:
+            self.accepted_shifts = self.accepted_shifts[:0]
+        # No confirmation names the new epoch, so this marks every direction as unconfirmed.
+        machine.lines.replay_changes()
+        for peer in range(len(streams.epochs)):
+            if peer != region:
+                registers["rebuilding_mask"] |= 1 << peer
+                self.restart_stream(peer)
+        put_holds_in_doubt(machine.arrays)
+        if takes_epochs_from_manifest(machine.entry_version) and not registers["is_rebuild_exact"]:
+            self._mark_incomplete()
+
+    def restart_stream(self, peer: int) -> None:
+        """Drop the stream's messages, and have the leader resend this region's records."""
+        machine, bit = self._machine, 1 << peer
+        machine.streams.reset_stream(peer)
+        machine.registers["resending_mask"] |= bit
+        if reports_before_finishing(machine.entry_version):
+            machine.registers["unreported_mask"] |= bit
+            machine.registers["unfinished_mask"] &= ~bit
+        if takes_epochs_from_manifest(machine.entry_version):
+            machine.registers["incomplete_mask"] &= ~bit
+            if self.restoring_mask != 0 or machine.region in machine.streams.halted_regions:
+                machine.registers["incomplete_mask"] |= bit
+
+    def _add_peers(self, peers: range) -> None:
+        """Restart the streams of new `peers`, as they do for a region that has a nonzero epoch."""
+        machine, epoch = self._machine, self._machine.streams.get_own_epoch()
+        if epoch == 0 or not reports_before_finishing(machine.entry_version):
+            return
+        for peer in peers:
+            if machine.get_register("rebuilding_mask") != 0:
+                machine.registers["rebuilding_mask"] |= 1 << peer
+            elif not machine.get_register("is_rebuild_exact"):
+                # A recovery without a revision of the manifest may have lost the peer's addition.
+                machine.registers["added_mask"] |= 1 << peer
+            self.restart_stream(peer)
+
+    def _mark_incomplete(self) -> None:
+        """Called once for each rebuild of cluster version 6 that is not exact."""
+
+    def _finish_reports(self) -> None:
+        # The order of the live rows differs between replicas, and would show in the timestamps.
+        rows = sort_current_rows(self._machine.select_own_shifts(1 << Status.PENDING))
+        decide_shifts_in_doubt(self._machine.arrays, rows)
+        accepted = rows.compress(
+            (rows["decided_timestamp"] != 0) & (rows["status"] != Status.REFUSED)
+        )
+        self.accepted_shifts = np.append(
+            self.accepted_shifts, copy_prefixes(accepted, BOOKING_DTYPE)
+        )
+
+    def _finish_rebuild(self, time_ms: int) -> None:
+        machine = self._machine
+        close_loss(machine.registers)
+        if machine.get_register("unverified_timestamp") != 0:
+            rows = machine.select_own_shifts(1 << Status.CANCELLING | 1 << Status.REVOKED)
+            send_unverified_endings(machine.arrays, sort_current_rows(rows))
+            machine.registers["unverified_timestamp"] = 0
+        # Shifts in doubt and the entry's requests need the floors that the peers have reported.
+        machine.advance_time(time_ms)
+        self._finish_reports()
