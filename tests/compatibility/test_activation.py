@@ -26,7 +26,7 @@ from cerise.runtime.context import NodeContext
 from cerise.transport import ProtocolError
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.support import CENTRAL, NORTH, SOUTH
-from tests.support.clusters import create_cluster, format_topology
+from tests.support.clusters import create_cluster, format_topology, run_cerise
 
 NEXT_VERSION = MAX_CLUSTER_VERSION + 1
 
@@ -143,13 +143,23 @@ def test_active_version_is_never_lowered(tmp_path):
     assert read_manifest(tmp_path) == manifest
 
 
-def test_node_that_skipped_an_activation_refuses_to_start(tmp_path, monkeypatch):
-    cluster = create_cluster(tmp_path)
-    for name in ("MIN_CLUSTER_VERSION", "MAX_CLUSTER_VERSION"):
-        monkeypatch.setattr(f"cerise.config.cluster_version.{name}", NEXT_VERSION)
+def test_node_starts_once_an_offline_activation_has_reached_the_minimum(tmp_path):
+    with mock.patch("cerise.cluster.provisioning.MAX_CLUSTER_VERSION", MIN_CLUSTER_VERSION - 1):
+        cluster = create_cluster(tmp_path)
+    directory = cluster.get_node_directory("north-replica-0")
+    command = ("member", "activate", "--cluster", tmp_path)
+    with pytest.raises(InputError, match=f"at least {MIN_CLUSTER_VERSION}.*activate --offline"):
+        NodeContext(directory)
+    assert "pass --offline" in run_cerise(*command, exit_code=4).stderr
+    # Certificates may have expired while the alliance was stopped.
+    run_cerise("member", "renew", "--cluster", tmp_path)
 
-    with pytest.raises(InputError, match=f"at least {NEXT_VERSION}.*member activate"):
-        NodeContext(cluster.get_node_directory("north-replica-0"))
+    for _ in range(2):
+        output = run_cerise(*command, "--offline").stdout
+
+        assert f"activate cluster version {MAX_CLUSTER_VERSION}" in output
+        alliance = NodeContext(directory).alliance
+        assert (alliance.active_version, alliance.revision) == (MIN_CLUSTER_VERSION, 3)
 
 
 def test_activation_awaits_a_node_that_stalls(tmp_path):

@@ -43,7 +43,7 @@ from tests.support.clusters import (
 )
 
 LIMIT_MW = 400
-PREVIOUS_RELEASE_COMMIT = "c0d0678"
+PREVIOUS_RELEASE_COMMIT = "415c508"
 # The load books the next 20 hours, so only `book_whole_line` meets the next version's share.
 SETTINGS = f"{SLOW_MACHINE_SETTINGS}[sharing]\nbeyond_hours = 24\n[training]\nenabled = false"
 # `cerise member activate` up to its first message to a node.

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from cerise.bench.shifts.checkout import precompile_checkout, use_checkout
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.roles import RESERVATION_ROLES
 from cerise.config.alliance import Role
@@ -90,9 +91,13 @@ def test_alliance_is_upgraded_with_its_data_and_can_go_back(run_release, tmp_pat
         wait_until(lambda: get_model_round(run_release), 300)
         run_release("model", "export", *cluster_option, tmp_path / "old.safetensors")
         expected = read_state(run_release)
+        activate = ("member", "activate", *cluster_option)
+        assert "stop them" in run_cerise(*activate, "--offline", exit_code=2).stderr
         cluster.stop()
         shutil.copytree(path, tmp_path / "grid.old")
+        assert "activate --offline" in run_cerise("cluster", "start", path, exit_code=2).stderr
 
+        run_cerise(*activate, "--offline")
         cluster.start()
 
         old_round = get_model_round(run_cerise_json)
@@ -100,7 +105,7 @@ def test_alliance_is_upgraded_with_its_data_and_can_go_back(run_release, tmp_pat
         assert select_known(read_state(run_cerise_json), expected) == expected
         run_cerise("model", "verify", *cluster_option, tmp_path / "old.safetensors")
         run_cerise("member", "renew", *cluster_option)
-        run_cerise("member", "activate", *cluster_option)
+        run_cerise(*activate)
         assert run_release(*request, "--power", "51MW", exit_code=3)["reason"] == "capacity"
         assert run_release(*request, "--power", "50MW")["status"] == "accepted"
         wait_until(lambda: get_model_round(run_cerise_json) > old_round, 300)
@@ -111,6 +116,58 @@ def test_alliance_is_upgraded_with_its_data_and_can_go_back(run_release, tmp_pat
         run_release("cluster", "start", path, *(f"--role={role}" for role in RESERVATION_ROLES))
 
         assert read_state(run_release) == expected
+
+
+def test_separate_machines_are_upgraded_while_they_are_stopped(tmp_path, pytestconfig):
+    release = extract_release(pytestconfig, "c0d0678")
+    hosts = ["127.0.0.11", "127.0.0.12", "127.0.0.13"]
+    topology = format_topology(("north", "south")).replace(
+        "gateway_count = 1", f"replica_hosts = {hosts}\ngateway_hosts = {hosts[:1]}"
+    )
+    (tmp_path / "topology.toml").write_text(topology)
+    authority, machines = tmp_path / "authority", [tmp_path / host for host in hosts]
+    manifest = ("--manifest", authority / "alliance.json")
+    operator = ("--cluster", authority, "--operator", "op0", "--from", "north")
+    start = datetime.now(UTC).replace(minute=0, second=0, microsecond=0) + timedelta(hours=3)
+    request = ("shift", "request", *operator, "--to", "south", "--start", start.isoformat())
+    request += ("--duration", "1h", "--power")
+
+    def start_machines():
+        for machine in machines:
+            run_cerise("member", "install", machine, *manifest, "--start", "background")
+        for machine in machines:
+            for node in machine.glob("*/node.key"):
+                run_cerise("node", "status", node.parent, "--wait", "5m")
+
+    def stop_machines():
+        for machine in filter(Path.exists, machines):
+            run_cerise("cluster", "stop", machine)
+
+    try:
+        precompile_checkout(release)
+        with use_checkout(release):
+            run_cerise("init", authority, "--topology", tmp_path / "topology.toml")
+            for machine in machines:
+                run_cerise("member", "request", machine, "--host", machine.name, *manifest)
+            requests = tmp_path.glob("*/*.request.json")
+            run_cerise("member", "approve", "--cluster", authority, *requests)
+            start_machines()
+            shift = run_cerise_json(*request, "300MW")
+            stop_machines()
+        assert "member install" in (
+            run_cerise("member", "activate", "--offline", "--cluster", authority).stdout
+        )
+        result = run_cerise("node", "run", machines[0] / "north-replica-0", exit_code=2)
+        assert "member install" in result.stderr
+
+        start_machines()
+        run_cerise("member", "activate", "--cluster", authority)
+
+        assert run_cerise_json("shift", "get", *operator, shift["id"])["status"] == "accepted"
+        assert "capacity" in run_cerise(*request, "101MW", exit_code=3).stdout
+        assert run_cerise_json(*request, "100MW")["status"] == "accepted"
+    finally:
+        stop_machines()
 
 
 def test_gateway_of_an_earlier_release_is_refused_and_named(release_environment, tmp_path):

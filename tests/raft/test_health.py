@@ -3,12 +3,10 @@
 import itertools
 from types import SimpleNamespace
 
-import msgspec
 import pytest
 
 from cerise.config.alliance import Node, Role
 from cerise.raft.core.health import Dependency, Health, is_healthier
-from cerise.raft.core.messages import AppendResponse, BaseMessage
 from cerise.raft.core.timing import WIDE_AREA_OPTIONS
 from cerise.rounds.aggregator.replica import LogReplica
 from tests.raft.scenario import Scenario
@@ -63,16 +61,3 @@ def test_two_members_never_prefer_each_other_whatever_their_dependencies():
         for first, second in itertools.product(healths, repeat=2)
         for of_first, of_second in itertools.product(dependencies, repeat=2)
     )
-
-
-def test_response_of_release_0_3_0_decodes_in_both_directions():
-    fields = msgspec.structs.fields(AppendResponse)[len(BaseMessage.__struct_fields__) : -2]
-    released_type = msgspec.defstruct(
-        "AppendResponse", [(each.name, each.type) for each in fields], bases=(BaseMessage,), tag=4
-    )
-    response = AppendResponse(0, 1, 2, 3, 0, 5, 0, False, 7, None, health=Health(True))
-
-    released = msgspec.msgpack.decode(msgspec.msgpack.encode(response), type=released_type)
-
-    decoded = msgspec.msgpack.decode(msgspec.msgpack.encode(released), type=AppendResponse)
-    assert decoded == msgspec.structs.replace(response, health=None)

@@ -10,6 +10,7 @@ from cerise.cli.common import format_option, format_table, print_result
 from cerise.cluster.local import START_TIMEOUT_SECONDS, LocalCluster, ProcessStatus
 from cerise.cluster.rolling_restart import restart_nodes
 from cerise.config.alliance import Role
+from cerise.config.cluster_version import check_active_version
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError
 
@@ -81,6 +82,7 @@ def start_cluster(directory: Path, roles: list[Role] | None, timeout_seconds: fl
     for signal_number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(signal_number, signal.default_int_handler)
     cluster = LocalCluster(directory, detached=True)
+    check_active_version(cluster.alliance.active_version)
     if sys.stderr.isatty():
         click.echo("Starting. The first start after an installation compiles kernels.", err=True)
     cluster.start(roles, timeout_seconds)

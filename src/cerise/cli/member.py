@@ -27,6 +27,7 @@ from cerise.cluster.placement import place_nodes
 from cerise.cluster.publishing import publish_directory, synchronize_authority
 from cerise.cluster.versions import NodeVersion, fetch_node_versions
 from cerise.config.alliance import (
+    LOCAL_HOSTS,
     MANIFEST_FILE_NAME,
     MAX_MANIFEST_BYTES,
     Alliance,
@@ -34,6 +35,7 @@ from cerise.config.alliance import (
     load_alliance,
 )
 from cerise.config.changes import check_topology_change
+from cerise.config.cluster_version import MAX_CLUSTER_VERSION
 from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.config.topology_file import parse_topology_file, read_topology_file
 from cerise.config.units import format_time
@@ -258,16 +260,33 @@ def renew_membership(cluster_directory: Path) -> None:
 
 @command.command("activate")
 @cluster_option
+@click.option(
+    "--offline",
+    is_flag=True,
+    help="Every node is stopped, and the active version is too old for this release. "
+    "Activate the oldest one that it runs.",
+)
 @format_option
-def activate_release(cluster_directory: Path) -> None:
+def activate_release(cluster_directory: Path, offline: bool) -> None:
     """Switch the alliance to this release's formats and rules. No node can go back afterwards.
 
     It is refused unless every node answers and is upgraded. Repeat it if it was interrupted.
     """
-    synchronize_authority(ClusterDirectory(cluster_directory))
-    alliance = activate_version(ClusterDirectory(cluster_directory))
+    directory = ClusterDirectory(cluster_directory)
+    synchronize_authority(directory)
+    alliance = activate_version(directory, is_offline=offline)
     changes = [f"cluster version {alliance.active_version} is active"]
-    _publish_and_print(cluster_directory, alliance, changes)
+    if offline and any(node.host not in LOCAL_HOSTS for node in alliance.nodes):
+        changes.append(
+            f"on each machine, run `cerise member install DIRECTORY --manifest "
+            f"{MANIFEST_FILE_NAME}` with a copy of {cluster_directory / MANIFEST_FILE_NAME}"
+        )
+    if alliance.active_version < MAX_CLUSTER_VERSION:
+        changes.append(
+            "once every node runs this release, activate cluster version "
+            f"{MAX_CLUSTER_VERSION} with `cerise member activate`"
+        )
+    _publish_and_print(cluster_directory, alliance, changes, must_reach_node=not offline)
 
 
 @command.command("list")

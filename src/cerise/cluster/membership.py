@@ -20,10 +20,10 @@ from cerise.cluster.provisioning import (
     write_admin_credential,
     write_default_tokens,
 )
-from cerise.cluster.versions import check_nodes_speak
+from cerise.cluster.versions import select_next_version
 from cerise.config.alliance import Alliance, Node, Role, load_alliance, read_manifest
 from cerise.config.changes import check_topology_change
-from cerise.config.cluster_version import MAX_CLUSTER_VERSION, check_active_version
+from cerise.config.cluster_version import check_known_version
 from cerise.config.layout import ClusterDirectory
 from cerise.config.topology import Topology
 from cerise.errors import AuthorizationError, InputError, StorageError
@@ -123,13 +123,12 @@ def renew_certificates(
     return revise_manifest(directory, renew_all, admin_key=generate_tls_key())
 
 
-def activate_version(directory: ClusterDirectory) -> Alliance:
-    """Activate this release's newest cluster version, unless a node may not speak it."""
+def activate_version(directory: ClusterDirectory, *, is_offline: bool = False) -> Alliance:
+    """Activate the next cluster version, unless a node may not speak it."""
 
     def raise_version(_authority: Authority, alliance: Alliance) -> Alliance:
-        if alliance.active_version < MAX_CLUSTER_VERSION:
-            check_nodes_speak(alliance, MAX_CLUSTER_VERSION)
-        return replace(alliance, active_version=MAX_CLUSTER_VERSION)
+        version = select_next_version(alliance, is_offline=is_offline)
+        return replace(alliance, active_version=version)
 
     return revise_manifest(directory, raise_version)
 
@@ -149,7 +148,7 @@ def load_authority(directory: ClusterDirectory) -> tuple[Authority, Alliance]:
             f"{current.cluster_id}; restore the matching key or manifest"
         )
     # A release that is too old would drop the fields that it does not know.
-    check_active_version(current.active_version)
+    check_known_version(current.active_version)
     return Authority(key, current.ca_certificate_pem), current
 
 

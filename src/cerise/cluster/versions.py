@@ -7,7 +7,11 @@ from typing import Literal
 import msgspec
 
 from cerise.config.alliance import Alliance, Node
-from cerise.config.cluster_version import FIRST_CLUSTER_VERSION, MAX_CLUSTER_VERSION
+from cerise.config.cluster_version import (
+    FIRST_CLUSTER_VERSION,
+    MAX_CLUSTER_VERSION,
+    MIN_CLUSTER_VERSION,
+)
 from cerise.errors import AuthorizationError, InputError, UnavailableError
 from cerise.identity.tls import (
     create_site_context,
@@ -51,22 +55,38 @@ async def fetch_node_versions(
     }
 
 
-def check_nodes_speak(alliance: Alliance, version: int) -> None:
+def select_next_version(alliance: Alliance, *, is_offline: bool) -> int:
+    """Return the version that an activation gives `alliance`, after asking its nodes.
+
+    It skips no version that nodes can run, since the activation of the newest needs them running.
+    """
+    if alliance.active_version < MIN_CLUSTER_VERSION:
+        check_nodes_speak(alliance, MIN_CLUSTER_VERSION, may_be_stopped=is_offline)
+        return MIN_CLUSTER_VERSION
+    if is_offline or alliance.active_version == MAX_CLUSTER_VERSION:
+        return alliance.active_version
+    check_nodes_speak(alliance, MAX_CLUSTER_VERSION)
+    return MAX_CLUSTER_VERSION
+
+
+def check_nodes_speak(alliance: Alliance, version: int, *, may_be_stopped: bool = False) -> None:
     """Raise InputError if a node is too old for `version`, or UnavailableError if one is silent."""
     too_old_names, silent_names = [], []
-    versions = asyncio.run(fetch_node_versions(alliance, _ACTIVATION_TIMEOUT_SECONDS))
-    for name, each in versions.items():
-        if each.max_version is None:
+    timeout_seconds = _TIMEOUT_SECONDS if may_be_stopped else _ACTIVATION_TIMEOUT_SECONDS
+    for name, each in asyncio.run(fetch_node_versions(alliance, timeout_seconds)).items():
+        if each.max_version is None and not may_be_stopped:
             silent_names.append(name)
-        elif each.max_version < version:
+        elif each.max_version is not None and each.max_version < version:
             too_old_names.append(name)
+    # This release's nodes start only once the minimum is active.
+    needs_stop = version == MIN_CLUSTER_VERSION
     causes = []
     if too_old_names:
-        causes.append(f"too old, so upgrade them: {', '.join(too_old_names)}")
+        remedy = "stop them and pass --offline" if needs_stop else "upgrade them"
+        causes.append(f"too old, so {remedy}: {', '.join(too_old_names)}")
     if silent_names:
-        causes.append(
-            f"no answer on the manifest port, so start or replace them: {', '.join(silent_names)}"
-        )
+        remedy = "pass --offline if they are stopped" if needs_stop else "start or replace them"
+        causes.append(f"no answer on the manifest port, so {remedy}: {', '.join(silent_names)}")
     if causes:
         error_type = InputError if too_old_names else UnavailableError
         raise error_type(f"cannot activate cluster version {version}; {'; '.join(causes)}")

@@ -16,16 +16,22 @@ MIN_CLUSTER_VERSION = 5
 MAX_CLUSTER_VERSION = 6
 
 
-def check_active_version(active_version: int) -> None:
-    """Raise InputError unless this release speaks the alliance's `active_version`."""
+def check_known_version(active_version: int) -> None:
+    """Raise InputError if the alliance's `active_version` is newer than this release."""
     if active_version > MAX_CLUSTER_VERSION:
         raise InputError(
             f"the alliance has activated cluster version {active_version}, and release "
             f"{__version__} speaks at most {MAX_CLUSTER_VERSION}; upgrade cerise"
         )
+
+
+def check_active_version(active_version: int) -> None:
+    """Raise InputError unless this release's nodes speak the alliance's `active_version`."""
+    check_known_version(active_version)
     if active_version < MIN_CLUSTER_VERSION:
         raise InputError(
             f"the alliance's active cluster version is {active_version}, and release {__version__} "
-            f"speaks at least {MIN_CLUSTER_VERSION}; first upgrade every node to a release that "
-            f"speaks version {active_version + 1}, and run its `cerise member activate`"
+            f"speaks at least {MIN_CLUSTER_VERSION}; stop every node, and run `cerise member "
+            "activate --offline --cluster AUTHORITY`; on separate machines, then run `cerise "
+            "member install DIRECTORY --manifest alliance.json` with the authority's manifest"
         )

@@ -32,7 +32,7 @@ from cerise.raft.core.timing import LEADER_LEASE_FRACTION
 _FIRST_ATTEMPT_JITTER = 0.2
 _RETRY_JITTER = 1.0
 _RESUMPTION_ATTEMPT_COUNT = 10
-# A leader of release 0.3.0 confirms no notice of a stop, but normally answers it within this time.
+# A stopping follower awaits a message that its leader sent at least this long after the stop.
 _STOP_NOTICE_HEARTBEAT_COUNT = 4
 _RESPONSE_TYPES = (VoteResponse, AppendResponse)
 

@@ -171,9 +171,7 @@ class Leader:
         progress.contact_time = state.now
         if message.is_stopping and not progress.is_stopping:
             self.begin_stop()
-            # Release 0.3.0, which reports no health, keeps relying on a fence while it stops.
-            if message.health is not None:
-                state.stopping_member = message.slot, message.incarnation_id
+            state.stopping_member = message.slot, message.incarnation_id
         progress.is_eligible, progress.is_stopping = message.is_eligible, message.is_stopping
         progress.is_slow, progress.health = message.is_slow, message.health
         state.clock.record_wall_time(

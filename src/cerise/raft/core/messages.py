@@ -117,9 +117,9 @@ class VoteResponse(BaseMessage, tag=2, frozen=True):
     fenced_slot: Count | None = None
     # Where the winner's first Append should start. It is a hint, which that Append verifies.
     last_index: Count = 0
-    # Replaces `is_granted` while the voter's disk is stalled, so release 0.3.0 reads a refusal.
+    # Replaces `is_granted` while the voter's disk is stalled.
     is_granted_in_memory: bool = False
-    # `LogClock.get_saved_time_ms`. Release 0.3.0 ignores and omits it.
+    # `LogClock.get_saved_time_ms`.
     saved_time_ms: Count = 0
 
 
@@ -139,7 +139,7 @@ class Append(BaseMessage, tag=3, frozen=True):
     clock_step_count: Count = 0
     # A member is absent and has no committed fence, so a stopping follower should wait.
     is_fence_pending: bool = False
-    # The leader has read the receiver's `is_stopping`. Release 0.3.0 ignores and omits this field.
+    # The leader has read the receiver's `is_stopping`.
     has_stop_notice: bool = True
 
 
@@ -157,9 +157,8 @@ class AppendResponse(BaseMessage, tag=4, frozen=True):
     is_stopping: bool = False
     # This member's machine would be no better than a slow leader's.
     is_slow: bool = False
-    # None from release 0.3.0, which ignores this field.
     health: Health | None = None
-    # `LogClock.get_saved_time_ms`. Release 0.3.0 ignores this field too.
+    # `LogClock.get_saved_time_ms`.
     saved_time_ms: Count = 0
 
 
