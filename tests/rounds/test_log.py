@@ -156,7 +156,7 @@ def test_old_models_and_epochs_are_dropped(state: LogState) -> None:
 
 
 def test_deadlines_follow_the_contributions(state: LogState) -> None:
-    def find_deadline(now_seconds: float = 0) -> Deadline | None:
+    def find_deadline(now_seconds: float = 890) -> Deadline | None:
         return find_next_deadline(state, RoundSchedule(0, 300), TrainingSettings(), now_seconds)
 
     seal = commands.SealRound(2)

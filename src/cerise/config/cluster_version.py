@@ -9,8 +9,6 @@ from cerise.errors import InputError
 
 # The version of a manifest that names none. Earlier numbers are entry versions of 0.1.0 and 0.2.0.
 FIRST_CLUSTER_VERSION = 4
-# The rules and formats of release 0.4.0.
-CLUSTER_VERSION_5 = 5
 # A release speaks its own version and at most its predecessor's.
 MIN_CLUSTER_VERSION = 5
 MAX_CLUSTER_VERSION = 6

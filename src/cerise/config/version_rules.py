@@ -106,6 +106,21 @@ def tracks_site_shares(version: int) -> bool:
     return version >= 5
 
 
+def extends_collection(version: int) -> bool:
+    """Retrying a round before its seal restarts its collection timeout."""
+    return version >= 5
+
+
+def records_member_lists(version: int) -> bool:
+    """The round log stores each certification's MemberList, and a certificate needs them."""
+    return version >= 5
+
+
+def confirms_faults(version: int) -> bool:
+    """A fault search identifies an operator only after several sums have failed."""
+    return version >= 5
+
+
 def bounds_time_error(version: int) -> bool:
     """Log time is within MAX_TIME_ERROR_MS, and a prepare that may be untimely is refused."""
     return version >= 4

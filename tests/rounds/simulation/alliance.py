@@ -18,6 +18,7 @@ from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from cerise.config.alliance import LOOPBACK_HOST, Alliance, Node, Role
+from cerise.config.cluster_version import MAX_CLUSTER_VERSION
 from cerise.config.topology_file import load_topology
 from cerise.config.training import TrainingSettings
 from cerise.identity.tls import PeerIdentity, get_node_identity
@@ -155,6 +156,7 @@ def _create_manifest(
         nodes=tuple(nodes),
         ca_certificate_pem="",
         operator_public_keys=tuple(key.public_key().public_bytes_raw() for key in signing_keys),
+        active_version=MAX_CLUSTER_VERSION,
     )
 
 

@@ -1,7 +1,6 @@
 """Training resumes after the aggregators' clocks were wrong."""
 
 import pytest
-from msgspec.structs import replace
 
 from cerise.config.training import TrainingSettings
 from cerise.raft.core.clock import PERSISTENCE_SECONDS
@@ -20,14 +19,8 @@ DAY_MS = 86_400_000
 
 
 @pytest.fixture
-def active_version():
-    return 5
-
-
-@pytest.fixture
-def alliance(active_version):
+def alliance():
     with simulate_alliance(0, 3, 10) as alliance:
-        alliance.manifest = replace(alliance.manifest, active_version=active_version)
         alliance.group.checker.max_time_error_ms = 2 * DAY_MS
         disable_history_checks(alliance)
         wait_for_publication(alliance)
@@ -64,20 +57,6 @@ def test_training_resumes_after_the_aggregators_clocks_are_corrected(alliance, o
 @pytest.fixture
 def updates(monkeypatch):
     return ManifestUpdates(monkeypatch)
-
-
-@pytest.mark.parametrize("active_version", [4])
-def test_activation_resumes_training_after_a_correction_under_version_4(updates, alliance):
-    restart_aggregators(alliance, DAY_MS)
-    restart_aggregators(alliance, 0)
-    models = alliance.get_leader_state().models
-    alliance.simulation.run_for(20)
-    # An aggregator of 0.3.0 could not apply the command that discards the future rounds.
-    assert alliance.get_leader_state().models == models
-
-    updates.apply_changes(alliance, active_version=5)
-
-    assert_training_continues(alliance)
 
 
 def test_training_resumes_after_a_correction_without_a_restart(alliance):

@@ -13,7 +13,6 @@ from cerise.rounds.certificates import verify_model_certificate
 from cerise.rounds.operator import certifier, contributor
 from cerise.rounds.operator.checkpoints import CheckpointStore, Vote
 from cerise.rounds.roster import create_roster
-from cerise.rounds.signing import VerificationError
 from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
 from tests.rounds.simulation.manifests import ManifestUpdates
 from tests.rounds.simulation.scenario import wait_for_model, wait_for_progress
@@ -71,14 +70,10 @@ def set_members(alliance, updates, indexes, departure_rounds):
 
 
 @pytest.mark.parametrize(
-    ("active_version", "is_log_stale", "restarts_operators"),
-    [(4, False, True), (5, True, False), (5, True, True)],
+    ("is_log_stale", "restarts_operators"), [(False, True), (True, False), (True, True)]
 )
-def test_operators_supply_the_model_that_a_forced_recovery_lost(
-    active_version, is_log_stale, restarts_operators
-):
+def test_operators_supply_the_model_that_a_forced_recovery_lost(is_log_stale, restarts_operators):
     with simulate_alliance(0, 3, 10) as alliance:
-        alliance.manifest = replace(alliance.manifest, active_version=active_version)
         disable_history_checks(alliance)
         lost = wait_for_publication(alliance)
         if is_log_stale:
@@ -145,30 +140,8 @@ def test_training_resumes_after_the_late_departure_of_most_signers(monkeypatch):
         assert wait_for_publication(alliance).contributor_indexes == tuple(range(6, 16))
 
 
-def test_restarted_operators_republish_the_lost_model_before_activation():
-    with simulate_alliance(0, 3, 10) as alliance:
-        alliance.manifest = replace(alliance.manifest, active_version=4)
-        disable_history_checks(alliance)
-        wait_for_publication(alliance)
-        alliance.group.nodes[0].crash()
-        for _ in range(3):
-            lost = wait_for_publication(alliance)
-        alliance.simulation.run_for(1)
-
-        force_recovery(alliance)
-        for operator in alliance.operators:
-            operator.crash()
-            operator.start()
-
-        wait_for_publication(alliance)
-        models = alliance.get_leader_state().models
-        first = next(each for each in models if each.round_number > lost.round_number)
-        assert first.digest == lost.training_file.digest
-
-
 def test_restarted_operators_refuse_an_older_model(monkeypatch):
     with simulate_alliance(0, 3, 10) as alliance:
-        alliance.manifest = replace(alliance.manifest, active_version=5)
         disable_history_checks(alliance)
         wait_for_publication(alliance)
         older = alliance.get_leader_state().find_model().certificate
@@ -192,7 +165,7 @@ def test_restarted_operators_refuse_an_older_model(monkeypatch):
 
 
 @contextlib.contextmanager
-def remove_signer_without_an_update(monkeypatch, active_version):
+def remove_signer_without_an_update(monkeypatch):
     """Yield the alliance and a model that needs the signature of operator 0, which has left."""
     create_upload, certify_model = contributor.create_upload, certifier.certify_model
 
@@ -207,23 +180,14 @@ def remove_signer_without_an_update(monkeypatch, active_version):
     monkeypatch.setattr(certifier, "certify_model", certify_unless_last)
     updates = ManifestUpdates(monkeypatch)
     with simulate_alliance(0, 3, 11) as alliance:
-        alliance.manifest = replace(alliance.manifest, active_version=active_version)
         model = alliance.checker.model_by_round[wait_for_model(alliance)]
         set_members(alliance, updates, range(1, 11), {0: -2})
         monkeypatch.setattr(certifier, "certify_model", certify_model)
         yield alliance, model
 
 
-def test_version_4_trains_on_after_the_late_departure_of_a_signer_without_an_update(monkeypatch):
-    with remove_signer_without_an_update(monkeypatch, 4) as (alliance, model):
-        # Without member lists, the signature may date from after the departure.
-        with pytest.raises(VerificationError):
-            verify_model_certificate(model.certificate, create_roster(alliance.manifest))
-        assert wait_for_publication(alliance).contributor_indexes == tuple(range(1, 11))
-
-
 def test_late_departure_of_a_signer_without_an_update_keeps_the_model_valid(monkeypatch):
-    with remove_signer_without_an_update(monkeypatch, 5) as (alliance, model):
+    with remove_signer_without_an_update(monkeypatch) as (alliance, model):
         assert verify_model_certificate(model.certificate, create_roster(alliance.manifest))
         alliance.operators[1].restore_disk({})
         alliance.operators[1].start()

@@ -3,7 +3,6 @@
 import asyncio
 from unittest import mock
 
-import pytest
 from msgspec.structs import replace
 
 from cerise.errors import UnavailableError
@@ -41,10 +40,8 @@ def test_outage_during_the_download_of_partial_decryptions_blames_no_operator():
         assert not alliance.get_leader_state().fault_search.suspects
 
 
-@pytest.mark.parametrize(("active_version", "expected_phase"), [(4, "aborted"), (5, "published")])
-def test_retry_extends_the_collection(active_version, expected_phase):
+def test_retry_extends_the_collection():
     with simulate_alliance(0, 3, 10) as alliance:
-        alliance.manifest = replace(alliance.manifest, active_version=active_version)
         alliance.simulation.run_until(alliance.get_phase)
         alliance.operators[0].pause()
         alliance.simulation.run_for(SETTINGS.collection_timeout_seconds - 0.3)
@@ -54,7 +51,7 @@ def test_retry_extends_the_collection(active_version, expected_phase):
         alliance.simulation.run_for(1)
         alliance.operators[0].resume()
 
-        assert wait_for_outcome(alliance, 1) == expected_phase
+        assert wait_for_outcome(alliance, 1) == "published"
 
 
 def test_operators_adopt_a_shorter_collection_timeout(monkeypatch):

@@ -5,7 +5,6 @@ import contextlib
 from functools import partial
 
 from cerise.concurrency import map_concurrently, run_all
-from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.crypto import CiphertextError, RoundCipher
 from cerise.errors import UnavailableError
 from cerise.rounds.aggregator.chunk_service import ChunkService
@@ -30,10 +29,6 @@ async def admit_contribution(
     Raises MissingChunkError while its chunks lack copies.
     """
     header = decode_statement(command.signed.payload, Header)
-    active_version = replica.context.alliance.active_version
-    # A replica of release 0.3.0 could not apply the entry.
-    if header.sample_count is not None and active_version < CLUSTER_VERSION_5:
-        raise UnavailableError(f"cluster version {CLUSTER_VERSION_5} is not active here")
     operator_index = command.signed.operator_index
     try:
         if check_contribution(replica.state, command.signed):

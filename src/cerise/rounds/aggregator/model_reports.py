@@ -1,7 +1,5 @@
 """The leader's handling of publications that operators have seen and the round log lacks."""
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
-from cerise.errors import UnavailableError
 from cerise.rounds.aggregator.replica import LogReplica
 from cerise.rounds.certificates import select_member_lists, verify_model_certificate
 from cerise.rounds.log.commands import RestoreModel
@@ -19,8 +17,6 @@ class ModelReports:
         """Commit the model once the reports prove that the log has lost its publication."""
         replica = self._replica
         alliance, roster = replica.context.alliance, replica.roster
-        if alliance.active_version < CLUSTER_VERSION_5:
-            raise UnavailableError(f"cluster version {CLUSTER_VERSION_5} is not active here")
         round_number = verify_model_certificate(certificate, roster).round_number
         state = await replica.read_current_state()
         if state.models and round_number <= state.models[-1].round_number:

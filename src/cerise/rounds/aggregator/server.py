@@ -7,9 +7,8 @@ import msgspec
 from prometheus_client import Gauge
 
 from cerise.concurrency import limit_worker_threads, run_until_first
-from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.crypto.precompile import compile_kernels
-from cerise.errors import InputError, UnavailableError
+from cerise.errors import InputError
 from cerise.raft.driver.node import create_driver
 from cerise.rounds import protocol
 from cerise.rounds.aggregator.admission import admit_contribution
@@ -26,7 +25,7 @@ from cerise.rounds.aggregator.leader import run_leader_duties
 from cerise.rounds.aggregator.model_reports import ModelReports
 from cerise.rounds.aggregator.replica import LogReplica
 from cerise.rounds.links import AggregatorLinks
-from cerise.rounds.log.commands import AddContribution, AddModelEndorsement, ClientCommand
+from cerise.rounds.log.commands import AddContribution, ClientCommand
 from cerise.rounds.refusals import RefusedError
 from cerise.rounds.signing import VerificationError
 from cerise.runtime.connectivity import report_connections
@@ -120,9 +119,6 @@ class CallDispatcher:
         )
 
     async def _submit_command(self, command: ClientCommand) -> str | None:
-        active_version = self._replica.context.alliance.active_version
-        if isinstance(command, AddModelEndorsement) and active_version < CLUSTER_VERSION_5:
-            raise UnavailableError(f"cluster version {CLUSTER_VERSION_5} is not active here")
         try:
             verify_command_signature(command, self._replica.roster)
             if isinstance(command, AddContribution):

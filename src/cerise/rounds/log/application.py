@@ -6,7 +6,6 @@ from enum import Enum
 import msgspec
 
 from cerise.config.cluster_version import (
-    CLUSTER_VERSION_5,
     MAX_CLUSTER_VERSION,
     MIN_CLUSTER_VERSION,
 )
@@ -67,7 +66,7 @@ class RoundLog:
 
     @property
     def log_version(self) -> int:
-        """The cluster version of the last entry, and so of a snapshot."""
+        """The cluster version of a snapshot, and the least one of the next entry."""
         return max(self.state.entry_version, MIN_CLUSTER_VERSION)
 
     def submit_command(self, command: Command, callback: ResultCallback) -> None:
@@ -86,10 +85,10 @@ class RoundLog:
         A leader whose clock is a day ahead would otherwise open a round that stops training for a
         day, and one whose clock is behind would let no deadline pass.
         """
-        log_seconds = self._clock_offset_seconds + self._get_monotonic_seconds()
-        if self.log_version >= CLUSTER_VERSION_5:
-            last_seconds = self._raft.state.log.last_time_ms / 1000
-            log_seconds = self._get_clock_ms() / 1000 or max(log_seconds, last_seconds)
+        log_seconds = self._get_clock_ms() / 1000 or max(
+            self._clock_offset_seconds + self._get_monotonic_seconds(),
+            self._raft.state.log.last_time_ms / 1000,
+        )
         return min(max(wall_seconds, log_seconds), log_seconds + _MAX_LOG_TIME_LAG_SECONDS)
 
     def _get_clock_ms(self) -> int:
@@ -108,9 +107,7 @@ class RoundLog:
         version = max(self.active_version, self.log_version)
         if not batch:
             return None
-        if version >= CLUSTER_VERSION_5 and (
-            0 < (clock_ms := self._get_clock_ms()) < self._raft.state.log.last_time_ms
-        ):
+        if 0 < (clock_ms := self._get_clock_ms()) < self._raft.state.log.last_time_ms:
             return _encode_versioned(version, [(0, SetTime(clock_ms)), *batch])
         return _encode_versioned(version, batch)
 

@@ -2,7 +2,6 @@
 
 from typing import NamedTuple
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.config.training import TrainingSettings
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS
 from cerise.rounds.log import commands
@@ -62,8 +61,6 @@ def _find_clock_correction(
     state: LogState, schedule: RoundSchedule, now_seconds: float
 ) -> commands.DiscardRounds | commands.RetryRound | None:
     """Return the command that undoes a round number or a deadline from a clock that was ahead."""
-    if state.entry_version < CLUSTER_VERSION_5:
-        return None
     clock_round, last_round = schedule.get_round_number(now_seconds), state.last_opened_round
     # One round of tolerance covers the difference between two leaders' clocks.
     if last_round > clock_round + 1 and last_round > state.get_last_sealed_round():

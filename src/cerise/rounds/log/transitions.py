@@ -9,7 +9,7 @@ from typing import Any, assert_never
 
 import msgspec
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
+from cerise.config.version_rules import confirms_faults, extends_collection, records_member_lists
 from cerise.rounds.certificates import ModelStatement
 from cerise.rounds.log import commands
 from cerise.rounds.log.state import (
@@ -86,7 +86,7 @@ def apply_command(state: LogState, command: commands.Command, time_ms: int) -> N
             retried = state.find_active(command.round_number)
             if retried is not None and retried.manifest_digest is not None:
                 retried.resumed_ms = time_ms
-            elif retried is not None and state.entry_version >= CLUSTER_VERSION_5:
+            elif retried is not None and extends_collection(state.entry_version):
                 retried.collection_retried_ms = time_ms
         case commands.ExpireRound():
             _expire_round(state, _get_active(state, command.round_number), time_ms)
@@ -293,10 +293,10 @@ def _add_certification(state: LogState, command: commands.AddCertification) -> N
         raise RefusedError(f"round {statement.round_number} is not decrypted")
     if signed.operator_index in active.certifications:
         return
-    if state.entry_version >= CLUSTER_VERSION_5 and active.find_certificate() is None:
+    if records_member_lists(state.entry_version) and active.find_certificate() is None:
         active.are_member_lists_required = True
     active.certifications[signed.operator_index] = signed
-    if command.member_list is not None and state.entry_version >= CLUSTER_VERSION_5:
+    if command.member_list is not None and records_member_lists(state.entry_version):
         active.member_lists[signed.operator_index] = command.member_list
     margin_bits = command.precision_margin_bits
     if active.summary.precision_margin_bits is not None:
@@ -315,7 +315,7 @@ def _add_opening_failure(state: LogState, signed: Signed, time_ms: int) -> None:
     if len(failures) > MAX_DISHONEST_COUNT and active.find_certificate() is None:
         ((cause, _),) = Counter(failures.values()).most_common(1)
         faulty_index = state.fault_search.record_failure(
-            statement.round_number, active.headers, state.entry_version >= CLUSTER_VERSION_5
+            statement.round_number, active.headers, confirms_faults(state.entry_version)
         )
         _update_summary(active, faulty_operator_index=faulty_index)
         reason = f"{len(failures)} holders could not open the sum: {cause}"

@@ -8,7 +8,6 @@ from dataclasses import dataclass
 import structlog
 
 from cerise.concurrency import map_concurrently, run_all
-from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.crypto import DecryptionError, OpenedSum
 from cerise.errors import CeriseError, UnavailableError
 from cerise.learning.training.bounds import find_oversized_network
@@ -216,15 +215,12 @@ async def certify_model(
         services.record.record_choice, "certification", session.round_number, digest
     )
     quorum = session.cipher.public_key.endorsement_quorum
-    if quorum > THRESHOLD and services.active_version >= CLUSTER_VERSION_5:
+    if quorum > THRESHOLD:
         await _agree_on_model(session, manifest, digest)
-    member_list = None
-    # The log requires the list from the activation on, also in a round that opened before it.
-    if max(services.active_version, services.mirror.adopted_version) >= CLUSTER_VERSION_5:
-        member_indexes = services.mirror.roster.active_indexes
-        member_list = services.signer.sign_statement(
-            MemberList(round_number=session.round_number, member_indexes=member_indexes)
-        )
+    member_indexes = services.mirror.roster.active_indexes
+    member_list = services.signer.sign_statement(
+        MemberList(round_number=session.round_number, member_indexes=member_indexes)
+    )
     await services.links.submit_command(
         AddCertification(
             services.signer.sign_statement(statement),

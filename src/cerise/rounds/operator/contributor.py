@@ -10,13 +10,11 @@ from typing import Any
 import msgspec
 import structlog
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.errors import CeriseError
 from cerise.files import write_file_atomically
 from cerise.rounds.certificates import compute_digest
 from cerise.rounds.chunk_client import upload_chunks
 from cerise.rounds.log.commands import AddContribution, JoinRound, StoreLedger
-from cerise.rounds.operator.model_recovery import prepare_vote
 from cerise.rounds.operator.services import OperatorServices, RoundSession
 from cerise.rounds.refusals import RefusedError
 from cerise.rounds.signing import Signed, decode_statement
@@ -138,7 +136,7 @@ def create_upload(session: RoundSession) -> Upload | None:
         activity=update.activity,
         ledger_signature=ledger_signature,
         restore_digest=_prepare_vote(session),
-        sample_count=update.sample_count if services.active_version >= CLUSTER_VERSION_5 else None,
+        sample_count=update.sample_count,
     )
     upload = Upload(services.signer.sign_statement(header), chunks, ledger=ledger)
     # The signing record is durable, so a power loss costs only this round's contribution.
@@ -148,7 +146,9 @@ def create_upload(session: RoundSession) -> Upload | None:
 
 def _prepare_vote(session: RoundSession) -> bytes:
     try:
-        return prepare_vote(session.services, session.round_number, session.parent_digest)
+        return session.services.checkpoints.prepare_vote(
+            session.round_number, session.parent_digest
+        )
     except (CeriseError, OSError) as error:
         _logger.error("cannot vote for the checkpoint", reason=str(error))
         return b""

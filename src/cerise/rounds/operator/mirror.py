@@ -21,8 +21,6 @@ class LogMirror:
 
     def __init__(self, links: AggregatorLinks, roster: Roster) -> None:
         self.roster = roster
-        # The cluster version of the last manifest that arrived while the process ran, or 0.
-        self.adopted_version = 0
         self.view = protocol.View()
         self.latest_model: tuple[Certificate, ModelStatement] | None = None
         # Whether the view's certificate is invalid, as after the departure of most of its signers.

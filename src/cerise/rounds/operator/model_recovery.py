@@ -5,7 +5,6 @@ import contextlib
 
 import structlog
 
-from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.errors import CeriseError
 from cerise.learning.training.optimizer import ModelState
 from cerise.rounds import protocol
@@ -14,34 +13,31 @@ from cerise.rounds.chunk_client import list_missing_digests, upload_shared_chunk
 from cerise.rounds.operator.models import CertifiedModel, Model, encode_model
 from cerise.rounds.operator.services import OperatorServices
 from cerise.rounds.signing import decode_statement
-from cerise.runtime.context import NodeContext
 
 _SUPPLY_INTERVAL_SECONDS = 5.0
 _VOTE_POLL_SECONDS = 0.5
 _logger = structlog.get_logger(__name__)
 
 
-async def supply_latest_model(services: OperatorServices, context: NodeContext) -> None:
+async def supply_latest_model(services: OperatorServices) -> None:
     """For ever: give the aggregators what they lack of this operator's newest model."""
     while True:
         await asyncio.sleep(_SUPPLY_INTERVAL_SECONDS)
         if services.models.newest is None or services.mirror.view.version < 0:
             continue
         try:
-            await _supply_model(services, services.models.newest, context.alliance.active_version)
+            await _supply_model(services, services.models.newest)
         except CeriseError as error:
             _logger.warning("cannot supply the latest model", reason=str(error))
 
 
-async def _supply_model(
-    services: OperatorServices, newest: CertifiedModel, active_version: int
-) -> None:
+async def _supply_model(services: OperatorServices, newest: CertifiedModel) -> None:
     logged = _decode_logged_statement(services)
     logged_round = -1 if logged is None else logged.round_number
-    if logged_round < newest.round_number and active_version >= CLUSTER_VERSION_5:
+    if logged_round < newest.round_number:
         call = protocol.ReportModel(newest.certificate)
         await services.links.call_leader(call, None, _SUPPLY_INTERVAL_SECONDS)
-    elif logged_round != newest.round_number:
+    elif logged_round > newest.round_number:
         return
     bucket, chunks = protocol.Bucket(newest.round_number, "model"), newest.model.index_chunks()
     # The aggregators replicate any chunk of which they have one copy.
@@ -55,13 +51,14 @@ async def wait_for_parent(services: OperatorServices, round_number: int) -> tupl
     While the parent is unavailable, the checkpoint that this operator votes for replaces it.
     Otherwise a vote could not end the loss of every copy.
     """
+    prepare_vote = services.checkpoints.prepare_vote
     while True:
         with contextlib.suppress(CeriseError, OSError):
             if (
                 services.models.is_latest_unavailable
                 and (logged := _decode_logged_statement(services))
                 # No parent digest is passed, because a vote for the lost model must not end.
-                and (digest := await asyncio.to_thread(prepare_vote, services, round_number, b""))
+                and (digest := await asyncio.to_thread(prepare_vote, round_number, b""))
             ):
                 state = await asyncio.to_thread(load_voted_state, services, digest)
                 return await asyncio.to_thread(encode_model, state), logged.training_file.digest
@@ -69,21 +66,6 @@ async def wait_for_parent(services: OperatorServices, round_number: int) -> tupl
             async with asyncio.timeout(_VOTE_POLL_SECONDS):
                 parent = await services.models.wait_for_latest()
                 return parent, parent.training_file.digest
-
-
-def prepare_vote(services: OperatorServices, round_number: int, parent_digest: bytes) -> bytes:
-    """Return the digest that this round's header votes for, or empty bytes. Blocks.
-
-    Before cluster version 5, only a vote can bring back a model that the round log has lost.
-    """
-    if digest := services.checkpoints.prepare_vote(round_number, parent_digest):
-        return digest
-    newest = services.models.newest
-    if newest is None or services.active_version >= CLUSTER_VERSION_5:
-        return b""
-    logged, digest = _decode_logged_statement(services), newest.model.training_file.digest
-    is_lost = logged is None or logged.round_number < newest.round_number
-    return digest if is_lost and digest != parent_digest else b""
 
 
 def load_voted_state(services: OperatorServices, digest: bytes) -> ModelState:

@@ -10,7 +10,6 @@ import numpy as np
 import structlog
 
 from cerise.concurrency import ChangeSignal, map_concurrently
-from cerise.config.cluster_version import CLUSTER_VERSION_5
 from cerise.crypto import OpenedSum
 from cerise.errors import CeriseError
 from cerise.learning.model.compact import encode_compact_model
@@ -147,13 +146,12 @@ class ModelCache:
         return self._model
 
     async def follow_models(
-        self, serve_model: Callable[[Certificate, Model], Awaitable[None]], active_version: int
+        self, serve_model: Callable[[Certificate, Model], Awaitable[None]]
     ) -> None:
         """For ever: keep the latest model, and pass it to `serve_model`."""
         self.newest = await asyncio.to_thread(self._read_newest)
         await self._mirror.changes.wait_until(lambda: self._mirror.view.version >= 0)
-        # Before version 5, a recovered log cannot catch up with the stored model.
-        if self.newest is not None and active_version >= CLUSTER_VERSION_5:
+        if self.newest is not None:
             stored = self.newest.certificate
             self._mirror.adopt_model(stored, decode_statement(stored.payload, ModelStatement))
         if self._mirror.latest_model is None:

@@ -92,7 +92,6 @@ class Operator:
             release_interval_seconds=_compute_release_interval(context.alliance, has_noise),
             ledger_backup=backup,
             gradient_quorum=trainer.quorum if isinstance(trainer, UpdateProducer) else None,
-            active_version=context.alliance.active_version,
         )
         self._trainer.set_release_interval(self._services.release_interval_seconds)
         self._keys = self._create_key_manager()
@@ -109,8 +108,8 @@ class Operator:
                 self._context.stop_event.wait(),
                 self._model_server.run(),
                 services.mirror.follow_log(),
-                services.models.follow_models(self._serve_model, services.active_version),
-                supply_latest_model(services, self._context),
+                services.models.follow_models(self._serve_model),
+                supply_latest_model(services),
                 monitor_model_quality(
                     services.models,
                     self._context.data_directory,
@@ -166,12 +165,9 @@ class Operator:
     def _adopt_alliance(self, alliance: Alliance) -> None:
         self._services.links.update_alliance(alliance)
         self._services.mirror.roster = create_roster(alliance)
-        self._services.mirror.adopted_version = alliance.active_version
         seconds = _compute_release_interval(alliance, self._services.has_noise)
         self._trainer.set_release_interval(seconds)
-        self._services = dataclasses.replace(
-            self._services, release_interval_seconds=seconds, active_version=alliance.active_version
-        )
+        self._services = dataclasses.replace(self._services, release_interval_seconds=seconds)
 
     async def _exchange_key_messages(self) -> None:
         services = self._services

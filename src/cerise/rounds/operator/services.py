@@ -9,7 +9,6 @@ from pathlib import Path
 import structlog
 
 from cerise.concurrency import Result
-from cerise.config.cluster_version import FIRST_CLUSTER_VERSION
 from cerise.crypto import KeyShare, RoundCipher
 from cerise.errors import CeriseError
 from cerise.learning.training.gradient_quorum import GradientQuorum
@@ -54,8 +53,6 @@ class OperatorServices:
     ledger_backup: LedgerBackup | None = None
     # Shared with the trainer. None if every update has a gradient.
     gradient_quorum: GradientQuorum | None = None
-    # The manifest's cluster version.
-    active_version: int = FIRST_CLUSTER_VERSION
     # Held until the call in `trainer_executor` ends, so that no cancelled call stays in its queue.
     trainer_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
     backoff: DecryptionBackoff = field(default_factory=DecryptionBackoff)
