@@ -33,6 +33,11 @@ def confirms_cold_start(version: int) -> bool:
     return version >= 6
 
 
+def names_only_proven_faults(version: int) -> bool:
+    """A fault search names an operator only if no other was in every failed sum."""
+    return version >= 6
+
+
 # Versions 3 to 5. These are false only while a stored entry of an earlier version is replayed.
 
 

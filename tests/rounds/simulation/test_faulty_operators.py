@@ -1,6 +1,7 @@
 """Operators that corrupt their uploads or restart, in simulated time."""
 
 import itertools
+import random
 
 import msgspec
 import pytest
@@ -10,10 +11,12 @@ from cerise.crypto.keys import compute_public_key_share
 from cerise.learning.model.layout import Network
 from cerise.learning.training.gradient import Update
 from cerise.learning.training.update import UpdateProducer
+from cerise.rounds.log import fault_search
 from cerise.rounds.log.fault_search import FaultSearch
 from cerise.rounds.operator.backoff import DecryptionBackoff
 from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
 from tests.rounds.simulation.checker import ExpectedModel, PromiseChecker
+from tests.rounds.simulation.test_model_recovery import vote_for_initial_model
 
 LONG_TIMEOUTS = msgspec.structs.replace(
     SETTINGS, collection_timeout_seconds=120, completion_timeout_seconds=120
@@ -28,8 +31,9 @@ def wait_for_rounds(alliance, round_count: int) -> list:
     return [outcomes[number] for number in sorted(outcomes)]
 
 
+@pytest.mark.parametrize(("version", "round_count"), [(5, 6), (6, 14)])
 def test_operator_that_corrupts_every_upload_is_left_out_and_named(
-    monkeypatch: pytest.MonkeyPatch,
+    monkeypatch: pytest.MonkeyPatch, version: int, round_count: int
 ) -> None:
     encrypt = RoundCipher.encrypt
 
@@ -39,8 +43,11 @@ def test_operator_that_corrupts_every_upload_is_left_out_and_named(
 
     monkeypatch.setattr(RoundCipher, "encrypt", encrypt_with_flipped_bit)
     monkeypatch.setattr(PromiseChecker, "is_search_expected", True)
+    # With the default suspensions, the last candidates are cleared after about 45 rounds.
+    monkeypatch.setattr(fault_search, "_FIRST_SUSPENSION_ROUND_COUNT", 1)
     with simulate_alliance(0, 3, 14, LONG_TIMEOUTS) as alliance:
-        rounds = wait_for_rounds(alliance, 6)
+        alliance.manifest = msgspec.structs.replace(alliance.manifest, active_version=version)
+        rounds = wait_for_rounds(alliance, round_count)
 
     assert "could not open the sum" in rounds[0].abort_reason
     assert "integrity tag" in rounds[0].abort_reason
@@ -66,29 +73,47 @@ def test_update_that_is_concentrated_on_one_network_aborts_the_round(
         assert "L2 norm of the head" in wait_for_rounds(alliance, 1)[0].abort_reason
 
 
-def run_search(faulty_indexes: set[int], round_count: int) -> tuple[list[bool], list[int | None]]:
+def run_search(
+    faulty_indexes: set[int], round_count: int, version: int = 6
+) -> tuple[list[bool], list[int | None]]:
     search, outcomes, identified = FaultSearch(), [], []
     for number in range(round_count):
         contributors = set(range(14)) - search.select_exclusions(number, range(14)).keys()
         assert len(contributors) >= 10
         outcomes.append(contributors.isdisjoint(faulty_indexes))
         record_round = search.record_success if outcomes[-1] else search.record_failure
-        identified.append(record_round(number, contributors))
+        identified.append(record_round(number, contributors, version))
     return outcomes, identified
 
 
-def test_search_finds_any_operator_within_six_rounds() -> None:
+@pytest.mark.parametrize(("version", "round_count"), [(5, 6), (6, 50)])
+def test_search_finds_any_operator(version: int, round_count: int) -> None:
     for index in range(14):
-        outcomes, identified = run_search({index}, 1000)
+        outcomes, identified = run_search({index}, 1000, version)
 
-        assert any(outcomes[:5]) and index in identified[:6]
+        assert any(outcomes[:5]) and all(outcomes[6:16]) and index in identified[:round_count]
         assert set(identified) == {None, index}
         assert sum(outcomes) > 985
 
 
+@pytest.mark.parametrize("operator_count", range(10, 19))
+@pytest.mark.parametrize("failure_rate", [0.1, 0.5, 0.9])
+def test_intermittent_fault_blames_no_other_operator(operator_count, failure_rate) -> None:
+    generator, operators = random.Random(0), set(range(operator_count))
+    for faulty_index in operators:
+        search = FaultSearch()
+        for number in range(1000):
+            contributors = operators - search.select_exclusions(number, operators).keys()
+            has_failed = faulty_index in contributors and generator.random() < failure_rate
+            record_round = search.record_failure if has_failed else search.record_success
+            assert record_round(number, contributors) in (None, faulty_index)
+
+
 def test_search_also_leaves_out_two_faulty_operators() -> None:
     for indexes in itertools.combinations(range(14), 2):
-        assert sum(run_search(set(indexes), 400)[0][200:]) > 150
+        outcomes, identified = run_search(set(indexes), 400)
+
+        assert sum(outcomes[200:]) > 150 and set(identified) <= {None, *indexes}
 
 
 def test_holders_back_off_after_eight_decryptions_without_a_publication() -> None:
@@ -175,7 +200,6 @@ def test_second_failure_in_any_round_blames_no_operator(operator_count: int) -> 
         assert not search.select_exclusions(20, operators)
 
 
-@pytest.mark.xfail(reason="the search assumes a steady fault", raises=AssertionError, strict=True)
 def test_three_failures_blame_no_other_operator() -> None:
     search, operators = FaultSearch(), set(range(14))
     for number in range(-1, 2):
@@ -186,8 +210,7 @@ def test_three_failures_blame_no_other_operator() -> None:
     assert list_blamed_indexes(search, operators) <= {None, faulty_index}
 
 
-@pytest.mark.xfail(reason="only the sum is decrypted", raises=pytest.fail.Exception, strict=True)
-def test_operator_that_biases_every_update_is_named(monkeypatch: pytest.MonkeyPatch) -> None:
+def test_biased_updates_blame_nobody_and_votes_undo_them(monkeypatch: pytest.MonkeyPatch) -> None:
     compute_update = UpdateProducer.compute_update
     biased_rounds = set()
 
@@ -199,16 +222,19 @@ def test_operator_that_biases_every_update_is_named(monkeypatch: pytest.MonkeyPa
         if producer._data_directory.name == "operator-6":
             update.values[state.layout.get_network_slice(Network.HEAD)] += update.values.std() / 10
             biased_rounds.add(round_number)
-        return update
+        return Update(update.values)
 
     monkeypatch.setattr(UpdateProducer, "compute_update", bias_update)
     # The checker cannot recompute the policy trainer's models.
     monkeypatch.setattr(PromiseChecker, "_check_new_model", record_model)
     monkeypatch.setattr(PromiseChecker, "check_served_model", lambda *_: None)
-    settings = msgspec.structs.replace(LONG_TIMEOUTS, trainer="policy", hidden_width=16)
+    settings = msgspec.structs.replace(LONG_TIMEOUTS, trainer="policy")
     with simulate_alliance(0, 3, 14, settings) as alliance:
         rounds = wait_for_rounds(alliance, 6)
+        assert len(biased_rounds) >= 6 and len({summary.model_digest for summary in rounds}) == 6
+        assert {summary.faulty_operator_index for summary in rounds} == {None}
+        assert alliance.get_leader_state().fault_search == FaultSearch()
 
-    assert len(biased_rounds) >= 6 and rounds[0].phase == "published"
-    if 6 not in {summary.faulty_operator_index for summary in rounds}:
-        pytest.fail("no round has faulty_operator_index=6")
+        expected_digest = vote_for_initial_model(alliance).hex()
+
+        assert expected_digest in [summary.model_digest for summary in wait_for_rounds(alliance, 8)]

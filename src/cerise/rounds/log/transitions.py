@@ -9,7 +9,7 @@ from typing import Any, assert_never
 
 import msgspec
 
-from cerise.config.version_rules import confirms_faults, extends_collection, records_member_lists
+from cerise.config.version_rules import extends_collection, records_member_lists
 from cerise.rounds.certificates import ModelStatement
 from cerise.rounds.log import commands
 from cerise.rounds.log.state import (
@@ -315,7 +315,7 @@ def _add_opening_failure(state: LogState, signed: Signed, time_ms: int) -> None:
     if len(failures) > MAX_DISHONEST_COUNT and active.find_certificate() is None:
         ((cause, _),) = Counter(failures.values()).most_common(1)
         faulty_index = state.fault_search.record_failure(
-            statement.round_number, active.headers, confirms_faults(state.entry_version)
+            statement.round_number, active.headers, state.entry_version
         )
         _update_summary(active, faulty_operator_index=faulty_index)
         reason = f"{len(failures)} holders could not open the sum: {cause}"
@@ -334,7 +334,9 @@ def _publish_model(state: LogState, active: ActiveRound, time_ms: int) -> None:
         return
     digest = statement.training_file.digest
     _append_model(state, certificate, statement, time_ms)
-    faulty_index = state.fault_search.record_success(round_number, active.headers)
+    faulty_index = state.fault_search.record_success(
+        round_number, active.headers, state.entry_version
+    )
     _update_summary(active, faulty_operator_index=faulty_index)
     _finish_round(state, active, time_ms, phase="published", model_digest=digest.hex())
 
