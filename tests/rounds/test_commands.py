@@ -9,12 +9,16 @@ from typing import Any
 import numpy as np
 import pytest
 import safetensors.numpy
+from click.testing import CliRunner
+from msgspec.structs import replace
 
+from cerise.cli.round import command as round_command
 from cerise.config.alliance import Role
 from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
 from cerise.identity.tls import NodeTls
 from cerise.rounds import protocol
 from cerise.rounds.certificates import compute_digest
+from cerise.rounds.client import RoundClient
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.log import commands
 from cerise.rounds.operator.checkpoints import CheckpointStore, Vote
@@ -50,6 +54,33 @@ def test_round_list_and_retry_report_published_and_aborted_rounds(
     assert retried["model_digest"] == compute_digest(cluster.fetch_model()).hex()
     assert retried["contributor_indexes"] == list(range(1, 14))
     assert "never opened" in unknown.stderr
+
+
+@pytest.mark.parametrize("is_node_directory", [False, True])
+def test_round_list_corrects_a_false_report_from_the_certificates(
+    training_cluster: TrainingCluster, monkeypatch: pytest.MonkeyPatch, is_node_directory: bool
+) -> None:
+    cluster, list_rounds = training_cluster, RoundClient.list_rounds
+    number, node = (
+        cluster.run_round().round_number,
+        cluster.get_node_directory(cluster.operator_names[1]),
+    )
+    wait_until((node.data_directory / "rounds" / "certificates" / f"{number}.json").exists)
+    cluster.run_round()
+    arguments = ("list", "--cluster", str(node.path if is_node_directory else cluster.path))
+    honest = run_cerise("round", *arguments)
+
+    async def report_abort(client, limit):
+        report = await list_rounds(client, limit)
+        changes = {"phase": "aborted", "abort_reason": "false", "model_digest": None}
+        rounds = [replace(r, **changes) if r.round_number == number else r for r in report.rounds]
+        return replace(report, rounds=rounds)
+
+    monkeypatch.setattr(RoundClient, "list_rounds", report_abort)
+    corrected = CliRunner().invoke(round_command, arguments)
+
+    assert (corrected.stdout, honest.stderr) == (honest.stdout, "")
+    assert f"contradicts the certificate of round {number}," in corrected.stderr
 
 
 def test_ten_operators_restore_a_checkpoint_and_training_goes_on(

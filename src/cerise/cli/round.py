@@ -10,6 +10,11 @@ from cerise.cli.common import cluster_option, format_option, format_table, print
 from cerise.config.alliance import load_alliance
 from cerise.config.units import format_time
 from cerise.rounds.blocking import call_aggregators
+from cerise.rounds.certificate_history import (
+    correct_report,
+    list_operator_directories,
+    read_statements,
+)
 from cerise.rounds.client import MAX_LIST_LIMIT
 from cerise.rounds.records import KeySummary, RoundReport, RoundSummary
 from cerise.rounds.refusals import RefusedError
@@ -46,7 +51,18 @@ def command() -> None:
 @format_option
 def list_rounds(cluster_directory: Path, limit: int) -> None:
     """Show the newest rounds: contributors, timings, precision and why a round aborted."""
-    report = call_aggregators(cluster_directory, lambda client: client.list_rounds(limit))
+    alliance = load_alliance(cluster_directory)
+    # Read first: a certificate that arrives after the report would not contradict it.
+    directories = list_operator_directories(alliance, cluster_directory)
+    statements = read_statements(alliance, directories, limit)
+    received = call_aggregators(cluster_directory, lambda client: client.list_rounds(limit))
+    report = correct_report(received, statements, alliance, limit)
+    if numbers := [str(each.round_number) for each in report.rounds if each not in received.rounds]:
+        click.echo(
+            f"Warning: the aggregators' report contradicts the certificate of round "
+            f"{', '.join(numbers)}, and was corrected. They are faulty, or lost their log.",
+            err=True,
+        )
     print_result(report, lambda: _format_report(report, cluster_directory))
 
 

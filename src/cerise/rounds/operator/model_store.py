@@ -4,6 +4,7 @@ import contextlib
 from pathlib import Path
 
 from cerise.files import overwrite_file_in_steps, write_file_atomically
+from cerise.rounds.certificate_history import save_certificate
 from cerise.rounds.certificates import compute_digest, decode_certificate, encode_certificate
 from cerise.rounds.signing import Certificate
 
@@ -23,6 +24,7 @@ class ModelStore:
             overwrite_file_in_steps(self._paths[0], training_data)
             self._protect_file(self._paths[0], digest)
         write_file_atomically(self._certificate_path, encode_certificate(certificate))
+        save_certificate(self._certificate_path.parent, certificate)
 
     def read_certificate(self) -> Certificate:
         """Return the unverified certificate, or raise OSError or VerificationError."""
