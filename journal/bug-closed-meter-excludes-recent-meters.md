@@ -1,5 +1,7 @@
 # A closed meter left recent ones unconfirmed
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 Case `closed_meter_excludes_recent_meters`, found by an independent tester (a model). It was never released.
 
 - **Cause.** Candidates were ranked by their number of comparisons before their end.

@@ -1,5 +1,7 @@
 # A confirmed closed meter makes current meters unconfirmed at 28 days
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 Open. Case `confirmed_meter_excludes_fleet_at_28_days`, found by an independent tester (a model). It is an unreleased regression of [the comparison at 28 days](bug-daily-import-confirms-copy.md).
 
 - **Effect.** 20 meters have 14 days. A closed meter's history is imported and confirmed. With 21 more days, all 20 become unconfirmed.

@@ -1,5 +1,7 @@
 # A later daily file confirmed a copy, which got a second budget
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 An independent tester (a model) found two regressions of [the repeated comparison](bug-imported-name-compared-once.md) on real processes. Neither was released.
 
 | Case | Effect |

@@ -1,5 +1,7 @@
 # Meters that exchanged site numbers trained on each other's budgets
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 A lead of an independent tester (a model), reproduced in a unit test. Two sites forwarded their histories under each other's numbers in one batch, and both went on training.
 
 - **Cause.** Each upload replaced the fingerprints that would have identified the other.

@@ -1,5 +1,7 @@
 # An idle or slightly different day gave a new site number a second budget
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 `idle_day_grants_second_budget`, found by an independent tester (a model), and the rest of KT6. After a late upload under its old number, a renumbered meter trained in 10 rounds instead of 5.
 
 - **Cause.** A shared day that the duplicate check did not refuse counted as proof of two meters. That check misses idle, incomplete and altered days.

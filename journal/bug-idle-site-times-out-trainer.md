@@ -1,5 +1,7 @@
 # One unconfirmed idle site could time out the trainer in every round
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 Case `idle_site_stops_operator_training`, found on real processes by an independent tester (a model), with 1,200 sites and two years of readings. It was never released.
 
 - **Cause.** Each round compared an unconfirmed forwarded name with all meters, and that time was deducted from the trainer's.

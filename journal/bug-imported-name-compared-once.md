@@ -1,5 +1,7 @@
 # An imported name was compared only in its first import
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 An independent tester (a model) found two cases on real processes.
 
 | Case | Effect |

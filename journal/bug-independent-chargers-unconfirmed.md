@@ -1,5 +1,7 @@
 # Independent chargers are taken for copies of one another (open)
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 Case `independent_chargers_unconfirmed`, found on real processes by an independent tester (a model). With 35 days of readings, 80 of 100 chargers were unconfirmed, and none with a year. Release 0.3.0 does not have it.
 
 - **Cause.** Loads that are mostly zero rarely change in opposite directions, and a quarter of equal changes then counts as a rounded copy.

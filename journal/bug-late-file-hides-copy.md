@@ -1,5 +1,7 @@
 # A copy got a second budget if the common days arrived late
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 Case `late_file_hides_copy`, found on real processes by an independent tester (a model). [The comparison at 28 days](bug-daily-import-confirms-copy.md) did not cover it.
 
 - **Effect.** Before the first training, a meter's days 0 to 45 are imported, then its pulse count for days 35 to 70, then its own days 45 to 70. Both names got a budget. Filling a gap in both had the same effect.

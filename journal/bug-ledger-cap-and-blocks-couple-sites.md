@@ -1,5 +1,7 @@
 # A full ledger and the block unit let one site exclude another (open)
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 The rest of KT7, found by a review of the journal and documents (a model). One site's presence changes whether others train, so it can change an update by more than its own gradient. Both were given up.
 
 ## The ledger's 16,384 entries

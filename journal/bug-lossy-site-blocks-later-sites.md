@@ -1,5 +1,7 @@
 # A site with scattered gaps kept later sites out of training
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 `lossy_site_blocks_later_sites`, found on real processes by an independent tester (a model). With 22% of one site's 5-minute readings missing, none of 6 later sites trained.
 
 - **Cause.** One missing reading removed its hour, which left too few comparisons.

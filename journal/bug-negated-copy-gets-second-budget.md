@@ -1,5 +1,7 @@
 # A negated copy got a second budget
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 `negated_copy_gets_second_budget`, found on real processes by an independent tester (a model). A signed load and its copy times -1 both trained.
 
 - **Cause.** Opposite changes alone counted as proof of two meters.

@@ -1,5 +1,7 @@
 # One new meter left the meters of a slower provider unconfirmed
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 Case `new_meter_excludes_lagging_meters`, found by an independent tester (a model). A meter with the last 5 days was accepted before 25 whose readings ended a week earlier.
 
 - **Cause.** [The fix for closed meters](bug-closed-meter-excludes-recent-meters.md) ranked loads that end early after those with few readings. The two cases are symmetric.

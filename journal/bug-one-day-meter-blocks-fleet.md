@@ -1,5 +1,7 @@
 # A meter with one day of readings made most of an import unconfirmed
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 `one_day_meter_blocks_fleet`, found on real processes by an independent tester (a model). 124 of 225 meters were unconfirmed.
 
 - **Cause.** That meter was accepted first, and each other one needed 5 opposite changes among 23 comparisons with it.

@@ -1,5 +1,7 @@
 # Two privacy bugs that were given up
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 Found by a review of the journal and documents (a model). Of that review's others, [KT6](bug-regular-load-copy.md) is fixed and [KT11](bug-refusal-shows-another-meter.md) is open.
 
 ## One site can delay another's start (KT7)

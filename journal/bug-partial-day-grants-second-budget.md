@@ -1,5 +1,7 @@
 # Part of a day under an old site number gave the new number a second budget
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 `partial_day_grants_second_budget`, found by an independent tester (a model). A renumbered meter delivered 20 hours of one day under its old number too. It trained in 10 rounds instead of 5, at the same reported epsilon.
 
 - **Cause.** A day with 75% coverage counted as compared, but a fingerprint includes the day's gaps, so the duplicate check saw two different days.

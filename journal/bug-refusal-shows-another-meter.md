@@ -1,5 +1,7 @@
 # The refusal of a copy shows a site that another meter has its readings
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 KT11, found by a review of the journal and documents (a model). A site that knew a day of a customer's readings could upload them to test whether the operator stored that customer.
 
 - **Cause.** Uploads have the importer's duplicate check. The bug is open, and was given up after one attempt.

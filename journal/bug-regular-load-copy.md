@@ -1,5 +1,7 @@
 # A scaled copy of a regular load got a second budget
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 KT6, found by a review of the journal and documents (a model). A load that repeated every day was imported again at three times its size, and both names trained.
 
 - **Cause.** The shape check subtracts the previous day, which leaves nothing of such a load.

@@ -1,5 +1,7 @@
 # Removing a site lowered the reported epsilon of an alliance of 0.1.0
 
+Superseded by [retiring the block unit](block-unit.md).
+
 `training/removal_lowers_block_epsilon`, found by an independent tester (a model). With `unit = "block"` or `budget_start = "backlog"`, `data remove` took the figure to 0.
 
 - **Cause.** Without a site ledger, the report counted only stored meters.

@@ -1,5 +1,7 @@
 # A removal released a renumbered site
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 `removal_releases_renumbered_site`, found by an independent tester (a model). After `data remove` of the old number, the new one trained on a second budget.
 
 - **Cause.** Waiting names became unconfirmed when a meter of the ledger went missing, but not if the store already had a lost meter. A removal records one.

@@ -1,5 +1,7 @@
 # A renumbered site got a second budget
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 `training/renumbered_site_second_budget` and KT2, found by an independent tester (a model). A meter forwarded its later readings under a new site number, and trained again without a confirmation.
 
 - **Cause.** Forwarded names were trusted to be distinct meters.

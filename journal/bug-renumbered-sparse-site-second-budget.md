@@ -1,5 +1,7 @@
 # A renumbered site with daily gaps got a second budget
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 `renumbered_sparse_site_second_budget`, found by an independent tester (a model). A site that lacked 7 hours a day trained in 10 rounds instead of 5 after a new site number.
 
 - **Cause.** [The overlap check](bug-renumbered-site-second-budget.md) ignored a load without a day that is 75% covered, although such a load trains. Imports use the same check.

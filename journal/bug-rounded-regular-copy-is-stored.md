@@ -1,5 +1,7 @@
 # A coarsely rounded copy of a regular load is stored
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 `rounded_regular_copy_is_stored`, found by an independent tester (a model). Five of five copies, rounded to about 1% of the peak, were stored. Such a copy is now [unconfirmed](bug-idle-day-grants-second-budget.md), so it gets no budget. Refusing it was given up.
 
 - **Cause.** All 24 quantized hours must agree, and each day repeats the same mismatch.

@@ -1,5 +1,7 @@
 # A standby meter leaves later sites unconfirmed (given up)
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 Case `standby_meter_blocks_later_sites`, found by an independent tester (a model). Release 0.3.0 does not have it.
 
 - **Cause.** Two deviating hours define an active period, and the constant readings after it count as a placeholder.

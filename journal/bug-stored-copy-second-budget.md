@@ -1,5 +1,7 @@
 # A stored copy of forwarded readings got a second budget
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 An independent tester (a model) found three regressions of the unreleased fix for [KT11](bug-refusal-shows-another-meter.md), which stored a forwarded copy as unconfirmed.
 
 | Case | Cause |

@@ -1,5 +1,7 @@
 # A rounded copy got a second budget if it was shifted in time or counted in pulses
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 The rest of KT6, found by a review of the journal and documents (a model). A copy that was rounded to a tenth of its peak and shifted by 6 hours trained beside its original.
 An independent tester (a model) found the same for coarse pulse counts.
 

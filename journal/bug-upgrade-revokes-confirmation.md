@@ -1,5 +1,7 @@
 # A confirmation made with 0.3.0 can be revoked after the upgrade
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 Open. Case `upgrade_revokes_confirmation`, found by an independent tester (a model). It is a regression of [the repeated comparison](bug-imported-name-compared-once.md).
 
 - **Effect.** A meter with under 28 days at the upgrade can become unconfirmed as it grows. The import reports it, and a second `data confirm` lasts.

@@ -1,5 +1,7 @@
 # Zero readings gave a renumbered meter a second budget
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 `zero_readings_grant_second_budget`, found on real processes by an independent tester (a model). The old number kept reporting 0 kW, and the meter trained in 10 rounds instead of 5.
 
 - **Cause.** One step to zero counted as 24 changes against the previous day, and two zero-padded names each varied while the other was constant.

@@ -1,5 +1,7 @@
 # Differential privacy: what gets noise, and for how long
 
+The block unit is superseded by [its retirement](block-unit.md).
+
 Prices have since left the update, and the default unit is the site: see
 [update-release.md](update-release.md).
 

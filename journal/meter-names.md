@@ -1,5 +1,7 @@
 # One privacy budget for each meter
 
+Superseded by [declared privacy IDs](privacy-ids.md).
+
 ## Problem
 The ledger knows a site by a digest of its series' name. A check of release 0.2.0 found five ordinary
 operations that gave one meter two entries, while every command succeeded and `policy budget` reported

@@ -25,6 +25,7 @@ from cerise.config.alliance import Role
 from cerise.config.privacy import PrivacySettings
 from cerise.config.topology_file import load_topology
 from cerise.config.training import TrainingSettings
+from cerise.learning.history.registration import store_generated_history
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.learning.synthetic import generate_history
 from cerise.rounds.operator.checkpoints import INTERVAL_ROUND_COUNT
@@ -62,7 +63,7 @@ def create_cluster(path: Path) -> None:
     for node in alliance.list_nodes(Role.OPERATOR):
         directory = LocalCluster(path).get_node_directory(node.name).data_directory
         history = generate_history(node.name, "north", int(time.time()), SITE_COUNT, 60)
-        HistoryStore(directory / DIRECTORY_NAME).append_series(history)
+        store_generated_history(HistoryStore(directory / DIRECTORY_NAME), history)
 
 
 def run_recovery(cluster: LocalCluster) -> None:

@@ -24,6 +24,7 @@ from cerise.cluster.local import LocalCluster
 from cerise.cluster.roles import RESERVATION_ROLES
 from cerise.config.alliance import Role
 from cerise.identity.principal import TokenRole
+from cerise.learning.history.registration import store_generated_history
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.learning.synthetic import generate_history
 from cerise.protocol.changes import LimitChange
@@ -82,7 +83,7 @@ def run_rounds(cluster: LocalCluster, site_directory: Path) -> dict[str, Any]:
     operator = cluster.list_nodes([Role.OPERATOR])[0]
     history = generate_history("op0", "north", cluster.alliance.start_time_seconds, 2, 20)
     data_directory = cluster.get_node_directory(operator.name).data_directory
-    HistoryStore(data_directory / DIRECTORY_NAME).append_series(history)
+    store_generated_history(HistoryStore(data_directory / DIRECTORY_NAME), history)
     cluster.start([Role.AGGREGATOR, Role.OPERATOR])
     leader = cluster.wait_for_leader(None, Role.AGGREGATOR)
     manifest_path = cluster.get_node_directory(leader).raft_directory / "files" / "raft-manifest"

@@ -2,8 +2,10 @@ import re
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from cerise.config.changes import check_topology_change
+from cerise.config.privacy import PrivacySettings
 from cerise.config.topology import Direction
 from cerise.config.topology_file import DEFAULT_TOPOLOGY_PATH, load_topology, parse_topology
 from cerise.errors import InputError
@@ -147,10 +149,18 @@ def test_running_training_can_change_its_timeouts_but_not_its_period() -> None:
 
 
 def test_alliance_of_the_first_release_keeps_its_privacy_unit() -> None:
-    current = parse_topology(SMALLEST + '\n[privacy]\nunit = "block"\nbudget_start = "backlog"')
+    privacy = PrivacySettings(unit="block", budget_start="backlog")
+    current = replace(parse_topology(SMALLEST), privacy=privacy)
 
     assert parse_topology(SMALLEST, current).privacy == current.privacy
-    assert parse_topology(SMALLEST).privacy.has_site_ledger
+    assert parse_topology(SMALLEST + '\n[privacy]\nunit = "block"', current).privacy == privacy
+    assert parse_topology(SMALLEST).privacy == PrivacySettings(unit="site")
+
+
+@pytest.mark.parametrize("setting", ['unit = "block"', 'budget_start = "backlog"'])
+def test_new_alliance_cannot_have_a_retired_privacy_setting(setting: str) -> None:
+    with pytest.raises(InputError, match="are retired; remove"):
+        parse_topology(f"{SMALLEST}\n[privacy]\n{setting}")
 
 
 def test_additions_keep_the_default_regions_and_owners() -> None:

@@ -12,6 +12,7 @@ import pytest
 from cerise.errors import InputError
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import HistoryStore
+from cerise.learning.privacy.eligibility import compute_site_id
 from cerise.learning.quality import iterate_fits
 from cerise.site.readings import Reading, store_readings
 
@@ -60,7 +61,7 @@ def test_late_samples_do_not_overwrite_means_of_deleted_readings(store):
 
 def test_posted_readings_follow_a_rename_and_are_erased(store):
     post_samples(store, {0: 12.34, 5: 12.34})
-    store.rename_meter("a", "b", lambda _: None)
+    store.rename_meter("a", "b", {})
     post_samples(store, {10: 1}, meter="b")
     assert store.read_series("b").values == pytest.approx([12.34] * 2)
     store.remove_series(["b"])
@@ -80,7 +81,7 @@ def test_scoring_skips_a_meter_that_is_renamed_meanwhile(store, tmp_path):
     add_loads(store, "a", "b", "c")
     fits = iterate_fits(tmp_path)
     assert next(fits)[0] == "a"
-    store.rename_meter("b", "d", lambda _: None)
+    store.rename_meter("b", "d", {})
     assert [name for name, _ in fits] == ["c"]
 
 
@@ -88,15 +89,15 @@ def test_scoring_skips_a_meter_that_is_renamed_meanwhile(store, tmp_path):
 @pytest.mark.parametrize("new_name", ["b", "c"])
 def test_only_one_of_two_concurrent_renames_succeeds(store, monkeypatch, new_name, first_round):
     add_loads(store, "a", "b")
-    get_first_round = {"a": first_round}.get
+    first_rounds = {compute_site_id("a"): first_round} if first_round else {}
     open_transaction = store._open_transaction
 
-    def open_after_other_rename(mode):
+    def open_after_other_rename(mode, *arguments):
         if mode == "IMMEDIATE":
-            HistoryStore(store.path.parent).rename_meter("a", "d", get_first_round)
-        return open_transaction(mode)
+            HistoryStore(store.path.parent).rename_meter("a", "d", first_rounds)
+        return open_transaction(mode, *arguments)
 
     monkeypatch.setattr(store, "_open_transaction", open_after_other_rename)
     with pytest.raises(InputError, match="no stored series is named 'a'"):
-        store.rename_meter("a", new_name, get_first_round)
+        store.rename_meter("a", new_name, first_rounds)
     assert [summary.name for summary in store.list_series()] == ["b", "d"]

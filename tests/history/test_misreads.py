@@ -133,11 +133,11 @@ def test_price_stored_before_the_write_lock_is_seen(store, monkeypatch):
     lines = create_table("start_utc,price [EUR/MWh]")
     other = HistoryStore(store.path.parent)
 
-    def append_after_other_import(*arguments, **options):
+    def edit_after_other_import():
         import_lines(other, lines, name="b", region="north")
-        return other.append_series(*arguments, **options)
+        return other.edit_history()
 
-    monkeypatch.setattr(store, "append_series", append_after_other_import)
+    monkeypatch.setattr(store, "edit_history", edit_after_other_import)
     with pytest.raises(InputError, match="one price"):
         import_lines(store, lines, region="north")
 
@@ -154,7 +154,7 @@ def test_removal_erases_renamed_readings(store, monkeypatch):
     lines = ["timestamp,a [kW]", *(f"{int(START) + 900 * index},12.34" for index in range(20_000))]
     for name in "ab":
         import_lines(store, lines, name=name, allow_duplicates=True)
-    store.rename_meter("a", "b", lambda _: None)
+    store.rename_meter("a", "b", {})
     store.remove_series(["b"])
     assert store.path.read_bytes().count(np.float64(12.34).tobytes()) == 0
 

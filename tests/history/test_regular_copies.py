@@ -37,15 +37,6 @@ def test_copy_of_a_load_from_the_previous_release_is_refused(tmp_path, monkeypat
     store.append_series([create_load("other", DAYS[1])])
 
 
-@pytest.mark.xfail(reason="all 24 hours must agree", raises=pytest.fail.Exception, strict=True)
-def test_coarsely_rounded_copy_is_refused(tmp_path):
-    store = HistoryStore(tmp_path)
-    store.append_series([create_load("depot", DAYS[0])])
-
-    with pytest.raises(InputError, match="copy of 'depot'"):
-        store.append_series([create_load("other", DAYS[0].round())])
-
-
 def test_copy_of_a_partly_regular_load_from_the_previous_release_is_refused(tmp_path, monkeypatch):
     store = HistoryStore(tmp_path)
     load = create_load("depot", DAYS[0])

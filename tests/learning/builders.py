@@ -6,6 +6,8 @@ import numpy as np
 
 from cerise.config.privacy import PrivacySettings
 from cerise.learning.features import Examples, create_examples
+from cerise.learning.history.registration import confirm_series
+from cerise.learning.history.series import SeriesKind
 from cerise.learning.model.layout import ModelLayout
 from cerise.learning.privacy.eligibility import PrivacySchedule
 from cerise.learning.series import HourlySeries, convert_to_hourly
@@ -39,3 +41,10 @@ def create_random_examples(count: int, window_count: int = 3) -> Examples:
 
 def flatten_arrays(arrays) -> np.ndarray:
     return np.concatenate([np.ravel(arrays[name]) for name in sorted(arrays)])
+
+
+def store_registered(store, series_list) -> None:
+    """Append `series_list`, and register its loads under their names."""
+    store.append_series(series_list)
+    names = [series.name for series in series_list if series.kind is SeriesKind.LOAD]
+    confirm_series(store, dict.fromkeys(names), is_new=True)

@@ -21,7 +21,13 @@ from cerise.learning.series import convert_to_hourly
 from cerise.learning.synthetic import generate_history, generate_meter, generate_prices
 from cerise.learning.training.update import UpdateProducer
 from cerise.rounds.operator.trainers import create_privacy_schedule
-from tests.learning.builders import LAYOUT, START_HOUR, START_SECONDS, create_random_state
+from tests.learning.builders import (
+    LAYOUT,
+    START_HOUR,
+    START_SECONDS,
+    create_random_state,
+    store_registered,
+)
 from tests.support.clusters import create_cluster, format_topology, run_cerise, run_cerise_json
 
 FIRST_START = START_SECONDS - 12 * 7 * 86_400
@@ -145,7 +151,7 @@ def test_budget_command_shows_what_an_operator_has_spent(tmp_path: Path) -> None
     directory = ClusterDirectory(tmp_path).get_node_directory(node_name).data_directory
     start_seconds = alliance.start_time_seconds
     history = generate_history("op0", "north", start_seconds, 4, 40)
-    HistoryStore(directory / DIRECTORY_NAME).append_series(history)
+    store_registered(HistoryStore(directory / DIRECTORY_NAME), history)
     producer = UpdateProducer(
         directory, create_privacy_schedule(alliance), LedgerConfirmation(True)
     )

@@ -6,32 +6,40 @@ from collections import Counter
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import pytest
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from msgspec.structs import replace
 
 from cerise.config.added_settings import merge_added_settings
-from cerise.learning.history.series import SeriesKind
-from cerise.learning.history.store import SeriesSummary
+from cerise.learning.history.series import Series, SeriesKind
+from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore, SeriesSummary
 from cerise.learning.privacy.accounting import calibrate_sampling_rate
+from cerise.learning.privacy.accounts import SiteAccounts
 from cerise.learning.privacy.budget import compute_budget, compute_site_epsilon
 from cerise.learning.privacy.eligibility import compute_site_id
 from cerise.learning.privacy.encrypted_ledger import decrypt_ledger, encrypt_ledger
 from cerise.learning.privacy.ledger import (
-    charge_round,
+    Entrant,
+    LedgerConfirmation,
     get_ledger_path,
     load_ledger,
     register_sites,
 )
 from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.privacy.sampling import Span, sample_units
-from tests.learning.builders import START_HOUR, START_SECONDS, create_schedule
+from tests.learning.builders import START_HOUR, START_SECONDS, create_schedule, store_registered
 from tests.support.clusters import create_cluster, format_topology, run_cerise_json
 
 YEAR_ROUND_COUNT = 365 * 288
 METER = SeriesSummary("a", SeriesKind.LOAD, "kW", "", 3600, 0, START_SECONDS)
 SITE = Span.from_summary(METER)
 KEY = bytes(32)
+
+
+def enter_spans(schedule, round_number, spans, confirmed_round):
+    entrants = [Entrant([span.name], span.has_start_history) for span in spans]
+    return register_sites(schedule, round_number, entrants, confirmed_round)
 
 
 @pytest.mark.parametrize("period_seconds", [300, 1234.5, 40_000])
@@ -61,16 +69,16 @@ def test_sites_start_together_and_only_with_30_days() -> None:
     schedule = create_schedule()
     for number in (5, 300, 500, 575, 576):
         sites = [Span(str(number), 0, 30 * 24), Span("short", 0, 30 * 24 - 1)]
-        schedule = register_sites(schedule, number, sites, number)
+        schedule = enter_spans(schedule, number, sites, number)
 
     assert list(schedule.first_round_by_site.values()) == [6, 576, 576, 576, 864]
 
 
 def test_old_and_new_sites_meet_in_the_daily_round_on_their_last_year(monkeypatch) -> None:
     monkeypatch.setattr("cerise.learning.privacy.sampling.calibrate_sampling_rate", lambda *_: 1)
-    schedule = register_sites(create_schedule(), -1, [SITE], 10**6)
+    schedule = enter_spans(create_schedule(), -1, [SITE], 10**6)
     sites = [SITE, SITE._replace(name="b")]
-    schedule = register_sites(schedule, YEAR_ROUND_COUNT - 600, sites, 0)
+    schedule = enter_spans(schedule, YEAR_ROUND_COUNT - 600, sites, 0)
     rounds = range(YEAR_ROUND_COUNT, YEAR_ROUND_COUNT + 288)
 
     samples = [sample_units(sites, schedule, number, SecureRandom(KEY)) for number in rounds]
@@ -100,10 +108,14 @@ def test_version_3_ledger_stays_spent_until_the_operator_opts_in(tmp_path: Path)
     document = {"format_version": 3, "schedule": stored, "last_round": 400}
     get_ledger_path(directory).write_text(json.dumps(document))
 
+    meter = Series("a", SeriesKind.LOAD, "kW", START_SECONDS, 3600, np.ones(720))
+    store_registered(HistoryStore(directory / DIRECTORY_NAME), [meter])
+
     def run_round(number: int) -> tuple[int, str, float]:
-        charged = charge_round(directory, schedule, number, [METER], number - 1)
-        (budget,) = compute_budget([METER], charged, number)
-        count = sample_units([SITE], charged, number, SecureRandom()).eligible_count
+        accounts = SiteAccounts(directory, schedule, LedgerConfirmation(True, number - 1))
+        charged = accounts.charge_round(number, SecureRandom())
+        (budget,) = charged.budgets
+        count = sample_units(charged.sites, charged.schedule, number, SecureRandom()).eligible_count
         return count, budget.state, round(budget.epsilon_spent, 1)
 
     run_cerise_json("policy", "opt-in", "--cluster", node.path, "--preview")
@@ -119,7 +131,7 @@ def test_budget_includes_what_removed_sites_have_spent() -> None:
     first_rounds = {compute_site_id(name): first for name, first in (("a", 288), ("old", 1))}
     schedule = replace(create_schedule(), first_round_by_site=first_rounds | {"unstarted": 576})
 
-    budgets = compute_budget([METER], schedule, 300)
+    budgets = compute_budget([["a"]], schedule, 300)
 
     assert [(each.state, each.unit_count, each.epsilon_spent) for each in budgets] == [
         ("eligible", 1, compute_site_epsilon(schedule, 288, 300)),

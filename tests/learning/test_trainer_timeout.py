@@ -25,7 +25,7 @@ from cerise.learning.training.gradient_quorum import (
     is_gradient_withheld,
     is_sum_decryptable,
 )
-from tests.learning.builders import START_SECONDS, create_schedule
+from tests.learning.builders import START_SECONDS, create_schedule, store_registered
 from tests.learning.test_update import KEY, SITES, STATE
 
 SETTINGS = PrivacySettings()
@@ -151,7 +151,7 @@ class Operator:
 
     def __init__(self, directory, **settings):
         self.store = HistoryStore(directory / DIRECTORY_NAME)
-        self.store.append_series(generate_history("a", "north", START_SECONDS, 40, 30))
+        store_registered(self.store, generate_history("a", "north", START_SECONDS, 40, 30))
         self.schedule = create_schedule(**settings)
         self.producer = update.UpdateProducer(
             directory, self.schedule, LedgerConfirmation(True, round_number=10**6)

@@ -26,6 +26,7 @@ from cerise.rounds.operator import holder
 from cerise.rounds.operator.signing_record import SigningRecord
 from cerise.rounds.signing import Roster, Signed, encode_statement
 from cerise.rounds.statements import PartialDecryption
+from tests.learning.builders import store_registered
 from tests.rounds.scripted_aggregator import (
     OPERATORS,
     ROSTER,
@@ -270,13 +271,15 @@ def test_withheld_round_does_not_isolate_the_victim(
         def __init__(self, operator_index: int) -> None:
             directory = tmp_path / str(operator_index)
             history = generate_history(f"op{operator_index}", "north", start_seconds, 3, 30)
-            HistoryStore(directory / "history").append_series(history)
+            store_registered(HistoryStore(directory / "history"), history)
             self._operator_index = operator_index
             self._producer = update_module.UpdateProducer(
                 directory,
-                PrivacySchedule(PrivacySettings(unit="block"), start_seconds, 300),
-                LedgerConfirmation(),
+                PrivacySchedule(PrivacySettings(), start_seconds, 300),
+                LedgerConfirmation(True, ROUND + 1),
             )
+            # The sites are eligible in both rounds.
+            self._producer.accounts.charge_round(ROUND - 1, SecureRandom())
 
         def compute_update(self, state: Any, round_number: int) -> Any:
             with monkeypatch.context() as patch:

@@ -77,7 +77,7 @@ def test_bad_reading_changes_nothing(tmp_path, reading, message):
 
 
 @run_in_loop
-async def test_operator_refuses_a_copy_and_stores_the_other_sites(tmp_path):
+async def test_operator_refuses_one_upload_and_stores_the_other_sites(tmp_path):
     store = HistoryStore(tmp_path)
     receiver = ReadingReceiver(store)
     task = asyncio.create_task(receiver.run())
@@ -85,7 +85,7 @@ async def test_operator_refuses_a_copy_and_stores_the_other_sites(tmp_path):
         Series("imported", SeriesKind.LOAD, "kW", START, 900, values)
         for values in np.random.default_rng(0).uniform(1, 9, (3, 200))
     ]
-    store.append_series([loads[1]])
+    store.append_series([Series("site-1", SeriesKind.PRICE, "EUR/MWh", START, 900, np.ones(4))])
     requests = [
         Request(
             *({}, {}, b"", mock.Mock(role=TokenRole.SITE, site_index=index), None),
@@ -96,8 +96,8 @@ async def test_operator_refuses_a_copy_and_stores_the_other_sites(tmp_path):
 
     results = await asyncio.gather(*map(receiver.handle_upload, requests), return_exceptions=True)
 
-    assert "repeat another" in str(results[1]) and "imported" not in str(results[1])
-    assert [each.name for each in store.list_series()] == ["imported", "site-0", "site-2"]
+    assert "'site-1' is stored as a price" in str(results[1])
+    assert [each.name for each in store.list_series()] == ["site-0", "site-1", "site-2"]
     assert store.list_unconfirmed_names() == {"site-0", "site-2"}
     digests = msgspec.json.decode((await receiver.handle_digests(requests[2])).body)
     assert digests == list(split_periods(loads[2]))
@@ -105,24 +105,6 @@ async def test_operator_refuses_a_copy_and_stores_the_other_sites(tmp_path):
     with pytest.raises(AuthorizationError):
         await receiver.handle_digests(requests[0])
     task.cancel()
-
-
-def test_forwarded_meter_trains_only_if_it_cannot_be_an_imported_one(tmp_path):
-    store = HistoryStore(tmp_path)
-
-    def add_meter(name):
-        series = Series(name, SeriesKind.LOAD, "kW", START, 900, np.ones(4))
-        store.append_series([series], is_forwarded=name != "depot")
-        return list(store.list_training_meters())
-
-    assert add_meter("site-1") == ["site-1"]
-    assert add_meter("depot") == ["site-1"]
-    store.confirm_meters(["depot"])
-    assert add_meter("site-1") == add_meter("site-2") == ["depot", "site-1"]
-    store.remove_series(["depot"])
-    assert add_meter("site-3") == ["site-1"]
-    store.confirm_meters(["site-2"])
-    assert add_meter("site-2") == ["site-1", "site-2"]
 
 
 def test_first_readings_sync_every_new_directory_entry(tmp_path):

@@ -31,7 +31,7 @@ def _format_remark(process: ProcessStatus) -> str:
     if action := process.details.get("action"):
         return str(action)
     if networks := process.details.get("networks_without_data"):
-        return f"no {' or '.join(networks)} data to train on; see `cerise data import`"
+        return f"no {' or '.join(networks)} data to train on; see `cerise data import --register`"
     return "leader" if process.leader else ""
 
 

@@ -1,8 +1,8 @@
-"""`cerise data`: inspect and import meter and price history."""
+"""`cerise data`: inspect, import and register meter and price history."""
 
 import dataclasses
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -16,7 +16,14 @@ from cerise.config.topology import find_name_index
 from cerise.config.units import format_time
 from cerise.errors import InputError
 from cerise.learning.history.importer import import_files
+from cerise.learning.history.privacy_ids import parse_privacy_id, read_privacy_ids
 from cerise.learning.history.readers import ReadOptions, stream_file
+from cerise.learning.history.registration import (
+    choose_default_id,
+    confirm_series,
+    list_copies,
+    load_first_rounds,
+)
 from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 
@@ -54,6 +61,17 @@ _READ_OPTIONS = (
     ),
     click.option("--name-column", help="The column that names each row's site or zone."),
     click.option("--series", "series_names", multiple=True, help="Read only this series."),
+)
+_allow_duplicates_option = click.option(
+    "--allow-duplicates",
+    is_flag=True,
+    help="Accept readings that repeat another meter's. Each privacy ID has its own budget.",
+)
+_new_option = click.option(
+    "--new",
+    "is_new",
+    is_flag=True,
+    help="Register the meters, and declare that none has trained under another privacy ID.",
 )
 
 
@@ -116,6 +134,25 @@ def _find_owner_directory(directory: Path, operator: str | None) -> NodeDirector
     return owner_directory
 
 
+def _open_store(directory: NodeDirectory) -> HistoryStore:
+    return HistoryStore(directory.data_directory / DIRECTORY_NAME)
+
+
+def _list_unregistered_names(directory: NodeDirectory) -> set[str]:
+    """A site's own store never trains, so only an operator's needs registrations."""
+    is_operator = directory.settings_path.exists()
+    return _open_store(directory).list_unconfirmed_names() if is_operator else set()
+
+
+def _format_unregistered(names: Collection[str]) -> str:
+    return (
+        "Stored, but not trained on until `cerise data confirm NAME...` (a new meter) or `cerise "
+        f"data rename OLD NEW` (a known one): {', '.join(sorted(names))}"
+        if names
+        else ""
+    )
+
+
 def _print_series(rows: list[dict[str, Any]], footer: str = "", **fields: object) -> None:
     def render_text() -> str:
         table = format_table(list(rows[0]), (list(row.values()) for row in rows)) if rows else ""
@@ -126,7 +163,7 @@ def _print_series(rows: list[dict[str, Any]], footer: str = "", **fields: object
 
 @click.group("data")
 def command() -> None:
-    """Inspect and import meter and price history."""
+    """Inspect, import and register meter and price history."""
 
 
 @command.command("inspect")
@@ -161,10 +198,10 @@ def inspect_file(file: Path, options: ReadOptions) -> None:
 @click.option("--region", help="The alliance region of the sites, or whose price this is.")
 @click.option("--replace", "replace_values", is_flag=True, help="Overwrite differing values.")
 @click.option(
-    "--allow-duplicates",
-    is_flag=True,
-    help="Accept readings that repeat another meter's. Each meter has its own privacy budget.",
+    "--register", is_flag=True, help="Let new meters train, with their names as privacy IDs."
 )
+@_new_option
+@_allow_duplicates_option
 @click.option(
     "--allow-rising", is_flag=True, help="Accept energy that looks like a cumulative register."
 )
@@ -180,7 +217,7 @@ def import_history(
     """Append the loads and prices in FILES to the private history: all of them, or nothing."""
     if arguments["region"] is not None:
         load_alliance(directory.path).topology.get_region_index(arguments["region"])
-    store = HistoryStore(directory.data_directory / DIRECTORY_NAME)
+    store = _open_store(directory)
     report = import_files(store, files, options, **arguments)
     imported_names = {result.name for result in report.series}
     confidential_names = [
@@ -188,15 +225,16 @@ def import_history(
         for summary in store.list_series(SeriesKind.PRICE)
         if summary.name in imported_names and not summary.is_public
     ]
-    unconfirmed_names = sorted(imported_names & store.list_unconfirmed_names())
-    notes = {
-        "Not imported (incomplete, or neither a site's load nor a price)": report.skipped_names,
-        "Stored, but not trained on until `cerise data confirm` (a new meter) or `cerise data "
-        "rename` (a known one)": unconfirmed_names,
-    }
+    unconfirmed_names = sorted(imported_names & _list_unregistered_names(directory))
+    notes = [_format_unregistered(unconfirmed_names)]
+    if report.skipped_names:
+        reason = "incomplete, or neither a site's load nor a price"
+        notes.insert(0, f"Not imported ({reason}): {', '.join(report.skipped_names)}")
+    if unconfirmed_names and arguments["register"]:
+        notes.append("--register left these out, because each may be a known meter; see --new.")
     _print_series(
         [dataclasses.asdict(result) for result in report.series],
-        "\n".join(f"{note}: {', '.join(names)}" for note, names in notes.items() if names),
+        "\n".join(filter(None, notes)),
         unconfirmed_names=unconfirmed_names,
         skipped_names=report.skipped_names,
         confidential_price_names=confidential_names,
@@ -208,8 +246,8 @@ def import_history(
 @format_option
 def list_history(directory: NodeDirectory) -> None:
     """List the stored series."""
-    store = HistoryStore(directory.data_directory / DIRECTORY_NAME)
-    unconfirmed_names = store.list_unconfirmed_names()
+    store = _open_store(directory)
+    id_by_name, unconfirmed_names = store.list_privacy_ids(), _list_unregistered_names(directory)
     rows = [
         {
             "name": summary.name,
@@ -221,6 +259,7 @@ def list_history(directory: NodeDirectory) -> None:
             "end": format_time(summary.end),
             "public": summary.is_public,
             "unconfirmed": summary.name in unconfirmed_names,
+            "privacy_id": id_by_name.get(summary.name),
         }
         for summary in store.list_series()
     ]
@@ -230,16 +269,86 @@ def list_history(directory: NodeDirectory) -> None:
 @command.command("confirm")
 @click.argument("names", nargs=-1)
 @click.option("--all", "is_all", is_flag=True, help="Every meter that `list` shows as unconfirmed.")
+@click.option("--id", "privacy_id", help="One privacy ID for all NAMES. Default: each one's name.")
+@click.option(
+    "--privacy-ids",
+    "ids_path",
+    type=_FILE,
+    help="Instead of NAMES: a CSV file of names or site numbers, and their privacy IDs.",
+)
+@_new_option
+@_allow_duplicates_option
 @add_store_options
 @format_option
-def confirm_meters(names: tuple[str, ...], is_all: bool, directory: NodeDirectory) -> None:
-    """Let the meters NAMES train: none of them has ever had another name."""
-    if bool(names) == is_all:
-        raise InputError("pass either NAMES or --all")
-    store = HistoryStore(directory.data_directory / DIRECTORY_NAME)
-    names = names or tuple(sorted(store.list_unconfirmed_names()))
-    store.confirm_meters(names)
-    print_result({"confirmed_names": names}, lambda: f"Confirmed {len(names)} meters.")
+def confirm_meters(
+    names: tuple[str, ...],
+    is_all: bool,
+    privacy_id: str | None,
+    ids_path: Path | None,
+    directory: NodeDirectory,
+    **options: bool,
+) -> None:
+    """Register the meters NAMES, so that they train. Those with one privacy ID share a budget.
+
+    A registered meter that gets another ID keeps what it has spent.
+    """
+    if sum(map(bool, (names, is_all, ids_path))) != 1 or (privacy_id is not None and not names):
+        raise InputError("pass either NAMES, optionally with --id, or --all, or --privacy-ids")
+    store = _open_store(directory)
+    store.check_names(names, SeriesKind.LOAD)
+    id_by_name: Mapping[str, str | None] = (
+        read_privacy_ids(ids_path, store.list_privacy_ids())
+        if ids_path
+        else dict.fromkeys(
+            names or sorted(store.list_unconfirmed_names()),
+            None if privacy_id is None else parse_privacy_id(privacy_id),
+        )
+    )
+    id_by_name = confirm_series(store, id_by_name, **options)
+    other_names = sorted(_list_unregistered_names(directory))
+    print_result(
+        {
+            "confirmed_names": list(id_by_name),
+            "privacy_ids": id_by_name,
+            "unconfirmed_names": other_names,
+        },
+        lambda: f"Confirmed {len(id_by_name)} meters. {_format_unregistered(other_names)}".strip(),
+    )
+
+
+@command.command("audit")
+@add_store_options
+@format_option
+def audit_meters(directory: NodeDirectory) -> None:
+    """List meters whose readings are copies under different privacy IDs. It changes nothing."""
+    store = _open_store(directory)
+    names = sorted(store.list_unconfirmed_names())
+    with store.read_history() as transaction:
+        copies = list_copies(transaction, {name: choose_default_id(name) for name in names})
+    rows = [copy._asdict() | {"period_start": format_time(copy.period_start)} for copy in copies]
+    lines = ["{name} {relation} {other_name} from {period_start}".format(**row) for row in rows]
+    lines.append("Merge one meter's names with `cerise data rename`." if rows else "No copy found.")
+    print_result(
+        {"copies": rows, "unconfirmed_names": names},
+        lambda: "\n".join([*lines, _format_unregistered(names)]).strip(),
+    )
+
+
+@command.command("capacity")
+@click.argument("site_capacity", type=int, required=False)
+@add_store_options
+@format_option
+def set_site_capacity(site_capacity: int | None, directory: NodeDirectory) -> None:
+    """Show or set how many privacy IDs can be registered. A round's work grows with it."""
+    store = _open_store(directory)
+    with store.read_history() if site_capacity is None else store.edit_history() as transaction:
+        registry = transaction.registry
+        if site_capacity is not None:
+            registry.set_site_capacity(site_capacity)
+    print_result(
+        {"site_capacity": registry.site_capacity, "registered_count": len(registry.sites)},
+        lambda: f"{len(registry.sites)} of {registry.site_capacity} privacy IDs are registered.",
+    )
 
 
 @command.command("rename")
@@ -248,17 +357,14 @@ def confirm_meters(names: tuple[str, ...], is_all: bool, directory: NodeDirector
 @add_store_options
 @format_option
 def rename_meter(old_name: str, new_name: str, directory: NodeDirectory) -> None:
-    """Move a meter's readings to NEW_NAME, which may exist. It keeps one privacy budget."""
-    from cerise.learning.privacy.eligibility import compute_site_id
-    from cerise.learning.privacy.ledger import load_ledger
-
-    ledger = load_ledger(directory.data_directory)
-    first_rounds = ledger.schedule.first_round_by_site if ledger else {}
-    HistoryStore(directory.data_directory / DIRECTORY_NAME).rename_meter(
-        old_name, new_name, lambda name: first_rounds.get(compute_site_id(name))
+    """Move a meter's readings to NEW_NAME, which may exist. Their privacy IDs are merged."""
+    store = _open_store(directory)
+    store.rename_meter(old_name, new_name, load_first_rounds(store))
+    names = sorted({new_name} & _list_unregistered_names(directory))
+    text = f"Moved the readings of {old_name} to {new_name}. {_format_unregistered(names)}"
+    print_result(
+        {"old_name": old_name, "new_name": new_name, "unconfirmed_names": names}, text.strip
     )
-    document = {"old_name": old_name, "new_name": new_name}
-    print_result(document, lambda: f"Moved the readings of {old_name} to {new_name}.")
 
 
 @command.command("remove")
@@ -267,5 +373,5 @@ def rename_meter(old_name: str, new_name: str, directory: NodeDirectory) -> None
 @format_option
 def remove_history(names: tuple[str, ...], directory: NodeDirectory) -> None:
     """Erase the stored series NAMES. Privacy budget that they have spent stays spent."""
-    HistoryStore(directory.data_directory / DIRECTORY_NAME).remove_series(names)
+    _open_store(directory).remove_series(names)
     print_result({"removed_names": names}, lambda: f"Removed {len(names)} series.")

@@ -92,7 +92,7 @@ def _check_plot_path(_context: click.Context, _option: click.Option, path: Path 
 @click.option("--trainer", "trainer_path", type=_FILE, help="A trainer.toml for all operators.")
 @click.option("--real-time", is_flag=True, help="Plan again every interval, knowing its price.")
 @click.option("--epsilon", type=float, default=_DEFAULTS.epsilon)
-@click.option("--privacy-unit", type=click.Choice(["block", "site"]), default=_DEFAULTS.unit)
+@click.option("--privacy-unit", type=click.Choice(["site"]), expose_value=False, hidden=True)
 @click.option(
     "--rounds",
     "round_count",
@@ -125,7 +125,6 @@ def evaluate_policy(
     trainer_path: Path | None,
     real_time: bool,
     epsilon: float,
-    privacy_unit: str,
     round_count: int,
     site_count: int,
     hidden_width: int,
@@ -154,7 +153,7 @@ def evaluate_policy(
     task = Task(site_kind, overrun_ratio, real_time, demand_price)
     layout = ModelLayout(hidden_width)
     trainer = read_trainer_file(trainer_path) if trainer_path else compute_gradient_sum
-    fields = {"unit": privacy_unit, "epsilon": epsilon, "backlog_round_count": round_count}
+    fields = {"epsilon": epsilon, "backlog_round_count": round_count}
     try:
         # The evaluation spends the whole budget in consecutive rounds.
         privacy = msgspec.convert(fields | {"budget_period": "lifetime"}, PrivacySettings)

@@ -56,12 +56,8 @@ def opt_in(directory: NodeDirectory, preview: bool) -> None:
 
     schedule = create_privacy_schedule(load_alliance(directory.path))
     settings = schedule.settings
-    if not settings.has_site_ledger or settings.budget_period != "lifetime":
-        raise InputError(
-            'an opt-in needs [privacy] unit="site", budget_start="first-use" and budget_period='
-            f'"lifetime"; this alliance has "{settings.unit}", "{settings.budget_start}" and '
-            f'"{settings.budget_period}"'
-        )
+    if not settings.has_lifetime_budget:
+        raise InputError("this alliance has no lifetime budget, so its sites need no opt-in")
     epsilon_by_year = _project_epsilon(replace(schedule, opt_in_round=0))
     if not preview:
         path = get_opt_in_path(directory.data_directory)
@@ -80,7 +76,8 @@ def opt_in(directory: NodeDirectory, preview: bool) -> None:
 def show_budget(directory: NodeDirectory) -> None:
     """Show how much of their privacy budget an operator's meter readings have used."""
     from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
-    from cerise.learning.privacy.budget import compute_budget, estimate_site_epsilon
+    from cerise.learning.privacy.accounts import enter_sites, load_fleet
+    from cerise.learning.privacy.conversion import convert_schedule
     from cerise.learning.privacy.eligibility import PrivacySchedule
     from cerise.learning.privacy.ledger import is_ledger_outdated, load_ledger
     from cerise.rounds.schedule import create_schedule
@@ -98,27 +95,29 @@ def show_budget(directory: NodeDirectory) -> None:
     settings, last_round = schedule.settings, ledger.last_round if ledger else None
     round_number = max(rounds.get_round_number(time.time()), last_round or 0)
     store = HistoryStore(directory.data_directory / DIRECTORY_NAME)
-    meters, unconfirmed_names = (
-        [*store.list_training_meters().values()],
-        store.list_unconfirmed_names(),
-    )
+    is_converted = settings.unit != "block" or schedule.conversion_round is not None
+    fleet = load_fleet(store, schedule)
+    # An older ledger lacks the entries that the next round adds.
+    schedule = enter_sites(convert_schedule(schedule, round_number), round_number, fleet)
     has_ledger_copy = settings.has_site_ledger and alliance.topology.training.trainer == "policy"
     is_outdated = has_ledger_copy and is_ledger_outdated(directory.data_directory)
-    cohorts = [] if is_outdated else compute_budget(meters, schedule, round_number)
+    cohorts = [] if is_outdated else fleet.compute_budget(schedule, round_number)
     is_private, epsilon_spent = settings.unit != "none", None
     if is_private and not is_outdated:
         epsilon_spent = max((cohort.epsilon_spent for cohort in cohorts), default=0.0)
-    site_epsilon, note = epsilon_spent, ""
-    if settings.unit == "block" and cohorts:
-        site_epsilon = estimate_site_epsilon(meters, schedule, round_number)
-        note = f"The longest site's blocks together have spent about epsilon {site_epsilon:.1f}.\n"
-
-    epsilon_by_year = _project_epsilon(schedule)
+    epsilon_by_year, note = _project_epsilon(schedule), ""
     if epsilon_by_year:
         note = f"Training goes on. {_format_projection(epsilon_by_year)}\n"
-    if unconfirmed_names:
+    if settings.unit == "block":
+        start = "the conversion" if is_converted else "`cerise member activate`"
         note += (
-            f"{len(unconfirmed_names)} unconfirmed meters do not train; see `cerise data list`.\n"
+            f"Blocks no longer train, and each has spent at most epsilon {settings.epsilon:g}. "
+            f"A site trains once it has 30 days of readings from after {start}.\n"
+        )
+    if fleet.unregistered_count:
+        note += (
+            f"{fleet.unregistered_count} unconfirmed meters do not train; register them with "
+            "`cerise data confirm`.\n"
         )
 
     def render_text() -> str:
@@ -140,8 +139,9 @@ def show_budget(directory: NodeDirectory) -> None:
                 f"{cohort.epsilon_spent:.2f}",
             )
             for cohort in cohorts
+            if cohort.unit_count
         ]
-        header = ("ORIGIN", "STATE", f"{settings.unit.upper()}S", "ROUNDS", "EPSILON")
+        header = ("ORIGIN", "STATE", "SITES", "ROUNDS", "EPSILON")
         limit = "" if epsilon_by_year else f" of {settings.epsilon:g}"
         return (
             f"By round {round_number}, no {settings.unit} has spent more than epsilon "
@@ -155,12 +155,13 @@ def show_budget(directory: NodeDirectory) -> None:
         "epsilon": settings.epsilon if is_private else None,
         "delta": settings.delta if is_private else None,
         "epsilon_spent": epsilon_spent,
-        "site_epsilon_spent": site_epsilon,
+        "site_epsilon_spent": None if settings.unit == "block" else epsilon_spent,
         "is_ledger_outdated": is_outdated,
         "round": round_number,
         "last_charged_round": last_round,
-        "site_count": len(meters),
-        "unconfirmed_count": len(unconfirmed_names),
+        "site_count": sum(bool(site.spans) for site in fleet.sites),
+        "unconfirmed_count": fleet.unregistered_count,
+        "site_capacity": fleet.site_capacity,
         "epsilon_by_year": epsilon_by_year,
         "cohorts": cohorts,
     }

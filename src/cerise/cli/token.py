@@ -187,6 +187,12 @@ def command() -> None:
     type=LocalPath(file_okay=False),
     help="With --sites: write each token to site-NUMBER.token in this directory.",
 )
+@click.option(
+    "--privacy-ids",
+    "ids_path",
+    type=click.Path(exists=True, dir_okay=False, path_type=Path),
+    help="A CSV file of site numbers and privacy IDs. A site's readings train only with an ID.",
+)
 @format_option
 def issue_access_token(
     cluster_directory: Path,
@@ -199,6 +205,7 @@ def issue_access_token(
     lifetime: str,
     output_path: Path | None,
     output_directory: Path | None,
+    ids_path: Path | None,
 ) -> None:
     """Sign a new token. It works at once, and no node needs to be told."""
     if site_ranges is not None or output_directory is not None:
@@ -208,6 +215,8 @@ def issue_access_token(
         raise InputError("--site is missing; pass the site's number, or another --role")
     if role != TokenRole.SITE and (site_index, site_ranges) != (None, None):
         raise InputError(f"--site has no meaning with --role {role}; remove one of them")
+    if role != TokenRole.SITE and ids_path is not None:
+        raise InputError(f"--privacy-ids has no meaning with --role {role}; remove one of them")
     # A site's token must outrank every revocation of that site.
     load = _load_current_alliance if role == TokenRole.SITE else load_alliance
     alliance = load(cluster_directory)
@@ -238,8 +247,14 @@ def issue_access_token(
         for index, secret in zip(paths_by_site, renewal_secrets, strict=True)
     ]
     principals = list(map(read_unverified_principal, tokens))
-    # Recorded first, so that a crash leaves no token that the list lacks.
     directory = _list_inventory_directories(cluster_directory, alliance, operator_index)[0]
+    notice = ""
+    if role == TokenRole.SITE:
+        # Its import takes longer than the rest of most commands.
+        from cerise.cli.site_registration import register_forwarding_sites
+
+        notice = register_forwarding_sites(NodeDirectory(directory), list(paths_by_site), ids_path)
+    # Recorded first, so that a crash leaves no token that the list lacks.
     try:
         record_tokens(directory, principals)
     except StorageError:
@@ -265,6 +280,8 @@ def issue_access_token(
             "a host in the topology.",
             err=True,
         )
+    if notice:
+        click.echo(notice, err=True)
     claims = [_describe_principal(alliance, principal) for principal in principals]
     if output_directory is not None:
         print_result(

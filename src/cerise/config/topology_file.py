@@ -140,6 +140,13 @@ def parse_topology(text: str, current: Topology | None = None) -> Topology:
         if current.privacy.budget_start == "backlog":
             defaults |= {"unit": current.privacy.unit, "budget_start": "backlog"}
         privacy = msgspec.convert(defaults | document.get("privacy", {}), PrivacySettings)
+    if (privacy.unit == "block" or privacy.budget_start == "backlog") and (
+        current is None or current.privacy != privacy
+    ):
+        raise InputError(
+            '[privacy] unit="block" and budget_start="backlog" are retired; remove both keys, or '
+            'set unit="site" and budget_start="first-use"'
+        )
     region_names = _normalize_names("region", file.region, 2, MAX_REGION_COUNT)
     line_names = _normalize_names("line", file.line, 1, MAX_LINE_COUNT)
     operators = _build_operators(file, region_names, current)

@@ -38,6 +38,11 @@ def names_only_proven_faults(version: int) -> bool:
     return version >= 6
 
 
+def converts_block_unit(version: int) -> bool:
+    """No operator can go back to training blocks, so later readings may train by site."""
+    return version >= 6
+
+
 # Versions 3 to 5. These are false only while a stored entry of an earlier version is replayed.
 
 

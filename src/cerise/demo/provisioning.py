@@ -15,6 +15,7 @@ from cerise.config.raft import RaftSettings
 from cerise.config.topology import Topology
 from cerise.config.topology_file import load_topology
 from cerise.config.training import TrainingSettings
+from cerise.learning.history.registration import store_generated_history
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.learning.synthetic import generate_history
 
@@ -72,4 +73,4 @@ def create_demo_cluster(path: Path, scale: Scale, duration_seconds: float) -> No
             _HISTORY_DAY_COUNT,
         )
         data_directory = ClusterDirectory(path).get_node_directory(node.name).data_directory
-        HistoryStore(data_directory / DIRECTORY_NAME).append_series(history)
+        store_generated_history(HistoryStore(data_directory / DIRECTORY_NAME), history)

@@ -15,6 +15,7 @@ from cerise.rounds.aggregator import admission
 from cerise.rounds.aggregator.chunk_service import ChunkService
 from cerise.rounds.operator import process
 from cerise.rounds.operator.trainers import RegressionTrainer
+from tests.learning.builders import store_registered
 from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
 from tests.rounds.simulation.faults import (
     MODEL_COPY_COUNT,
@@ -135,7 +136,7 @@ def test_only_the_operator_without_history_reports_it() -> None:
         newcomer, *others = alliance.operators
         history = generate_history("op", "north", alliance.manifest.start_time_seconds, 1, 30)
         for operator in others:
-            HistoryStore(operator.directory / "history").append_series(history)
+            store_registered(HistoryStore(operator.directory / "history"), history)
 
         alliance.simulation.run_until(lambda: alliance.get_phase() == "endorsing")
 

@@ -15,6 +15,7 @@ from cerise.learning.training import bounds, gradient
 from cerise.learning.training.gradient_quorum import GradientQuorum
 from cerise.learning.training.sample_counts import SampleCount
 from cerise.rounds.operator import certifier, process
+from tests.learning.builders import store_registered
 from tests.rounds.simulation import alliance as alliance_module
 from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
 from tests.rounds.simulation.checker import ExpectedModel, PromiseChecker
@@ -60,7 +61,7 @@ def start_alliance(data_operator_count, active_version=6, operator_count=10):
         alliance.manifest = replace(alliance.manifest, active_version=active_version)
         history = generate_history("a", "north", alliance.manifest.start_time_seconds, 1, 30)
         for operator in alliance.operators[:data_operator_count]:
-            HistoryStore(operator.directory / "history").append_series(history[1:])
+            store_registered(HistoryStore(operator.directory / "history"), history[1:])
         yield alliance
 
 
@@ -140,7 +141,7 @@ def test_trainers_that_time_out_do_not_form_the_quorum(gradient_count_by_round, 
         _, load = generate_history("a", "north", alliance.manifest.start_time_seconds, 1, 30)
         for operator in alliance.operators[1:]:
             store = HistoryStore(operator.directory / "history")
-            store.append_series([dataclasses.replace(load, name="slow")])
+            store_registered(store, [dataclasses.replace(load, name="slow")])
         run_rounds(alliance, 6)
 
         assert len(gradient_count_by_round) >= 4

@@ -8,11 +8,12 @@ import pytest
 from cerise.config.privacy import PrivacySettings
 from cerise.config.topology_file import load_topology
 from cerise.learning.history.store import HistoryStore
-from cerise.learning.privacy import sampling
+from cerise.learning.privacy import sampling, site_rounds
 from cerise.learning.privacy.ledger import get_ledger_path, is_ledger_outdated, load_ledger
 from cerise.learning.synthetic import generate_history
 from cerise.rounds import protocol
 from cerise.rounds.aggregator.server import CallDispatcher
+from tests.learning.builders import store_registered
 from tests.rounds.simulation import alliance as alliance_module
 from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
 from tests.rounds.simulation.checker import ExpectedModel, PromiseChecker
@@ -53,9 +54,8 @@ def alliance(monkeypatch: pytest.MonkeyPatch):
 def import_sites(alliance, *names: str) -> None:
     store = HistoryStore(alliance.operators[0].directory / "history")
     for name in names:
-        store.append_series(
-            generate_history(name, "north", alliance.manifest.start_time_seconds, 1, 30)[1:]
-        )
+        history = generate_history(name, "north", alliance.manifest.start_time_seconds, 1, 30)
+        store_registered(store, history[1:])
 
 
 def run_rounds(alliance, count: int) -> None:
@@ -76,17 +76,14 @@ def test_site_starts_at_its_import_and_no_disk_refunds_it(
     operator.restore_disk(backup)
     import_sites(alliance, "a", "b")
     operator.start()
-    run_rounds(alliance, 4)
-    assert not rounds_by_site["b"]
-    HistoryStore(operator.directory / "history").confirm_meters(["b site 0"])
-    run_rounds(alliance, 5)
+    run_rounds(alliance, 9)
 
     assert [len(rounds_by_site[name]) for name in "ab"] == [ROUND_COUNT] * 2
     ledgers = alliance.get_leader_state().ledgers
     assert len(ledgers) == 10 and len(set(map(len, ledgers.values()))) == 1
 
 
-def test_outdated_copy_from_the_aggregators_makes_every_site_count_as_spent(
+def test_outdated_copy_from_the_aggregators_grants_no_initial_rounds(
     alliance, rounds_by_site, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     operator, dispatch_call = alliance.operators[0], CallDispatcher._dispatch_call
@@ -175,10 +172,11 @@ def test_ledger_is_restored_without_a_quorum(alliance) -> None:
     assert not is_ledger_outdated(operator.directory)
 
 
-@pytest.mark.xfail(reason="only a current ledger ends the stop", raises=AssertionError, strict=True)
 def test_confirmed_site_trains_after_the_loss_of_every_ledger(
     alliance, rounds_by_site, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    # A day has 8 rounds.
+    monkeypatch.setattr(site_rounds, "DAY_SECONDS", 8 * SETTINGS.period_seconds)
     operator, dispatch_call = alliance.operators[0], CallDispatcher._dispatch_call
     run_rounds(alliance, 3)
 
@@ -189,8 +187,7 @@ def test_confirmed_site_trains_after_the_loss_of_every_ledger(
     monkeypatch.setattr(CallDispatcher, "_dispatch_call", return_no_ledger)
     operator.restore_disk({})
     import_sites(alliance, "b")
-    HistoryStore(operator.directory / "history").confirm_meters(["b site 0"])
     operator.start()
-    run_rounds(alliance, 6)
+    run_rounds(alliance, 15)
 
-    assert rounds_by_site["b"]
+    assert rounds_by_site["b"] == [8, 16]

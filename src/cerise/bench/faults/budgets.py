@@ -8,6 +8,7 @@ import msgspec
 from cerise.bench.load.record import BudgetReading, ModelRecord
 from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import Node, Role
+from cerise.learning.history.registration import store_generated_history
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.learning.synthetic import generate_history
 
@@ -23,15 +24,14 @@ def list_trainers(cluster: LocalCluster) -> list[Node]:
 
 
 def import_history(cluster: LocalCluster, node: Node) -> None:
-    """Store the same generated readings every time."""
+    """Store and register the same generated readings every time."""
     alliance = cluster.alliance
     region = alliance.topology.regions[node.region_index].name
     history = generate_history(
         node.name, region, alliance.start_time_seconds, _SITE_COUNT, _DAY_COUNT
     )
-    HistoryStore(
-        cluster.get_node_directory(node.name).data_directory / DIRECTORY_NAME
-    ).append_series(history)
+    data_directory = cluster.get_node_directory(node.name).data_directory
+    store_generated_history(HistoryStore(data_directory / DIRECTORY_NAME), history)
 
 
 def record_budget(cluster: LocalCluster, node: Node, models: ModelRecord) -> None:

@@ -14,7 +14,7 @@ from cerise.config.training import TrainingSettings
 from cerise.learning.model.compact import encode_compact_model
 from cerise.learning.model.layout import FloatArray, ModelLayout
 from cerise.learning.privacy.eligibility import PrivacySchedule
-from cerise.learning.privacy.ledger import register_sites
+from cerise.learning.privacy.ledger import Entrant, register_sites
 from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.privacy.sampling import Span, sample_units
 from cerise.learning.series import HourlySeries
@@ -48,8 +48,9 @@ class SimulatedOperator:
         """Replace the readings during `round_number`, and enter the new sites in the ledger."""
         self._site_by_name = {site.name: site for site in sites}
         self._spans = [Span(site.name, site.start_hour, site.end_hour) for site in sites]
+        entrants = [Entrant([span.name], span.has_start_history) for span in self._spans]
         # No simulated disk fails, so every round counts as confirmed.
-        self.schedule = register_sites(self.schedule, round_number, self._spans, sys.maxsize)
+        self.schedule = register_sites(self.schedule, round_number, entrants, sys.maxsize)
 
     def compute_update(self, state: ModelState, round_number: int) -> Update | None:
         sample = sample_units(self._spans, self.schedule, round_number, self._random)

@@ -108,7 +108,8 @@ def _sum_parts(path: Path, site_name: str, parts: Sequence[Series], skipped: lis
             f"{path}: no interval of {site_name!r} has data for all of its channels; select the "
             "channels to add up with --series"
         )
-    return Series(site_name, SeriesKind.LOAD, "kW", start, step_seconds, total)
+    load = Series(site_name, SeriesKind.LOAD, "kW", start, step_seconds, total)
+    return replace(load, privacy_id=parts[0].privacy_id)
 
 
 def _merge_values(path: Path, part: Series, target: Values) -> None:

@@ -1,9 +1,13 @@
-"""Detects one meter's readings under two names, which would spend two privacy budgets."""
+"""Detects one meter's readings under two privacy IDs, which would spend two budgets.
+
+Only an administrator's commands compare readings. In a round or an upload, the result would let one
+site's readings decide what happens to another.
+"""
 
 import hashlib
 import sqlite3
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -12,7 +16,7 @@ from numpy.typing import NDArray
 from cerise.config.units import format_time
 from cerise.errors import InputError
 from cerise.learning.history.series import Series
-from cerise.learning.history.shapes import MIN_DISTINCT_VALUE_COUNT, ShapeIndex
+from cerise.learning.history.shapes import MIN_DISTINCT_VALUE_COUNT, ShapeIndex, find_copies
 
 # A name with this suffix has the fingerprints of readings that a site has replaced. They identify
 # the meter that had this site number before, if it forwards them under another.
@@ -25,6 +29,7 @@ SCHEMA = """CREATE TABLE fingerprints (
     PRIMARY KEY (start, name)) WITHOUT ROWID"""
 
 _DAY_SECONDS = 86_400
+_EQUAL, _SIMILAR = "has the same readings as", "is a scaled, rounded or shifted copy of"
 _FINGERPRINT_DTYPE = np.dtype("<u8")
 
 
@@ -46,12 +51,19 @@ def _hash_rows(rows: NDArray[np.float32]) -> NDArray[np.uint64]:
 
 
 class Copy(NamedTuple):
-    """The series `name` has become a copy of `other_name`, which may have REPLACED_SUFFIX."""
+    """The series `name` is a copy of `other_name`."""
 
     name: str
     relation: str
     other_name: str
     period_start: int
+
+    def create_error(self, correction: str) -> InputError:
+        return InputError(
+            f"series {self.name!r} {self.relation} {self.other_name!r} in the period from "
+            f"{format_time(self.period_start)}, so they would spend two privacy budgets; if it is "
+            f"the same meter, {correction}; if the meters differ, pass --allow-duplicates"
+        )
 
 
 class DuplicateDetector:
@@ -67,6 +79,8 @@ class DuplicateDetector:
     def record_chunk(self, chunk: Series) -> None:
         """Store the fingerprints of `chunk`, which holds all of the stored chunk's values."""
         self._shapes.record_chunk(chunk)
+        if not self._is_forwarded:
+            self._shapes.reindex_period(chunk)
         key = (chunk.first_start, chunk.name)
         fingerprints = compute_fingerprints(chunk)
         is_changed = fingerprints != 0
@@ -84,44 +98,64 @@ class DuplicateDetector:
         changed_periods[chunk.name] = is_changed | changed_periods.get(chunk.name, False)
         self._connection.execute(statement, (*key, fingerprints.tobytes()))
 
-    def check_duplicates(self) -> None:
-        """Raise InputError if `record_chunk` has made one series a copy of another."""
+    def check_duplicates(self, get_id: Callable[[str], str]) -> None:
+        """Raise InputError if `record_chunk` has made a series a copy of one with another ID."""
         for copy in self._find_new_copies():
-            raise _create_error(*copy)
+            if get_id(copy.name) != get_id(copy.other_name):
+                raise copy.create_error(f"import it with --name {copy.other_name!r}")
+
+    def list_stored_copies(self, get_id: Callable[[str], str | None]) -> list[Copy]:
+        """Return the first period of each pair of copies with different IDs. None omits a name."""
+        copies: dict[frozenset[str], Copy] = {}
+        query = "SELECT DISTINCT start FROM fingerprints ORDER BY start"
+        for (start,) in self._connection.execute(query).fetchall():
+            hashes, windows = (
+                {name: data for name, data in rows.items() if get_id(_get_series_name(name))}
+                for rows in (self._read_hashes(start), self._shapes.read_windows(start))
+            )
+            similar = (Copy(pair[1], _SIMILAR, pair[0], start) for pair in find_copies(windows))
+            for copy in (*_find_equal_periods(start, hashes), *sorted(similar)):
+                if get_id(copy.name) != get_id(copy.other_name):
+                    copies.setdefault(frozenset((copy.name, copy.other_name)), copy)
+        return list(copies.values())
 
     def _find_new_copies(self) -> Iterator[Copy]:
         """Yield each period in which `record_chunk` has made one series a copy of another."""
-        yield from self._find_equal_periods()
-        for name, other_name, start in self._shapes.find_new_copies():
-            yield Copy(name, "is a scaled, rounded or shifted copy of", other_name, start)
-
-    def _find_equal_periods(self) -> Iterator[Copy]:
         for start, changed_periods in self._changed_periods.items():
-            query = "SELECT name, hashes FROM fingerprints WHERE start = ?"
-            names, rows = zip(*self._connection.execute(query, (start,)), strict=True)
-            table = np.frombuffer(b"".join(rows), _FINGERPRINT_DTYPE).reshape(len(names), -1)
-            ordered = np.sort(table, axis=0)
-            is_repeated = (ordered[1:] == ordered[:-1]) & (ordered[1:] != 0)
-            for column in np.flatnonzero(is_repeated.any(axis=0)).tolist():
-                name_by_fingerprint: dict[int, str] = {}
-                # Unchanged series come first, so that the error blames the new one.
-                for is_changed, name, fingerprint in sorted(
-                    (name in changed_periods and bool(changed_periods[name][column]), name, value)
-                    for name, value in zip(names, table[:, column].tolist(), strict=True)
-                ):
-                    other_name = name_by_fingerprint.setdefault(fingerprint, name)
-                    is_own = other_name in (name, name + REPLACED_SUFFIX)
-                    if is_changed and fingerprint and not is_own:
-                        day_index = column % (table.shape[1] - 1)
-                        period_start = start + day_index * _DAY_SECONDS
-                        yield Copy(name, "has the same readings as", other_name, period_start)
+            yield from _find_equal_periods(start, self._read_hashes(start), changed_periods)
+        for name, other_name, start in self._shapes.find_new_copies():
+            yield Copy(name, _SIMILAR, other_name, start)
+
+    def _read_hashes(self, start: int) -> dict[str, bytes]:
+        query = "SELECT name, hashes FROM fingerprints WHERE start = ?"
+        return dict(self._connection.execute(query, (start,)))
 
 
-def _create_error(name: str, relation: str, other_name: str, period_start: int) -> InputError:
-    other_name = other_name.removesuffix(REPLACED_SUFFIX)
-    return InputError(
-        f"series {name!r} {relation} {other_name!r} in the period from "
-        f"{format_time(period_start)}, so they would spend two privacy budgets; if it is the same "
-        f"meter, import it with --name {other_name!r}; if the meters differ, pass "
-        "--allow-duplicates"
-    )
+def _get_series_name(name: str) -> str:
+    return name.removesuffix(REPLACED_SUFFIX)
+
+
+def _find_equal_periods(
+    start: int,
+    hashes_by_name: dict[str, bytes],
+    changed_periods: dict[str, NDArray[np.bool_]] | None = None,
+) -> Iterator[Copy]:
+    """Yield the equal periods of the chunks at `start`: all, or those in `changed_periods`."""
+    if not hashes_by_name:
+        return
+    masks = changed_periods or {}
+    table = np.frombuffer(b"".join(hashes_by_name.values()), _FINGERPRINT_DTYPE)
+    table = table.reshape(len(hashes_by_name), -1)
+    ordered = np.sort(table, axis=0)
+    is_repeated = (ordered[1:] == ordered[:-1]) & (ordered[1:] != 0)
+    for column in np.flatnonzero(is_repeated.any(axis=0)).tolist():
+        name_by_fingerprint: dict[int, str] = {}
+        period_start = start + column % (table.shape[1] - 1) * _DAY_SECONDS
+        # Unchanged series come first, so that the error blames the new one.
+        for is_changed, name, fingerprint in sorted(
+            (name in masks and bool(masks[name][column]), _get_series_name(name), value)
+            for name, value in zip(hashes_by_name, table[:, column].tolist(), strict=True)
+        ):
+            other_name = name_by_fingerprint.setdefault(fingerprint, name)
+            if (is_changed or changed_periods is None) and fingerprint and other_name != name:
+                yield Copy(name, _EQUAL, other_name, period_start)

@@ -9,8 +9,10 @@ from cerise.errors import InputError
 from cerise.learning.history.channels import sum_sites
 from cerise.learning.history.formats.buffer import validate_name
 from cerise.learning.history.options import ReadOptions
+from cerise.learning.history.privacy_ids import find_metering_point_id
 from cerise.learning.history.readers import stream_file
 from cerise.learning.history.registers import RegisterDetector
+from cerise.learning.history.registration import register_imported_series
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import AppendResult, HistoryStore
 from cerise.learning.history.units import convert_to_rate
@@ -36,21 +38,26 @@ def import_files(
     allow_duplicates: bool = False,
     allow_rising: bool = False,
     public_prices: bool = False,
+    register: bool = False,
+    is_new: bool = False,
 ) -> ImportReport:
     """Append the loads and prices in `paths` to `store`, or raise and import nothing.
 
     `name` renames the one series in each file. `region` applies to series that name none.
     `public_prices` declares every price a published market price, whatever the file's format.
+    A load trains once it is registered: by an identifier in its file, or under its name with
+    `register`. `is_new` also registers a load that may be a known meter.
     """
     read_options = replace(options or ReadOptions(), is_correction=replace_values)
     skipped_names: list[str] = []
     price_names: dict[str, set[str]] = {}
     public_names: list[str] = []
+    identifier_by_name: dict[str, str] = {}
     for text in (name, region):
         validate_name(text or "")
 
     def read_paths() -> Iterator[Series]:
-        # `append_series` holds the write lock here, so no other import can add a price.
+        # The write lock is held here, so no other import can add a price.
         for summary in store.list_series(SeriesKind.PRICE):
             price_names.setdefault(summary.region, set()).add(summary.name)
             if summary.is_public:
@@ -61,16 +68,46 @@ def import_files(
                 series_list = _refuse_registers(series_list, path, read_options)
             rates = _merge_zone_names(_convert_series(series_list, skipped_names), public_names)
             totals = sum_sites(path, rates, read_options.series_names, skipped_names)
-            for series in _assign_names(path, totals, name, region):
+            file_ids: dict[str, str] = {}
+            for series in _assign_names(path, _select_identifiers(totals, file_ids), name, region):
                 if series.kind is SeriesKind.PRICE and series.region:
                     _check_one_price(series, price_names.setdefault(series.region, {series.name}))
                 is_declared_public = public_prices and series.kind is SeriesKind.PRICE
                 yield replace(series, is_public=True) if is_declared_public else series
+            for own_name, privacy_id in file_ids.items():
+                stored_name = name or own_name
+                identifier_by_name[stored_name] = identifier_by_name.get(stored_name) or privacy_id
 
-    results = store.append_series(
-        read_paths(), replace_values=replace_values, allow_duplicates=allow_duplicates
-    )
+    with store.edit_history() as transaction:
+        results = transaction.append_series(read_paths(), replace_values)
+        register_imported_series(
+            store,
+            transaction,
+            identifier_by_name,
+            register=register,
+            is_new=is_new,
+            allow_duplicates=allow_duplicates,
+        )
+        if not allow_duplicates:
+            transaction.check_duplicates()
     return ImportReport(results, list(dict.fromkeys(skipped_names)))
+
+
+def _select_identifiers(totals: Iterable[Series], id_by_name: dict[str, str]) -> Iterator[Series]:
+    """Yield `totals`. Then add the privacy ID that the file gives each load, or "", by its name."""
+    unstated_names = set()
+    for series in totals:
+        if series.kind is SeriesKind.LOAD and series.count_values():
+            if series.privacy_id:
+                id_by_name[series.name] = series.privacy_id
+            else:
+                unstated_names.add(series.name)
+        yield series
+    ids = {name: find_metering_point_id(name) or "" for name in sorted(unstated_names)}
+    # One in ten other numbers has a valid check digit too.
+    has_identifiers = 2 * sum(map(bool, ids.values())) > len(ids)
+    for name, privacy_id in ids.items():
+        id_by_name.setdefault(name, privacy_id if has_identifiers else "")
 
 
 def _check_one_price(series: Series, region_price_names: set[str]) -> None:

@@ -29,7 +29,7 @@ class Series:
     alliance region of a site or a price, and is empty if none was assigned. `channel` is set,
     and ends the name after a space, if the series is one of several channels of a site.
     `required_channels` are the site's channels that have readings whenever this one has.
-    `is_public` marks a published market price.
+    `is_public` marks a published market price. `privacy_id` is the ID that its file states.
     """
 
     name: str
@@ -42,6 +42,7 @@ class Series:
     channel: str = ""
     is_public: bool = False
     required_channels: tuple[str, ...] = ()
+    privacy_id: str = ""
 
     @property
     def end(self) -> int:

@@ -110,15 +110,15 @@ class ShapeIndex:
             "INSERT OR REPLACE INTO shapes VALUES (?, ?, ?)",
             (*key, compute_windows(chunk).tobytes()),
         )
-        if chunk.first_start not in self._reindexed_starts and any(_hash_repeated_days(chunk)):
-            self._reindexed_starts.add(chunk.first_start)
-            self._recompute_outdated_rows(chunk)
 
-    def _recompute_outdated_rows(self, chunk: Series) -> None:
+    def reindex_period(self, chunk: Series) -> None:
         """Index the regular days in the period of `chunk`, for which 0.3.0 stored no windows.
 
         All rows are recomputed once for each period, and later only the empty ones.
         """
+        if chunk.first_start in self._reindexed_starts or not any(_hash_repeated_days(chunk)):
+            return
+        self._reindexed_starts.add(chunk.first_start)
         self._connection.execute("CREATE TABLE IF NOT EXISTS reindexed (start INTEGER PRIMARY KEY)")
         statement = "INSERT OR IGNORE INTO reindexed VALUES (?)"
         is_first_pass = self._connection.execute(statement, (chunk.first_start,)).rowcount == 1
@@ -135,11 +135,15 @@ class ShapeIndex:
                 (windows.tobytes(), chunk.first_start, name),
             )
 
+    def read_windows(self, start: int) -> dict[str, bytes]:
+        """Return the windows of the chunks at `start`, ordered by name."""
+        query = "SELECT name, windows FROM shapes WHERE start = ? ORDER BY name"
+        return dict(self._connection.execute(query, (start,)))
+
     def find_new_copies(self) -> Iterator[tuple[str, str, int]]:
         """Yield (changed series, other series, chunk start) for pairs that have become copies."""
         for start, previous in self._previous_windows.items():
-            query = "SELECT name, windows FROM shapes WHERE start = ? ORDER BY name"
-            current = dict(self._connection.execute(query, (start,)))
+            current = self.read_windows(start)
             if pairs := find_copies(current):
                 for first, second in sorted(pairs - find_copies(current | previous)):
                     if second in previous:

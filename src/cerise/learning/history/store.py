@@ -6,16 +6,19 @@ import time
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass, replace
+from functools import cached_property
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from cerise.config.units import format_time
 from cerise.errors import InputError, StorageError
-from cerise.learning.history import duplicates, meter_names, shapes
-from cerise.learning.history.meter_names import FirstRoundLookup, MeterNames
+from cerise.learning.history import duplicates, registry, shapes
 from cerise.learning.history.posted_readings import delete_posted_readings, edit_posted_readings
+from cerise.learning.history.registry import FirstRounds, Registry
 from cerise.learning.history.series import Series, SeriesKind, Values
+from cerise.learning.privacy.eligibility import compute_site_id
 
 FORMAT_VERSION = 2
 # Below the data directory of an operator or a site.
@@ -64,6 +67,57 @@ class AppendResult:
     replaced_count: int
 
 
+class Transaction:
+    """The series and the registry of a store, during one of its transactions."""
+
+    def __init__(self, connection: sqlite3.Connection, is_forwarded: bool = False) -> None:
+        self._connection = connection
+        self.detector = duplicates.DuplicateDetector(connection, is_forwarded)
+
+    @cached_property
+    def registry(self) -> Registry:
+        return Registry(self._connection)
+
+    def list_names(self) -> set[str]:
+        return {name for (name,) in self._connection.execute("SELECT name FROM series")}
+
+    def list_series(self, kind: SeriesKind | None = None) -> list[SeriesSummary]:
+        rows = self._connection.execute("SELECT * FROM series ORDER BY name")
+        return [_decode_summary(row) for row in rows if kind in (None, row[1])]
+
+    def append_series(
+        self, series_list: Iterable[Series], replace_values: bool
+    ) -> list[AppendResult]:
+        """Like `HistoryStore.append_series`, but compare no series with another."""
+        results = []
+        for series in map(Series.trim_missing, series_list):
+            if len(series.values):
+                if series.kind is SeriesKind.LOAD and not _find_summary(
+                    self._connection, series.name
+                ):
+                    # A load that is stored before the registry is read would count as migrated.
+                    _ = self.registry
+                results.append(_append_one(self._connection, self.detector, series, replace_values))
+        return results
+
+    def check_duplicates(self) -> None:
+        """Raise InputError if `append_series` has stored a copy of a load with another ID."""
+        self.detector.check_duplicates(lambda name: self.registry.get_privacy_id(name) or name)
+
+    def get_trained_by(self) -> str | None:
+        """Return the ID of the operator that has trained on the store, if one has."""
+        row = self._connection.execute("SELECT operator_id FROM trained_by").fetchone()
+        return None if row is None else str(row[0])
+
+    def set_trained_by(self, operator_id: str) -> None:
+        self._connection.execute("DELETE FROM trained_by")
+        self._connection.execute("INSERT INTO trained_by VALUES (?)", (operator_id,))
+
+    def save_registry(self) -> None:
+        if "registry" in vars(self):
+            self.registry.save()
+
+
 class HistoryStore:
     """Loads (mean power in kW) and prices (per MWh), by name, in `directory`.
 
@@ -76,45 +130,34 @@ class HistoryStore:
 
     def list_series(self, kind: SeriesKind | None = None) -> list[SeriesSummary]:
         """Return the stored series, or those of `kind`, ordered by name."""
-        if not self.path.exists():
-            return []
-        with self._open_transaction("DEFERRED") as connection:
-            rows = connection.execute("SELECT * FROM series ORDER BY name").fetchall()
-        return [_decode_summary(row) for row in rows if kind in (None, row[1])]
+        with self.read_history() as transaction:
+            return transaction.list_series(kind)
+
+    def list_privacy_ids(self) -> dict[str, str | None]:
+        """Return the privacy ID of each load, ordered by name. None is unregistered."""
+        with self.read_history() as transaction:
+            names = (summary.name for summary in transaction.list_series(SeriesKind.LOAD))
+            return {name: transaction.registry.get_privacy_id(name) for name in names}
 
     def list_unconfirmed_names(self) -> set[str]:
-        """Return the meters that may also be, or have been, stored under another name."""
-        if not self.path.exists():
-            return set()
-        with self._open_transaction("DEFERRED") as connection:
-            return MeterNames(connection).list_unconfirmed()
-
-    def list_training_meters(self) -> dict[str, SeriesSummary]:
-        """Return the loads that may spend a budget, by stored name. Each has its ledger name."""
-        if not self.path.exists():
-            return {}
-        with self._open_transaction("DEFERRED") as connection:
-            names = MeterNames(connection)
-            ledger_names, unconfirmed_names = names.get_ledger_names(), names.list_unconfirmed()
-            rows = connection.execute("SELECT * FROM series WHERE kind = 'load' ORDER BY name")
-            return {
-                row[0]: replace(_decode_summary(row), name=ledger_names[row[0]])
-                for row in rows
-                if row[0] not in unconfirmed_names
-            }
+        """Return the unregistered loads."""
+        return {name for name, privacy_id in self.list_privacy_ids().items() if privacy_id is None}
 
     @contextmanager
-    def open_meter_names(self, mode: str = "IMMEDIATE") -> Iterator[MeterNames]:
-        """Yield the meters' names for one transaction of that SQLite `mode`."""
-        self._create_file()
-        with self._open_transaction(mode) as connection:
-            yield MeterNames(connection)
+    def read_history(self) -> Iterator[Transaction]:
+        """Yield one read-only transaction."""
+        database = self.path if self.path.exists() else ":memory:"
+        with self._open_transaction("DEFERRED", database) as connection:
+            yield Transaction(connection)
 
-    def confirm_meters(self, names: Collection[str]) -> None:
-        """Record that none of the meters `names` was ever stored under another name."""
-        self._check_names(names)
-        with self.open_meter_names() as stored_names:
-            stored_names.record_confirmation(names)
+    @contextmanager
+    def edit_history(self, is_forwarded: bool = False) -> Iterator[Transaction]:
+        """Yield one write transaction, which is durable at the end or changes nothing."""
+        self._create_file()
+        with self._open_transaction("IMMEDIATE") as connection:
+            transaction = Transaction(connection, is_forwarded)
+            yield transaction
+            transaction.save_registry()
 
     def find_series(self, name: str, **arguments: int) -> Series | None:
         """Like `read_series`, but return None if `name` is not stored, or no longer is."""
@@ -172,26 +215,13 @@ class HistoryStore:
         Values must be rates, and each `interval_seconds` must divide one hour. Appending the
         same values again changes nothing. A value that differs from the stored one raises
         InputError unless `replace_values` is set. A missing value never erases a stored one.
-        A load that repeats another load's readings raises InputError unless `allow_duplicates`.
-        A price is public only if all of its values are.
-        A new load is unconfirmed unless `MeterNames` knows it to be a new meter.
+        A load that repeats another load's readings raises InputError, unless `allow_duplicates`
+        or `is_forwarded`. A price is public only if all of its values are. No load is registered.
         """
-        self._create_file()
-        with self._open_transaction("IMMEDIATE") as connection:
-            names = MeterNames(connection)
-            previous_names, short_name_sets = names.get_ledger_names(), names.list_short()
-            trimmed = (series.trim_missing() for series in series_list)
-            detector = duplicates.DuplicateDetector(connection, is_forwarded)
-            results = [
-                _append_one(connection, detector, series, replace_values)
-                for series in trimmed
-                if len(series.values)
-            ]
-            if not allow_duplicates:
-                detector.check_duplicates()
-            names.record_additions(previous_names, is_forwarded)
-            if not is_forwarded:
-                names.review_import(previous_names, short_name_sets)
+        with self.edit_history(is_forwarded) as transaction:
+            results = transaction.append_series(series_list, replace_values)
+            if not (allow_duplicates or is_forwarded):
+                transaction.check_duplicates()
             return results
 
     def erase_values(self, masks: Iterable[Series]) -> None:
@@ -214,23 +244,23 @@ class HistoryStore:
                         (values.tobytes(), mask.name, chunk_start),
                     )
 
-    def rename_meter(self, old_name: str, new_name: str, get_first_round: FirstRoundLookup) -> None:
-        """Move a load and its ledger entry to `new_name`, whose own readings take precedence.
+    def rename_meter(self, old_name: str, new_name: str, first_rounds: FirstRounds) -> None:
+        """Move a load and its privacy budget to `new_name`, whose own readings take precedence.
 
         One of the two names may exist only in the ledger.
         """
         if old_name == new_name or not new_name.strip():
             raise InputError(f"new_name={new_name!r} must not be blank or equal the old name")
         if not self.path.exists():
-            self._check_names([old_name])
+            self.check_names([old_name])
         with (
             edit_posted_readings(self.path.parent) as posted,
             self._open_transaction("IMMEDIATE") as connection,
         ):
-            # A ledger entry that has already moved belongs to another stored name.
-            is_moved = old_name in MeterNames(connection).get_ledger_names().values()
-            if is_moved or get_first_round(old_name) is None or new_name not in self._list_names():
-                self._check_names([old_name])
+            sites = Registry(connection)
+            is_unassigned = compute_site_id(old_name) in sites.list_unassigned_entries(first_rounds)
+            if not is_unassigned or not _find_summary(connection, new_name):
+                self.check_names([old_name])
             if posted is not None:
                 statement = "UPDATE OR IGNORE readings SET meter = ? WHERE meter = ?"
                 posted.execute(statement, (new_name, old_name))
@@ -241,7 +271,7 @@ class HistoryStore:
             for part in parts:
                 if part.kind is not SeriesKind.LOAD:
                     raise InputError(f"series {part.name!r} is a {part.kind}; expected a load")
-            MeterNames(connection).record_rename(old_name, new_name, get_first_round)
+            sites.rename_series(old_name, new_name, first_rounds)
             for table in ("series", "chunks", "fingerprints", "shapes"):
                 connection.execute(f"DELETE FROM {table} WHERE name = ?", (old_name,))
             connection.execute(
@@ -251,21 +281,51 @@ class HistoryStore:
             detector = duplicates.DuplicateDetector(connection)
             for part in parts:
                 _append_one(connection, detector, replace(part, name=new_name), True)
+            sites.save()
 
     def remove_series(self, names: Collection[str]) -> None:
         """Erase the series in `names`, or raise InputError and erase none if one is not stored."""
-        with edit_posted_readings(self.path.parent) as posted:
-            # A meter may have posted readings but no series yet, or none after a crash here.
-            posted_names = set() if posted is None else delete_posted_readings(posted, names)
-            self._check_names(set(names) - posted_names)
-            self._delete_series(names)
+        try:
+            with edit_posted_readings(self.path.parent) as posted:
+                # A meter may have posted readings but no series yet, or none after a crash here.
+                posted_names = set() if posted is None else delete_posted_readings(posted, names)
+                self.check_names(set(names) - posted_names - self._list_reserved_names())
+                self._delete_series(names)
+        finally:
+            # A repeated command finishes one that was interrupted.
+            self._truncate_log()
+
+    def check_names(self, names: Collection[str], kind: SeriesKind | None = None) -> None:
+        """Raise InputError unless each of `names` is a stored series, of `kind` if given."""
+        if unknown_names := set(names) - {summary.name for summary in self.list_series(kind)}:
+            raise InputError(
+                f"no stored {kind or 'series'} is named {min(unknown_names)!r}; "
+                "see `cerise data list`"
+            )
+
+    def _list_reserved_names(self) -> set[str]:
+        with self.read_history() as transaction:
+            return {name for site in transaction.registry.sites for name in site.series_names}
+
+    def _truncate_log(self) -> None:
+        """Apply and empty the write-ahead log. Until then, both files hold deleted readings."""
+        if self.path.exists():
+            with self._open_connection(self.path) as connection:
+                if connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
+                    raise StorageError(
+                        f"{self.path}: another process has been reading for "
+                        f"{LOCK_TIMEOUT_SECONDS:g} s, so removed readings are still in the file; "
+                        "repeat the command once it has finished"
+                    )
 
     def _delete_series(self, names: Collection[str]) -> None:
         with self._open_transaction("IMMEDIATE") as connection:
-            MeterNames(connection).record_removal(names)
+            sites = Registry(connection)
+            sites.remove_series(names)
             for table in ("series", "chunks"):
                 connection.executemany(f"DELETE FROM {table} WHERE name = ?", zip(names))
-            # Under another name, recent readings would fall into other blocks and train again.
+            sites.save()
+            # The recent hashes stay, so that a copy under another name is still detected.
             for table in ("fingerprints", "shapes"):
                 connection.executemany(
                     f"DELETE FROM {table} WHERE name = ? AND start < ?",
@@ -282,27 +342,25 @@ class HistoryStore:
             # SQLite gives its write-ahead log the mode of the database file.
             self.path.touch(mode=0o600)
 
-    def _list_names(self) -> set[str]:
-        return {summary.name for summary in self.list_series()}
-
-    def _check_names(self, names: Collection[str]) -> None:
-        if unknown_names := set(names) - self._list_names():
-            raise InputError(
-                f"no stored series is named {min(unknown_names)!r}; see `cerise data list`"
-            )
-
     @contextmanager
-    def _open_transaction(self, mode: str) -> Iterator[sqlite3.Connection]:
+    def _open_connection(self, database: Path | str) -> Iterator[sqlite3.Connection]:
         try:
             with closing(
-                sqlite3.connect(self.path, timeout=LOCK_TIMEOUT_SECONDS, isolation_level=None)
+                sqlite3.connect(database, timeout=LOCK_TIMEOUT_SECONDS, isolation_level=None)
             ) as connection:
                 self._prepare_schema(connection)
-                connection.execute(f"BEGIN {mode}")
                 yield connection
-                connection.execute("COMMIT")
-        except sqlite3.Error as error:
+        except (sqlite3.Error, msgspec.DecodeError) as error:
             raise StorageError(f"{self.path}: {error}") from error
+
+    @contextmanager
+    def _open_transaction(
+        self, mode: str, database: Path | str = ""
+    ) -> Iterator[sqlite3.Connection]:
+        with self._open_connection(database or self.path) as connection:
+            connection.execute(f"BEGIN {mode}")
+            yield connection
+            connection.execute("COMMIT")
 
     def _prepare_schema(self, connection: sqlite3.Connection) -> None:
         connection.execute("PRAGMA synchronous = FULL")
@@ -322,7 +380,7 @@ class HistoryStore:
                 f"{self.path}: format version {version} is not supported "
                 f"(this release reads up to version {FORMAT_VERSION}); upgrade cerise"
             )
-        for statement in meter_names.SCHEMA:
+        for statement in registry.SCHEMA:
             connection.execute(statement)
 
 

@@ -2,7 +2,6 @@
 
 import functools
 import math
-from collections.abc import Sequence
 
 from cerise.config.privacy import PrivacySettings
 
@@ -69,23 +68,3 @@ def calibrate_sampling_rate(settings: PrivacySettings, round_count: int) -> floa
         middle = math.sqrt(low * high)
         low, high = (middle, high) if is_within_budget(middle) else (low, middle)
     return low
-
-
-def compute_group_epsilon(
-    settings: PrivacySettings, phases: Sequence[tuple[int, float, int]]
-) -> float:
-    """Return the epsilon of several units together, over successive `phases`.
-
-    A phase is the number of units that are eligible together, their sampling rate and its rounds.
-    """
-    from dp_accounting import dp_event, pld
-    from scipy.stats import binom
-
-    grid_step = _LOSS_GRID_STEP * max((phase[0] for phase in phases), default=1)
-    accountant = pld.PLDAccountant(value_discretization_interval=grid_step)
-    for unit_count, rate, round_count in phases:
-        counts = range(unit_count + 1)
-        probabilities = binom.pmf(counts, unit_count, rate).tolist()
-        event = dp_event.MixtureOfGaussiansDpEvent(settings.noise_multiplier, counts, probabilities)
-        accountant.compose(event, round_count)
-    return float(accountant.get_epsilon(settings.delta))

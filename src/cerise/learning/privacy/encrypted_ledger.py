@@ -7,14 +7,14 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 from msgspec.structs import replace
 
-from cerise.learning.privacy.eligibility import SITE_ID_SIZE, PrivacySchedule
-from cerise.learning.privacy.ledger import MAX_SITE_COUNT, Ledger
+from cerise.learning.privacy.eligibility import MAX_SITE_COUNT, SITE_ID_SIZE, PrivacySchedule
+from cerise.learning.privacy.ledger import Ledger
 
-_VERSION = b"\x02"
+FORMAT_VERSION = 3
 _NONCE_SIZE = 12
 # The last round, the confirmed round and the number of sites.
 _HEADER = struct.Struct("<qqI")
-# Since version 2, after the entries: the round of the opt-in, or -1.
+# After the entries: since version 2 the round of the opt-in, or -1, and in 3 the conversion's.
 _TRAILER = struct.Struct("<q")
 # A site's ID and its first round.
 _ENTRY = struct.Struct(f"<{SITE_ID_SIZE}sI")
@@ -26,10 +26,14 @@ def encrypt_ledger(ledger: Ledger, key: bytes) -> bytes:
     header = _HEADER.pack(ledger.last_round, ledger.schedule.confirmed_round, len(sites))
     entries = b"".join(_ENTRY.pack(bytes.fromhex(site_id), sites[site_id]) for site_id in sites)
     plaintext = header + entries.ljust(MAX_SITE_COUNT * _ENTRY.size, b"\0")
-    opt_in_round = ledger.schedule.opt_in_round
+    opt_in_round, conversion_round = ledger.schedule.opt_in_round, ledger.schedule.conversion_round
     plaintext += _TRAILER.pack(-1 if opt_in_round is None else opt_in_round)
+    version = b"\x02"
+    if conversion_round is not None:
+        version = bytes([FORMAT_VERSION])
+        plaintext += _TRAILER.pack(conversion_round)
     nonce = os.urandom(_NONCE_SIZE)
-    return _VERSION + nonce + AESGCM(key).encrypt(nonce, plaintext, _VERSION)
+    return version + nonce + AESGCM(key).encrypt(nonce, plaintext, version)
 
 
 def decrypt_ledger(data: bytes, key: bytes, schedule: PrivacySchedule) -> Ledger | None:
@@ -42,8 +46,14 @@ def decrypt_ledger(data: bytes, key: bytes, schedule: PrivacySchedule) -> Ledger
     last_round, confirmed_round, site_count = _HEADER.unpack_from(plaintext)
     entries = _ENTRY.iter_unpack(plaintext[_HEADER.size :][: site_count * _ENTRY.size])
     sites = {site_id.hex(): first_round for site_id, first_round in entries}
-    schedule = replace(schedule, first_round_by_site=sites, confirmed_round=confirmed_round)
-    if data[:1] == _VERSION:
-        (opt_in_round,) = _TRAILER.unpack(plaintext[-_TRAILER.size :])
-        schedule = replace(schedule, opt_in_round=None if opt_in_round < 0 else opt_in_round)
+    trailer = plaintext[_HEADER.size + MAX_SITE_COUNT * _ENTRY.size :]
+    rounds = [None if each < 0 else each for (each,) in _TRAILER.iter_unpack(trailer)]
+    opt_in_round, conversion_round = [*rounds, None, None][:2]
+    schedule = replace(
+        schedule,
+        first_round_by_site=sites,
+        confirmed_round=confirmed_round,
+        opt_in_round=opt_in_round,
+        conversion_round=conversion_round,
+    )
     return Ledger(schedule=schedule, last_round=last_round)

@@ -3,33 +3,24 @@
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
-from cerise.errors import InputError, StorageError
+from cerise.errors import StorageError
 from cerise.files import sync_directory, write_file_atomically
-from cerise.learning.history.store import SeriesSummary
-from cerise.learning.privacy.eligibility import (
-    PrivacySchedule,
-    SiteHours,
-    compute_site_id,
-    get_block_offset,
-)
-from cerise.learning.privacy.exemptions import exempt_absent_hours
-from cerise.learning.privacy.sampling import Span
+from cerise.learning.privacy.eligibility import MAX_SITE_COUNT, PrivacySchedule, compute_site_id
 from cerise.versioning import decode_versioned_json
 
 FORMAT_VERSION = 4
-# The capacity of the encrypted copy, whose size must not depend on the sites.
-MAX_SITE_COUNT = 16_384
 
 
 class Ledger(msgspec.Struct, frozen=True, kw_only=True):
     """The schedule under which updates were released, and the last round that released one.
 
-    A round without an exemption counts as charged, whether or not the operator took part.
+    Every round counts as charged, whether or not the operator took part.
     """
 
     format_version: int = FORMAT_VERSION
@@ -114,74 +105,37 @@ def load_ledger(data_directory: Path) -> Ledger | None:
     return ledger
 
 
-def can_register_site(schedule: PrivacySchedule, round_number: int, site_count: int) -> bool:
-    """Return whether a ledger with `site_count` entries accepts another in `round_number`."""
-    return round_number + 1 >= schedule.settings.backlog_first_round and site_count < MAX_SITE_COUNT
+class Entrant(NamedTuple):
+    """A registered site. All of its `privacy_ids` get the same entry."""
+
+    privacy_ids: Sequence[str]
+    has_start_history: bool
+    # A round in which it may have trained without an entry.
+    spent_round: int | None = None
 
 
 def register_sites(
-    schedule: PrivacySchedule, round_number: int, sites: Iterable[Span], confirmed_round: int
+    schedule: PrivacySchedule, round_number: int, sites: Iterable[Entrant], confirmed_round: int
 ) -> PrivacySchedule:
-    """Let each new site that has enough history begin at the next start after `round_number`."""
+    """Let each new site that has enough history begin at the next start after `round_number`.
+
+    A site reserves its entries whatever its readings, so those never exclude a later one.
+    """
     first_rounds = dict(schedule.first_round_by_site)
-    if can_register_site(schedule, round_number, len(first_rounds)):
-        start_round = schedule.site_rounds.find_start(round_number + 1)
-        for site in sites:
-            if site.has_start_history and len(first_rounds) < MAX_SITE_COUNT:
-                first_rounds.setdefault(compute_site_id(site.name), start_round)
+    free_count = MAX_SITE_COUNT - len(first_rounds)
+    can_start = round_number + 1 >= schedule.settings.backlog_first_round
+    start_round = schedule.site_rounds.find_start(round_number + 1)
+    for site in sites:
+        keys = list(map(compute_site_id, site.privacy_ids))
+        if (missing_count := sum(key not in first_rounds for key in keys)) > free_count:
+            continue
+        free_count -= missing_count
+        own_start = start_round if can_start and site.has_start_history else None
+        rounds = [*map(first_rounds.get, keys), site.spent_round, own_start]
+        if known_rounds := [each for each in rounds if each is not None]:
+            first_rounds |= dict.fromkeys(keys, min(known_rounds))
     confirmed_round = max(confirmed_round, schedule.confirmed_round)
     return replace(schedule, first_round_by_site=first_rounds, confirmed_round=confirmed_round)
-
-
-def record_site_hours(
-    schedule: PrivacySchedule, meters: Iterable[SeriesSummary]
-) -> PrivacySchedule:
-    """Extend `schedule.hours_by_site` to the readings of `meters`."""
-    hours_by_site = dict(schedule.hours_by_site)
-    for name, start_hour, end_hour in map(Span.from_summary, meters):
-        site_id = compute_site_id(name)
-        if (known := hours_by_site.get(site_id)) is not None:
-            start_hour, end_hour = min(start_hour, known.start_hour), max(end_hour, known.end_hour)
-        hours_by_site[site_id] = SiteHours(get_block_offset(name), start_hour, end_hour)
-    return replace(schedule, hours_by_site=hours_by_site)
-
-
-def charge_round(
-    data_directory: Path,
-    schedule: PrivacySchedule,
-    round_number: int,
-    meters: Sequence[SeriesSummary],
-    confirmed_round: int = -1,
-) -> PrivacySchedule | None:
-    """Durably charge `round_number`, and return `schedule` with the ledger's entries.
-
-    Returns None if that or a later round is already charged.
-
-    Raises InputError if earlier rounds were charged under another schedule, because a changed
-    schedule could make retired blocks eligible again.
-    """
-    ledger = load_ledger(data_directory) or Ledger(schedule=schedule, last_round=-1)
-    recorded = PrivacySchedule(
-        ledger.schedule.settings, ledger.schedule.start_seconds, ledger.schedule.period_seconds
-    )
-    if recorded != schedule:
-        raise InputError(
-            f"{get_ledger_path(data_directory)}: the budget was spent under "
-            f"{msgspec.json.encode(recorded).decode()}, but the alliance now has "
-            f"{msgspec.json.encode(schedule).decode()}; install the manifest that has those values"
-        )
-    if round_number <= ledger.last_round:
-        return None
-    if schedule.settings.has_site_ledger:
-        sites = map(Span.from_summary, meters)
-        schedule = register_sites(ledger.schedule, round_number, sites, confirmed_round)
-        if schedule.opt_in_round is None and get_opt_in_path(data_directory).exists():
-            schedule = replace(schedule, opt_in_round=round_number)
-    else:
-        schedule = exempt_absent_hours(ledger.schedule, round_number, meters)
-        schedule = record_site_hours(schedule, meters)
-    save_ledger(data_directory, Ledger(schedule=schedule, last_round=round_number))
-    return schedule
 
 
 def save_ledger(data_directory: Path, ledger: Ledger) -> None:

@@ -6,9 +6,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from cerise.learning.features import EXAMPLE_HOURS
 from cerise.learning.history.store import SeriesSummary
 from cerise.learning.privacy.accounting import calibrate_sampling_rate
-from cerise.learning.privacy.eligibility import BLOCK_HOURS, PrivacySchedule, compute_site_id
+from cerise.learning.privacy.eligibility import PrivacySchedule, compute_site_id
 from cerise.learning.privacy.noise import SecureRandom
 
 # The sites that a round draws under unit = "none".
@@ -20,7 +21,7 @@ RECENT_HOURS = 365 * 24
 
 
 class Span(NamedTuple):
-    """The hours [start_hour, end_hour) of one site."""
+    """The hours [start_hour, end_hour) of one site. In a round, `name` is its privacy ID."""
 
     name: str
     start_hour: int
@@ -32,7 +33,7 @@ class Span(NamedTuple):
 
     @property
     def has_example(self) -> bool:
-        return self.end_hour - self.start_hour >= BLOCK_HOURS
+        return self.end_hour - self.start_hour >= EXAMPLE_HOURS
 
     @property
     def has_start_history(self) -> bool:
@@ -83,24 +84,12 @@ def _list_eligible_units(
     sites: Sequence[Span], schedule: PrivacySchedule, round_number: int
 ) -> Iterator[tuple[list[Span], int]]:
     """Yield groups of disjoint units, each with the round count that sets its sampling rate."""
-    settings = schedule.settings
-    if settings.has_site_ledger:
-        sites_by_first_round = defaultdict(list)
-        for name, start_hour, end_hour in sites:
-            first_round = schedule.first_round_by_site.get(compute_site_id(name))
-            if first_round is not None:
-                start_hour = max(start_hour, end_hour - RECENT_HOURS)
-                sites_by_first_round[first_round].append(Span(name, start_hour, end_hour))
-        for first_round, units in sites_by_first_round.items():
-            if round_count := schedule.find_calibration_count(first_round, round_number):
-                yield units, round_count
-        return
-    for cohort in schedule.list_cohorts(round_number):
-        units = []
-        for site in sites:
-            ends = cohort.list_block_ends(*site)
-            if ends and settings.unit == "site":
-                units.append(Span(site.name, ends[0] - BLOCK_HOURS, ends[-1]))
-            else:
-                units += [Span(site.name, end_hour - BLOCK_HOURS, end_hour) for end_hour in ends]
-        yield units, cohort.round_count
+    sites_by_first_round = defaultdict(list)
+    for name, start_hour, end_hour in sites:
+        first_round = schedule.first_round_by_site.get(compute_site_id(name))
+        if first_round is not None:
+            start_hour = max(start_hour, end_hour - RECENT_HOURS)
+            sites_by_first_round[first_round].append(Span(name, start_hour, end_hour))
+    for first_round, units in sites_by_first_round.items():
+        if round_count := schedule.find_calibration_count(first_round, round_number):
+            yield units, round_count

@@ -34,6 +34,11 @@ class SiteRounds:
         return _DAILY_ROUND_COUNT * self.frequent_interval
 
     @property
+    def daily_phase_offset(self) -> int:
+        """The rounds from a site's first one until it takes part only once a day."""
+        return self.settings.backlog_round_count + _FREQUENT_ROUND_COUNT * self.frequent_interval
+
+    @property
     def first_year_round_count(self) -> int:
         """The most rounds in which a site is eligible within 365 days of its first."""
         initial_count = self.settings.backlog_round_count
@@ -48,7 +53,7 @@ class SiteRounds:
     @property
     def initial_calibration_count(self) -> int:
         """The round count whose calibrated sampling rate applies in a site's initial rounds."""
-        if self.settings.budget_period == "lifetime":
+        if self.settings.has_lifetime_budget:
             return self.settings.backlog_round_count
         return self.first_year_round_count
 
@@ -78,7 +83,7 @@ class SiteRounds:
     def list_common_rounds(self, first_round: int, within: range) -> tuple[range, range]:
         """Return the site's frequent and daily rounds among the consecutive rounds `within`."""
         frequent_start = self.list_initial_rounds(first_round).stop
-        daily_start = frequent_start + _FREQUENT_ROUND_COUNT * self.frequent_interval
+        daily_start = first_round + self.daily_phase_offset
 
         def list_multiples(start: int, stop: int, interval: int) -> range:
             start = max(start, within.start)

@@ -11,15 +11,10 @@ from cerise.errors import StorageError
 from cerise.learning.custom_trainer import CheckedTrainer, load_trainer
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.learning.privacy.accounting import compute_slot_count
-from cerise.learning.privacy.budget import CohortBudget, compute_budget
+from cerise.learning.privacy.accounts import SiteAccounts
+from cerise.learning.privacy.budget import CohortBudget
 from cerise.learning.privacy.eligibility import PrivacySchedule
-from cerise.learning.privacy.ledger import (
-    LedgerConfirmation,
-    can_register_site,
-    charge_round,
-    load_ledger,
-)
-from cerise.learning.privacy.name_review import Membership, NameReview
+from cerise.learning.privacy.ledger import LedgerConfirmation
 from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.privacy.sampling import (
     RECENT_HOURS,
@@ -52,11 +47,9 @@ class UpdateProducer:
         data_directory: Path,
         schedule: PrivacySchedule,
         confirmation: LedgerConfirmation,
-        membership: Membership | None = None,
+        operator_id: str = "",
     ) -> None:
-        self._data_directory = data_directory
         self._schedule = schedule
-        self._confirmation = confirmation
         self._is_private = schedule.settings.unit != "none"
         trainer = load_trainer(data_directory)
         if self._is_private and isinstance(trainer, CheckedTrainer):
@@ -71,7 +64,7 @@ class UpdateProducer:
         self._candidate_by_name: dict[str, HourlySeries] | None = None
         self._store = HistoryStore(data_directory / DIRECTORY_NAME)
         self.quorum = GradientQuorum(schedule)
-        self._review = NameReview(self._store, membership or Membership())
+        self.accounts = SiteAccounts(data_directory, schedule, confirmation, operator_id)
         # These describe the latest round without noise, so they must not leave the operator.
         self.has_history = False
         self.eligible_count = self.unconfirmed_count = 0
@@ -106,51 +99,24 @@ class UpdateProducer:
         candidates, self._candidate_by_name = self._candidate_by_name, None
         # This fills the cache in the first round. Later, the delay would show when data arrived.
         rate = find_max_sampling_rate(self._schedule) if self._is_private else 1.0
-        has_site_ledger = self._schedule.settings.has_site_ledger
-        reviewed_names = None
-        if self._confirmation.is_current and has_site_ledger:
-            ledger = load_ledger(self._data_directory)
-            first_rounds = ledger.schedule.first_round_by_site if ledger else {}
-            can_register = can_register_site(self._schedule, round_number, len(first_rounds))
-            reviewed_names = self._review.review_names(first_rounds, round_number, can_register)
-        meter_by_stored_name = {
-            name: meter
-            for name, meter in self._store.list_training_meters().items()
-            # Readings that arrived during the review wait for the next round.
-            if reviewed_names is None
-            or name in reviewed_names
-            or not Span.from_summary(meter).has_start_history
-        }
-        meters = list(meter_by_stored_name.values())
-        sites = list(map(Span.from_summary, meters))
-        schedule, sample, random = None, Sample([], 0), SecureRandom()
-        if self._confirmation.is_current or not has_site_ledger:
-            confirmed_round = self._confirmation.round_number
-            schedule = charge_round(
-                self._data_directory, self._schedule, round_number, meters, confirmed_round
-            )
-        if schedule is not None:
-            sample = sample_units(sites, schedule, round_number, random, rate)
-            self.budgets = compute_budget(meters, schedule, round_number)
-        self.has_history = any(
-            site.has_start_history if has_site_ledger else site.has_example for site in sites
-        )
+        sample, random = Sample([], 0), SecureRandom()
+        charged = self.accounts.charge_round(round_number, random)
+        if charged.schedule is not None:
+            sample = sample_units(charged.sites, charged.schedule, round_number, random, rate)
+        self.budgets = self.budgets if charged.budgets is None else charged.budgets
+        self.has_history = charged.has_history
         self.eligible_count = sample.eligible_count
-        self.unconfirmed_count = len(self._store.list_unconfirmed_names())
-        self.has_lifetime_limit = (schedule or self._schedule).common_start_round is None
-        stored_names = {meter.name: name for name, meter in meter_by_stored_name.items()}
-        self._sites = [(site, stored_names[site.name]) for site in sites]
-        site_capacity = max(len(sites), 1024)
+        self.unconfirmed_count = charged.unregistered_count
+        self.has_lifetime_limit = (charged.schedule or self._schedule).common_start_round is None
+        series_names = charged.series_name_by_id
+        self._sites = [(site, series_names[site.name]) for site in charged.sites]
 
         if not self._is_private:
-            units = [self._read_series(unit, stored_names[unit.name]) for unit in sample.units]
+            units = [self._read_series(unit, series_names[unit.name]) for unit in sample.units]
             return self._mechanism.compute_update(state, units, random)
-        slot_count = compute_slot_count(self._schedule.settings, rate, site_capacity)
-        units = [
-            candidates[name].select_hours(start_hour, end_hour)
-            for name, start_hour, end_hour in sample.units
-            if candidates and name in candidates
-        ]
+        slot_count = compute_slot_count(self._schedule.settings, rate, charged.site_capacity)
+        # A candidate keeps the hours that were read, since they may be another series' of its ID.
+        units = [candidates[name] for name, *_ in sample.units if candidates and name in candidates]
         return self._mechanism.compute_update(
             state,
             units[:slot_count],

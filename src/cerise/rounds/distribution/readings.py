@@ -16,7 +16,7 @@ import numpy as np
 
 from cerise.errors import AuthorizationError, CeriseError, InputError
 from cerise.identity.principal import Principal, TokenRole
-from cerise.learning.history.meter_names import FORWARDED_NAME_PREFIX
+from cerise.learning.history.privacy_ids import FORWARDED_NAME_PREFIX
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import CHUNK_SECONDS, HistoryStore
 from cerise.transport.http.messages import Request, Response
@@ -28,7 +28,7 @@ STEP_SECONDS = 300
 PERIOD_COUNT = 27
 MAX_UPLOAD_BYTES = 3 << 20
 MAX_POWER_KW = 1e8
-# The uploads of this period share a transaction, whose check for copies reads every site's hashes.
+# The uploads of this period share a transaction.
 _BATCH_SECONDS = 1.0
 # The bits of a NaN that no arithmetic yields. Release 0.3.0 reads it as any missing value.
 _INCOMPLETE_BITS = 0x7FF8_0000_0000_0001
@@ -154,17 +154,11 @@ class ReadingReceiver:
             self._store.append_series(parts, replace_values=True, is_forwarded=True)
             if masks := _list_incomplete_masks(parts):
                 self._store.erase_values(masks)
-        except InputError:
+        except InputError as error:
             if len(uploads) > 1:
                 middle = len(uploads) // 2
                 return self._store_uploads(uploads[:middle]) + self._store_uploads(uploads[middle:])
-            # The store's message would name another customer's meter.
-            return [
-                InputError(
-                    f"the readings of {uploads[0][0].name} repeat another stored meter's, or have "
-                    "another unit; tell the operator, or set forward_readings = false"
-                )
-            ]
+            return [error]
         except CeriseError as error:
             return [error] * len(uploads)
         return [None] * len(uploads)

@@ -74,7 +74,7 @@ class LedgerBackup:
         await asyncio.Event().wait()
 
     async def restore_ledger(self, links: AggregatorLinks, attested_round: int) -> None:
-        """Obtain a ledger of `attested_round` or later. Without one, no site trains."""
+        """Obtain a ledger of `attested_round` or later. Without one, sites train once a day."""
         # This runs in every round, because the file can also be replaced under a running process.
         async with self._lock:
             await self._restore_copy(links, max(attested_round, self._signed_round))
@@ -98,7 +98,7 @@ class LedgerBackup:
         self._confirmation.is_current = not self.is_missing
         if self.is_missing:
             _logger.error(
-                "no current privacy ledger, so every site counts as spent",
+                "no current privacy ledger, so sites train in daily rounds at most",
                 correction=f"restore a privacy/ledger.json with last_round >= {attested_round}",
             )
 

@@ -32,10 +32,10 @@ class MonitoredTrainer:
             "cerise_has_training_data", "Whether a site has enough readings.", "network"
         )
         self._units = create_gauge(
-            "cerise_privacy_units", "Sites or blocks by the state of their budget.", "state"
+            "cerise_privacy_units", "Sites by the state of their budget.", "state"
         )
         self._epsilon = create_gauge(
-            "cerise_privacy_epsilon_spent", "The largest epsilon that a site or block has spent."
+            "cerise_privacy_epsilon_spent", "The largest epsilon that a site has spent."
         )
         if isinstance(trainer, UpdateProducer):
             self._epsilon.set(math.nan)
@@ -44,9 +44,10 @@ class MonitoredTrainer:
             "Whether the latest round with eligible sites lacked the gradient quorum.",
         )
         self._is_withheld = False
+        self._unconfirmed_count = 0
         self._budget = math.inf if settings.unit == "none" else settings.epsilon
         self._limit = create_gauge(
-            "cerise_privacy_epsilon_limit", "The lifetime budget of a site or block, if it has one."
+            "cerise_privacy_epsilon_limit", "The lifetime budget of a site, if it has one."
         )
         self._limit.set(self._budget)
 
@@ -57,6 +58,10 @@ class MonitoredTrainer:
 
     def prepare_sample(self) -> None:
         self._trainer.prepare_sample()
+
+    def set_active_version(self, active_version: int) -> None:
+        if isinstance(self._trainer, UpdateProducer):
+            self._trainer.accounts.active_version = active_version
 
     def compute_update(self, state: ModelState, round_number: int) -> Update | None:
         update = self._trainer.compute_update(state, round_number)
@@ -79,12 +84,19 @@ class MonitoredTrainer:
 
     def _report_round(self, producer: UpdateProducer, round_number: int) -> None:
         if not producer.has_history and not self.networks_without_data:
-            correction = "import at least 30 days of meter readings with `cerise data import`"
+            correction = "import 30 days of meter readings with `cerise data import --register`"
             _logger.warning("no training data", round=round_number, correction=correction)
         self.networks_without_data = [] if producer.has_history else ["meter"]
         self._has_data.labels("meter").set(producer.has_history)
         self._limit.set(self._budget if producer.has_lifetime_limit else math.inf)
         self._units.labels("unconfirmed").set(producer.unconfirmed_count)
+        if producer.unconfirmed_count > self._unconfirmed_count:
+            _logger.warning(
+                "meters without a privacy ID do not train",
+                meter_count=producer.unconfirmed_count,
+                correction="register them with `cerise data confirm`",
+            )
+        self._unconfirmed_count = producer.unconfirmed_count
         if (budgets := producer.budgets) is None:
             return
         self._epsilon.set(max((budget.epsilon_spent for budget in budgets), default=0))

@@ -167,6 +167,7 @@ class Operator:
         self._services.mirror.roster = create_roster(alliance)
         seconds = _compute_release_interval(alliance, self._services.has_noise)
         self._trainer.set_release_interval(seconds)
+        self._trainer.set_active_version(alliance.active_version)
         self._services = dataclasses.replace(self._services, release_interval_seconds=seconds)
 
     async def _exchange_key_messages(self) -> None:
@@ -266,7 +267,7 @@ def _create_ledger_backup(
     backup = LedgerBackup(context.data_directory, schedule, signer, confirmation)
     Gauge(
         "cerise_privacy_ledger_missing",
-        "Whether no current ledger was found, so that no site trains.",
+        "Whether no current ledger was found, so that sites train once a day at most.",
         registry=context.registry,
     ).set_function(lambda: backup.is_missing)
     return backup

@@ -10,7 +10,6 @@ from cerise.errors import InputError
 from cerise.learning.model.layout import FloatArray
 from cerise.learning.privacy.eligibility import PrivacySchedule
 from cerise.learning.privacy.ledger import LedgerConfirmation
-from cerise.learning.privacy.name_review import Membership
 from cerise.learning.training.bounds import UPDATE_NORM_BOUND
 from cerise.learning.training.gradient import Update
 from cerise.learning.training.optimizer import ModelState
@@ -89,10 +88,8 @@ def create_trainer(
             f'trainer="{settings.trainer}" may use it only in a local cluster; create the alliance '
             'with parameter_set="secure"'
         )
-    has_former_operator = any(alliance.operator_public_keys[i] for i in alliance.departure_rounds)
-    is_added = operator_index in alliance.added_operator_indexes
-    membership = Membership(
-        f"{alliance.cluster_id}/{operator_index}", has_former_operator, is_added
-    )
+    operator_id = f"{alliance.cluster_id}/{operator_index}"
     schedule = create_privacy_schedule(alliance)
-    return UpdateProducer(data_directory, schedule, confirmation, membership)
+    producer = UpdateProducer(data_directory, schedule, confirmation, operator_id)
+    producer.accounts.active_version = alliance.active_version
+    return producer

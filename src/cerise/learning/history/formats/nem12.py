@@ -14,6 +14,7 @@ from cerise.learning.history.formats.buffer import ReadingBuffer, SeriesKey
 from cerise.learning.history.formats.grid import build_series
 from cerise.learning.history.formats.publishers import NEM_OFFSET_HOURS
 from cerise.learning.history.options import MAX_SERIES_LENGTH, ReadOptions
+from cerise.learning.history.privacy_ids import find_metering_point_id
 from cerise.learning.history.series import Series, SeriesKind, Timestamps, Values
 from cerise.learning.history.units import classify_unit, parse_unit
 
@@ -40,9 +41,11 @@ def read_nem12(lines: Iterable[str], separator: str, options: ReadOptions) -> It
                 for channel in {*key.required_channels, *null_channels.get(meter_point, ())}
                 if f"{meter_point} {channel}" not in other_names
             )
+            nmi = find_metering_point_id(f"NMI:{meter_point}")
             starts, values = buffer.read_readings(key)
             channel_key = key._replace(required_channels=required_channels)
             for series in build_series(channel_key, starts, values):
+                series = replace(series, privacy_id=nmi or "")
                 yield _prepend_null_readings(series, int(starts.min()))
 
 

@@ -1,0 +1,62 @@
+# Declared privacy IDs
+
+## Problem
+Release 0.4.0 decided from readings whether a new name could be a known meter, in imports, uploads and rounds. That
+was itself a leak: one site's readings decided whether others trained. With default settings, one closed site kept 200
+later sites unconfirmed, which moved the sum of a day's released counts by 12.6 standard deviations where the
+accounting assumes 0.08 (one run, from the initial plan). Twelve known bugs were this mechanism erring in one
+direction or the other, and each earlier fix had added a rule.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Tune the comparison further (considered) | Any outcome that depends on another site's readings changes the sensitivity. A meter that moves to an idle site looks like two meters |
+| Register every name by default (considered) | A renamed meter gets a second budget without anyone's decision: epsilon 6.46 instead of 2.99 in the first year (initial plan) |
+| **The administrator declares an ID** | Built. Tumult, OpenDP and Privacy on Beam also take it from the caller (initial plan) |
+
+Comparison remains only in `data import`, `data confirm` and `data audit`, where it refuses a command and changes no
+other series. A falsely declared copy, or two registered sites that exchange tokens, is no longer refused at upload.
+
+## Decisions
+- **Several series of one ID.** A round draws one of them, before and independently of the sample. Concatenating
+  them (considered) is wrong for two meters of one customer, and averaging clipped gradients (considered) makes the
+  work depend on the data.
+- **IDs only merge.** Changing one series' ID moves every series that shares it. Otherwise the series that stays
+  behind would go on under the old entry, and the meter would train twice in a round.
+- **Every ID that a site has had gets its entry.** A first draft entered only the latest. A history backup from before
+  the change, or a return to 0.4.0, then found no entry for the old ID and would have granted a new budget.
+- **A ledger entry is reserved at registration,** in registration order. Whether a site has 30 days therefore never
+  decides whether a later one fits.
+- **`site_capacity` is in the store,** not in `[privacy]`. That table cannot change once training runs, and the
+  migration must raise the capacity for one operator alone.
+- **An identifier in a file does not always register,** unlike in the initial plan. A site that trains as `site-7` and
+  is then imported under its MPAN would get a second budget without any declaration. So a new identifier registers
+  by itself only while all other IDs are metering-point IDs. One customer number in ten has a valid check digit, so
+  names count as identifiers only if most of a file's do.
+- **`--register` has the guard of `data confirm`.** A monthly script passes it every time, so it cannot mean "this is
+  new". It stores a doubtful meter and leaves it unconfirmed; `--new` registers it.
+- **An all-digit ID of 11 characters is a MaLo.** Accepting an NMI's checksum too would pass one more wrong digit in nine.
+
+## Migration, and going back
+There is no migration step. The registry is one JSON row, and reading it adopts each load that 0.4.0 would train,
+under its ledger name. Saving it rewrites 0.4.0's tables, so that this release would train one series of each ID and
+no unregistered one. The same read therefore handles an old store, a restored backup, and confirmations and renames
+after an operator went back. A one-time migration with a new format version (considered) would lock 0.4.0 out.
+
+Two things remain under 0.4.0 after a return: it also trains a merged series that has an entry of its own, and it
+compares new forwarded sites as before. A forwarded name with under 30 days had not been compared yet, and the
+migration registers it.
+
+`tests/compatibility/test_privacy_upgrade.py` runs 0.4.0's own code before and after this release's.
+
+## Without a ledger
+An operator whose ledger was lost everywhere used to send only noise for ever. Daily rounds belong to every first
+round's schedule, so its sites now train in those. A site that the lost ledger lacked would have trained uncharged,
+which the initial plan did not cover. `privacy/daily-round` holds the first such round, and a ledger that returns
+enters the site there. If that file is lost too, the site's reported epsilon omits those rounds, but its rounds in any
+number of years from its true start stay within the documented table.
+
+## `data remove`
+With another connection open, SQLite does not checkpoint on close, so the log and the database kept the readings.
+The command now truncates the log, and fails if a reader prevents that for 60 s.

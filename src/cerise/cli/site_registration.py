@@ -1,0 +1,42 @@
+"""The privacy IDs of the sites that `cerise token issue` creates. No token carries one."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+from cerise.config.layout import NodeDirectory
+from cerise.errors import InputError, StorageError
+from cerise.learning.history.privacy_ids import FORWARDED_NAME_PREFIX, read_privacy_ids
+from cerise.learning.history.registration import confirm_series
+from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
+
+
+def register_forwarding_sites(
+    directory: NodeDirectory, site_indexes: Sequence[int], ids_path: Path | None
+) -> str:
+    """Register those of `site_indexes` that `ids_path` lists. Returns a notice about the rest."""
+    if not directory.settings_path.exists():
+        if ids_path is None:
+            return ""
+        raise InputError(
+            f"{directory.path} is not the operator's node directory, which has its registry; omit "
+            "--privacy-ids, and run `cerise data confirm --privacy-ids FILE` there"
+        )
+    store = HistoryStore(directory.data_directory / DIRECTORY_NAME)
+    names = [f"{FORWARDED_NAME_PREFIX}{index}" for index in site_indexes]
+    if ids_path is not None:
+        id_by_name = read_privacy_ids(ids_path)
+        confirm_series(
+            store, {name: id_by_name[name] for name in names if name in id_by_name}, is_new=True
+        )
+    try:
+        with store.read_history() as transaction:
+            names = [name for name in names if transaction.registry.get_privacy_id(name) is None]
+    except StorageError as error:
+        # A damaged history must not keep a site from its token.
+        return f"Warning: {error}"
+    if not names:
+        return ""
+    return (
+        f"Note: {len(names)} sites, such as {names[0]}, have no privacy ID, so their readings do "
+        "not train. Register them with `cerise data confirm --privacy-ids FILE`."
+    )

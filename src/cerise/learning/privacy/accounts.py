@@ -1,0 +1,224 @@
+"""Charges each round to an operator's registered sites. It reads no meter readings."""
+
+import contextlib
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from cerise.config.cluster_version import MAX_CLUSTER_VERSION
+from cerise.config.version_rules import converts_block_unit
+from cerise.errors import InputError
+from cerise.files import write_file_atomically
+from cerise.learning.history.series import SeriesKind
+from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
+from cerise.learning.privacy import conversion
+from cerise.learning.privacy.budget import CohortBudget, compute_budget
+from cerise.learning.privacy.eligibility import PrivacySchedule, compute_site_id
+from cerise.learning.privacy.ledger import (
+    Entrant,
+    Ledger,
+    LedgerChecksumError,
+    LedgerConfirmation,
+    get_ledger_path,
+    get_opt_in_path,
+    load_ledger,
+    register_sites,
+    save_ledger,
+)
+from cerise.learning.privacy.noise import SecureRandom
+from cerise.learning.privacy.sampling import Span
+
+
+class RegisteredSite(NamedTuple):
+    """`spans` has the hours of each stored series that may train, under the series' name."""
+
+    privacy_id: str
+    ledger_names: list[str]
+    spans: list[Span]
+
+    @property
+    def has_start_history(self) -> bool:
+        return any(span.has_start_history for span in self.spans)
+
+
+class Fleet(NamedTuple):
+    """An operator's registered sites, in the order of their registration."""
+
+    sites: list[RegisteredSite]
+    site_capacity: int
+    unregistered_count: int
+
+    def compute_budget(self, schedule: PrivacySchedule, round_number: int) -> list[CohortBudget]:
+        ids_of_sites = [site.ledger_names for site in self.sites if site.spans]
+        return compute_budget(ids_of_sites, schedule, round_number)
+
+
+class ChargedRound(NamedTuple):
+    """What a round may use. Only `site_capacity` may leave the operator."""
+
+    # None if the round gets no meter data.
+    schedule: PrivacySchedule | None
+    # One for each privacy ID, which is its name, so a site adds at most one clipped gradient.
+    sites: list[Span]
+    series_name_by_id: dict[str, str]
+    site_capacity: int
+    unregistered_count: int
+    has_history: bool
+    # None unless the round was charged in a current ledger.
+    budgets: list[CohortBudget] | None
+
+
+def load_fleet(store: HistoryStore, schedule: PrivacySchedule) -> Fleet:
+    with store.read_history() as transaction:
+        registry, summaries = transaction.registry, transaction.list_series(SeriesKind.LOAD)
+    spans = {
+        summary.name: conversion.exclude_blocks(schedule, Span.from_summary(summary))
+        for summary in summaries
+    }
+    sites = [
+        RegisteredSite(
+            site.privacy_id,
+            registry.list_ledger_names(site, schedule.first_round_by_site),
+            [spans.pop(name) for name in site.series_names if name in spans],
+        )
+        for site in registry.sites
+    ]
+    return Fleet(sites, registry.site_capacity, len(spans))
+
+
+def enter_sites(
+    schedule: PrivacySchedule,
+    round_number: int,
+    fleet: Fleet,
+    confirmed_round: int = -1,
+    daily_round: int | None = None,
+) -> PrivacySchedule:
+    """Return `schedule` with the entries of `fleet`, which has trained since any `daily_round`."""
+    if not schedule.settings.has_site_ledger:
+        return schedule
+    entrants = []
+    for site in fleet.sites:
+        rounds = [conversion.find_backlog_round(schedule, span.start_hour) for span in site.spans]
+        rounds.append(daily_round if site.has_start_history else None)
+        spent_round = min((each for each in rounds if each is not None), default=None)
+        entrants.append(Entrant(site.ledger_names, site.has_start_history, spent_round))
+    return register_sites(schedule, round_number, entrants, confirmed_round)
+
+
+class SiteAccounts:
+    """`operator_id` differs between alliances, and when a company joins again."""
+
+    def __init__(
+        self,
+        data_directory: Path,
+        schedule: PrivacySchedule,
+        confirmation: LedgerConfirmation,
+        operator_id: str = "",
+    ) -> None:
+        self._data_directory = data_directory
+        self._schedule = schedule
+        self._confirmation = confirmation
+        self._operator_id = operator_id
+        self._store = HistoryStore(data_directory / DIRECTORY_NAME)
+        # It has the first round in which sites trained without a ledger, until one charges it.
+        self._daily_round_path = get_ledger_path(data_directory).with_name("daily-round")
+        self._last_round = -1
+        self.active_version = MAX_CLUSTER_VERSION
+
+    def charge_round(self, round_number: int, random: SecureRandom) -> ChargedRound:
+        """Durably charge `round_number`, unless that or a later round is already charged.
+
+        Raises InputError if earlier rounds were charged under other settings.
+        """
+        is_current = self._confirmation.is_current or not self._schedule.settings.has_site_ledger
+        ledger = self._load_ledger(is_current)
+        schedule, budgets = ledger.schedule, None
+        is_open = round_number > max(ledger.last_round, self._last_round) and (
+            schedule.settings.unit != "block" or converts_block_unit(self.active_version)
+        )
+        if is_open and is_current:
+            schedule = conversion.convert_schedule(schedule, round_number)
+            self._adopt_history(schedule)
+        fleet = load_fleet(self._store, schedule)
+        if is_open and is_current:
+            schedule = self._charge_ledger(schedule, round_number, fleet)
+            budgets = fleet.compute_budget(schedule, round_number)
+        elif is_open:
+            schedule = self._charge_daily_round(schedule, round_number, fleet)
+            self._last_round = round_number
+        sites, series_name_by_id = [], {}
+        for site in fleet.sites:
+            if spans := [span for span in site.spans if span.has_example]:
+                span = spans[random.draw_integers(1, len(spans))[0] if len(spans) > 1 else 0]
+                sites.append(span._replace(name=site.privacy_id))
+                series_name_by_id[site.privacy_id] = span.name
+        has_history = any(site.has_start_history for site in fleet.sites)
+        return ChargedRound(
+            schedule if is_open else None,
+            sites,
+            series_name_by_id,
+            fleet.site_capacity,
+            fleet.unregistered_count,
+            has_history if schedule.settings.has_site_ledger else bool(sites),
+            budgets,
+        )
+
+    def _load_ledger(self, is_current: bool) -> Ledger:
+        ledger = None
+        with contextlib.suppress(*([] if is_current else [LedgerChecksumError])):
+            ledger = load_ledger(self._data_directory)
+        ledger = ledger or Ledger(schedule=self._schedule, last_round=-1)
+        stored = ledger.schedule
+        recorded = PrivacySchedule(stored.settings, stored.start_seconds, stored.period_seconds)
+        if recorded != self._schedule:
+            raise InputError(
+                f"{get_ledger_path(self._data_directory)}: the budget was spent under "
+                f"{msgspec.json.encode(recorded).decode()}, but the alliance now has "
+                f"{msgspec.json.encode(self._schedule).decode()}; install the manifest that has "
+                "those values"
+            )
+        return ledger
+
+    def _charge_ledger(
+        self, schedule: PrivacySchedule, round_number: int, fleet: Fleet
+    ) -> PrivacySchedule:
+        path = self._daily_round_path
+        daily_round = int(path.read_bytes()) if path.exists() else None
+        confirmed_round = self._confirmation.round_number
+        schedule = enter_sites(schedule, round_number, fleet, confirmed_round, daily_round)
+        if schedule.opt_in_round is None and get_opt_in_path(self._data_directory).exists():
+            schedule = replace(schedule, opt_in_round=round_number)
+        save_ledger(self._data_directory, Ledger(schedule=schedule, last_round=round_number))
+        path.unlink(missing_ok=True)
+        return schedule
+
+    def _charge_daily_round(
+        self, schedule: PrivacySchedule, round_number: int, fleet: Fleet
+    ) -> PrivacySchedule:
+        """Make sites eligible only in the daily rounds, which every first round includes."""
+        first_round = -schedule.site_rounds.daily_phase_offset
+        if round_number < schedule.settings.backlog_first_round or not any(
+            schedule.count_site_rounds(first_round, range(round_number, round_number + 1))
+        ):
+            return replace(schedule, first_round_by_site={})
+        if not self._daily_round_path.exists():
+            self._daily_round_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+            write_file_atomically(self._daily_round_path, b"%d" % round_number)
+        keys = (compute_site_id(site.privacy_id) for site in fleet.sites if site.has_start_history)
+        return replace(schedule, first_round_by_site=dict.fromkeys(keys, first_round))
+
+    def _adopt_history(self, schedule: PrivacySchedule) -> None:
+        """Unregister the sites of another operator's history whose entries were not copied too."""
+        first_rounds = schedule.first_round_by_site
+        with self._store.read_history() as transaction:
+            trained_by = transaction.get_trained_by()
+        if trained_by == self._operator_id or (trained_by is None and not first_rounds):
+            return
+        with self._store.edit_history() as transaction:
+            transaction.set_trained_by(self._operator_id)
+            registry, stored_names = transaction.registry, transaction.list_names()
+            for site in registry.sites if trained_by is not None else ():
+                if not any(compute_site_id(key) in first_rounds for key in site.ledger_names):
+                    registry.remove_series(stored_names.intersection(site.series_names))

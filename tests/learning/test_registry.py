@@ -1,0 +1,250 @@
+"""No ordinary operation gives one meter a second budget."""
+
+import shutil
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from cerise.errors import InputError
+from cerise.learning.history.series import SeriesKind
+from cerise.learning.privacy.budget import compute_site_epsilon
+from cerise.learning.privacy.ledger import get_ledger_path
+from tests.learning.builders import create_schedule
+from tests.learning.operators import MALO, MONTH_HOURS, MPAN, Operator, create_month
+
+
+@pytest.fixture
+def operator(tmp_path):
+    """An operator at which the meter `depot-7` has trained from round 4 on."""
+    operator = Operator(tmp_path)
+    operator.forward(create_month("depot-7"))
+    assert operator.list_eligible() == set()
+    operator.confirm("depot-7")
+    assert operator.list_eligible() == {"depot-7"}
+    return operator
+
+
+def get_first_rounds(operator):
+    return {key: operator.get_first_round(key) for key in operator.list_eligible()}
+
+
+def wipe_history(operator):
+    shutil.rmtree(operator.store.path.parent)
+
+
+def remove_meter(operator):
+    operator.store.remove_series(["depot-7"])
+
+
+def test_real_id_takes_over_the_first_round_and_outlasts_the_history(operator):
+    operator.confirm("depot-7", privacy_id=MALO)
+    assert get_first_rounds(operator) == {MALO: 4}
+    assert [(each.state, each.unit_count) for each in operator.charged.budgets] == [("eligible", 1)]
+
+    wipe_history(operator)
+    operator.forward(create_month("harbour", 1))
+    operator.confirm("harbour", privacy_id=MALO)
+
+    assert get_first_rounds(operator) == {MALO: 4}
+
+
+def test_former_id_has_the_entry_for_a_history_backup_that_lacks_the_new_one(operator, tmp_path):
+    operator.confirm("site-1")
+    operator.forward(replace(create_month("site-1", meter=1), values=np.ones(9)))
+    backup = shutil.copytree(operator.store.path.parent, tmp_path / "backup")
+    operator.confirm("site-1", privacy_id=MALO)
+    operator.forward(create_month("site-1", meter=1))
+    first_round = get_first_rounds(operator)[MALO]
+
+    wipe_history(operator)
+    shutil.copytree(backup, operator.store.path.parent)
+    operator.forward(create_month("site-1", meter=1))
+
+    assert get_first_rounds(operator)["site-1"] == first_round
+
+
+def test_id_that_is_assigned_before_the_ledger_is_restored_gets_the_name_s_entry(operator):
+    path = get_ledger_path(operator.directory)
+    ledger = path.read_bytes()
+    path.unlink()
+    wipe_history(operator)
+    operator.forward(create_month("depot-7"))
+
+    operator.confirm("depot-7", privacy_id=MALO)
+    path.write_bytes(ledger)
+
+    assert get_first_rounds(operator) == {MALO: 4}
+
+
+def test_new_id_of_one_series_applies_to_all_that_share_its_budget(operator):
+    operator.forward(create_month("hall", meter=1))
+    operator.confirm("hall", privacy_id="depot-7")
+
+    operator.confirm("hall", privacy_id=MALO)
+
+    assert operator.store.list_privacy_ids() == {"depot-7": MALO, "hall": MALO}
+    assert get_first_rounds(operator) == {MALO: 4}
+
+
+def test_wrong_id_of_a_site_without_readings_can_be_corrected(operator):
+    operator.confirm("site-1", privacy_id="depot-7")
+
+    operator.confirm("site-1", privacy_id=MALO)
+
+    operator.forward(create_month("site-1", meter=1))
+    assert get_first_rounds(operator) == {"depot-7": 4, MALO: 6}
+
+
+@pytest.mark.parametrize("lose_meter", [wipe_history, remove_meter])
+def test_new_budget_needs_a_declaration_while_an_entry_has_no_series(operator, lose_meter):
+    lose_meter(operator)
+    operator.forward(create_month("harbour", 1))
+
+    for privacy_id in (None, MALO):
+        with pytest.raises(InputError, match=r"1 privacy IDs without a series.*pass --new"):
+            operator.confirm("harbour", privacy_id=privacy_id)
+    assert get_first_rounds(operator) == {}
+    assert [each.state for each in operator.charged.budgets] == ["removed"]
+
+    operator.confirm("harbour", is_new=True)
+    assert get_first_rounds(operator) == {"harbour": 8}
+
+
+@pytest.mark.parametrize("lose_meter", [wipe_history, remove_meter])
+@pytest.mark.parametrize("command", ["confirm", "rename from", "rename to"])
+def test_lost_meter_resumes_its_budget(operator, lose_meter, command):
+    lose_meter(operator)
+    operator.forward(create_month("harbour"))
+
+    if command == "confirm":
+        operator.confirm("harbour", privacy_id="depot-7")
+    else:
+        operator.rename(*["depot-7", "harbour"][:: 1 if command == "rename from" else -1])
+
+    assert get_first_rounds(operator) == {"depot-7": 4}
+
+
+def test_rename_needs_a_known_old_name(operator):
+    with pytest.raises(InputError, match="no stored series is named 'depot-8'"):
+        operator.rename("depot-8", "depot-7")
+
+
+@pytest.mark.parametrize("name", ["Depot-7", "DEPOT_7", "depot 7"])
+def test_other_spelling_is_registered_only_by_a_merge_or_a_declaration(operator, name):
+    operator.forward(create_month(name, 1))
+
+    with pytest.raises(InputError, match="only in case or punctuation"):
+        operator.confirm(name)
+    operator.rename("depot-7", name)
+
+    assert get_first_rounds(operator) == {"depot-7": 4}
+    assert operator.store.read_series(name).count_values() == 2 * MONTH_HOURS
+
+
+@pytest.mark.parametrize("names", [("depot-7", "harbour"), ("harbour", "depot-7")])
+def test_merge_after_a_wrong_declaration_keeps_the_earlier_entry(operator, names):
+    operator.forward(create_month("harbour", 1))
+    operator.confirm("harbour", privacy_id=MPAN)
+    assert get_first_rounds(operator) == {"depot-7": 4, MPAN: 6}
+
+    operator.rename(*names)
+
+    assert get_first_rounds(operator) == {MPAN: 4}
+
+
+def test_old_name_of_a_renamed_meter_is_unregistered(operator):
+    operator.rename("depot-7", "harbour")
+
+    operator.forward(create_month("depot-7", meter=1))
+
+    assert operator.store.list_privacy_ids() == {"depot-7": None, "harbour": "depot-7"}
+    operator.confirm("depot-7", privacy_id=MALO)
+    assert get_first_rounds(operator) == {"depot-7": 4, MALO: 6}
+
+
+def test_rename_registers_no_new_meter(operator):
+    operator.forward(create_month("a", meter=1))
+
+    operator.rename("a", "b")
+
+    assert operator.store.list_unconfirmed_names() == {"b"}
+
+
+def test_rename_keeps_the_target_s_readings_and_refuses_a_price(operator):
+    expected = operator.store.read_series("depot-7")
+    operator.forward(create_month("other", meter=1))
+    operator.store.append_series([replace(expected, name="price", kind=SeriesKind.PRICE)])
+
+    with pytest.raises(InputError, match="expected a load"):
+        operator.rename("other", "price")
+    operator.rename("other", "depot-7")
+
+    np.testing.assert_array_equal(operator.store.read_series("depot-7").values, expected.values)
+
+
+@pytest.mark.parametrize("factor", [1, 3])
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_confirmation_of_a_copy_is_refused_and_changes_nothing(operator, factor, is_replaced):
+    meter = create_month("a copy")
+    operator.forward(replace(meter, values=factor * meter.values), create_month("new", meter=1))
+    if is_replaced and factor == 1:
+        operator.forward(create_month("depot-7", meter=2))
+
+    with pytest.raises(InputError, match=r"'a copy' .* 'depot-7'.*--allow-duplicates"):
+        operator.confirm("a copy", "new", is_new=True)
+
+    assert operator.store.list_unconfirmed_names() == {"a copy", "new"}
+    operator.confirm("new")
+    operator.confirm("a copy", allow_duplicates=True)
+    assert len(operator.list_eligible()) == 3
+
+
+@pytest.mark.parametrize("keeps_ledger", [False, True])
+def test_history_of_another_membership_trains_only_with_its_ledger(operator, keeps_ledger):
+    if not keeps_ledger:
+        get_ledger_path(operator.directory).unlink()
+
+    operator.start("second")
+
+    assert get_first_rounds(operator) == ({"depot-7": 4} if keeps_ledger else {})
+    operator.confirm("depot-7")
+    assert operator.list_eligible() == {"depot-7"}
+
+
+@pytest.mark.parametrize("state", ["old", "corrupt", "absent"])
+def test_without_a_ledger_sites_train_in_daily_rounds_only(operator, state):
+    path = get_ledger_path(operator.directory)
+    ledger = path.read_bytes()
+    if state == "absent":
+        path.unlink()
+    elif state == "corrupt":
+        path.write_bytes(ledger.replace(b'"last_round":4', b'"last_round":5'))
+    operator.confirmation.is_current = False
+    operator.forward(create_month("new", meter=1), create_month("unregistered", meter=2))
+    with operator.store.edit_history() as transaction:
+        transaction.registry.register_series({"new": "new"}, {})
+
+    eligible = {number: operator.run_round(number) for number in (5, 36, 287, 288, 289, 324, 576)}
+
+    assert {number: ids for number, ids in eligible.items() if ids} == dict.fromkeys(
+        (288, 576), frozenset({"depot-7", "new"})
+    )
+    assert operator.run_round(576) == set()
+    # The ledger then charges those rounds to the site that it lacked.
+    path.write_bytes(ledger)
+    operator.confirmation.is_current = True
+    operator.run_round(600)
+    assert [operator.get_first_round(name) for name in ("depot-7", "new")] == [4, 288]
+    assert operator.charged.budgets[0].epsilon_spent == compute_site_epsilon(
+        operator.schedule, 4, 600
+    )
+
+
+def test_without_a_ledger_a_lifetime_budget_is_not_spent(tmp_path):
+    operator = Operator(tmp_path, create_schedule(budget_period="lifetime"))
+    operator.forward(create_month("a"))
+    operator.confirm("a")
+    operator.confirmation.is_current = False
+
+    assert [operator.run_round(number) for number in (0, 288, 576)] == [set()] * 3
