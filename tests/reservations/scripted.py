@@ -62,6 +62,10 @@ class ScriptedRegion:
     def restore_snapshot(self, snapshot):
         self._adopt_machine(restore_machine(self.index, snapshot, self.files))
 
+    def discard_disk(self):
+        self.files = MemoryStorage()
+        self._adopt_machine(StateMachine(self.index))
+
     def commit(
         self,
         requests=(),
@@ -162,7 +166,7 @@ class ScriptedRegion:
 
 class ScriptedGrid:
     def __init__(self, **options):
-        self.alliance = create_alliance(**options)
+        self.alliance = create_alliance(**{"active_version": FORMAT_VERSION} | options)
         self.time_ms = START_INTERVAL * INTERVAL_MS
         # Otherwise a change of `time_ms` stands for a time in which the regions kept committing.
         self.has_time_steps = False

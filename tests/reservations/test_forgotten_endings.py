@@ -14,6 +14,8 @@ from tests.reservations.test_old_backups import (
 )
 from tests.reservations.test_old_backups import grid as grid
 
+pytestmark = pytest.mark.usefixtures("cluster_version")
+
 
 def drop_revocation(grid, is_stopped):
     """Have north revoke and forget a shift, and reset its streams. Return its totals."""

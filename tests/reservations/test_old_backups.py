@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from cerise.errors import InputError
-from cerise.protocol.codes import INTERVAL_MS, Kind, Status
+from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.control import ReadEvents, ScanShifts, SetLimit, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE
 from cerise.reservations.node.line_exports import _create_checked_job
@@ -16,6 +16,8 @@ from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import CENTRAL_TO_SOUTH, NORTH, NORTH_TO_CENTRAL, create_change
 from tests.reservations.test_attestation import ENERGY_FIELDS, attest_line
 from tests.reservations.test_settlement import count_rows
+
+pytestmark = pytest.mark.usefixtures("cluster_version")
 
 
 @pytest.fixture
@@ -74,8 +76,10 @@ def test_second_release_of_a_restored_revocation_changes_nothing(grid, is_rebuil
         resend_records(grid)
     if is_attested:
         attest_line(grid, NORTH, request)
-    grid.decide(north, request, Kind.ACKNOWLEDGE_REVOCATION)
+    response = grid.decide(north, request, Kind.ACKNOWLEDGE_REVOCATION)
     resend_records(grid)
+    if response["reason"] == Reason.REBUILDING:
+        grid.decide(north, request, Kind.ACKNOWLEDGE_REVOCATION)
 
     assert (read_line_totals(grid), read_line_export(central)) == expected
     assert grid.count_open_shifts() == 0

@@ -10,6 +10,7 @@ from cerise.reservations.state.validation import check_change
 from cerise.reservations.store import view
 from tests.reservations.exports import read_export
 from tests.reservations.recovery import (
+    ONLY_VERSION_5,
     confirm_direction,
     force_recovery,
     recover_without_loss,
@@ -27,6 +28,8 @@ from tests.reservations.support import (
     create_alliance,
     create_change,
 )
+
+pytestmark = pytest.mark.usefixtures("cluster_version")
 
 
 @pytest.fixture
@@ -86,6 +89,7 @@ def test_lines_stay_closed_until_every_peer_has_resent(grid):
 
 
 @pytest.mark.parametrize("has_hold", [True, False])
+@ONLY_VERSION_5
 def test_shift_whose_acceptance_reached_only_its_site_keeps_its_capacity(grid, has_hold):
     north, central, south = grid.regions
     request = grid.create_request(SOUTH, 300_000)
@@ -304,6 +308,7 @@ def test_confirmation_does_not_apply_to_a_later_recovery(grid):
         check_change(confirmation, central.machine.lines)
 
 
+@ONLY_VERSION_5
 def test_line_that_was_lost_with_its_limit_returns_unconfirmed(grid):
     north = grid.regions[NORTH]
     snapshot = north.take_snapshot()
@@ -345,6 +350,7 @@ def test_shift_that_needs_a_lost_increase_of_the_limit_is_curtailed(grid):
     assert response.item() == (Status.REVOKED, Reason.CURTAILED)
 
 
+@ONLY_VERSION_5
 def test_old_disk_does_not_answer_that_a_cancelled_shift_is_accepted():
     grid = ScriptedGrid()
     north, central, south = grid.regions

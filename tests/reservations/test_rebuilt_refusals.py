@@ -13,6 +13,8 @@ from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.support import CENTRAL, NORTH_TO_CENTRAL, SOUTH, TRIANGLE
 from tests.reservations.test_uncommitted_entries import get_booking, list_reserved_kw
 
+pytestmark = pytest.mark.usefixtures("cluster_version")
+
 
 @pytest.mark.parametrize("options", [{}, {"min_power_kw": 1, "alternatives": [CENTRAL]}], ids=str)
 @pytest.mark.parametrize("has_hold", [False, True])
@@ -74,7 +76,9 @@ def test_reported_refusal_of_a_replacement_leaves_its_base_replaceable():
 
 @pytest.mark.parametrize("late_index", [CENTRAL, SOUTH])
 @pytest.mark.parametrize("is_commit_delivered", [False, True])
-def test_second_decision_outranks_a_reported_refusal(late_index, is_commit_delivered):
+def test_second_decision_outranks_a_reported_refusal(
+    late_index, is_commit_delivered, cluster_version
+):
     with patch("tests.reservations.scripted.FORMAT_VERSION", 4):
         grid = ScriptedGrid(lines=TRIANGLE)
         north, central, _ = grid.regions
@@ -101,6 +105,8 @@ def test_second_decision_outranks_a_reported_refusal(late_index, is_commit_deliv
     north.restore_snapshot(north.take_snapshot())
     resend_records(grid)
 
-    assert north.get_status(request) == (Status.ACCEPTED if is_commit_delivered else Status.REVOKED)
+    # A hold that replaces a reported refusal shows two attempts, so nothing is derived from it.
+    is_accepted = is_commit_delivered or (cluster_version == 6 and late_index == SOUTH)
+    assert north.get_status(request) == (Status.ACCEPTED if is_accepted else Status.REVOKED)
     assert north.get_reserved_kw(NORTH_TO_CENTRAL) == 300_000
     check_totals(north.machine)

@@ -11,6 +11,8 @@ from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.support import CENTRAL, NORTH, NORTH_TO_CENTRAL, SOUTH
 from tests.reservations.test_replacement import START, get_reserved_kw, restart_regions
 
+pytestmark = pytest.mark.usefixtures("cluster_version")
+
 
 def rebuild_regions(grid, snapshots):
     for index, snapshot in snapshots.items():

@@ -8,7 +8,7 @@ import pytest
 from cerise.protocol.codes import INTERVAL_MS, InvalidField, Kind, Reason, Status
 from cerise.protocol.control import SetClosed, SetLimit
 from tests.reservations.exports import read_export
-from tests.reservations.recovery import force_recovery, resend_records
+from tests.reservations.recovery import ONLY_VERSION_5, force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.simulation.settlement import check_replacements
 from tests.reservations.support import (
@@ -277,8 +277,9 @@ def test_restored_replacement_ends_an_old_shift_on_another_route(
 
 @pytest.mark.parametrize("is_old_lost", [False, True])
 @pytest.mark.parametrize("first_reporter", [CENTRAL, SOUTH])
+@ONLY_VERSION_5
 def test_restored_replacement_ends_the_base_of_a_replacement_whose_acceptance_is_lost(
-    is_old_lost, first_reporter
+    is_old_lost, first_reporter, cluster_version
 ):
     grid = ScriptedGrid(lines=TRIANGLE)
     north, _, south = grid.regions

@@ -21,6 +21,8 @@ from tests.reservations.support import (
     create_change,
 )
 
+pytestmark = pytest.mark.usefixtures("cluster_version")
+
 RUNNING = {"start_interval": START_INTERVAL, "interval_count": 3}
 
 
@@ -111,7 +113,7 @@ def test_export_is_unchanged_by_the_recovery_of_each_region_in_turn(grid, lost_i
 
 
 @pytest.mark.parametrize("has_hold", [True, False])
-def test_acceptance_that_only_the_last_region_reports_is_restored(grid, has_hold):
+def test_acceptance_that_only_the_last_region_reports_is_restored(grid, has_hold, cluster_version):
     north, _, south = grid.regions
     request = grid.create_request(SOUTH, 10_000, **RUNNING)
     snapshot = north.take_snapshot()
@@ -126,7 +128,9 @@ def test_acceptance_that_only_the_last_region_reports_is_restored(grid, has_hold
     force_recovery(north, snapshot)
     resend_records(grid, excluded=[south])
     north.time_out(request)
-    assert north.get_status(request) == Status.PENDING
+    assert north.get_status(request) == (
+        Status.PENDING if cluster_version == 5 else Status.REJECTED
+    )
     resend_records(grid)
 
     assert north.get_last_response(request)["reason"] == Reason.REBUILDING

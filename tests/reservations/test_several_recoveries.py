@@ -1,6 +1,7 @@
 """Forced recoveries of several regions, and from backups that are older than a region."""
 
 import pytest
+from msgspec.structs import replace
 
 from cerise.errors import UnavailableError
 from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
@@ -9,6 +10,7 @@ from cerise.reservations.state.batch import create_configuration
 from tests.reservations import scripted
 from tests.reservations.exports import read_export, read_totals
 from tests.reservations.recovery import (
+    ONLY_VERSION_5,
     confirm_direction,
     force_recovery,
     recover_without_loss,
@@ -24,6 +26,8 @@ from tests.reservations.support import (
     create_alliance,
     create_change,
 )
+
+pytestmark = pytest.mark.usefixtures("cluster_version")
 
 EAST = 3
 NORTH_TO_EAST = 4
@@ -93,7 +97,7 @@ def test_rebuild_spans_the_activation_of_version_5(monkeypatch, old_step_count):
     assert central.get_reserved_kw(CENTRAL_TO_SOUTH) == 300_000
 
 
-def test_cancelled_shift_is_cancelled_when_the_rebuild_ends():
+def test_cancelled_shift_is_cancelled_when_the_rebuild_ends(cluster_version):
     grid = ScriptedGrid()
     north, central, south = grid.regions
     backup = north.take_snapshot()
@@ -107,6 +111,9 @@ def test_cancelled_shift_is_cancelled_when_the_rebuild_ends():
     for participant in (central, south):
         participant.run_bulk_work()
         participant.send_to(north)
+    for participant in (central, south) if cluster_version == 6 else ():
+        north.send_to(participant)
+        participant.send_to(north)
 
     assert not is_rebuilding(north)
     assert read_export(north.machine) == expected
@@ -118,7 +125,8 @@ def configure_regions(grid, regions):
 
 
 def add_east(grid, informed_regions):
-    grid.alliance = create_alliance((*CHAIN, (NORTH, EAST)), revision=2)
+    topology = create_alliance((*CHAIN, (NORTH, EAST))).topology
+    grid.alliance = replace(grid.alliance, topology=topology, revision=grid.alliance.revision + 1)
     configure_regions(grid, informed_regions)
     grid.regions.append(ScriptedRegion(grid, EAST))
     return grid.regions[EAST]
@@ -127,7 +135,7 @@ def add_east(grid, informed_regions):
 @pytest.mark.parametrize("is_known_to_peers", [True, False])
 @pytest.mark.parametrize("is_commit_delivered", [True, False])
 def test_shifts_of_a_region_added_after_the_backup_are_restored(
-    is_known_to_peers, is_commit_delivered
+    is_known_to_peers, is_commit_delivered, cluster_version
 ):
     grid = ScriptedGrid()
     north, central, south = grid.regions
@@ -144,16 +152,18 @@ def test_shifts_of_a_region_added_after_the_backup_are_restored(
 
     force_recovery(north, backup)
     resend_records(grid, excluded=[east])
-    assert is_rebuilding(north) == is_known_to_peers
+    assert is_rebuilding(north) == (is_known_to_peers or cluster_version == 6)
     configure_regions(grid, [north, central, south])
     resend_records(grid)
 
     assert not is_rebuilding(north)
-    assert north.get_status(request) == (Status.ACCEPTED if is_commit_delivered else Status.REVOKED)
+    is_accepted = is_commit_delivered or cluster_version == 6
+    assert north.get_status(request) == (Status.ACCEPTED if is_accepted else Status.REVOKED)
     assert north.get_reserved_kw(NORTH_TO_EAST) == 300_000
     assert read_export(north.machine) == read_export(east.machine) != {}
 
 
+@ONLY_VERSION_5
 def test_shift_of_an_unknown_region_keeps_its_capacity():
     grid = ScriptedGrid()
     north, central, _ = grid.regions
@@ -180,26 +190,25 @@ def test_shift_of_an_unknown_region_keeps_its_capacity():
     assert (response["reason"], response["free_kw"]) == (Reason.CAPACITY, 100_000)
 
 
-@pytest.mark.xfail(
-    reason="no manifest in reach has the added region", raises=AssertionError, strict=True
-)
+@pytest.mark.parametrize("cluster_version", [6], indirect=True)
 def test_confirmation_with_an_old_manifest_overbooks_no_line():
+    """The recovery is a revision of the manifest, so even old disks wait for the added region."""
     grid = ScriptedGrid()
     north, central, _ = grid.regions
-    old_alliance = grid.alliance
     backups = [(region, region.take_snapshot()) for region in grid.regions]
     east = add_east(grid, grid.regions)
     grid.book_shift(east, central, 300_000)
-    grid.regions.remove(east)
-    grid.alliance = old_alliance
     for region, backup in backups:
         force_recovery(region, backup)
-    resend_records(grid)
 
+    resend_records(grid, excluded=[east])
+    response = north.submit(grid.create_request(central.index, 300_000))
+    assert response["reason"] == Reason.REBUILDING
+    resend_records(grid)
     confirm_direction(north, NORTH_TO_CENTRAL)
 
     response = grid.decide(north, grid.create_request(central.index, 300_000))
-    assert response["status"] != Status.ACCEPTED
+    assert (response["reason"], response["free_kw"]) == (Reason.CAPACITY, 100_000)
 
 
 def test_region_that_is_added_after_a_recovery_stops_no_shifts():

@@ -14,6 +14,7 @@ from cerise.protocol.control import ReadEvents, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE
 from cerise.reservations.leader.bulk_work import BulkWork
 from cerise.reservations.queries.jobs import create_job
+from tests.reservations import scripted
 from tests.reservations.exports import check_totals, read_export
 from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
@@ -25,6 +26,13 @@ from tests.reservations.support import (
     SOUTH,
     TRIANGLE,
 )
+
+
+@pytest.fixture(params=[5, 6], autouse=True)
+def recovery_version(request, monkeypatch):
+    """Such a disk has no shift of version 6, but its recovery can run under that version."""
+    monkeypatch.setattr(scripted, "FORMAT_VERSION", 5)
+    monkeypatch.setattr(Survivor, "recovery_version", request.param)
 
 
 @contextlib.contextmanager
@@ -39,6 +47,8 @@ def write_version_4():
 
 class Survivor:
     """The disk of a cut-off leader. Entries within its `with` block reach no other disk."""
+
+    recovery_version = None
 
     def __init__(self, region):
         self._region = region
@@ -56,6 +66,8 @@ class Survivor:
 
     def force_recovery(self):
         self._region.files.contents.update(self._contents)
+        if scripted.FORMAT_VERSION == 5 and self.recovery_version is not None:
+            scripted.FORMAT_VERSION = self.recovery_version
         force_recovery(self._region, self._snapshot)
 
 

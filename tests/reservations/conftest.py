@@ -1,0 +1,10 @@
+"""Fixtures of the tests that use a ScriptedGrid."""
+
+import pytest
+
+
+@pytest.fixture(params=[5, 6], ids=["version_5", "version_6"])
+def cluster_version(request, monkeypatch):
+    """Have scripted regions write, and recover under, each cluster version that nodes run."""
+    monkeypatch.setattr("tests.reservations.scripted.FORMAT_VERSION", request.param)
+    return request.param
