@@ -57,10 +57,11 @@ groups:
       - alert: CeriseRequestsUndecided
         expr: >
           rate(cerise_gateway_answers_total{status="unknown"}[5m]) > 1
+          or sum without (reason) (rate(cerise_gateway_answer_reasons_total{reason=~"overloaded|no_leader|timeout"}[5m])) > 1
           or rate(cerise_gateway_shed_requests_total[5m]) > 1
         for: 5m
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} answers requests without a decision."}
+        annotations: {summary: "{{ $labels.instance }} rejects requests, or gets no decision or vote in time."}
       - alert: CeriseRegionUnreachable
         expr: cerise_stream_reachable == 0 and on (instance) cerise_raft_is_leader == 1
         for: 1m

@@ -269,7 +269,7 @@ def test_banner_names_overload_wrong_clocks_and_a_rebuild(page):
         "leader.rejection_cause = 'overloaded'": f"{outage} its leader is overloaded",
         "leader.rejection_cause = 'clock'": f"{outage} its clocks disagree",
         "leader.rejection_cause = 'rebuilding'": f"{outage} it is rebuilding",
-        "gateway.shed_count += 1": "north-gateway-0 rejects some requests as overload",
+        "gateway.reason_counts.overloaded++": "north-gateway-0 rejects some requests as overload",
         "gateway.answer_counts.unknown += 1": "north-gateway-0 gets no decision in time",
     }.items():
         assert expected_text in describe_changed_health(page, statement)

@@ -1,8 +1,11 @@
 """What the page shows during faults of a real cluster. Each test starts from a healthy one."""
 
+import json
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor, as_completed
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -183,3 +186,20 @@ def test_refused_token_stays_refused_while_the_cluster_is_stopped(cluster, brows
 
         wait_until(lambda: get_text(browser, "login-error") or get_text(browser, "health"))
         assert "revoked" in get_text(browser, "login-error")
+
+
+def test_token_that_no_gateway_has_checked_reads_no_state(tmp_path):
+    # The stopped nodes may have a revocation.
+    with create_cluster(tmp_path / "cluster", format_topology(("north", "south"))) as cluster:
+        shutil.copy(cluster.path / MANIFEST_FILE_NAME, tmp_path)
+        token = issue_test_token(cluster, TokenRole.VIEWER)
+
+        with run_dashboard(tmp_path) as server:
+            connection = HTTPConnection(urlsplit(read_url(server)).netloc, timeout=60)
+            connection.request("GET", "/state", headers={"authorization": f"Bearer {token}"})
+            response = connection.getresponse()
+            document = json.load(response)
+            connection.close()
+
+    assert (response.status, document["detail"]) == (503, "no gateway is reachable")
+    assert "nodes" not in document

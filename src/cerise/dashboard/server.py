@@ -27,19 +27,21 @@ _HEADERS = (
     ("x-content-type-options", "nosniff"),
     ("cache-control", "no-store"),
 )
+_STATIC_DIRECTORY = resources.files("cerise.dashboard") / "static"
 _FILES = {
     "/": ("index.html", "text/html"),
     "/icon.svg": ("icon.svg", "image/svg+xml"),
     "/style.css": ("style.css", "text/css"),
     **{
-        f"/{name}.js": (f"{name}.js", "text/javascript")
-        for name in ("main", "elements", "loads", "lines", "map", "health", "service", "training")
+        f"/{file.name}": (file.name, "text/javascript")
+        for file in _STATIC_DIRECTORY.iterdir()
+        if file.name.endswith(".js")
     },
 }
 
 
 def _create_file_handler(name: str, content_type: str) -> Callable[[Request[str]], Response]:
-    content = (resources.files("cerise.dashboard") / "static" / name).read_bytes()
+    content = (_STATIC_DIRECTORY / name).read_bytes()
     response = Response(content, content_type=f"{content_type}; charset=utf-8", headers=_HEADERS)
     return lambda _request: response
 
@@ -58,6 +60,8 @@ class Dashboard:
         # The cluster's last refusal of each token, by SHA-256 digest. The directory may lack the
         # revocation, and an outage must not undo it.
         self._refusals: dict[bytes, str] = {}
+        # The tokens that a gateway has accepted, which stay usable during an outage.
+        self._accepted_digests: set[bytes] = set()
 
     @property
     def url(self) -> str:
@@ -111,7 +115,10 @@ class Dashboard:
         # Any region that is silent may be the one that refused.
         if digest in self._refusals and not all(state.health):
             raise AuthorizationError(self._refusals[digest])
+        if digest not in self._accepted_digests and not any(state.health):
+            raise UnavailableError("no gateway is reachable")
         self._refusals.pop(digest, None)
+        self._accepted_digests.add(digest)
         return Response(msgspec.json.encode(state), headers=_HEADERS)
 
     async def _close_readers(self, kept_count: int) -> None:

@@ -7,7 +7,7 @@ from typing import Any
 from prometheus_client.core import CounterMetricFamily, HistogramMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from cerise.protocol.codes import Status
+from cerise.protocol.codes import Reason, Status
 from cerise.protocol.health import LATENCY_BOUNDS_SECONDS
 
 
@@ -20,7 +20,7 @@ class ResponseStatistics:
 
     @property
     def shed_count(self) -> int:
-        """Requests rejected at admission. They appear in no other counter."""
+        """Requests rejected at admission. They have no status count and no latency."""
         return int(self._states["shed_count"][0])
 
     @property
@@ -40,6 +40,14 @@ class ResponseStatistics:
             if status is not Status.PENDING
         }
 
+    def get_reason_counts(self) -> dict[str, int]:
+        """Return the number of refused reservations and rejected requests by reason name."""
+        return {
+            reason.name.lower(): int(self._states["reason_counts"][0, reason])
+            for reason in Reason
+            if reason is not Reason.NONE
+        }
+
     def collect_metrics(self) -> Iterator[Metric]:
         """Yield the Prometheus form."""
         responses = CounterMetricFamily(
@@ -48,6 +56,12 @@ class ResponseStatistics:
         for status_name, count in self.get_response_counts().items():
             responses.add_metric([status_name], count)
         yield responses
+        reasons = CounterMetricFamily(
+            "cerise_gateway_answer_reasons", "Refusals and rejections.", labels=["reason"]
+        )
+        for reason_name, count in self.get_reason_counts().items():
+            reasons.add_metric([reason_name], count)
+        yield reasons
         yield CounterMetricFamily(
             "cerise_gateway_shed_requests", "Requests rejected at admission.", self.shed_count
         )

@@ -147,4 +147,5 @@ class GatewayServices:
             statistics.get_response_counts(),
             statistics.shed_count,
             statistics.latency_counts,
+            statistics.get_reason_counts(),
         )

@@ -22,6 +22,8 @@ class RegionHealth(msgspec.Struct, frozen=True):
     shed_count: int
     # One count for each of LATENCY_BOUNDS_SECONDS, and one for slower answers. Not cumulative.
     latency_counts: list[int]
+    # Refused reservations and rejected requests by the name of their reason, shed ones included.
+    reason_counts: dict[str, int] = {}
 
 
 class DiskReport(msgspec.Struct, frozen=True):

@@ -1,10 +1,9 @@
 // The state of each node, and one statement of the alliance's health.
 
-import { addValues, createHtml, createTable, replaceContent } from "./elements.js";
-import { describePeak, getLeader, isStreamUsable, listDirections, subtractCounters } from "./loads.js";
+import { createHtml, createTable, replaceContent } from "./elements.js";
+import { describePeak, getLeader, isStreamUsable, listDirections } from "./loads.js";
+import { assessResponses } from "./responses.js";
 
-// In one refresh. Fewer rejections are likely a site's invalid requests or lookups.
-const MIN_REJECTED_COUNT = 5;
 const REJECTION_CAUSES = {
   clock: "its clocks disagree",
   disk_full: "its leader's disk is nearly full",
@@ -43,10 +42,11 @@ export function describeNodes(state, role, regionIndex) {
   });
 }
 
-export function getRegionClass(state, regionIndex) {
-  if (!isDeciding(state.health[regionIndex])) return "bad";
+export function getRegionClass(state, earlierStates, regionIndex) {
+  const { faults, isOutage } = assessResponses([...earlierStates, state], regionIndex);
+  if (!isDeciding(state.health[regionIndex]) || isOutage) return "bad";
   const isOwn = (node) => node.region_index === regionIndex && ["replica", "gateway"].includes(node.role);
-  return listFaultyNodes(state).some(isOwn) ? "warning" : "good";
+  return faults.length || listFaultyNodes(state).some(isOwn) ? "warning" : "good";
 }
 
 export function renderVersions(state) {
@@ -64,7 +64,7 @@ function describeMissingLeader(health) {
   return health.replicas.some(Boolean) ? "has no leader" : "has no gateway that reaches its replicas";
 }
 
-function listOutages(state) {
+function listOutages(state, responses) {
   return state.region_names.flatMap((name, index) => {
     const leader = getLeader(state.health[index]);
     if (!leader) return [`${name} ${describeMissingLeader(state.health[index])}`];
@@ -73,6 +73,7 @@ function listOutages(state) {
     const cause = REJECTION_CAUSES[leader.rejection_cause] ?? leader.rejection_cause;
     return [
       ...(cause ? [`${name} rejects requests, because ${cause}`] : []),
+      ...(!cause && responses[index].isOutage ? [`${name} turns every request away`] : []),
       ...peers.map((stream) => `${name} cannot reach ${state.region_names[stream.peer_region]}`),
       ...(hasUnconfirmedLine ? [`${name} has unconfirmed lines`] : []),
     ];
@@ -86,27 +87,11 @@ function listOverloadedLines(state) {
   });
 }
 
-function listGatewayFaults(gateway, previousHealth) {
-  const counters = subtractCounters(gateway, previousHealth);
-  if (!counters) return [];
-  const { rejected: rejectedCount } = counters.answerCounts;
-  const isRejectingAll = rejectedCount >= MIN_REJECTED_COUNT && rejectedCount === addValues(Object.values(counters.answerCounts));
-  return [
-    ...(counters.shedCount ? [`${gateway.gateway_name} rejects some requests as overload`] : []),
-    ...(isRejectingAll ? [`${gateway.gateway_name} rejects every request`] : []),
-    ...(counters.answerCounts.unknown ? [`${gateway.gateway_name} gets no decision in time for some requests`] : []),
-  ];
-}
-
-function listRegionFaults(state, previous) {
+function listRegionFaults(state, responses) {
   const unreadSources = listDirections(state).flatMap(({ source, line }) => (line ? [] : [source]));
   return state.region_names.flatMap((name, index) => {
-    const [health, previousHealth] = [state.health[index], previous?.health[index]];
-    if (!isDeciding(health)) return [];
-    return [
-      ...health.gateways.flatMap((gateway) => listGatewayFaults(gateway, previousHealth)),
-      ...(unreadSources.includes(name) ? [`the lines from ${name} cannot be read`] : []),
-    ];
+    if (!isDeciding(state.health[index])) return [];
+    return [...responses[index].faults, ...(unreadSources.includes(name) ? [`the lines from ${name} cannot be read`] : [])];
   });
 }
 
@@ -116,20 +101,22 @@ function listTrainingFaults(state) {
   return lastRound?.phase === "aborted" ? [`round ${lastRound.round_number} aborted`] : [];
 }
 
-function describeFaults(state, previous) {
-  const [outages, overloads] = [listOutages(state), listOverloadedLines(state)];
+function describeFaults(state, earlierStates) {
+  const responses = state.region_names.map((_, index) => assessResponses([...earlierStates, state], index));
+  const [outages, overloads] = [listOutages(state, responses), listOverloadedLines(state)];
   const nodeFaults = listFaultyNodes(state).map((node) => `${node.name} is ${getNodeState(node, state)[1]}`);
-  const faults = [...listRegionFaults(state, previous), ...nodeFaults, ...listTrainingFaults(state)];
+  const faults = [...listRegionFaults(state, responses), ...nodeFaults, ...listTrainingFaults(state)];
   const causes = [...outages, ...overloads, ...faults].join("; ");
   if (outages.length) return ["bad", `Outage: ${causes}.`];
   if (overloads.length) return ["bad", `Over the limit: ${causes}.`];
   if (faults.length) return ["warning", `Degraded: every region decides, but ${causes}.`];
+  if (!earlierStates.length) return ["muted", "Every node is up. Counting responses…"];
   return ["good", "Healthy: every node is up, every region decides, and every line is within its limit."];
 }
 
-// Returns a class name and a statement. `previous` is the state of the refresh before, or null.
-export function describeHealth(state, previous) {
-  const [className, sentence] = describeFaults(state, previous);
+// Returns a class name and a statement. `earlierStates` are those of the recent refreshes, oldest first.
+export function describeHealth(state, ...earlierStates) {
+  const [className, sentence] = describeFaults(state, earlierStates);
   const names = state.behind_names.join(", ");
   return [className, names ? `${sentence} Behind in the upgrade: ${names}.` : sentence];
 }

@@ -14,9 +14,11 @@ export function subtractCounters(gateway, previous) {
   if (!before) return null;
   // The counters restart with the gateway.
   const subtract = (count, earlierCount) => Math.max(0, count - earlierCount);
+  const subtractByName = (field) => Object.fromEntries(Object.entries(gateway[field]).map(([name, count]) => [name, subtract(count, before[field][name] ?? 0)]));
   return {
     shedCount: subtract(gateway.shed_count, before.shed_count),
-    answerCounts: Object.fromEntries(Object.entries(gateway.answer_counts).map(([name, count]) => [name, subtract(count, before.answer_counts[name])])),
+    answerCounts: subtractByName("answer_counts"),
+    reasonCounts: subtractByName("reason_counts"),
     latencyCounts: gateway.latency_counts.map((count, index) => subtract(count, before.latency_counts[index])),
   };
 }

@@ -4,6 +4,7 @@ import { createHtml, createLabel, formatNumber, replaceContent } from "./element
 import { describeHealth, isDeciding, renderVersions } from "./health.js";
 import { renderLines } from "./lines.js";
 import { renderMap } from "./map.js";
+import { retainStates } from "./responses.js";
 import { formatResponseTime, renderService } from "./service.js";
 import { renderTraining } from "./training.js";
 
@@ -13,7 +14,7 @@ const STALE_MS = 5000;
 const REQUEST_TIMEOUT_MS = 15_000;
 const NO_RESPONSE = "the dashboard's server does not answer";
 const TOKEN_KEY = "cerise-token";
-let previousState = null;
+let earlierStates = [];
 let refreshTimer = null;
 let staleTimer = null;
 
@@ -35,7 +36,7 @@ function markStale(cause) {
 
 function logOut(message) {
   sessionStorage.removeItem(TOKEN_KEY);
-  previousState = null;
+  earlierStates = [];
   clearTimeout(staleTimer);
   replaceContent("status");
   showHealth("", "");
@@ -47,6 +48,7 @@ function renderSummary(state, totals) {
   const figures = [
     ["Accepted a second", formatNumber(totals.acceptedRate)],
     ["Refused a second", formatNumber(totals.refusedRate)],
+    ["Rejected a second", formatNumber(totals.rejectedRate)],
     ["Answer time, p99", formatResponseTime(totals.p99Ms, state)],
     ["Regions deciding", `${regionCount} of ${state.region_names.length}`],
     ["Nodes up", `${state.nodes.filter((node) => ["up", "low on disk"].includes(node.state)).length} of ${state.nodes.length}`],
@@ -62,17 +64,17 @@ function renderSummary(state, totals) {
 function renderState(state) {
   showLogin(false);
   replaceContent("status", `Updated ${new Date(state.time_ms).toISOString().slice(11, 19)} UTC`);
-  renderSummary(state, renderService(state, previousState));
-  renderMap(state);
+  renderSummary(state, renderService(state, earlierStates.at(-1)));
+  renderMap(state, earlierStates);
   renderLines(state);
   renderTraining(state);
   renderVersions(state);
   // Last, so that the page goes out of date if a panel fails to render.
-  showHealth(...describeHealth(state, previousState));
+  showHealth(...describeHealth(state, ...earlierStates));
   document.querySelector("main").classList.remove("stale");
   clearTimeout(staleTimer);
   staleTimer = setTimeout(markStale, STALE_MS, NO_RESPONSE);
-  previousState = state;
+  earlierStates = retainStates(earlierStates, state);
 }
 
 export async function fetchState(token) {

@@ -61,13 +61,13 @@ function drawDirection(direction, state, positions) {
   );
 }
 
-export function renderMap(state) {
+export function renderMap(state, earlierStates) {
   const width = document.getElementById("map").clientWidth;
   const positions = placeRegions(state, width, HEIGHT);
   const drawRegion = (name, index) => {
     const [x, y] = positions.get(name);
     const circle = createSvg("circle", { cx: x, cy: y, r: NODE_RADIUS });
-    return createSvg("g", { class: getRegionClass(state, index) }, circle, createSvg("text", { x, y }, name));
+    return createSvg("g", { class: getRegionClass(state, earlierStates, index) }, circle, createSvg("text", { x, y }, name));
   };
   const map = createSvg(
     "svg",

@@ -3,6 +3,7 @@
 import { addValues, createChart, createLabel, createSvg, createTable, formatNumber, replaceContent } from "./elements.js";
 import { describeNodes } from "./health.js";
 import { getLeader, isStreamUsable, subtractCounters } from "./loads.js";
+import { countRejections } from "./responses.js";
 
 const HISTORY_LENGTH = 60;
 const samples = [];
@@ -31,10 +32,12 @@ function measureRegion(health, previous, elapsedSeconds) {
   const [leader, previousLeader] = [getLeader(health), getLeader(previous)];
   const computeRate = (name) =>
     leader && previousLeader ? Math.max(0, leader[name] - previousLeader[name]) / elapsedSeconds : null;
+  const increments = (health?.gateways ?? []).flatMap((gateway) => subtractCounters(gateway, previous) ?? []);
   return {
     acceptedRate: computeRate("accepted_count"),
     refusedRate: computeRate("refused_count"),
-    histograms: (health?.gateways ?? []).flatMap((gateway) => subtractCounters(gateway, previous) ?? []).map((each) => each.latencyCounts),
+    rejectedRate: addKnownValues(increments.map((each) => countRejections(each) / elapsedSeconds)),
+    histograms: increments.map((each) => each.latencyCounts),
   };
 }
 
@@ -67,6 +70,7 @@ export function renderService(state, previous) {
   const totals = {
     acceptedRate: addKnownValues(regions.map((each) => each.acceptedRate)),
     refusedRate: addKnownValues(regions.map((each) => each.refusedRate)),
+    rejectedRate: addKnownValues(regions.map((each) => each.rejectedRate)),
     p99Ms: computeP99Ms(regions.flatMap((each) => each.histograms), bounds),
   };
   if (previous) samples.push(totals);
@@ -85,9 +89,10 @@ export function renderService(state, previous) {
       describeStreams(health, state.region_names),
       formatNumber(region.acceptedRate),
       formatNumber(region.refusedRate),
+      formatNumber(region.rejectedRate),
       formatResponseTime(computeP99Ms(region.histograms, bounds), state),
     ];
   });
-  replaceContent("regions", createTable(["Region", "Replicas", "Gateways", "Peers", "Accepted/s", "Refused/s", "p99"], rows));
+  replaceContent("regions", createTable(["Region", "Replicas", "Gateways", "Peers", "Accepted/s", "Refused/s", "Rejected/s", "p99"], rows));
   return totals;
 }

@@ -164,6 +164,8 @@ STATE_DTYPE = np.dtype(
         ("latency_sum_seconds", "<f8"),
         ("latency_counts", "<i8", (len(LATENCY_BOUNDS_SECONDS) + 1,)),
         ("status_counts", "<i8", (256,)),
+        # Of rejections, shed ones included, and of refused reservations.
+        ("reason_counts", "<i8", (256,)),
         # An answer of this gateway, without the request's fields, status and reason.
         ("response_template", "<u4", (RESPONSE_WORD_COUNT,)),
         ("operators", _OPERATOR_DTYPE, (MAX_OPERATOR_COUNT,)),

@@ -133,6 +133,7 @@ def _submit_frame(
         response[TAG_WORD] = record[REQUEST_TAG_WORD]
         add_to_field(response, int64(PAUSE_OFFSET), math.ceil(1000 * pause_seconds))
         state.shed_count += 1
+        state.reason_counts[reason] += 1
 
 
 @compile_checked_subroutine

@@ -32,7 +32,7 @@ from cerise.gateway.kernels.outputs import (
     group_responses,
     start_call,
 )
-from cerise.protocol.codes import Flag, Reason, Status
+from cerise.protocol.codes import Flag, Kind, Reason, Status
 from cerise.protocol.health import LATENCY_BOUNDS_SECONDS
 from cerise.protocol.outcomes import DECISIONS, is_final
 from cerise.protocol.overload import PAUSE_OFFSET
@@ -77,6 +77,11 @@ def _finish_request(state: State, slot: int, response_index: int, now: float) ->
     state.latency_sum_seconds += latency_seconds
     state.call_latency_seconds += latency_seconds
     state.status_counts[status] += 1
+    # The lookup of a refused shift is no further refusal.
+    if status == Status.REJECTED.value or (
+        status == Status.REFUSED.value and kind == Kind.RESERVE.value
+    ):
+        state.reason_counts[get_byte(response, int64(REASON_OFFSET))] += 1
     if status != Status.REJECTED.value:
         state.timely_count += latency_seconds <= state.congested_seconds
         if IS_CHARGED[kind]:

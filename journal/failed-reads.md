@@ -1,0 +1,19 @@
+# A read that fails at a start
+
+**Problem.** Any `OSError` while replaying a segment counted as corruption. One ENFILE, injected with `strace` into two replicas of three, moved both
+intact logs to `damaged/` and stopped the region. Reading the code showed the same for EIO and EACCES on the snapshot's metadata, which takes the log with
+it, and the opposite mistake for the end marker: an unreadable one counted as absent, which hid a lost write.
+
+| Option | Result |
+| --- | --- |
+| Add ENFILE to the exceptions (only considered) | Fixes one error number. The list of harmless errors is open, and that of disk errors has three entries |
+| Never treat a failed read as corruption (only considered) | The shortest rule. But btrfs and ZFS report a wrong checksum as EIO, so on them a replica would no longer repair itself |
+| **Only EIO, EBADMSG and EUCLEAN, and only after attempts at 0, 0.1, 1.1 and 5.1 s** | Any other error ends the process, and the service manager restarts it |
+
+One function makes the attempts for segments, the end marker, snapshot files and the headers of sealed files. An end marker that stays unreadable makes the
+disk unverified. Of 20 test cases, four files with five kinds of error, all pass.
+
+A repeated `fdatasync` succeeds after a failed one, because Linux has marked the pages clean. So a failed sync drops the file's cached pages, and the next
+attempt reads what the disk has.
+
+A disk error of over 5 s on most replicas at once still stops the region. The files are kept, and a [recovery](../docs/operations.md) loses no answer.

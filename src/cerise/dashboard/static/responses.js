@@ -1,0 +1,86 @@
+// What the gateways' response counters say about a region. A fault is held for HOLD_MS.
+
+import { addValues, formatNumber } from "./elements.js";
+import { subtractCounters } from "./loads.js";
+
+const HOLD_MS = 15_000;
+// Fewer failures are likely one site's invalid requests or lookups.
+const MIN_FAILURE_COUNT = 5;
+// Reasons that blame the alliance, and not the request or a line's limit.
+const REFUSAL_CAUSES = {
+  timeout: "another region votes too late",
+  region_unreachable: "another region is unreachable",
+};
+const REJECTION_CAUSES = {
+  no_leader: "its region has no leader",
+  rebuilding: "its region is rebuilding",
+};
+
+// Returns the states that the refresh after `state` compares with, oldest first.
+export function retainStates(earlierStates, state) {
+  return [...earlierStates.filter((each) => each.time_ms > state.time_ms - HOLD_MS), state];
+}
+
+// Returns the gateway's counters between each two consecutive `states` that have its report.
+function listIncrements(states, regionIndex, gatewayName) {
+  const reports = states.flatMap((each) => each.health[regionIndex]?.gateways.find((gateway) => gateway.gateway_name === gatewayName) ?? []);
+  return reports.slice(1).map((report, index) => subtractCounters(report, { gateways: [reports[index]] }));
+}
+
+export function countRejections(counters) {
+  return counters.shedCount + counters.answerCounts.rejected;
+}
+
+function countResponses(counters) {
+  return counters.shedCount + addValues(Object.values(counters.answerCounts));
+}
+
+function countReasons(counters, reasons) {
+  return addValues(reasons.map((reason) => counters.reasonCounts[reason] ?? 0));
+}
+
+function countOverloadRejections(counters) {
+  // Until a gateway counts reasons, it reports only the requests that it sheds.
+  return counters.reasonCounts.overloaded ?? counters.shedCount;
+}
+
+function countFailures(counters) {
+  const reasons = Object.keys({ ...REFUSAL_CAUSES, ...REJECTION_CAUSES });
+  return countReasons(counters, reasons) + countOverloadRejections(counters) + counters.answerCounts.unknown;
+}
+
+function describeGateway(name, increments) {
+  const addCounts = (count) => addValues(increments.map(count));
+  const describeCount = (count, describe) => (count ? [`${name} ${describe(`${formatNumber(count)} of ${formatNumber(addCounts(countResponses))} requests`)}`] : []);
+  const describeReasons = (verb, causes) =>
+    Object.entries(causes).flatMap(([reason, cause]) =>
+      describeCount(addCounts((each) => countReasons(each, [reason])), (share) => `${verb} ${share}, because ${cause}`),
+    );
+  return [
+    ...(isEveryResponse(increments.map((each) => [countRejections(each), countResponses(each)])) ? [`${name} rejects every request`] : []),
+    ...describeCount(addCounts(countOverloadRejections), (share) => `rejects some requests as overload (${share})`),
+    ...describeCount(addCounts((each) => each.answerCounts.unknown), (share) => `gets no decision in time for ${share}`),
+    ...describeReasons("refused", REFUSAL_CAUSES),
+    ...describeReasons("rejected", REJECTION_CAUSES),
+  ];
+}
+
+// `pairs` has a failure count and a response count for each refresh. Returns whether consecutive
+// refreshes had MIN_FAILURE_COUNT responses, all of them failures.
+function isEveryResponse(pairs) {
+  let runCount = 0;
+  return pairs.some(([failureCount, responseCount]) => (runCount = failureCount >= responseCount ? runCount + failureCount : 0) >= MIN_FAILURE_COUNT);
+}
+
+// Returns the faults of the region's gateways over `states`, and whether it has served no request.
+export function assessResponses(states, regionIndex) {
+  const names = new Set(states.flatMap((each) => each.health[regionIndex]?.gateways.map((gateway) => gateway.gateway_name) ?? []));
+  const pairs = states.slice(1).map((state, index) => {
+    const increments = [...names].flatMap((name) => listIncrements([states[index], state], regionIndex, name));
+    return [addValues(increments.map(countFailures)), addValues(increments.map(countResponses))];
+  });
+  return {
+    faults: [...names].flatMap((name) => describeGateway(name, listIncrements(states, regionIndex, name))),
+    isOutage: isEveryResponse(pairs),
+  };
+}
