@@ -1,4 +1,4 @@
-"""A real region is recovered from its only disk, which has a corrupt sealed file."""
+"""Under cluster version 5, a region is recovered from its only disk, which has a corrupt file."""
 
 import shutil
 
@@ -12,7 +12,7 @@ REPLICAS = [f"north-replica-{index}" for index in range(3)]
 
 def test_corrupt_sole_survivor_keeps_its_line_changes(tmp_path):
     with (
-        run_cluster(tmp_path / "grid", format_topology(TWO_REGIONS)) as cluster,
+        run_cluster(tmp_path / "grid", format_topology(TWO_REGIONS), active_version=5) as cluster,
         create_client(cluster.path) as client,
     ):
         run_line_command(cluster, "set-limit", "north-south", "--limit", "200MW", "--reason", "Ice")

@@ -1,7 +1,8 @@
-"""A real region is restored from a backup that lacks shifts, a lower limit or a whole line."""
+"""Under cluster version 5, a region is restored from a backup that lacks shifts or line changes."""
 
 import shutil
 from datetime import timedelta
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -25,6 +26,7 @@ from tests.support.recovery import recover_north_from_backup
 # North is the transit region, and operator 1 owns both directions that leave it.
 TOPOLOGY = format_topology(("west", "north", "south"))
 NORTH_INDEX = OWNER_INDEX = 1
+run_version_5 = partial(run_cluster, active_version=5)
 
 
 def run_line_command(cluster: LocalCluster, *arguments: str) -> str:
@@ -66,7 +68,10 @@ def confirm_over_http(cluster: LocalCluster, line_name: str) -> None:
 
 def test_lines_take_no_shifts_until_the_owner_confirms_the_limits(tmp_path: Path) -> None:
     backup_path = tmp_path / "backup"
-    with run_cluster(tmp_path / "grid", TOPOLOGY) as cluster, create_client(cluster.path) as client:
+    with (
+        run_version_5(tmp_path / "grid", TOPOLOGY) as cluster,
+        create_client(cluster.path) as client,
+    ):
         shift = request_shift(client, power_kw=40_000)
         run_cerise(
             "node", "backup", cluster.get_node_directory("north-replica-0").path, backup_path
@@ -113,7 +118,7 @@ def test_lines_take_no_shifts_until_the_owner_confirms_the_limits(tmp_path: Path
 
 def test_backup_from_before_a_region_joined_recovers_its_line_and_shifts(tmp_path: Path) -> None:
     names = [f"north-replica-{index}" for index in range(3)]
-    with run_cluster(tmp_path / "grid", format_topology(("west", "north"))) as cluster:
+    with run_version_5(tmp_path / "grid", format_topology(("west", "north"))) as cluster:
         directories = {name: cluster.get_node_directory(name) for name in names}
         for name, directory in directories.items():
             run_cerise("node", "backup", directory.path, tmp_path / name)
@@ -140,7 +145,7 @@ def test_backup_from_before_a_region_joined_recovers_its_line_and_shifts(tmp_pat
 
 def test_commands_name_an_unfinished_rebuild_as_the_cause(tmp_path: Path) -> None:
     names = [f"north-replica-{index}" for index in range(3)]
-    with run_cluster(tmp_path / "grid", format_topology(("west", "north"))) as cluster:
+    with run_version_5(tmp_path / "grid", format_topology(("west", "north"))) as cluster:
         cluster.kill_node(*names, *(f"west-replica-{index}" for index in range(3)))
         for name in names[1:]:
             shutil.rmtree(cluster.get_node_directory(name).data_directory)
@@ -156,7 +161,7 @@ def test_commands_name_an_unfinished_rebuild_as_the_cause(tmp_path: Path) -> Non
 
 def test_stalled_rebuild_lists_the_known_revocations(tmp_path: Path) -> None:
     names = [f"north-replica-{index}" for index in range(3)]
-    with run_cluster(tmp_path / "grid", TOPOLOGY) as cluster:
+    with run_version_5(tmp_path / "grid", TOPOLOGY) as cluster:
         token = issue_test_token(cluster)
         with Client(cluster.alliance, token, timeout_seconds=30) as client:
             shift = request_shift(client)
@@ -188,7 +193,7 @@ def test_stalled_rebuild_lists_the_known_revocations(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("keeps_gateways", [True, False])
 def test_confirmation_awaits_a_region_that_no_backup_has(tmp_path, keeps_gateways):
-    with run_cluster(tmp_path / "grid", format_topology(("west", "north"))) as cluster:
+    with run_version_5(tmp_path / "grid", format_topology(("west", "north"))) as cluster:
         roles = [Role.REPLICA] if keeps_gateways else [Role.REPLICA, Role.GATEWAY]
         names = [node.name for node in cluster.alliance.nodes if node.role in roles]
         directories = {name: cluster.get_node_directory(name) for name in names}
@@ -228,3 +233,43 @@ def test_confirmation_awaits_a_region_that_no_backup_has(tmp_path, keeps_gateway
             run_line_command(cluster, "confirm", "west-north")
             refusal = request_shift(client, "north", "west", power_kw=300_000)
             assert (refusal.reason, refusal.free_kw) == ("capacity", 100_000)
+
+
+def test_region_recovers_from_one_backup_without_overbooking(tmp_path: Path) -> None:
+    names = [f"south-replica-{index}" for index in range(3)]
+    with (
+        run_version_5(tmp_path / "grid", format_topology(("north", "south"))) as cluster,
+        create_client(cluster.path) as client,
+    ):
+        directory = cluster.get_node_directory(names[0])
+        early_shift = request_shift(client, "south", "north", power_kw=100_000)
+        run_cerise("node", "backup", directory.path, tmp_path / "backup")
+        late_shift = request_shift(client, "south", "north", power_kw=200_000)
+        cluster.kill_node(names[0])
+        assert (
+            "not empty"
+            in run_cerise(
+                "node", "restore", tmp_path / "backup", directory.path, exit_code=2
+            ).stderr
+        )
+        assert (
+            "is running"
+            in run_cerise("node", "force-recover", directory.path, "--confirm", exit_code=2).stderr
+        )
+        command = ("region", "recover", "south", "--cluster", cluster.path, "--confirm")
+        assert "node force-recover" in run_cerise(*command, exit_code=2).stderr
+        cluster.kill_node(*names)
+        for name in names:
+            shutil.rmtree(cluster.get_node_directory(name).data_directory)
+
+        run_cerise("node", "restore", tmp_path / "backup", directory.path)
+        assert run_cerise_json("node", "force-recover", directory.path)["epoch"] == 0
+        assert run_cerise_json("node", "force-recover", directory.path, "--confirm")["epoch"] > 0
+        cluster.start()
+        options = ("--cluster", cluster.path, "--from", "south", "--timeout", "30s")
+        run_cerise("line", "confirm", "north-south", *options)
+
+        refusal = request_shift(client, "south", "north", power_kw=100_001)
+        assert (refusal.reason, refusal.free_kw) == ("capacity", 100_000)
+        assert client.get_shift(early_shift.id, "south").status == "accepted"
+        assert client.get_shift(late_shift.id, "south").status in ("accepted", "revoked")

@@ -1,6 +1,5 @@
 """Operations on one running cluster. Each test leaves every node running."""
 
-import shutil
 import ssl
 from collections.abc import Iterator
 from pathlib import Path
@@ -136,42 +135,6 @@ def test_rolling_restart_replaces_each_process_and_keeps_the_shifts(cluster: Loc
         assert None not in list_pids(cluster)
         assert not set(list_pids(cluster)) & set(pids)
         assert client.get_shift(shift.id).status == "accepted"
-
-
-def test_region_recovers_from_one_backup_without_overbooking(
-    cluster: LocalCluster, tmp_path: Path
-) -> None:
-    names = [f"south-replica-{index}" for index in range(3)]
-    directory = cluster.get_node_directory(names[0])
-    with create_client(cluster.path) as client:
-        early_shift = request_shift(client, "south", "north", power_kw=100_000)
-        run_cerise("node", "backup", directory.path, tmp_path / "backup")
-        late_shift = request_shift(client, "south", "north", power_kw=200_000)
-        cluster.kill_node(names[0])
-        assert (
-            "not empty"
-            in run_cerise(
-                "node", "restore", tmp_path / "backup", directory.path, exit_code=2
-            ).stderr
-        )
-        assert (
-            "is running"
-            in run_cerise("node", "force-recover", directory.path, "--confirm", exit_code=2).stderr
-        )
-        cluster.kill_node(*names)
-        for name in names:
-            shutil.rmtree(cluster.get_node_directory(name).data_directory)
-
-        run_cerise("node", "restore", tmp_path / "backup", directory.path)
-        assert run_cerise_json("node", "force-recover", directory.path)["epoch"] == 0
-        assert run_cerise_json("node", "force-recover", directory.path, "--confirm")["epoch"] > 0
-        cluster.start()
-        confirm_line(cluster, "north-south", "south")
-
-        refusal = request_shift(client, "south", "north", power_kw=100_001)
-        assert (refusal.reason, refusal.free_kw) == ("capacity", 100_000)
-        assert client.get_shift(early_shift.id, "south").status == "accepted"
-        assert client.get_shift(late_shift.id, "south").status in ("accepted", "revoked")
 
 
 def test_region_and_line_are_added_while_the_alliance_runs(cluster: LocalCluster) -> None:

@@ -9,7 +9,7 @@ from tests.support.recovery import recover_north_from_backup
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with run_cluster(tmp_path_factory.mktemp("cluster")) as each:
+    with run_cluster(tmp_path_factory.mktemp("cluster"), active_version=5) as each:
         yield each
 
 

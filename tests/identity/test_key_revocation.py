@@ -324,7 +324,7 @@ def test_old_request_cannot_reinstate_a_revoked_key(replacement: Replacement) ->
 
 
 def test_forced_recovery_skips_a_replica_with_a_newer_key(tmp_path: Path) -> None:
-    with run_cluster(tmp_path, format_topology(("north", "south"))) as cluster:
+    with run_cluster(tmp_path, format_topology(("north", "south")), active_version=5) as cluster:
         cluster.kill_node(*(f"north-replica-{index}" for index in range(3)), "south-replica-0")
         old_manifest = read_manifest(cluster.path)
         replace_node(cluster, "south-replica-0")

@@ -204,16 +204,12 @@ def attest_later_incarnations(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 def attest_unverified_disks(monkeypatch: pytest.MonkeyPatch) -> None:
-    for function, owner in (
-        (quorum.tally_votes, "vote"),
-        (resumption.list_resumable_incarnation_ids, "peer"),
-    ):
-        mutate_function(
-            monkeypatch,
-            function,
-            f"{owner}.disk_state is DiskState.ESTABLISHED",
-            f"{owner}.incarnation_id",
-        )
+    mutate_function(
+        monkeypatch, quorum.tally_votes, "vote.disk_state is DiskState.ESTABLISHED", "True"
+    )
+    mutate_function(
+        monkeypatch, resumption._list_incarnation_ids, "peer.disk_state is disk_state", "True"
+    )
 
 
 def adopt_attestation_after_later_leader(monkeypatch: pytest.MonkeyPatch) -> None:

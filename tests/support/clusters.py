@@ -9,10 +9,12 @@ from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
+from unittest import mock
 
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.provisioning import initialize_cluster
 from cerise.config.alliance import Role
+from cerise.config.cluster_version import MAX_CLUSTER_VERSION
 from cerise.config.topology_file import parse_topology
 from cerise.identity.credentials import find_signing_key_path
 from cerise.identity.keys import load_signing_key
@@ -52,18 +54,24 @@ def format_topology(
     return "\n".join([*tables, settings, ""])
 
 
-def create_cluster(path: Path, topology_text: str | None = None) -> LocalCluster:
+def create_cluster(
+    path: Path, topology_text: str | None = None, active_version: int = MAX_CLUSTER_VERSION
+) -> LocalCluster:
     """Initialize a cluster in `path` without starting it. The default is `format_topology()`."""
-    initialize_cluster(path, parse_topology(topology_text or format_topology()))
+    with mock.patch("cerise.cluster.provisioning.MAX_CLUSTER_VERSION", active_version):
+        initialize_cluster(path, parse_topology(topology_text or format_topology()))
     return LocalCluster(path)
 
 
 @contextmanager
 def run_cluster(
-    path: Path, topology_text: str | None = None, roles: Collection[Role] | None = None
+    path: Path,
+    topology_text: str | None = None,
+    roles: Collection[Role] | None = None,
+    active_version: int = MAX_CLUSTER_VERSION,
 ) -> Iterator[LocalCluster]:
     """Initialize and start a cluster, and stop it when the block ends."""
-    with create_cluster(path, topology_text) as cluster:
+    with create_cluster(path, topology_text, active_version) as cluster:
         cluster.start(roles)
         yield cluster
 

@@ -28,8 +28,9 @@ def restore_north_from_backup(cluster: LocalCluster, backup_path: Path) -> None:
 
 
 def recover_north_from_backup(cluster: LocalCluster, backup_path: Path) -> None:
-    """Use `cerise node force-recover`."""
+    """Use the procedure of cluster version 5."""
     restore_north_from_backup(cluster, backup_path)
     node_path = cluster.get_node_directory(NORTH_REPLICAS[0]).path
-    run_cerise("node", "force-recover", node_path, "--confirm")
+    output = run_cerise("node", "force-recover", node_path, "--confirm").stdout
+    assert "cerise line confirm" in output
     cluster.start()
