@@ -189,6 +189,8 @@ def test_shards_merge_into_one_report(cluster: LocalCluster, tmp_path: Path) -> 
         ("--rate 1 --duration 1 --batch-size 500", "gives 1 requests"),
         ("--cluster . --round-trip-ms 30", "omit them or --cluster"),
         ("--fault rolling-upgrade", "and --upgrade-to together"),
+        ("--fault destroy-region --cluster .", "deletes data; omit --cluster"),
+        ("--recover-from backup", "needs --fault destroy-region"),
         ("--shard 1/2", "--shard needs --cluster"),
     ],
 )

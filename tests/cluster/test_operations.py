@@ -33,12 +33,6 @@ def list_pids(cluster: LocalCluster) -> list[int | None]:
     return [cluster.get_pid(node.name) for node in cluster.list_nodes()]
 
 
-def confirm_line(cluster: LocalCluster, line: str, source: str) -> None:
-    run_cerise(
-        "line", "confirm", "--cluster", cluster.path, line, "--from", source, "--timeout", "30s"
-    )
-
-
 def test_admin_port_serves_health_and_metrics(cluster: LocalCluster) -> None:
     assert cluster.fetch_admin_page("north-replica-0", "/livez") == b"live\n"
     assert cluster.fetch_admin_page("north-replica-0", "/readyz") == b"ready\n"
@@ -147,8 +141,6 @@ def test_region_and_line_are_added_while_the_alliance_runs(cluster: LocalCluster
 
     assert result["changes"] == ["add region east", "add line south-east"]
     assert cluster.alliance.nodes[:8] == old_nodes
-    # The previous test forced a recovery of south.
-    confirm_line(cluster, "south-east", "south")
     with create_client(cluster.path) as client:
         assert request_shift(client, "north", "east").route == ("north-south", "south-east")
         assert request_shift(client, "east", "north").status == "accepted"

@@ -177,21 +177,3 @@ def test_wrong_attestations_late_repairs_and_a_stopped_majority_are_found(
     failures = " ".join(each.detail for each in violations if each.check == "no_recovery")
     assert "were not repaired" in failures
     assert "no commit without" in failures
-
-
-def test_neighbor_lists_the_acceptances_of_a_stopped_region(find_violations, tmp_path):
-    """With an empty listing, a forced recovery would excuse every recent lost acceptance."""
-    (tmp_path / "control-run").touch()
-
-    def run_scenario(scenario):
-        scenario.wait_for_acceptances(300)
-        scenario.drain_load()
-        with scenario.actions.kill_nodes(scenario.cluster.alliance.list_nodes(Role.REPLICA, 0)):
-            scenario.session.record_peer_acceptances(0)
-        assert scenario.observations.peer_accepted_numbers
-
-    violations = find_violations(
-        "planted_recovery_bugs", TWO_REGIONS, run_scenario, is_flexible=False, limit_gap_seconds=1e6
-    )
-
-    assert violations == []

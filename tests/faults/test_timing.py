@@ -7,6 +7,7 @@ from cerise.bench.checker.timing import Timeline
 from cerise.bench.load.record import Fault
 from cerise.protocol.codes import Reason, Status
 from tests.bench import histories
+from tests.bench.test_shift_checker import CANCEL
 
 SOUTH = 2
 
@@ -65,3 +66,40 @@ def test_refusal_outside_every_fault_fails(reason, index):
     record.observations.end += 60
     record.responses["status"][index], record.responses["reason"][index] = Status.REFUSED, reason
     assert list_failed_checks(record) == ["refusal_without_fault"]
+
+
+def create_isolated_source(*exchanges):
+    """North is isolated from 10 to 15 s, under cluster version 6."""
+    fault = Fault("isolate-region", 10, 15, regions=(0,))
+    first_shift = histories.create_request(0, latency_ms=40)
+    return histories.create_record(
+        first_shift, *exchanges, end=30, faults=[fault], active_version=6
+    )
+
+
+@pytest.mark.parametrize(
+    ("send_ms", "status", "latency_ms", "fields", "expected_checks"),
+    [
+        (10_100, Status.UNKNOWN, 200, {}, []),
+        (10_100, Status.UNKNOWN, 300, {}, ["gateway_deadline", "no_refusal_in_time"]),
+        (10_100, Status.REJECTED, 200, {}, ["no_refusal_in_time"]),
+        (10_300, Status.UNKNOWN, 200, {}, ["no_refusal_in_time"]),
+        (10_300, Status.REFUSED, 1, {"reason": Reason.REGION_UNREACHABLE}, []),
+        (10_100, Status.REFUSED, 150, {"reason": Reason.TIMEOUT}, ["unprotected_answer"]),
+        (12_000, Status.UNKNOWN, 200, CANCEL, []),
+        (12_000, Status.CANCELLING, 200, CANCEL, ["unprotected_answer"]),
+    ],
+)
+def test_isolated_source_answers_unknown_only_where_a_peer_must_store_the_outcome(
+    send_ms, status, latency_ms, fields, expected_checks
+):
+    exchange = histories.create_request(send_ms, status, latency_ms=latency_ms, **fields)
+
+    assert sorted(list_failed_checks(create_isolated_source(exchange))) == expected_checks
+
+
+def test_isolated_source_of_version_5_must_refuse_its_holds_in_time():
+    record = create_isolated_source(histories.create_request(10_100, Status.UNKNOWN))
+    record.observations.active_version = 5
+
+    assert list_failed_checks(record) == ["no_refusal_in_time"]

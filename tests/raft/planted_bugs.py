@@ -205,10 +205,16 @@ def attest_later_incarnations(monkeypatch: pytest.MonkeyPatch) -> None:
 
 def attest_unverified_disks(monkeypatch: pytest.MonkeyPatch) -> None:
     mutate_function(
-        monkeypatch, quorum.tally_votes, "vote.disk_state is DiskState.ESTABLISHED", "True"
+        monkeypatch,
+        quorum.tally_votes,
+        "vote.disk_state is DiskState.ESTABLISHED",
+        "vote.incarnation_id",
     )
     mutate_function(
-        monkeypatch, resumption._list_incarnation_ids, "peer.disk_state is disk_state", "True"
+        monkeypatch,
+        resumption._list_incarnation_ids,
+        "peer.disk_state is disk_state",
+        "peer.incarnation_id",
     )
 
 

@@ -42,7 +42,7 @@ _check_times_option = click.option(
     "kinds",
     type=click.Choice((*FAULT_KINDS, *OPTIONAL_KINDS, "all")),
     multiple=True,
-    help=f"By default, all except {' and '.join(OPTIONAL_KINDS)}.",
+    help=f"By default, all except {', '.join(OPTIONAL_KINDS)}.",
 )
 @click.option(
     "--gap",

@@ -13,6 +13,7 @@ from typing import Any
 import click
 
 from cerise.bench.checker.history import ShiftHistory
+from cerise.bench.faults.region_loss import RecoverySource
 from cerise.bench.load.record import load_record, load_timeline, save_record
 from cerise.bench.load.workload import Flood, Mix, Traffic, Workload
 from cerise.bench.shifts.history_file import write_history
@@ -141,6 +142,11 @@ _TEXT_KEYS = (
     type=click.Choice([fault.value for fault in Fault]),
     help="Applied to the busiest region halfway through. A rolling fault covers every region.",
 )
+@click.option(
+    "--recover-from",
+    type=click.Choice([source.value for source in RecoverySource]),
+    help="What --fault destroy-region leaves of the region's disks.  [default: empty]",
+)
 @click.option("--seed", type=click.IntRange(0), default=0, help="Seed of the workload.")
 @click.option("--trace", type=_INPUT_FILE, help="Replay this CSV file instead of a mix.")
 @click.option(
@@ -257,6 +263,7 @@ def _parse_options(
     batch_size: int,
     rounds: bool,
     fault: str | None,
+    recover_from: str | None,
     seed: int,
     trace: Path | None,
     cluster: Path | None,
@@ -274,6 +281,10 @@ def _parse_options(
             "--round-trip-ms, --topology, --gateways, --servers, --upgrade-to and --fault "
             "partition-region configure the benchmark's own cluster; omit them or --cluster"
         )
+    if cluster and fault == Fault.DESTROY_REGION:
+        raise InputError("--fault destroy-region deletes data; omit --cluster")
+    if recover_from and fault != Fault.DESTROY_REGION:
+        raise InputError("--recover-from needs --fault destroy-region")
     if cluster and cold_cache:
         raise InputError("--cold-cache needs the benchmark's own cluster; omit it or --cluster")
     if (fault == Fault.ROLLING_UPGRADE) != (upgrade_to is not None):
@@ -331,6 +342,7 @@ def _parse_options(
         runs_rounds=rounds,
         evicts_files=cold_cache,
         fault=None if fault is None else Fault(fault),
+        recovery_source=RecoverySource(recover_from or RecoverySource.EMPTY),
         storm_site_count=reconnect_storm,
         generator_count=generators,
         gateway_count=gateways,

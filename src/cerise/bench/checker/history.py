@@ -3,7 +3,9 @@
 import numpy as np
 
 from cerise.bench.load.record import (
+    REGION_LOSS_KINDS,
     ROUTE_PADDING,
+    STORED_DTYPE,
     Fault,
     Origin,
     Record,
@@ -11,12 +13,14 @@ from cerise.bench.load.record import (
     get_row_bytes,
     select_rows,
 )
+from cerise.config.version_rules import protects_outcomes
 from cerise.protocol.codes import Kind, Reason, Status
 
 ENDED_STATUSES = (Status.CANCELLING, Status.REVOKED, Status.CANCELLED)
 # In the order in which one can follow another.
 RECORDED_STATUSES = (Status.ACCEPTED, Status.REFUSED, *ENDED_STATUSES)
 _MAX_REPLICATION_LAG_SECONDS = 1.0
+_VOTE_REASONS = (Reason.CAPACITY, Reason.CONTENDED, Reason.QUOTA, Reason.LINE_CLOSED)
 
 
 def is_any(codes: Rows, *values: int) -> Rows:
@@ -45,12 +49,13 @@ class ShiftHistory:
         )
         self.responses = responses = responses if is_own.all() else select_rows(responses, is_own)
         self._statuses = responses["status"].copy()
-        self.recoveries = [
-            each for each in self.observations.faults if each.kind == "forced-recovery"
-        ]
+        self.recoveries = [x for x in self.observations.faults if x.kind in REGION_LOSS_KINDS]
+        self.lossy_recoveries = [each for each in self.recoveries if self._is_lossy(each)]
+        # These may lose only what no peer could store.
+        self.exact_recoveries = [x for x in self.recoveries if x not in self.lossy_recoveries]
         # By response, whether it may come from a part of its source's log that was lost.
         self.may_be_lost = np.zeros(len(responses), bool)
-        for fault in self.recoveries:
+        for fault in self.lossy_recoveries:
             is_recent = overlaps_recovery(fault, responses["time"], responses["time"])
             self.may_be_lost |= is_recent & (responses["source"] == fault.regions[0])
         # No other region knows of a refusal, or of a cancellation that found no shift.
@@ -60,20 +65,34 @@ class ShiftHistory:
         is_lost_cancellation = is_lost & (self._statuses == Status.CANCELLED)
         self.has_lost_cancellation[responses["number"][is_lost_cancellation]] = True
         self._statuses[is_lost] = 0
+        is_reservation = requests["kind"] == Kind.RESERVE
+        # Each shift's request and one of its acceptances, or zeros.
+        self.shifts = self.index_rows(select_rows(requests, is_reservation))
+        is_lost_refusal = self._find_unstored_refusals()
+        self._statuses[is_lost_refusal] = 0
         # An expired ID is refused without a record. A lookup may then find nothing, and a
         # cancellation may leave a record without power, but the shift must never be granted.
         is_expired = (self._statuses == Status.REFUSED) & (responses["reason"] == Reason.EXPIRED)
         self.was_expired = np.isfinite(self._get_first_times(responses, is_expired))
         self._statuses[is_expired] = 0
+        # The same holds for a lost refusal, unless its site sent the request again.
+        copy_counts = np.bincount(
+            requests["number"][is_reservation], requests["copy_count"][is_reservation], self.size
+        )
+        was_refused = np.isfinite(self._get_first_times(responses, is_lost_refusal))
+        self.was_expired |= was_refused & (copy_counts <= 1)
         self.reserve_time, self.cancel_time, self.acknowledge_time = (
             self._get_first_times(requests, requests["kind"] == kind)
             for kind in (Kind.RESERVE, Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION)
         )
         self.accept_time = self.get_response_times(Status.ACCEPTED)
         self.end_time = self.get_response_times(*ENDED_STATUSES)
-        # Each shift's request and one of its acceptances, or zeros.
-        self.shifts = self._index_rows(select_rows(requests, requests["kind"] == Kind.RESERVE))
-        self.grants = self._index_rows(select_rows(responses, self._statuses == Status.ACCEPTED))
+        # The same, without the revocations that may have reached only their sites.
+        self.durable_end_time = self.get_response_times(
+            *ENDED_STATUSES, is_included=~self._find_unstored_revocations()
+        )
+        self.exported = np.frombuffer(b"".join(self.observations.exports), STORED_DTYPE)
+        self.grants = self.index_rows(select_rows(responses, self._statuses == Status.ACCEPTED))
         self.grants["route"][np.isinf(self.accept_time)] = ROUTE_PADDING
         stored = self._select_latest_responses() if record.stored is None else record.stored
         self.stored = select_rows(stored, stored["number"] < self.size)
@@ -99,10 +118,18 @@ class ShiftHistory:
         selection = is_any(self._statuses, *statuses) & is_included
         return self._get_first_times(self.responses, selection)
 
-    def find_recovered_shifts(self, response_times: Rows) -> Rows:
+    def count_rebuilds(self) -> Rows:
+        """Return how often an exact recovery of its source may have restored each shift."""
+        counts = np.zeros(self.size, np.int64)
+        for fault in self.exact_recoveries:
+            # Such a recovery can start from an empty log.
+            counts += (self.shifts["source"] == fault.regions[0]) & (self.reserve_time < fault.end)
+        return counts
+
+    def find_recovered_shifts(self, response_times: Rows, faults: list[Fault]) -> Rows:
         """Return which shifts' sources may have lost what they reported at `response_times`."""
         is_recovered = np.zeros(self.size, bool)
-        for fault in self.recoveries:
+        for fault in faults:
             is_source = self.shifts["source"] == fault.regions[0]
             is_recovered |= is_source & overlaps_recovery(fault, self.reserve_time, response_times)
         return is_recovered
@@ -118,7 +145,7 @@ class ShiftHistory:
         without that acceptance. No other region listed it, so nothing could restore it.
         """
         is_lost = np.zeros(self.size, bool)
-        for fault in self.recoveries if self.record.stored is not None else ():
+        for fault in self.lossy_recoveries if self.record.stored is not None else ():
             rows = select_rows(self.stored, self.stored["source"] == fault.regions[0])
             numbers = rows["number"][rows["decided_timestamp"] == 0]
             times = self.accept_time[numbers]
@@ -130,12 +157,62 @@ class ShiftHistory:
         values = self.record.responses[field]
         return np.append(values, np.array(default, values.dtype)).take(indexes)
 
+    def _is_lossy(self, fault: Fault) -> bool:
+        """Whether the peers may lack answers of the lost log."""
+        return not protects_outcomes(self.observations.active_version) or any(
+            other.regions != fault.regions
+            and other.start - _MAX_REPLICATION_LAG_SECONDS < fault.end
+            and fault.start - _MAX_REPLICATION_LAG_SECONDS < other.end
+            for other in self.recoveries
+        )
+
+    def _find_unstored_refusals(self) -> Rows:
+        """Return which responses are refusals that only a destroyed source may have stored.
+
+        A peer stores a timeout, and its own no vote. Only a flexible request is also refused for
+        another region's line without a vote.
+        """
+        responses = self.responses
+        is_lost = np.zeros(len(responses), bool)
+        for fault in self.exact_recoveries:
+            is_lost |= (responses["source"] == fault.regions[0]) & (responses["time"] < fault.end)
+        is_lost &= (self._statuses == Status.REFUSED) & (responses["reason"] != Reason.TIMEOUT)
+        rows = select_rows(responses, is_lost)
+        shifts = select_rows(self.shifts, rows["number"])
+        line_sources = np.full(256, -1)
+        for index, direction in enumerate(self.observations.topology.list_directions()):
+            line_sources[index] = direction.source
+        voters = line_sources[rows["limiting_direction"]]
+        is_vote = (
+            (voters >= 0) & (voters != rows["source"]) & is_any(rows["reason"], *_VOTE_REASONS)
+        )
+        for field in ("min_power_kw", "max_delay", "alternative_count"):
+            is_vote &= shifts[field] == 0
+        is_lost[is_lost] = ~is_vote
+        return is_lost
+
+    def _find_unstored_revocations(self) -> Rows:
+        """Return which responses are revocations from just before their source was destroyed."""
+        responses = self.responses
+        is_lost = np.zeros(len(responses), bool)
+        for fault in self.exact_recoveries:
+            is_recent = overlaps_recovery(fault, responses["time"], responses["time"])
+            is_lost |= is_recent & (responses["source"] == fault.regions[0])
+        if not is_lost.any():
+            return is_lost
+        # A peer stores an acknowledgement before its response, and can derive a replacement.
+        kinds = self.record.requests["kind"].take(responses["request"], mode="clip")
+        is_lost &= (responses["request"] < 0) | is_any(kinds, Kind.RESERVE, Kind.LOOKUP)
+        is_lost &= (self._statuses == Status.REVOKED) & (responses["reason"] != Reason.REPLACED)
+        return is_lost
+
     def _get_first_times(self, rows: Rows, selection: Rows) -> Rows:
         times = np.full(self.size, np.inf)
         np.minimum.at(times, rows["number"][selection], rows["time"][selection])
         return times
 
-    def _index_rows(self, rows: Rows) -> Rows:
+    def index_rows(self, rows: Rows) -> Rows:
+        """Return one of `rows` for each shift number, or zeros."""
         table = np.zeros(self.size, rows.dtype)
         get_row_bytes(table)[rows["number"]] = get_row_bytes(rows)
         return table

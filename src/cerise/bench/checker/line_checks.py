@@ -208,14 +208,24 @@ def check_line_readings(history: ShiftHistory) -> Iterator[Violation]:
 
 
 def check_line_updates(history: ShiftHistory) -> Iterator[Violation]:
-    """A read after a change shows the new value, or the previous one if it was refused."""
-    values = {}
-    for update in history.observations.line_updates:
+    """Reads after a change show the new value, or the previous one if it was refused.
+
+    A recovery may lose a change that was still `pending` when its region was destroyed.
+    """
+    observations = history.observations
+    values_by_setting: dict[object, set[int]] = {}
+    for update in observations.line_updates:
         setting = _get_setting(update)
+        values = values_by_setting.get(setting, {_get_initial_value(observations, update)})
+        region = observations.topology.get_direction(update.direction).source
+        may_be_lost = (update.status, update.in_force_time) == ("pending", None) and any(
+            fault.regions[0] == region and overlaps_recovery(fault, *np.full(2, update.sent_time))
+            for fault in history.recoveries
+        )
         if update.status != "refused":
-            values[setting] = update.value
-        expected = values.get(setting, _get_initial_value(history.observations, update))
-        if update.observed_value not in (None, expected):
+            values = {update.value} | (values if may_be_lost else set())
+        values_by_setting[setting] = values
+        if not {update.observed_value, *update.recovered_values} <= {None, *values}:
             yield Violation("limit_change_lost", 1, repr(update))
 
 
@@ -292,7 +302,7 @@ def _is_revoked_by_recovery(history: ShiftHistory, rows: Rows) -> Rows:
     """Return which of `rows` may have lost their decision or revocation in a forced recovery."""
     numbers = rows["number"]
     is_undecided = np.zeros(len(rows), bool)
-    for fault in history.recoveries:
+    for fault in history.lossy_recoveries:
         is_undecided |= history.is_on_route(rows, fault.regions[0]) & overlaps_recovery(
             fault, history.reserve_time[numbers], history.accept_time[numbers]
         )
@@ -300,6 +310,9 @@ def _is_revoked_by_recovery(history: ShiftHistory, rows: Rows) -> Rows:
     # The acknowledgement of a lost revocation restores it without its reason.
     has_other_reason = history.responses["reason"] != Reason.REGION_RECOVERED
     revoked_times = history.get_response_times(Status.REVOKED, is_included=has_other_reason)
-    np.minimum.at(revoked_times, history.replaced, history.accept_time[history.replacements])
-    is_restored = np.isfinite(revoked_times) & history.find_recovered_shifts(revoked_times)
+    if history.lossy_recoveries:
+        np.minimum.at(revoked_times, history.replaced, history.accept_time[history.replacements])
+    is_restored = np.isfinite(revoked_times) & history.find_recovered_shifts(
+        revoked_times, history.recoveries
+    )
     return np.asarray(is_undecided | is_restored[numbers])

@@ -7,7 +7,7 @@ import numpy as np
 from cerise.bench.checker.history import ENDED_STATUSES, ShiftHistory, is_any
 from cerise.bench.checker.violations import Violation, report_shifts
 from cerise.bench.load.record import select_rows
-from cerise.protocol.codes import SITE_INDEX_BITS, Status
+from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Status
 
 _KW_INTERVALS_PER_MWH = 12_000
 
@@ -36,16 +36,47 @@ def check_events(history: ShiftHistory) -> Iterator[Violation]:
         ):
             counts = np.bincount(numbers[is_acceptance == kind], minlength=history.size)
             is_wrong = np.where(counts, is_forbidden | ~is_own, is_required)
-            is_wrong |= (counts > 1) & ~history.find_recovered_shifts(times)
+            may_repeat = history.find_recovered_shifts(times, history.lossy_recoveries)
+            is_wrong |= (counts > 1 + history.count_rebuilds()) & ~may_repeat
             yield from report_shifts("event_feed", np.flatnonzero(is_wrong))
 
 
 def check_settlement(history: ShiftHistory) -> Iterator[Violation]:
-    """No interval of a run has begun, so exactly the shifts that stand are settled, in full."""
+    """No interval of the totals has begun, so exactly the shifts that stand are settled in them."""
+    observations = history.observations
     rows = select_rows(history.stored, history.stored["status"] == Status.ACCEPTED)
-    energies_mwh = rows["power_kw"] / _KW_INTERVALS_PER_MWH * rows["interval_count"]
-    for index, actual_mwh in enumerate(history.observations.settled_mwh):
-        expected_mwh = energies_mwh[rows["site_key"] >> SITE_INDEX_BITS == index].sum()
-        if abs(actual_mwh - expected_mwh) > 1e-6:
-            detail = f"operator {index}: {actual_mwh} MWh, expected {expected_mwh}"
-            yield Violation("settlement_total", 1, detail)
+    ends = rows["start"] + rows["interval_count"]
+    counts = (ends - rows["start"].clip(min=observations.first_settled_interval)).clip(min=0)
+    energies_mwh = rows["power_kw"] / _KW_INTERVALS_PER_MWH * counts
+    for kind, totals_mwh, keys in (
+        ("operator", observations.settled_mwh, rows["site_key"][:, None] >> SITE_INDEX_BITS),
+        ("direction", observations.settled_mwh_by_direction, rows["route"]),
+    ):
+        for index, actual_mwh in enumerate(totals_mwh):
+            expected_mwh = energies_mwh[(keys == index).any(axis=1)].sum()
+            if abs(actual_mwh - expected_mwh) > max(1e-6, 1e-12 * expected_mwh):
+                detail = f"{kind} {index}: {actual_mwh} MWh, expected {expected_mwh}"
+                yield Violation("settlement_total", 1, detail)
+
+
+def check_recovered_shifts(history: ShiftHistory) -> Iterator[Violation]:
+    """What a region exported before its loss keeps its terms and times, which settlement uses.
+
+    Each shift that the recovery lists as accepted by it has an acceptance too.
+    """
+    if history.record.stored is None or history.lossy_recoveries:
+        return
+    rows_by_number = history.index_rows(history.stored)
+    before = history.exported
+    after = select_rows(rows_by_number, before["number"])
+    is_changed = (before["route"] != after["route"]).any(axis=1)
+    for field in ("site_key", "power_kw", "start", "interval_count"):
+        is_changed |= before[field] != after[field]
+    for field in ("decided_timestamp", "ended_timestamp"):
+        times_ms = before[field] >> TIMESTAMP_COUNTER_BITS
+        is_changed |= (times_ms != 0) & (times_ms != after[field] >> TIMESTAMP_COUNTER_BITS)
+    yield from report_shifts("export_changed", before["number"][is_changed])
+    numbers = np.array(history.observations.recovery_accepted_numbers, np.int64)
+    listed = select_rows(rows_by_number, numbers)
+    is_accepted = (listed["decided_timestamp"] != 0) & (listed["status"] != Status.REFUSED)
+    yield from report_shifts("unfounded_listing", numbers[~is_accepted])

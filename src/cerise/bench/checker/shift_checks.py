@@ -110,7 +110,7 @@ def check_decisions(history: ShiftHistory) -> Iterator[Violation]:
     responses = select_rows(responses, responses["request"] >= 0)
     sent_time = history.record.requests["time"].take(responses["request"], mode="clip")
     numbers, status = responses["number"], responses["status"]
-    is_stale = (status == Status.ACCEPTED) & (end_time[numbers] < sent_time)
+    is_stale = (status == Status.ACCEPTED) & (history.durable_end_time[numbers] < sent_time)
     # The client library must not return an acceptance after it has reported the revocation.
     is_library = responses["origin"] & Origin.LIBRARY.value > 0
     was_stopped = history.acknowledge_time[numbers] < responses["time"]
@@ -145,7 +145,9 @@ def check_stored_shifts(history: ShiftHistory) -> Iterator[Violation]:
     yield from report_shifts("refusal_booked", np.flatnonzero(was_refused & is_kept))
     has_ended = np.isfinite(history.end_time)
     is_booked = final_status == Status.ACCEPTED
-    yield from report_shifts("cancellation_lost", np.flatnonzero(has_ended & is_booked))
+    yield from report_shifts(
+        "cancellation_lost", np.flatnonzero(is_booked & np.isfinite(history.durable_end_time))
+    )
     is_open = np.isin(final_status, (Status.PENDING, Status.CANCELLING)) & (
         record.stored is not None
     )

@@ -8,7 +8,8 @@ import numpy as np
 from cerise.bench.checker.history import ShiftHistory, is_any
 from cerise.bench.checker.statistics import Outcomes, compute_percentile_ms
 from cerise.bench.checker.violations import Violation, report_shifts
-from cerise.bench.load.record import Fault
+from cerise.bench.load.record import Fault, Rows, select_rows
+from cerise.config.version_rules import protects_outcomes
 from cerise.protocol.codes import Reason, Status
 
 # The gateway's deadline starts when it reads a request. This covers the way there and back.
@@ -168,10 +169,37 @@ class Timeline(Outcomes):
     def _check_isolation(self, fault: Fault) -> Iterator[Violation]:
         period = self.select_period(fault.start, fault.end - self.deadline_seconds)
         is_late = self.is_late[period] & self.is_reservation[period]
+        if protects_outcomes(self.history.observations.active_version):
+            is_late &= ~self._find_holds_in_flight(fault)[period]
+            yield from self._check_protection(fault)
         yield from report_shifts("no_refusal_in_time", self.number[period][is_late])
         before_ms, during_ms = self._compare_bystanders(fault)[0]
         if before_ms and during_ms and during_ms > _MAX_SLOWDOWN * before_ms:
             yield Violation("bystander_latency", 1, f"p50 {before_ms} ms, then {during_ms} ms")
+
+    def _find_holds_in_flight(self, fault: Fault) -> Rows:
+        """Return which requests the isolated source held before it noticed the isolation.
+
+        No peer can store their timeouts, so they must get `unknown` in time instead.
+        """
+        is_in_flight = self.time < fault.start + self.deadline_seconds + _TRANSIT_SECONDS
+        is_unknown = self.first_status == Status.UNKNOWN
+        is_unknown &= self.first_latency <= self.deadline_seconds + _TRANSIT_SECONDS
+        is_isolated = np.isin(self.source, fault.regions)
+        return np.asarray(is_isolated & is_in_flight & (is_unknown | self.is_library))
+
+    def _check_protection(self, fault: Fault) -> Iterator[Violation]:
+        """An isolated source reports no new timeout or cancellation, since it could lose them."""
+        history, responses = self.history, self.history.responses
+        start, end = fault.start + _TRANSIT_SECONDS, fault.end - _TRANSIT_SECONDS
+        rows = select_rows(
+            responses, np.isin(responses["source"], fault.regions) & (responses["time"] < end)
+        )
+        numbers = rows["number"]
+        is_new = (rows["reason"] == Reason.TIMEOUT) & (history.reserve_time[numbers] > start)
+        is_cancelled = is_any(rows["status"], Status.CANCELLING, Status.CANCELLED)
+        is_new |= is_cancelled & (rows["power_kw"] > 0) & (history.cancel_time[numbers] > start)
+        yield from report_shifts("unprotected_answer", numbers[is_new])
 
     def _get_aftermath_end(self, fault: Fault) -> float:
         # Requests that are in flight when the next fault starts belong to that one.

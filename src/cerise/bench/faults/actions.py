@@ -16,11 +16,11 @@ import numpy as np
 from cerise.bench.checker.disks import read_shift_numbers
 from cerise.bench.faults.budgets import import_history, list_trainers, record_budget
 from cerise.bench.faults.hooks import Switch, map_switches
+from cerise.bench.faults.region_loss import RegionLoss
 from cerise.bench.faults.session import RECOVERY_TIMEOUT_SECONDS, ClientSession
 from cerise.bench.load.record import Rows
 from cerise.bench.network import WideAreaNetwork
 from cerise.cluster.local import LocalCluster
-from cerise.cluster.recovery import recover_group
 from cerise.config.alliance import Node, Role
 from cerise.errors import UnavailableError
 
@@ -62,6 +62,10 @@ class FaultActions:
         self.block_links = network.block_links
         self.curtail_all_lines = session.curtail_all_lines
         self._session = session
+        self._region_loss = RegionLoss(
+            cluster, session.observations, session.control_room, session.reader, session.run_call
+        )
+        self.destroy_region = self._region_loss.destroy_region
 
     def excuse_exit(self, node_name: str, log_tail: str) -> bool:
         """Return whether the node's error names a file that a fault corrupted, once for each."""
@@ -130,22 +134,11 @@ class FaultActions:
             restore_copy()
 
     @contextmanager
-    def force_recovery(self, group: list[Node]) -> Iterator[None]:
-        """Lose every disk of a region but an old copy of one, and follow docs/operations.md."""
-        control_room, region = self._session.control_room, group[0].region_index
+    def recover_from_old_disk(self, group: list[Node]) -> Iterator[None]:
+        """Lose every disk of a region but a snapshot of one machine."""
         restore_copy = self._copy_disk(group[0])
         yield
-        self._session.run_call(control_room.suspend_changes(region))
-        with self.kill_nodes(group):
-            self._session.record_peer_acceptances(region)
-            # The new leader sends each revocation once, possibly as soon as it starts.
-            self._session.load.set_phase("recovered")
-            restore_copy()
-            recover_group(self._cluster.get_node_directory(group[0].name), is_confirmed=True)
-            for node in group[1:]:
-                self._delete_disk(node)
-        self._session.run_call(control_room.repeat_and_confirm(region))
-        self._session.load.set_phase("load")
+        self._region_loss.lose_and_recover(group, restore_copy, has_copy=True)
 
     @contextmanager
     def restart_second(self, group: list[Node], *, is_graceful: bool) -> Iterator[None]:

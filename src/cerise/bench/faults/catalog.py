@@ -1,5 +1,6 @@
 """The kinds of fault, and how a seed chooses each one's target and strength."""
 
+import itertools
 import random
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager
@@ -7,6 +8,8 @@ from dataclasses import dataclass, replace
 
 from cerise.bench.faults.actions import FaultActions
 from cerise.bench.faults.hooks import Switch
+from cerise.bench.faults.region_loss import RecoverySource
+from cerise.bench.load.record import REGION_LOSS_KINDS
 from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import Node, Role
 
@@ -41,10 +44,10 @@ FAULT_KINDS = (
     "corrupt-page",
     "disk-and-pause",
 )
-# These run only on request: one takes a minute, and the other weakens some promises.
-OPTIONAL_KINDS = ("long-outage", "forced-recovery")
+# These run only on request, because each takes up to a minute.
+OPTIONAL_KINDS = ("long-outage", *REGION_LOSS_KINDS)
 # These start in a healthy cluster, and no other fault starts meanwhile.
-EXCLUSIVE_KINDS = ("second-restart", "disk-and-pause", "forced-recovery")
+EXCLUSIVE_KINDS = ("second-restart", "disk-and-pause", *REGION_LOSS_KINDS)
 DISK_LOSS_KINDS = ("corrupt-disk", "corrupt-page", "old-disk", "wipe-disk")
 _GROUP_KINDS = ("pause-machine", "clock-jump-majority", "cold-cache", "corrupt-page")
 
@@ -70,6 +73,7 @@ class FaultCatalog:
         self._cluster = cluster
         self._alliance = cluster.alliance
         self._actions = actions
+        self._recovery_sources = itertools.cycle(RecoverySource)
 
     def plan_fault(self, kind: str, generator: random.Random) -> PlannedFault:
         """Choose the target of a fault of `kind`. Leaders are those of this moment."""
@@ -136,6 +140,11 @@ class FaultCatalog:
         if kind == "pause-machine":
             nodes = [group[0], gateway]
             return PlannedFault(nodes, actions.pause_nodes(nodes), _get_names(nodes))
+        if kind == "destroy-region":
+            source = next(self._recovery_sources)
+            target = f"{group[0].name}: {source}"
+            action = actions.destroy_region(group, source)
+            return PlannedFault(group, action, _get_names(group), target)
         if kind == "clock-jump-majority":
             nodes = [*group[generator.randint(0, 1) :], gateway]
             action = actions.set_switch(nodes, Switch.CLOCK_OFFSET_SECONDS, _draw_offset(generator))
@@ -147,7 +156,7 @@ class FaultCatalog:
                 group, generator.choice((Switch.IS_DISK_HUNG, Switch.IS_DISK_FULL))
             ),
             "second-restart": actions.restart_second(group, is_graceful=generator.random() < 0.5),
-            "forced-recovery": actions.force_recovery(group),
+            "forced-recovery": actions.recover_from_old_disk(group),
         }[kind]
         return PlannedFault(group, action, _get_names(group))
 

@@ -21,7 +21,6 @@ from cerise.identity.principal import TokenRole
 from cerise.protocol.changes import (
     ClosureChange,
     LimitChange,
-    LimitConfirmation,
     LineChange,
     QuotaChange,
     SiteAttestation,
@@ -109,24 +108,25 @@ class ControlRoom:
             latest = self._get_latest_updates(direction).get(key, initial)
             await self._send_update(client, replace(latest, in_force_time=None), True)
 
-    async def suspend_changes(self, region: int) -> None:
-        """Change no direction that leaves `region` until `repeat_and_confirm`."""
+    async def raise_limits(self, region: int, interval: int) -> None:
+        """Add 1 kW in `interval` to each direction that leaves `region`."""
+        column = interval - self._observations.initial_lines.first_interval
         for direction in self._list_directions(region):
-            await self._locks[direction].acquire()
+            limit_kw = self._initial_limits_kw[direction][column] + 1
+            await self._apply_as_owner(LineUpdate("limit", direction, interval, 1, limit_kw))
 
-    async def repeat_and_confirm(self, region: int) -> None:
-        """After a forced recovery, repeat the last change of each setting, and reopen the lines."""
-        for direction in self._list_directions(region):
-            async with self._connect_owner(direction) as client:
+    async def read_latest_settings(self, region: int) -> None:
+        """Read each setting of the directions that leave `region`, once it has been recovered."""
+
+        async def read_settings(direction: int) -> None:
+            async with self._locks[direction], self._connect_owner(direction) as client:
                 for update in self._get_latest_updates(direction).values():
-                    await self._send_update(client, replace(update, in_force_time=None), True)
-                line = await self._read_line(
-                    client, direction, self._observations.first_interval, 1
-                )
-                await self._change_line(
-                    client, direction, LimitConfirmation(recovery_epoch=line.recovery_epoch)
-                )
-            self._locks[direction].release()
+                    line = await self._read_line(
+                        client, direction, update.start, update.interval_count
+                    )
+                    update.recovered_values.append(self._get_value(line, update))
+
+        await asyncio.gather(*map(read_settings, self._list_directions(region)))
 
     async def _change_direction(self, direction: int, seed: int, gap_seconds: float) -> None:
         generator = random.Random(f"{seed}-{direction}")
@@ -241,16 +241,23 @@ class ControlRoom:
                 operator=operator, quota_kw=None if update.value < 0 else update.value
             ),
         }
-        update.sent_time = time.monotonic()
+        update.sent_time, update.recovered_values = time.monotonic(), []
         self._observations.line_updates.append(update)
         update.status = await self._change_line(client, update.direction, changes[update.kind])
         if update.status == "applied":
             update.in_force_time = time.monotonic()
         await self._poll_update(client, update, poll_count)
 
+    def _get_value(self, line: LineStatus, update: LineUpdate) -> int:
+        operator = self._topology.operators[update.operator_index].name
+        return {
+            "limit": line.intervals[0].limit_kw,
+            "closure": int(line.intervals[0].closed),
+            "quota": line.quota_kw_by_operator.get(operator, -1),
+        }[update.kind]
+
     async def _poll_update(self, client: AsyncClient, update: LineUpdate, poll_count: int) -> None:
         """Read the line until `update` is no longer pending, at most `poll_count` times."""
-        operator = self._topology.operators[update.operator_index].name
         for _ in range(poll_count):
             sent_time = time.monotonic()
             line = await self._read_line(
@@ -262,12 +269,11 @@ class ControlRoom:
                 self._observations.line_readings.append(
                     LineReading(update.direction, update.start, sent_time, now, reserved_kw)
                 )
-            update.observed_value = {
-                "limit": line.intervals[0].limit_kw,
-                "closure": int(line.intervals[0].closed),
-                "quota": line.quota_kw_by_operator.get(operator, -1),
-            }[update.kind]
+            update.observed_value = self._get_value(line, update)
             if update.status != "pending" or update.in_force_time is not None:
+                return
+            # A recovery may have lost the change.
+            if update.observed_value != update.value:
                 return
             if not any(interval.pending for interval in line.intervals):
                 update.in_force_time = now

@@ -7,11 +7,17 @@ from pathlib import Path
 import numpy as np
 
 from cerise.bench.faults.control_room import create_client, retry_call
-from cerise.bench.load.record import STORED_DTYPE, Observations, Rows, concatenate_rows, select_rows
+from cerise.bench.load.record import (
+    STORED_DTYPE,
+    Observations,
+    Rows,
+    concatenate_rows,
+    get_row_bytes,
+    select_rows,
+)
 from cerise.client import AsyncClient
 from cerise.identity.principal import TokenRole
-from cerise.protocol.codes import Status
-from cerise.protocol.control import ListShifts, ShiftFilter, ShiftPage
+from cerise.protocol.control import ShiftFilter
 from cerise.protocol.shifts import parse_shift_id
 
 _EVENT_POLL_SECONDS = 0.5
@@ -48,56 +54,55 @@ class OperatorReader:
                         return
                     await asyncio.sleep(_EVENT_POLL_SECONDS)
 
-    async def read_settlement(self, window: range) -> list[float]:
-        """Return each operator's settled MWh in `window`."""
-        topology = self._observations.topology
-        period = ShiftFilter(start_interval=window.start, end_interval=window.stop)
-        energies_mwh = [0.0] * len(topology.operators)
-        for index in range(len(topology.operators)):
-            async with create_client(self._directory, TokenRole.OPERATOR, index) as client:
-                for region in topology.regions:
-                    totals = await retry_call(partial(client.read_totals, region.name, period))
-                    energies_mwh[index] += sum(total.energy_mwh for total in totals)
-        return energies_mwh
-
-    async def record_peer_acceptances(self, source: int) -> None:
-        """Note which shifts of the stopped region `source` its neighbors list as accepted."""
+    async def record_settlement(self, window: range) -> None:
+        """Read the settled MWh in `window`, of each operator and of each line direction."""
         observations, topology = self._observations, self._observations.topology
 
-        for index, direction in enumerate(topology.list_directions()):
-            if direction.source != source:
-                continue
-            owner_index = direction.owner_index
-            async with create_client(self._directory, TokenRole.CONTROL, owner_index) as client:
-                # Unlike an export, a listing does not await the outcomes of the stopped region.
-                channel = client._get_channel(direction.destination)
-                page = ShiftPage(b"", b"", has_more=True)
-                while page.has_more:
-                    call = ListShifts(filter=ShiftFilter(direction=index), cursor=page.next_cursor)
-                    timeout_seconds = client.timeout_seconds
-                    page = await retry_call(partial(channel.call, call, ShiftPage, timeout_seconds))
-                    rows = np.frombuffer(page.rows, STORED_DTYPE)
-                    is_own = (rows["marker"] == observations.marker) & (rows["source"] == source)
-                    numbers = rows["number"][is_own & (rows["status"] == Status.ACCEPTED)]
-                    observations.peer_accepted_numbers.update(numbers.tolist())
+        async def sum_totals(client: AsyncClient, region: int, direction: int | None) -> float:
+            selection = ShiftFilter(
+                direction=direction, start_interval=window.start, end_interval=window.stop
+            )
+            name = topology.regions[region].name
+            totals = await retry_call(partial(client.read_totals, name, selection))
+            return sum(total.energy_mwh for total in totals)
+
+        observations.first_settled_interval = window.start
+        for index in range(len(topology.operators)):
+            async with create_client(self._directory, TokenRole.OPERATOR, index) as client:
+                regions = range(len(topology.regions))
+                energies_mwh = [await sum_totals(client, region, None) for region in regions]
+            observations.settled_mwh.append(sum(energies_mwh))
+        for index, line in enumerate(topology.list_directions()):
+            async with create_client(
+                self._directory, TokenRole.CONTROL, line.owner_index
+            ) as client:
+                energy_mwh = await sum_totals(client, line.source, index)
+            observations.settled_mwh_by_direction.append(energy_mwh)
+
+    async def record_export(self, region: int) -> None:
+        """Keep what `region` exports of the run's shifts. A recovery must not change it."""
+        rows = await self._read_region(region, ShiftFilter())
+        self._observations.exports.append(get_row_bytes(rows).tobytes())
 
     async def read_shifts(self) -> Rows:
         """Return the run's shifts, refused ones included, as their source regions list them."""
+        selection = ShiftFilter(include_refused=True)
+        regions = range(len(self._observations.topology.regions))
+        parts = await asyncio.gather(*(self._read_region(each, selection) for each in regions))
+        return concatenate_rows(parts, STORED_DTYPE)
+
+    async def _read_region(self, region: int, selection: ShiftFilter) -> Rows:
         observations, topology = self._observations, self._observations.topology
 
-        async def read_pages(client: AsyncClient, region: str) -> list[Rows]:
+        async def read_pages(client: AsyncClient) -> list[Rows]:
             pages = []
-            async for page in client.scan_shifts(region, ShiftFilter(include_refused=True)):
+            async for page in client.scan_shifts(topology.regions[region].name, selection):
                 rows = np.frombuffer(page, STORED_DTYPE)
                 pages.append(select_rows(rows, rows["marker"] == observations.marker))
             return pages
 
-        async def read_region(region: str) -> list[Rows]:
-            pages = []
-            for index in range(len(topology.operators)):
-                async with create_client(self._directory, TokenRole.OPERATOR, index) as client:
-                    pages += await retry_call(partial(read_pages, client, region))
-            return pages
-
-        regions = await asyncio.gather(*(read_region(region.name) for region in topology.regions))
-        return concatenate_rows([page for pages in regions for page in pages], STORED_DTYPE)
+        pages = []
+        for index in range(len(topology.operators)):
+            async with create_client(self._directory, TokenRole.OPERATOR, index) as client:
+                pages += await retry_call(partial(read_pages, client))
+        return concatenate_rows(pages, STORED_DTYPE)

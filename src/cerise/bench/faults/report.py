@@ -55,6 +55,8 @@ def _count_coverage(history: ShiftHistory) -> dict[str, int]:
         "limit_changes": len(observations.line_updates),
         "line_readings": len(observations.line_readings),
         "attestations": len(observations.attested_numbers),
+        "exports_before_a_loss": len(history.exported),
+        "recovery_acceptances": len(observations.recovery_accepted_numbers),
         "disk_audits": len(record.disk_audits),
         "final_disks": len(observations.disk_digests),
         "published_rounds": outcomes["published"],

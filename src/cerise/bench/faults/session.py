@@ -87,8 +87,10 @@ class ClientSession:
             raise InputError(
                 f"--window {options.window_index} has bookings; choose another or a new cluster"
             )
+        alliance = load_alliance(cluster_directory)
         self.observations = observations = Observations(
-            topology=load_alliance(cluster_directory).topology,
+            topology=alliance.topology,
+            active_version=alliance.active_version,
             marker=create_marker(),
             first_interval=self._window.start,
             unix_offset_seconds=time.time() - time.monotonic(),
@@ -98,12 +100,12 @@ class ClientSession:
         region_count = len(observations.topology.regions)
         plans = _plan_load(options, region_count, cluster_directory, directory)
         self.load = LoadPool(stack, plans)
-        self._reader = OperatorReader(cluster_directory, observations)
+        self.reader = OperatorReader(cluster_directory, observations)
         site_keys = compute_site_keys(
             np.array(plans[0].partition.sites), len(observations.topology.operators)
         )
         self._event_feed = asyncio.run_coroutine_threadsafe(
-            self._reader.follow_events(int(site_keys[0]) >> SITE_INDEX_BITS), self._loop
+            self.reader.follow_events(int(site_keys[0]) >> SITE_INDEX_BITS), self._loop
         )
         self._observer = None
         if observations.topology.training.enabled and options.should_check_models:
@@ -126,9 +128,6 @@ class ClientSession:
         yield
         self.run_call(self.control_room.restore_all_lines())
 
-    def record_peer_acceptances(self, source: int) -> None:
-        self.run_call(self._reader.record_peer_acceptances(source))
-
     def finish_run(self) -> Record:
         """End the load, once every fault is repaired, and record what the cluster then holds."""
         observations, failures = self.observations, self.observations.recovery_failures
@@ -143,9 +142,9 @@ class ClientSession:
         if not self.load.wait_for_responses("drain", deadline):
             failures.append("some shifts got no final answer")
         record = self.load.collect_record(observations)
-        record.stored = self.run_call(self._reader.read_shifts(), _SCAN_TIMEOUT_SECONDS)
-        observations.settled_mwh = self.run_call(self._reader.read_settlement(self._window))
-        self._reader.is_settled = True
+        record.stored = self.run_call(self.reader.read_shifts(), _SCAN_TIMEOUT_SECONDS)
+        self.run_call(self.reader.record_settlement(self._window))
+        self.reader.is_settled = True
         self._wait_for_task(self._event_feed, "the event feed did not catch up")
         if self._observer is not None:
             has_progress, models = self._observer.receive_message(tuple[bool, ModelRecord])

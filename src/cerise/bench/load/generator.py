@@ -38,9 +38,9 @@ from cerise.identity.keys import load_signing_key
 from cerise.identity.tokens import TokenRole, issue_token
 from cerise.protocol.codes import SITE_INDEX_BITS, Kind
 
-# In a storm, every site reconnects and then sends each request five times. `recovered` follows a
-# forced recovery. `verify` looks up a sample of the shifts, and `exit` writes the log.
-Phase = Literal["connect", "load", "storm", "recovered", "drain", "verify", "exit"]
+# In a storm, every site reconnects and then sends each request five times. `verify` looks up a
+# sample of the shifts, and `exit` writes the log.
+Phase = Literal["connect", "load", "storm", "drain", "verify", "exit"]
 
 _KIND_BY_ACTION = np.full(len(Action), Kind.RESERVE, np.uint8)
 _KIND_BY_ACTION[Action.CANCEL] = Kind.CANCEL

@@ -23,6 +23,8 @@ FORMAT_VERSION = 2
 ROUTE_PADDING = 255
 # The reason of a rejection by the site itself, which reached no gateway before its timeout.
 NO_GATEWAY = 255
+# The kinds of fault that end with the recovery of `Fault.regions[0]`.
+REGION_LOSS_KINDS = ("destroy-region", "forced-recovery")
 
 Rows = NDArray[Any]
 
@@ -143,6 +145,8 @@ class LineUpdate(msgspec.Struct):
     observed_value: int | None = None
     # When the control room first saw that the change was in force.
     in_force_time: float | None = None
+    # The values that reads after recoveries of its region returned, while it was the latest change.
+    recovered_values: list[int] = []
 
 
 class Attestation(msgspec.Struct):
@@ -245,6 +249,8 @@ class Observations(msgspec.Struct, kw_only=True):
 
     format_version: int = FORMAT_VERSION
     topology: Topology
+    # The cluster version whose promises are checked. A record of release 0.4.0 has none.
+    active_version: int = 5
     marker: int
     # Interval 0 of the workload.
     first_interval: int
@@ -280,8 +286,14 @@ class Observations(msgspec.Struct, kw_only=True):
     events_by_operator: dict[int, list[tuple[int, bool]]] = {}
     # The shifts that another region listed as accepted while their source's log was lost.
     peer_accepted_numbers: set[int] = set()
-    # By operator, the settlement total of the run's intervals.
+    # The shifts that `cerise region recover` listed as accepted by the recovery.
+    recovery_accepted_numbers: list[int] = []
+    # The shifts that regions exported just before they were destroyed, as STORED_DTYPE rows.
+    exports: list[bytes] = []
+    # By operator and by line direction, the settlement total from `first_settled_interval` on.
     settled_mwh: list[float] = []
+    settled_mwh_by_direction: list[float] = []
+    first_settled_interval: int = 0
     models: ModelRecord = msgspec.field(default_factory=ModelRecord)
     # By replica, the `compute_booking_digest` of its disk after the run.
     disk_digests: dict[str, str] = {}

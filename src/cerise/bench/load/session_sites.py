@@ -82,10 +82,6 @@ class SessionGenerator(SiteGroup):
             for site in self._sites:
                 for link in list(site.session.pool.links):
                     site.handle_close(link, UnavailableError("the site reconnects"), now)
-        elif command.phase == "recovered":
-            # Only a forced recovery may lose an acknowledgement. At other times a site does not
-            # repeat one, so that the checker finds its loss as `hold_left`.
-            self.revoked_ids.clear()
         self.execute_command(command)
         self.status.unresolved_count -= self.direct_requests.result_count
         self.direct_requests.result_count = 0

@@ -1,12 +1,17 @@
 """The faults of `cerise bench shifts`."""
 
+import asyncio
 import os
 import signal
 import time
-from collections.abc import Sequence
+from collections.abc import Coroutine, Sequence
 from contextlib import ExitStack
-from typing import Any
+from typing import Any, TypeVar
 
+from cerise.bench.faults.control_room import ControlRoom
+from cerise.bench.faults.operator_reads import OperatorReader
+from cerise.bench.faults.region_loss import CALL_TIMEOUT_SECONDS, RecoverySource, RegionLoss
+from cerise.bench.load.record import Observations, Record
 from cerise.bench.network import WideAreaNetwork
 from cerise.bench.shifts.checkout import run_python
 from cerise.bench.shifts.options import ROLLING_FAULTS, Fault
@@ -14,7 +19,10 @@ from cerise.cluster.local import LocalCluster
 from cerise.cluster.roles import RESERVATION_ROLES
 from cerise.cluster.rolling_restart import restart_nodes
 from cerise.config.alliance import Role
+from cerise.errors import UnavailableError
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS
 
+_Result = TypeVar("_Result")
 _MAX_FAULT_SECONDS = 3.0
 _SLICE_SECONDS = 0.01
 _STOPPED_SLICE_COUNT = 2
@@ -22,6 +30,8 @@ _STOPPED_SLICE_COUNT = 2
 
 def get_fault_offset_seconds(fault: Fault, run_seconds: float) -> float:
     """Return when `fault` begins, from the start of the load."""
+    if fault is Fault.DESTROY_REGION:
+        return run_seconds / 8
     return min(2.0, run_seconds / 2) if fault in ROLLING_FAULTS else run_seconds / 2
 
 
@@ -59,6 +69,45 @@ def apply_fault(
             stack.callback(cluster.start_node, names[0], wait=False)
         time.sleep(min(run_seconds / 4, _MAX_FAULT_SECONDS))
     return {"target": " ".join(names)}
+
+
+def destroy_region(
+    region_index: int, source: RecoverySource, cluster: LocalCluster, observations: Observations
+) -> dict[str, Any]:
+    """Take any backup, change a limit, and destroy the region after another eighth of the run."""
+    control_room = ControlRoom(cluster.path, observations)
+    reader = OperatorReader(cluster.path, observations)
+    leader_name = cluster.wait_for_leader(region_index)
+    group = cluster.alliance.list_nodes(Role.REPLICA, region_index)
+    group.sort(key=lambda node: node.name != leader_name)
+    region_loss = RegionLoss(cluster, observations, control_room, reader, _run_call)
+    with region_loss.destroy_region(group, source):
+        interval = observations.initial_lines.first_interval + HORIZON_INTERVAL_COUNT - 1
+        _run_call(control_room.raise_limits(region_index, interval), CALL_TIMEOUT_SECONDS)
+        time.sleep((observations.end - observations.start) / 8)
+        loss_time = time.monotonic()
+    return {
+        "target": f"{leader_name}: {source}",
+        "recovery_seconds": round(time.monotonic() - loss_time, 2),
+        "accepted_by_recovery_count": len(observations.recovery_accepted_numbers),
+        "ended_under_load": time.monotonic() < observations.end,
+    }
+
+
+def read_final_state(cluster: LocalCluster, record: Record) -> None:
+    """Add every stored shift to `record`, and the totals of the intervals that have not begun."""
+    reader = OperatorReader(cluster.path, record.observations)
+    record.stored = _run_call(reader.read_shifts(), CALL_TIMEOUT_SECONDS)
+    first_interval = int(time.time()) // INTERVAL_SECONDS + 1
+    window = range(first_interval, first_interval + HORIZON_INTERVAL_COUNT + 1)
+    _run_call(reader.record_settlement(window), CALL_TIMEOUT_SECONDS)
+
+
+def _run_call(call: Coroutine[Any, Any, _Result], timeout_seconds: float) -> _Result:
+    try:
+        return asyncio.run(asyncio.wait_for(call, timeout_seconds))
+    except TimeoutError:
+        raise UnavailableError(f"a region did not answer within {timeout_seconds:g} s") from None
 
 
 def throttle_processes(pids: Sequence[int], duration_seconds: float) -> None:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from cerise.bench.affinity import allocate_cores
+from cerise.bench.faults.region_loss import RecoverySource
 from cerise.bench.load.workload import Workload
 from cerise.config.topology import Operator, Topology
 from cerise.config.topology_file import MAX_GATEWAY_COUNT
@@ -41,6 +42,8 @@ class Fault(StrEnum):
     PAUSE_MACHINE = "pause-machine"
     # The same two run a third of the time.
     SLOW_MACHINE = "slow-machine"
+    # Its replicas lose their disks, except for `RunOptions.recovery_source`, and are recovered.
+    DESTROY_REGION = "destroy-region"
     # Every replica and gateway of every region, one at a time, from the start of the run.
     ROLLING_RESTART = "rolling-restart"
     # The same with every node, into `RunOptions.upgrade_checkout`, and then the activation.
@@ -66,6 +69,7 @@ class RunOptions:
     runs_rounds: bool = False
     evicts_files: bool = False
     fault: Fault | None = None
+    recovery_source: RecoverySource = RecoverySource.EMPTY
     storm_site_count: int = 0
     generator_count: int | None = None
     gateway_count: int | None = None

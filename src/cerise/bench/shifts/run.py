@@ -27,7 +27,12 @@ from cerise.bench.network import WideAreaNetwork
 from cerise.bench.resources import ResourceMonitor
 from cerise.bench.shifts.checkout import create_cluster, precompile_checkout, use_checkout
 from cerise.bench.shifts.eviction import evict_shift_files_until
-from cerise.bench.shifts.faults import apply_fault, get_fault_offset_seconds
+from cerise.bench.shifts.faults import (
+    apply_fault,
+    destroy_region,
+    get_fault_offset_seconds,
+    read_final_state,
+)
 from cerise.bench.shifts.options import (
     Demand,
     Fault,
@@ -166,6 +171,7 @@ class ShiftRun:
         )
         observations = Observations(
             topology=cluster.alliance.topology,
+            active_version=cluster.alliance.active_version,
             marker=create_marker(start_seconds),
             first_interval=int(start_seconds) // INTERVAL_SECONDS + 1,
             unix_offset_seconds=offset_seconds,
@@ -196,7 +202,12 @@ class ShiftRun:
         if is_complete and self._owns_cluster:
             observations.final_lines = self._load.wait_for_settled_lines(None, deadline)
         observations.generators += self._storm.set_phase("exit")
-        return self._load.collect_record(observations)
+        result = self._load.collect_record(observations)
+        if options.fault is Fault.DESTROY_REGION:
+            if not is_complete:
+                observations.recovery_failures.append("some shifts got no final answer")
+            read_final_state(cluster, result)
+        return result
 
     def _measure_load(self, observations: Observations, snapshot_directory: Path | None) -> None:
         options, details = self._options, observations.details
@@ -243,9 +254,16 @@ class ShiftRun:
         _sleep_until(observations.start + get_fault_offset_seconds(fault, run_seconds))
         fault_time, region_index = time.monotonic(), int(self._demand.peak_rates.argmax())
         with use_checkout(self._options.upgrade_checkout or self._options.server_checkout):
-            entry = apply_fault(fault, region_index, self._cluster, self._network, run_seconds)
+            if fault is Fault.DESTROY_REGION:
+                source = self._options.recovery_source
+                entry = destroy_region(region_index, source, self._cluster, observations)
+            else:
+                entry = apply_fault(fault, region_index, self._cluster, self._network, run_seconds)
         observations.details["fault"] = {"kind": fault, **entry}
-        observations.faults = [record.Fault(fault, fault_time, time.monotonic(), entry["target"])]
+        regions = (region_index,) if fault is Fault.DESTROY_REGION else ()
+        observations.faults = [
+            record.Fault(fault, fault_time, time.monotonic(), entry["target"], regions)
+        ]
 
     def _assign_cores(self, stack: ExitStack) -> dict[int, str]:
         """Reserve cores for all but the servers, and return the role of every process."""

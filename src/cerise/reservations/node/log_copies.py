@@ -140,7 +140,7 @@ def _list_copy_paths(directory: NodeDirectory) -> list[Path]:
 
 def _get_copy_path(directory: NodeDirectory, name: str) -> Path:
     path = directory.data_directory / name
-    if path not in _list_copy_paths(directory):
+    if name not in (each.name for each in _list_copy_paths(directory)):
         raise InputError(f"{directory.data_directory} has no log {name[:64]!r}; repeat the command")
     return path
 

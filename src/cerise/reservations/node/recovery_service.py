@@ -119,7 +119,7 @@ class RecoveryService:
         is_rebuilt = machine.streams.get_own_epoch() == self._replica.raft.epoch
         if not is_rebuilt or machine.get_register("rebuilding_mask") != 0:
             raise UnavailableError("the region is still being rebuilt; repeat the call")
-        return msgspec.msgpack.encode([])
+        return _encode_shifts(machine.recovery.accepted_shifts)
 
 
 def _encode_shifts(shifts: Records) -> bytes:

@@ -1,0 +1,190 @@
+"""From cluster version 6, the loss of one region excuses only what no peer could have stored."""
+
+import pytest
+
+from cerise.bench.load.record import Action, Fault, LineUpdate, get_row_bytes
+from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS, Reason, Status
+from tests.bench.histories import CENTRAL_TO_SOUTH, NORTH_TO_CENTRAL, create_record, create_request
+from tests.bench.test_recovery_exemptions import (
+    CENTRAL,
+    NORTH,
+    SOUTH,
+    START_MS,
+    create_recovery_revocation,
+    create_reverted_cancellation,
+    store_last_responses,
+)
+from tests.bench.test_shift_checker import CANCEL, LOOKUP, RETRY, count_violations
+
+AFTER_MS = 20_000
+NOT_FOUND = {"reason": Reason.NOT_FOUND, **LOOKUP}
+ACKNOWLEDGE = {"action": Action.ACKNOWLEDGE, "number": 0}
+MILLISECOND = 1 << TIMESTAMP_COUNTER_BITS
+
+
+def create_loss(region=NORTH, start_seconds=10.5):
+    return Fault("destroy-region", start_seconds, start_seconds + 3, regions=(region,))
+
+
+def check_loss(record, *faults, active_version=6):
+    record.observations.faults = list(faults or [create_loss()])
+    record.observations.active_version = active_version
+    return count_violations(record)
+
+
+def create_refusal(reason=Reason.CAPACITY, direction=NORTH_TO_CENTRAL, send_ms=START_MS, **fields):
+    response = {"reason": reason, "limiting_direction": direction}
+    return create_request(send_ms, Status.REFUSED, response=response, **fields)
+
+
+def create_forgotten_refusal(**fields):
+    return create_record(
+        create_refusal(**fields), create_request(AFTER_MS, Status.REJECTED, **NOT_FOUND)
+    )
+
+
+def create_forgotten_timeout():
+    return create_forgotten_refusal(reason=Reason.TIMEOUT)
+
+
+def create_forgotten_vote():
+    return create_forgotten_refusal(direction=CENTRAL_TO_SOUTH)
+
+
+def create_forgotten_early_cancellation():
+    return create_record(
+        create_request(START_MS, Status.CANCELLED, response={"power_kw": 0}, **CANCEL),
+        create_request(AFTER_MS, number=0),
+    )
+
+
+def create_reversed_refusal():
+    return create_record(create_refusal(), create_request(AFTER_MS, **LOOKUP))
+
+
+@pytest.mark.parametrize(
+    ("create_history", "check"),
+    [
+        (create_forgotten_timeout, "stale_answer"),
+        (create_forgotten_vote, "stale_answer"),
+        (create_forgotten_early_cancellation, "stale_answer"),
+        (create_reversed_refusal, "one_decision"),
+        (create_reverted_cancellation, "stale_answer"),
+        (create_recovery_revocation, "unfounded_revocation"),
+    ],
+)
+def test_loss_is_excused_only_under_version_5_or_beside_another_one(create_history, check):
+    assert check in check_loss(create_history())
+    assert check in check_loss(create_history(), create_loss(), create_loss(SOUTH, 15))
+    assert check_loss(create_history(), active_version=5) == {}
+    assert check_loss(create_history(), create_loss(), create_loss(SOUTH, 12)) == {}
+
+
+@pytest.mark.parametrize(
+    ("fields", "fault", "is_excused"),
+    [
+        ({"send_ms": 0}, create_loss(), True),
+        ({"direction": CENTRAL_TO_SOUTH, "max_delay": 1}, create_loss(), True),
+        ({}, create_loss(CENTRAL), False),
+        ({"send_ms": 14_000}, create_loss(), False),
+    ],
+)
+def test_source_may_forget_a_refusal_of_its_own(fields, fault, is_excused):
+    expected = {} if is_excused else {"stale_answer": 1}
+
+    assert check_loss(create_forgotten_refusal(**fields), fault) == expected
+
+
+def test_forgotten_refusal_is_decided_again_if_its_site_repeats_it():
+    assert check_loss(create_record(create_refusal(), create_request(AFTER_MS, **RETRY))) == {}
+
+
+@pytest.mark.parametrize(
+    ("send_ms", "fields", "is_excused"),
+    [
+        (START_MS, LOOKUP, True),
+        (5000, LOOKUP, False),
+        (START_MS, ACKNOWLEDGE, False),
+        (START_MS, LOOKUP | {"reason": Reason.REPLACED}, False),
+    ],
+)
+def test_only_a_recent_revocation_that_is_not_acknowledged_may_be_lost(send_ms, fields, is_excused):
+    record = create_record(
+        create_request(0),
+        create_request(send_ms, Status.REVOKED, **{"reason": Reason.CURTAILED} | fields),
+        create_request(AFTER_MS, **LOOKUP),
+    )
+    store_last_responses(record, 1)
+
+    assert check_loss(record) == ({} if is_excused else {"stale_answer": 1, "cancellation_lost": 1})
+
+
+@pytest.mark.parametrize(
+    ("status", "sent_time", "is_excused"),
+    [("pending", 10.0, True), ("applied", 10.0, False), ("pending", 5.0, False)],
+)
+def test_only_a_recent_pending_change_may_be_lost(status, sent_time, is_excused):
+    update = LineUpdate(
+        "limit", NORTH_TO_CENTRAL, 9, 1, 350_000, sent_time=sent_time, status=status
+    )
+    update.observed_value, update.recovered_values = 350_000, [400_000]
+
+    violations = check_loss(create_record(create_request(0), line_updates=[update]))
+
+    assert violations == ({} if is_excused else {"limit_change_lost": 1})
+
+
+@pytest.mark.parametrize(("event_count", "expected"), [(2, {}), (3, {"event_feed": 1})])
+def test_each_recovery_repeats_an_event_at_most_once(event_count, expected):
+    record = create_record(create_request(0), events_by_operator={0: [(0, True)] * event_count})
+
+    assert check_loss(record) == expected
+
+
+def create_exported_shift():
+    record = create_record(create_request(0), create_request(50, Status.CANCELLED, **CANCEL))
+    store_last_responses(record, 1)
+    record.stored["decided_timestamp"], record.stored["ended_timestamp"] = MILLISECOND, 0
+    return record
+
+
+@pytest.mark.parametrize("field", [None, "decided_timestamp", "ended_timestamp", "power_kw"])
+def test_exported_shift_keeps_its_terms_and_times(field):
+    record = create_exported_shift()
+    record.stored["ended_timestamp"] = 60 * MILLISECOND
+    record.observations.exports = [get_row_bytes(record.stored).tobytes()]
+    if field:
+        record.stored[field] += 1 if field == "power_kw" else MILLISECOND
+
+    assert check_loss(record) == ({"export_changed": 1} if field else {})
+
+
+def test_exported_shift_may_end_later():
+    record = create_exported_shift()
+    record.observations.exports = [get_row_bytes(record.stored).tobytes()]
+    record.stored["ended_timestamp"] = 60 * MILLISECOND
+
+    assert check_loss(record) == {}
+
+
+def test_listed_shift_has_an_acceptance():
+    record = create_exported_shift()
+    record.observations.recovery_accepted_numbers = [0]
+    assert check_loss(record) == {}
+
+    record.stored["decided_timestamp"] = 0
+    assert check_loss(record) == {"unfounded_listing": 1}
+
+
+@pytest.mark.parametrize(
+    ("first_interval", "totals_mwh", "is_right"),
+    [(0, [75, 0, 75, 0], True), (1, [50, 0, 50, 0], True), (0, [75, 0, 0, 0], False)],
+)
+def test_each_direction_settles_its_shifts(first_interval, totals_mwh, is_right):
+    record = create_record(
+        create_request(0),
+        first_settled_interval=first_interval,
+        settled_mwh_by_direction=totals_mwh,
+    )
+
+    assert count_violations(record) == ({} if is_right else {"settlement_total": 1})
