@@ -62,7 +62,10 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     trainer: Literal["policy", "regression"] = "policy"
 
     def __post_init__(self) -> None:
-        if self.upload_delay_seconds >= self.collection_timeout_seconds:
+        if (
+            self.upload_delay_seconds
+            and self.upload_delay_seconds >= self.collection_timeout_seconds
+        ):
             raise ValueError(
                 f"upload_delay_seconds={self.upload_delay_seconds:g} would miss every round; it "
                 f"must be below collection_timeout_seconds={self.collection_timeout_seconds:g}"
