@@ -173,6 +173,11 @@ class ScriptedGrid:
         self.regions = [
             ScriptedRegion(self, index) for index in range(len(self.alliance.topology.regions))
         ]
+        # The regions store each other's initial limits. Tests then start with empty streams.
+        self.exchange_messages()
+        for region in self.regions:
+            for peer in self.regions:
+                region.machine.streams.reset_stream(peer.index)
 
     def create_request(
         self, destination, power_kw, start_interval=START_INTERVAL + 2, interval_count=1, **options

@@ -13,7 +13,7 @@ from cerise.reservations.node.stopped_loads import _create_search
 from cerise.reservations.queries.jobs import create_job
 from cerise.reservations.state import validation
 from tests.reservations.exports import check_totals, read_attestations, read_totals
-from tests.reservations.recovery import force_recovery, resend_records
+from tests.reservations.recovery import ONLY_VERSION_5, force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import (
     CENTRAL,
@@ -208,7 +208,8 @@ def test_earlier_release_from_another_region_replaces_a_counted_one(grid, is_sea
     check_energy(grid, (10, 0, 5))
 
 
-def test_transit_owner_attests_a_shift_that_a_forced_recovery_left_undecided(grid):
+@ONLY_VERSION_5
+def test_transit_owner_attests_a_shift_that_a_forced_recovery_left_undecided(cluster_version, grid):
     north, central, _ = grid.regions
     request = grid.create_request(SOUTH, 60_000, interval_count=12)
     north.submit(request)
@@ -230,10 +231,10 @@ def test_revocation_that_has_passed_only_by_a_clock_step_is_pending_and_can_be_a
     central.commit()
     attestation = create_change(AttestStopped, operator_index=0, site_index=None)
 
-    assert len(central.machine.lines.list_pending_change_ids(CENTRAL_TO_SOUTH)) == 1
+    assert len(central.machine.lines.list_overbooked_steps(CENTRAL_TO_SOUTH)) == 1
     assert _create_search(central.machine, attestation, 0)().shift_count == 1
     attest_line(grid, CENTRAL, request)
-    assert central.machine.lines.list_pending_change_ids(CENTRAL_TO_SOUTH) == set()
+    assert central.machine.lines.list_overbooked_steps(CENTRAL_TO_SOUTH) == []
 
 
 def test_attestations_and_other_changes_have_separate_bounds(grid, monkeypatch):
@@ -274,8 +275,8 @@ def test_only_the_change_that_decides_an_exceeded_interval_is_pending(grid):
 
     central.commit(changes=[first, second])
 
-    actual_ids = central.machine.lines.list_pending_change_ids(CENTRAL_TO_SOUTH)
-    assert actual_ids == {first.change_id, second.change_id}
+    steps = central.machine.lines.list_overbooked_steps(CENTRAL_TO_SOUTH)
+    assert {step.change_id for step in steps} == {first.change_id, second.change_id}
 
 
 @pytest.mark.parametrize("max_carried_row_count", [0, 100])

@@ -96,6 +96,8 @@ def test_own_recovery_restores_a_shift_over_the_limit_and_curtails_it(grid):
     snapshot = central.take_snapshot()
     central.commit(changes=[create_change(SetLimit, limit_kw=20)])
     request = grid.book_shift(north, south, 20)
+    central.commit(changes=[create_change(SetLimit, limit_kw=10, curtail=True)])
+    grid.exchange_messages()
     grid.time_ms += INTERVAL_MS
 
     force_recovery(central, snapshot)

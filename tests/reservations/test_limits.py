@@ -17,6 +17,7 @@ from cerise.protocol.control import (
 from cerise.reservations.state import validation
 from cerise.reservations.state.lines import MAX_CHANGE_COUNT
 from cerise.reservations.state.validation import check_change
+from tests.reservations import scripted
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import CENTRAL_TO_SOUTH, NORTH_TO_CENTRAL, SOUTH, create_change
 
@@ -195,11 +196,14 @@ def test_invalid_change_names_the_field(grid, change, expected_message):
         check_change(change, grid.regions[1].machine.lines)
 
 
-def test_superseded_changes_make_room_before_retention_ends(grid):
+def test_superseded_changes_make_room_before_retention_ends_in_version_5(monkeypatch):
+    monkeypatch.setattr(scripted, "FORMAT_VERSION", 5)
+    grid = ScriptedGrid()
     _, central, south = grid.regions
     lines = central.machine.lines
     central.commit(changes=[create_change(SetLimit, limit_kw=10) for _ in range(MAX_CHANGE_COUNT)])
-    change = create_change(SetLimit, limit_kw=1)
+    change = create_change(SetLimit, limit_kw=11)
+    check_change(create_change(SetLimit, limit_kw=1), lines)
     with pytest.raises(InputError, match="10000 line changes"):
         check_change(change, lines)
 
@@ -248,14 +252,14 @@ def test_new_interval_rewrites_only_its_own_cells(monkeypatch):
             create_change(SetClosed, closed=offset != 770, **window),
         ]
         central.commit(changes=changes)
-    write_range = mock.Mock(wraps=lines._write_change)
-    monkeypatch.setattr(lines, "_write_change", write_range)
+    write_range = mock.Mock(wraps=lines.create_cells)
+    monkeypatch.setattr(lines, "create_cells", write_range)
 
     lines.advance_interval(lines.current_interval + 1, 0)
 
-    assert write_range.call_count <= 4
+    assert [end - start for (_, start, end), _ in write_range.call_args_list] == [1, 1]
     for step_count in (1, 7, 50, 2000):
         lines.advance_interval(lines.current_interval + step_count, 0)
         actual = lines.ledger.cells.copy()
-        lines.replay_changes()
+        lines.derive_ledger()
         assert actual.tobytes() == lines.ledger.cells.tobytes()

@@ -6,12 +6,15 @@ import pytest
 
 from cerise.protocol.codes import Kind
 from cerise.protocol.control import SetLimit
-from cerise.reservations.node.line_service import CurtailedSites, _report_direction
+from cerise.reservations.node.line_reports import _report_direction
+from cerise.reservations.node.line_service import _report_fitting_change
+from cerise.reservations.queries.curtailed_sites import CurtailedSites
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.support import CENTRAL_TO_SOUTH, create_change
 
 
 def read_pending_state(region):
+    region.grid.exchange_messages()
     machine, start = region.machine, region.machine.lines.current_interval
     sites = CurtailedSites(machine, mock.Mock(get_monotonic_seconds=lambda: 0.0))
     report = _report_direction(machine, sites, CENTRAL_TO_SOUTH, start, start + 1)
@@ -35,12 +38,7 @@ def test_limit_is_pending_until_its_revocation_is_acknowledged(step_hours):
     assert read_pending_state(central) == ([False, False], [])
 
 
-RECYCLED_CELLS = pytest.mark.xfail(
-    reason="KR17: no cell shows which curtailment is unmet", raises=AssertionError, strict=True
-)
-
-
-@pytest.mark.parametrize("step_hours", [6, pytest.param(22, marks=RECYCLED_CELLS)])
+@pytest.mark.parametrize("step_hours", [6, 22])
 def test_acknowledged_curtailment_is_not_pending_beside_a_later_one(step_hours):
     grid = ScriptedGrid()
     _, central, south = grid.regions
@@ -55,3 +53,20 @@ def test_acknowledged_curtailment_is_not_pending_beside_a_later_one(step_hours):
     central.commit()
 
     assert read_pending_state(central) == ([False, True], [first["site_key"].item()])
+
+
+def test_curtailment_is_pending_although_only_its_revoked_shift_is_open():
+    grid = ScriptedGrid()
+    _, central, south = grid.regions
+    _, revoked = (grid.book_shift(central, south, 1000) for _ in range(2))
+    central.commit(changes=[change := create_change(SetLimit, limit_kw=1000, curtail=True)])
+    central.run_bulk_work()
+    grid.has_time_steps = True
+    grid.time_ms += 22 * 3_600_000
+    central.commit()
+    leader, results = mock.Mock(curtailed_sites=CurtailedSites(central.machine, None)), []
+
+    _report_fitting_change(central.machine, leader, change, results.append)
+
+    assert [result.status for result in results] == ["pending"]
+    assert read_pending_state(central) == ([True], [revoked["site_key"].item()])

@@ -63,7 +63,8 @@ def test_confirmation_is_pending_while_a_revoked_shift_exceeds_the_limit():
     assert result.status == "pending"
     central.commit(changes=[change])
     assert not lines.is_unconfirmed(CENTRAL_TO_SOUTH)
-    assert lines.list_pending_change_ids(CENTRAL_TO_SOUTH) == {change.change_id}
+    steps = lines.list_overbooked_steps(CENTRAL_TO_SOUTH)
+    assert {step.change_id for step in steps} - {None} == {change.change_id}
 
 
 @pytest.mark.parametrize("source", [NORTH, CENTRAL])

@@ -7,6 +7,7 @@ import sys
 import time
 from collections.abc import Callable
 from datetime import datetime
+from functools import partial
 from typing import Any
 
 import click
@@ -42,12 +43,13 @@ from cerise.protocol.lines import (
     LineChangeResult,
     LineListing,
     LineStatus,
+    get_direction_names,
     select_directions,
 )
 
 _READ_ROLES = (TokenRole.OPERATOR, TokenRole.SITE, TokenRole.VIEWER)
 _MAX_PRINTED_EXCESS_COUNT = 12
-_ATTESTATION_POLL_SECONDS = 0.25
+_POLL_SECONDS = 0.25
 
 _source_option = click.option(
     "--from", "source", help="Only the direction that leaves this region. Default: both."
@@ -251,8 +253,9 @@ def _format_result(result: LineChangeResult) -> str:
     }
     if not result.excess:
         explanations["pending"] = (
-            ": the change is in effect, but no other region has received it, so a rollback of "
-            "this region's disks would lose it undetected; repeat the command until it is applied"
+            ": this region has the change, but too few other regions have confirmed it, so the "
+            "loss of its disks could undo it; repeat the command until it is applied, and check "
+            "the connections and clocks with `cerise cluster status`"
         )
     verb = "would be " if result.preview and result.status != "refused" else ""
     lines = [
@@ -268,32 +271,55 @@ def _format_result(result: LineChangeResult) -> str:
     if result.shift_count > 0 and not result.preview:
         lines.append(f"Shifts that are being revoked: {result.shift_count}")
     if result.shifts:
-        rows = [
-            (
-                each.id,
-                f"{each.operator}/{each.site_index}",
-                each.source,
-                each.destination,
-                format_power(each.power_kw),
-                format_moment(each.start),
-                format_moment(each.end),
-            )
-            for each in result.shifts
-        ]
-        lines.append(f"Shifts that would be revoked: {result.shift_count}")
-        lines.append(format_table(("ID", "SITE", "FROM", "TO", "POWER", "START", "END"), rows))
+        lines += [f"Shifts that would be revoked: {result.shift_count}", _format_shifts(result)]
     return "\n".join(lines)
+
+
+def _format_shifts(result: LineChangeResult) -> str:
+    rows = [
+        (
+            each.id,
+            f"{each.operator}/{each.site_index}",
+            each.source,
+            each.destination,
+            format_power(each.power_kw),
+            format_moment(each.start),
+            format_moment(each.end),
+        )
+        for each in result.shifts
+    ]
+    return format_table(("ID", "SITE", "FROM", "TO", "POWER", "START", "END"), rows)
+
+
+async def _repeat_change(
+    client: AsyncClient, first_result: LineChangeResult, change: LineChange
+) -> LineChangeResult:
+    """Repeat `change` within the client's timeout, while it awaits only other regions."""
+    deadline_seconds, result = time.monotonic() + client.timeout_seconds, first_result
+    while (
+        result.status == "pending"
+        and not (result.excess or result.shifts)
+        and time.monotonic() < deadline_seconds
+    ):
+        await asyncio.sleep(_POLL_SECONDS)
+        result = await client.change_line(result.line, result.source, change)
+    return msgspec.structs.replace(result, shift_count=first_result.shift_count)
 
 
 def _apply_change(access: ClusterAccess, line: str, source: str | None, change: LineChange) -> None:
     directions = select_directions(access.topology, line, source)
 
+    # Both directions of a line can have different owners.
+    def find_token(direction: int) -> str:
+        owner_index = access.topology.get_direction(direction).owner_index
+        return access.find_token(TokenRole.CONTROL, owner_index=owner_index)
+
     def change_direction(direction: int, **fields: bool) -> LineChangeResult:
-        owned = access.topology.get_direction(direction)
-        region = access.topology.regions[owned.source].name
-        token = access.find_token(TokenRole.CONTROL, owner_index=owned.owner_index)
+        line_name, region, _ = get_direction_names(access.topology, direction)
         variant = msgspec.structs.replace(change, **fields)
-        return access.run_client(token, lambda client: client.change_line(line, region, variant))
+        return access.run_client(
+            find_token(direction), lambda client: client.change_line(line_name, region, variant)
+        )
 
     # Two directions are two logs. Previewing both first makes a half-applied change rare.
     results = []
@@ -306,13 +332,16 @@ def _apply_change(access: ClusterAccess, line: str, source: str | None, change: 
             change_direction(direction, preview=True, curtail=False)
     if not change.preview and all(result.status != "refused" for result in results):
         results = []
-        for direction in directions:
-            try:
+        try:
+            for direction in directions:
                 results.append(change_direction(direction, preview=False))
-            except CeriseError:
-                for result in results:
-                    print(_format_result(result), file=sys.stderr)
-                raise
+            for index, direction in enumerate(directions):
+                repeat = partial(_repeat_change, first_result=results[index], change=change)
+                results[index] = access.run_client(find_token(direction), repeat)
+        except CeriseError:
+            for result in results:
+                print(_format_result(result), file=sys.stderr)
+            raise
     statuses = {result.status for result in results}
     status = next(each for each in ("refused", "pending", "applied") if each in statuses)
     document = {"status": status, "directions": results}
@@ -450,7 +479,7 @@ async def _acknowledge_routes(
                     "repeat the command once the regions are connected",
                 )
                 break
-            await asyncio.sleep(_ATTESTATION_POLL_SECONDS)
+            await asyncio.sleep(_POLL_SECONDS)
     return results, errors
 
 
@@ -488,13 +517,7 @@ def acknowledge_for_site(access: ClusterAccess, **fields: Any) -> None:
 async def _attest_direction(
     client: AsyncClient, line: str, source: str, change: SiteAttestation
 ) -> LineChangeResult:
-    """Repeat `change` while it is pending, within the client's timeout."""
-    deadline_seconds = time.monotonic() + client.timeout_seconds
-    first_result = result = await client.change_line(line, source, change)
-    while result.status == "pending" and time.monotonic() < deadline_seconds:
-        await asyncio.sleep(_ATTESTATION_POLL_SECONDS)
-        result = await client.change_line(line, source, change)
-    return msgspec.structs.replace(first_result, status=result.status)
+    return await _repeat_change(client, await client.change_line(line, source, change), change)
 
 
 @command.command("attest")
@@ -521,6 +544,12 @@ def attest_for_site(
     )
     outcome = "would be attested" if change.preview else "attested"
     if result.status == "pending":
-        outcome = "pending until their source regions commit the attestation; repeat the command"
+        outcome = "pending until the other regions have the attestation; repeat the command"
     text = f"{line} from {source} to {result.destination}: {result.shift_count} {outcome}"
+    if result.shifts:
+        text = (
+            f"{line} from {source} to {result.destination}: pending, because these shifts may have "
+            f"been revoked after the attestation; once they have stopped, repeat the command\n"
+            + _format_shifts(result)
+        )
     print_result({"status": result.status, "directions": [result]}, lambda: text)

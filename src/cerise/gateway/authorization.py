@@ -15,6 +15,7 @@ from cerise.protocol.control import (
     Change,
     ChangeRecord,
     DirectionReport,
+    SetQuota,
     ShiftFilter,
 )
 
@@ -118,7 +119,11 @@ def redact_report(
     operator_index = principal.operator_index
     return replace(
         report,
-        changes=[_redact_record(record) for record in report.changes if record.pending],
+        changes=[
+            _redact_record(record)
+            for record in report.changes
+            if record.pending and not isinstance(record.change, SetQuota)
+        ],
         attestations=[
             _redact_record(record)
             for record in report.attestations

@@ -120,7 +120,9 @@ class Victim(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class ChangeResult(msgspec.Struct, frozen=True):
     """`pending` means that shifts are being revoked; `refused` that `curtail` is needed.
 
-    A limit, closure or quota that is `pending` without `excess` has reached no other region yet.
+    A change that is `pending` without `excess` is committed, but too few other regions store it,
+    or its first interval has not begun for them or the caller. The `victims` of a pending
+    attestation are the revoked shifts that only one with a new `change_id` can cover.
     """
 
     status: Literal["applied", "pending", "refused"]
@@ -131,7 +133,7 @@ class ChangeResult(msgspec.Struct, frozen=True):
 
 
 class ChangeRecord(msgspec.Struct, frozen=True):
-    """A change in the audit trail. `pending` is true until the reservations fit a new limit."""
+    """A change in the audit trail. It is `pending` until a repetition would be `applied`."""
 
     change: LineChange
     timestamp: int = msgspec.field(name="stamp")

@@ -44,7 +44,7 @@ class LineChangeEntry(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class LineStatus(msgspec.Struct, frozen=True, kw_only=True):
-    """One direction of a line. `pending` is true while any new limit is not yet in force.
+    """One direction of a line. `pending` is true while any change is not yet `applied`.
 
     An `unconfirmed` direction takes no new shifts until its owner confirms the limits.
     `recovery_epoch` identifies the last forced recovery of `source`, and is 0 if it had none.
@@ -94,7 +94,8 @@ class CurtailedShift(msgspec.Struct, frozen=True, gc=False):
 class LineChangeResult(msgspec.Struct, frozen=True):
     """`pending` means that shifts are being revoked, and `refused` that curtailment is needed.
 
-    A limit, closure or quota that is `pending` without `excess` has reached no other region yet.
+    A change that is `pending` without `excess` is committed, but too few other regions store it,
+    or its first interval has not begun for them or the caller. Repeat it until it is `applied`.
     """
 
     line: str
@@ -105,7 +106,8 @@ class LineChangeResult(msgspec.Struct, frozen=True):
     excess: list[ExcessInterval]
     # How many shifts this call revokes, or its acknowledgement or attestation covers.
     shift_count: int = 0
-    # In a preview, the newest 10,000 of those that would be revoked.
+    # In a preview, the newest 10,000 of those that would be revoked. In a pending attestation,
+    # the revoked shifts that only one with a new `change_id` can cover.
     shifts: list[CurtailedShift] = []
 
 

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from cerise.errors import CeriseError
 from cerise.protocol.codes import NO_DIRECTION, Flag, InvalidField, Kind, Reason, Status
@@ -301,6 +302,8 @@ class ControlRoom:
         self._endpoint = grid.simulation.add_endpoint(name, self._handle_message)
         self._change_ids = (f"{name}-{index}" for index in itertools.count())
         self._requested_limits_kw = {}
+        # By `change_id`, the offset of the clock that a limit's first call has read.
+        self._clock_offsets_ms = {}
         # (region, call) pairs. The first is repeated until it succeeds.
         self.calls = deque()
         self.applied_count = self.confirmation_count = 0
@@ -334,14 +337,24 @@ class ControlRoom:
         self._submit_call(self._grid.alliance.topology.get_direction(direction).source, change)
 
     def _submit_call(self, region, call):
+        if isinstance(call, SetLimit):
+            elapsed_ms = int(1000 * self._grid.simulation.now)
+            self._clock_offsets_ms[call.change_id] = call.caller_time_ms - elapsed_ms
         self.calls.append((region, call))
         self._repeat_call(region, call)
 
     def _is_current(self, call):
+        if isinstance(call, SetLimit) and self.calls:
+            return call.change_id == getattr(self.calls[0][1], "change_id", None)
         return bool(self.calls) and self.calls[0][1] is call
 
     def _repeat_call(self, region, call):
         if self._is_current(call):
+            if isinstance(call, SetLimit):
+                # Like a client, it reads its clock for each repetition.
+                elapsed_ms = int(1000 * self._grid.simulation.now)
+                time_ms = self._clock_offsets_ms[call.change_id] + elapsed_ms
+                call = replace(call, caller_time_ms=time_ms)
             for node in self._grid.groups[region].nodes:
                 self._endpoint.send(node.name, ("call", call))
             self._grid.simulation.call_later(_RETRY_SECONDS, self._repeat_call, region, call)

@@ -24,12 +24,13 @@ def create_attestation(site_index):
     return create_change(AttestStopped, operator_index=0, site_index=site_index)
 
 
-def check_final_hold(grid, change, expected_kw):
+def check_final_hold(grid, change, expected_kw, uncovered_count=0):
     grid.simulation.network.heal()
     for _ in range(2):
         grid.simulation.run_for(2)
         result = call_leader(grid, change)
-    assert result.status == "applied"
+    assert result.status == ("pending" if uncovered_count else "applied")
+    assert len(result.victims) == uncovered_count
     assert get_line_status(grid).intervals[2].held_kw == expected_kw
 
 
@@ -52,17 +53,19 @@ def test_attestation_is_pending_while_a_source_is_cut_off(changes_leader, versio
     check_final_hold(grid, replace(change, change_id="second"), 0)
 
 
-@pytest.mark.xfail(
-    reason="a repetition orders a revocation by its arrival", raises=AssertionError, strict=True
-)
-def test_attestation_covers_an_earlier_revocation_of_a_cut_off_source():
+@pytest.mark.parametrize("gap_seconds", [1, 59, 61])
+def test_attestation_covers_an_earlier_revocation_of_a_cut_off_source(gap_seconds):
     grid, shift = create_booked_grid()
     isolate_region(grid, NORTH)
     revoke_in_source(grid)
-    grid.simulation.run_for(1)
+    grid.simulation.run_for(gap_seconds - 0.5)
     change = create_attestation(shift.site_key)
     call_leader(grid, change)
 
+    if gap_seconds < 60:
+        # The two regions' clocks cannot order the revocation and the call.
+        check_final_hold(grid, change, 300_000, uncovered_count=1)
+        change = replace(change, change_id="second")
     check_final_hold(grid, change, 0)
 
 
@@ -80,16 +83,17 @@ def test_attestation_covers_no_later_revocation_of_a_source_whose_clock_is_behin
     check_final_hold(grid, change, 300_000)
 
 
-def test_attestation_covers_no_later_revocation_of_a_cut_off_source():
+@pytest.mark.parametrize("gap_seconds", [1, 61])
+def test_attestation_covers_no_later_revocation_of_a_cut_off_source(gap_seconds):
     grid, shift = create_booked_grid()
     isolate_region(grid, NORTH)
     change = create_attestation(shift.site_key)
     call_leader(grid, change)
-    grid.simulation.run_for(1)
+    grid.simulation.run_for(gap_seconds)
 
     revoke_in_source(grid)
 
-    check_final_hold(grid, change, 300_000)
+    check_final_hold(grid, change, 300_000, uncovered_count=int(gap_seconds < 60))
 
 
 def test_attestation_awaits_the_backlog_of_a_reachable_source(monkeypatch):

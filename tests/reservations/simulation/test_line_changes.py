@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from cerise.cli.client_options import parse_change_window
 from cerise.cli.line import _acknowledge_routes
 from cerise.client.export import ExportQuery
+from cerise.config.units import format_time
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol.changes import ClosureChange, LimitChange, SiteAcknowledgement, encode_change
 from cerise.protocol.codes import Kind
@@ -19,14 +20,17 @@ from cerise.protocol.control import (
     ListLines,
     ReadTotals,
     ScanShifts,
+    SetClosed,
     SetLimit,
+    SetQuota,
     ShiftFilter,
 )
 from cerise.protocol.lines import describe_lines, describe_result, find_direction
 from cerise.protocol.shifts import get_interval_start
-from cerise.reservations.node import line_service
+from cerise.reservations.node import line_reports
 from cerise.reservations.node.control_service import handle_call
-from cerise.reservations.state import validation
+from cerise.reservations.state import lines, validation
+from cerise.reservations.state.lines import FUTURE_INTERVAL_COUNT
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
 from tests.reservations.simulation.test_simulation import isolate_region
@@ -128,16 +132,78 @@ def test_partly_reopened_interval_stays_closed():
 
 def test_full_audit_trail_blocks_no_other_direction(monkeypatch):
     monkeypatch.setattr(validation, "MAX_CHANGE_COUNT", 1)
-    grid = SimulatedGrid(0)
+    grid = SimulatedGrid(0, active_version=5)
     directions = (CENTRAL_TO_NORTH, CENTRAL_TO_NORTH, CENTRAL_TO_SOUTH)
 
-    results = [call_leader(grid, create_change(SetLimit, each, limit_kw=1)) for each in directions]
+    results = [
+        call_leader(grid, create_change(SetLimit, direction, limit_kw=500_000 + index))
+        for index, direction in enumerate(directions)
+    ]
 
     assert [isinstance(result, InputError) for result in results] == [False, True, False]
 
 
+@pytest.mark.parametrize("version", [5, 6])
+def test_direction_with_a_full_audit_trail_can_lower_its_limit(monkeypatch, version):
+    for module in (validation, lines):
+        monkeypatch.setattr(module, "MAX_CHANGE_COUNT", 1)
+    monkeypatch.setattr(validation, "MAX_STEP_COUNT", 1)
+    grid, end = SimulatedGrid(0, active_version=version), START_INTERVAL + 9
+    call_leader(grid, create_change(SetLimit, limit_kw=1))
+
+    for change in (
+        create_change(SetLimit, limit_kw=0, end_interval=end),
+        create_change(SetClosed, closed=True, start_interval=end - 1, end_interval=end),
+        create_change(SetClosed, closed=True, end_interval=end + 1),
+        create_change(SetQuota, operator_index=0, quota_kw=9),
+        create_change(SetQuota, operator_index=0, quota_kw=8),
+    ):
+        assert call_leader(grid, change).status == "applied"
+
+    status = get_line_status(grid)
+    assert (status.intervals[0].limit_kw, status.intervals[0].closed) == (0, True)
+    assert status.quota_kw_by_operator == {"operator": 8}
+    for change in (
+        create_change(SetLimit, limit_kw=1, end_interval=end),
+        create_change(SetClosed, closed=False, end_interval=end),
+    ):
+        assert isinstance(call_leader(grid, change), InputError)
+
+
+def test_limit_stays_pending_after_its_record_has_left_the_audit_trail(monkeypatch):
+    monkeypatch.setattr(lines, "MAX_CHANGE_COUNT", 1)
+    grid, _ = create_booked_grid()
+    call_leader(grid, create_change(SetLimit, limit_kw=7, curtail=True))
+    call_leader(grid, create_change(SetLimit, limit_kw=1, start_interval=START_INTERVAL + 9))
+
+    changes = get_line_status(grid).changes
+
+    assert [(each.power_kw, each.pending) for each in changes] == [(7, True), (1, False)]
+
+
+@pytest.mark.parametrize("offset", [FUTURE_INTERVAL_COUNT - 1, 30 * 288])
+def test_distant_limit_stays_readable_after_many_later_changes(monkeypatch, offset):
+    monkeypatch.setattr(line_reports, "_REPORTED_CHANGE_COUNT", 1)
+    grid, start = SimulatedGrid(0), START_INTERVAL + offset
+    call_leader(grid, create_change(SetLimit, limit_kw=7, start_interval=start + 1))
+    for limit_kw in (1, 2):
+        call_leader(grid, create_change(SetLimit, limit_kw=limit_kw, end_interval=start - 1))
+
+    status = get_line_status(grid, start)
+
+    assert [each.limit_kw for each in status.intervals] == [400_000, 7, 7]
+    assert [each.power_kw for each in status.changes] == [7, 2]
+
+
+def test_window_before_the_ledger_is_refused_with_a_time():
+    error = call_leader(SimulatedGrid(0), ListLines(start_interval=START_INTERVAL - 300))
+
+    assert isinstance(error, InputError)
+    assert format_time((START_INTERVAL - 256) * 300) in str(error)
+
+
 def test_limit_stays_pending_after_many_later_changes(monkeypatch):
-    monkeypatch.setattr(line_service, "_REPORTED_CHANGE_COUNT", 1)
+    monkeypatch.setattr(line_reports, "_REPORTED_CHANGE_COUNT", 1)
     grid, _ = create_booked_grid()
     call_leader(grid, create_change(SetLimit, limit_kw=0, curtail=True))
     call_leader(grid, create_change(SetLimit, limit_kw=1, start_interval=START_INTERVAL + 9))
@@ -321,9 +387,10 @@ def test_acknowledgement_is_pending_while_the_source_does_not_answer():
 
 @pytest.mark.parametrize("changes_leader", [False, True])
 def test_late_copy_of_an_invalid_change_stays_invalid(monkeypatch, changes_leader):
-    grid, change = SimulatedGrid(0), create_change(SetLimit, limit_kw=500_000)
+    grid = SimulatedGrid(0)
+    change = create_change(SetLimit, limit_kw=500_000, end_interval=START_INTERVAL + 9)
     with monkeypatch.context() as context:
-        context.setattr(validation, "MAX_CHANGE_COUNT", 0)
+        context.setattr(validation, "MAX_STEP_COUNT", 0)
         assert isinstance(call_leader(grid, change), InputError)
     if changes_leader:
         grid.groups[CENTRAL].get_leader().crash()

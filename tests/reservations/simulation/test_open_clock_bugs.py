@@ -1,7 +1,5 @@
 """Open bugs: wrong clocks that a region cannot tell from right ones."""
 
-from unittest.mock import patch
-
 import pytest
 
 from cerise.protocol.codes import Kind, Status
@@ -14,7 +12,7 @@ from tests.reservations.simulation.test_wrong_clocks import (
     get_time_error_ms,
     restart_nodes,
 )
-from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, NORTH, SOUTH
+from tests.reservations.support import NORTH
 from tests.reservations.test_known_line_issues import mark_known_issue
 from tests.simulation.node import START_WALL_TIME_MS
 
@@ -22,30 +20,6 @@ from tests.simulation.node import START_WALL_TIME_MS
 @pytest.fixture
 def grid():
     return SimulatedGrid(0)
-
-
-@mark_known_issue("KR14: the caller's clock defines the start of a limit")
-def test_limit_of_a_caller_that_is_as_far_ahead_is_not_applied(grid):
-    book_shift(grid)
-    adopt_wrong_time(grid, CENTRAL, 2 * HOUR_MS)
-
-    with patch.object(grid, "get_time_ms", return_value=grid.get_time_ms() + 2 * HOUR_MS):
-        grid.control_room.set_limit(CENTRAL_TO_SOUTH, 0)
-    grid.simulation.run_for(0.5)
-
-    assert grid.control_room.applied_count == 0
-
-
-@mark_known_issue("KR14: a region may be up to MAX_TIME_ERROR_MS ahead of the caller")
-def test_limit_is_not_applied_in_the_last_seconds_of_a_running_shift():
-    grid = SimulatedGrid(0, start_seconds=280.0)
-    shift = grid.request_shift(NORTH, SOUTH, 1000, grid.get_current_interval())
-    adopt_wrong_time(grid, CENTRAL, 25_000)
-
-    grid.control_room.set_limit(CENTRAL_TO_SOUTH, 0)
-    grid.simulation.run_for(0.5)
-
-    assert not (shift.is_running and grid.control_room.applied_count)
 
 
 @mark_known_issue("KR15: log time never decreases")

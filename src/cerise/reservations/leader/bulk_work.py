@@ -18,6 +18,7 @@ from cerise.protocol.records import (
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
 from cerise.reservations.leader.curtailment import create_victim_scan
+from cerise.reservations.leader.declarations import create_attestation_scans
 from cerise.reservations.records import (
     KEY_DTYPE,
     TOTAL_MESSAGE_DTYPE,
@@ -53,13 +54,13 @@ def _list_resent_keys(rows: Records) -> Records:
     return keys
 
 
-def _plan_curtailment(scans: list[Callable[[], Records]]) -> list[Directive]:
+def _plan_directives(kind: Kind, scans: list[Callable[[], Records]]) -> list[Directive]:
     directives = []
     for scan in scans:
-        victims = scan()
-        for source in np.unique(victims["source"]).tolist():
-            keys = victims.compress(victims["source"] == source)
-            directives += create_directives(Kind.CURTAIL, source, keys)
+        shifts = scan()
+        for source in np.unique(shifts["source"]).tolist():
+            keys = shifts.compress(shifts["source"] == source)
+            directives += create_directives(kind, source, keys)
     return directives
 
 
@@ -75,6 +76,8 @@ class BulkWork:
         # By peer, the stream's epochs and where its resend continues: at the key of a shift, then
         # at the interval of a total, or nowhere once it is complete.
         self._resend_positions: dict[int, tuple[tuple[int, int], Key | int | None]] = {}
+        # The latest recovery after which this leader has repeated the recorded attestations.
+        self._attested_epoch = 0
         # Where the scan for shifts without a booking continues, or None once it is complete.
         self._routeless_scan_key: Key | None = MIN_KEY
 
@@ -103,13 +106,30 @@ class BulkWork:
         machine = self._machine
         if machine.get_register("rebuilding_mask") != 0:
             return
+        epoch = machine.streams.get_own_epoch()
+        if self._attested_epoch < epoch and machine.lines.is_replicated:
+            # Otherwise the attested shifts would count toward the excess.
+            self._rerun_attestations(epoch)
+        if self._is_scanning or self._directives:
+            return
         scans = []
         for direction in machine.lines.initial_limits_kw:
             excess_kw = machine.lines.compute_excess_kw(direction)
             if scan := create_victim_scan(machine, direction, excess_kw):
                 scans.append(scan)
         if scans:
-            self._start_scan(lambda: _plan_curtailment(scans))
+            self._start_scan(lambda: _plan_directives(Kind.CURTAIL, scans))
+
+    def _rerun_attestations(self, epoch: int) -> None:
+        def scan() -> list[Directive]:
+            directives = _plan_directives(Kind.ATTEST, scans)
+            self._attested_epoch = epoch
+            return directives
+
+        if scans := create_attestation_scans(self._machine):
+            self._start_scan(scan)
+        else:
+            self._attested_epoch = epoch
 
     def _start_routeless_scan(self) -> None:
         """Scan the next page for endings that a rebuild before version 5 left without a booking."""

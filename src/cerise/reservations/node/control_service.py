@@ -14,17 +14,18 @@ from cerise.protocol.codes import INTERVAL_MS
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS, UNUSABLE_CLOCK_STATES
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.node.line_exports import serve_line_export
+from cerise.reservations.node.line_reports import serve_line_report
 from cerise.reservations.node.line_service import (
     check_not_invalid,
     prepare_change,
     reply_after_commit_record,
     serve_change,
-    serve_line_report,
 )
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.node.stopped_loads import report_invalid_change
 from cerise.reservations.queries.jobs import Query, create_job
-from cerise.reservations.queries.scheduler import Caller, Job, Reply
+from cerise.reservations.queries.scheduler import Caller, Job, Reply, Result
+from cerise.reservations.state.audit_trail import get_interval
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.validation import check_regions_restored
 
@@ -156,6 +157,7 @@ def _serve_call(
         change = replace(call, region_count=0)
         if isinstance(change, control.SetLimit) and change.caller_time_ms != 0:
             _check_caller_time(leader.get_time_ms(), change)
+            reply = partial(_reply_in_caller_time, machine, change, reply)
             change = replace(change, caller_time_ms=0)
         check_not_invalid(machine, leader, change)
         try:
@@ -181,6 +183,18 @@ def _check_caller_time(time_ms: int, change: control.SetLimit) -> None:
             f"{(time_ms - change.caller_time_ms) // 1000} s ahead of the caller's clock; correct "
             "the wrong one or, if the region is right, pass its time as the start"
         )
+
+
+def _reply_in_caller_time(
+    machine: StateMachine, change: control.SetLimit, reply: Reply, result: Result
+) -> None:
+    """Reply `pending` while the caller's clock is in an interval that `change` has missed."""
+    record = None if change.preview else machine.lines.records.get(change.change_id)
+    if record and isinstance(result, control.ChangeResult) and result.status == "applied":
+        first_interval = max(change.start_interval or 0, change.caller_time_ms // INTERVAL_MS)
+        if first_interval < get_interval(record.timestamp):
+            result = replace(result, status="pending")
+    reply(result)
 
 
 def _check_rebuilt(machine: StateMachine, action: str) -> None:

@@ -14,22 +14,24 @@ from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
 from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Flag, Kind, Status
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.scanning import ANY, Selection
-from cerise.reservations.kernels.source_times import mark_curtailed_shifts
+from cerise.reservations.kernels.scanning import ANY
 from cerise.reservations.leader.bulk_work import create_directives
 from cerise.reservations.leader.curtailment import create_current_open_view
+from cerise.reservations.leader.declarations import order_revocations, select_open_shifts
 from cerise.reservations.leader.leader import RegionLeader
+from cerise.reservations.node.line_receipts import (
+    LEADER_CHANGED,
+    MAX_PEER_WAIT_TICK_COUNT,
+    reply_after_receipts,
+)
 from cerise.reservations.queries.scheduler import Caller, Job, Reply, Result
 from cerise.reservations.records import join_rows
 from cerise.reservations.state.batch import Directive
 from cerise.reservations.state.state_machine import StateMachine
 
-LEADER_CHANGED = "the leader changed; repeat the call with the same change_id"
 # A call commits directives for at most this many shifts, and is `pending` if more remain.
 _MAX_DIRECTIVE_KEY_COUNT = 2**17
-# How long a line change awaits reachable peers. It is below a client's default `attempt_seconds`,
-# after which the client may close the link with all its calls.
-MAX_PEER_WAIT_TICK_COUNT = 45
+_LISTED_SHIFT_COUNT = 10_000
 
 _Declaration = control.AcknowledgeSite | control.AttestStopped
 
@@ -43,6 +45,13 @@ class _Unacknowledged(msgspec.Struct):
     unrevoked_count: int
     # Whether a source may have revoked another shift, in a message that this region lacks.
     is_outdated: bool
+    # Those that were revoked too close to the first call to tell whether it covers them.
+    uncovered_rows: Records
+
+
+def describe_shifts(shifts: Records) -> tuple[control.Victim, ...]:
+    listed = shifts[list(control.Victim.__struct_fields__)][:_LISTED_SHIFT_COUNT].tolist()
+    return tuple(control.Victim(*each) for each in listed)
 
 
 def report_invalid_change(
@@ -85,10 +94,13 @@ def attest_for_site(
         ):
             leader.call_at_next_tick(partial(check_progress, tick_count + 1))
         else:
-            _attest_shifts(machine, leader, change, complete_ms_by_source, reply)
+            _attest_shifts(machine, leader, change, complete_ms_by_source, tick_count, reply)
 
     start_seconds = leader.get_monotonic_seconds()
-    check_progress(0, is_leading=True)
+    if change.change_id in machine.lines.settings.trail.completed_ids:
+        reply_after_receipts(machine, leader, change, reply, control.ChangeResult("applied"))
+    else:
+        check_progress(0, is_leading=True)
 
 
 def _attest_shifts(
@@ -96,18 +108,12 @@ def _attest_shifts(
     leader: RegionLeader,
     change: control.AttestStopped,
     complete_ms_by_source: dict[int, float],
+    waited_tick_count: int,
     reply: Reply,
 ) -> None:
     """Record `change`, and have the source of each covered shift free the direction."""
 
     def submit_attestation(found: _Unacknowledged) -> None:
-        if found.unrevoked_count and not found.shift_count and not is_repetition:
-            error = InputError(
-                f"{found.unrevoked_count} curtailed shifts are not yet revoked by their source "
-                "region; attest with a new change_id once they are, or after `member activate`"
-            )
-            report_invalid_change(leader, change, error, reply)
-            return
         rows, directives = found.rows[:_MAX_DIRECTIVE_KEY_COUNT], []
         for source in np.unique(rows["source"]).tolist():
             source_rows = rows.compress(rows["source"] == source)
@@ -116,7 +122,15 @@ def _attest_shifts(
         own_count = np.count_nonzero(rows["source"] == machine.region)
         is_complete = int(own_count) == found.shift_count and not found.unrevoked_count
         result = _create_result(found, is_complete=is_complete)
-        _commit_directives(leader, change, directives, lambda: reply(result), reply)
+        if is_complete and len(found.uncovered_rows) > 0:
+            victims = describe_shifts(found.uncovered_rows)
+            result = control.ChangeResult("pending", (), found.shift_count, victims)
+        _commit_directives(leader, change, directives, partial(report_result, result), reply)
+
+    def report_result(result: control.ChangeResult) -> None:
+        if result.status == "applied" and change.change_id in machine.lines.records:
+            machine.lines.settings.trail.completed_ids.add(change.change_id)
+        reply_after_receipts(machine, leader, change, reply, result, waited_tick_count)
 
     # Repetitions must not fill the outbox of an unreachable source, which has the first request.
     is_repetition = change.change_id in machine.lines.records
@@ -194,11 +208,7 @@ def _create_search(
     record = machine.lines.records.get(change.change_id)
     # A repetition does not speak for later revocations, unless their curtailment came before.
     last_timestamp = record.timestamp if record else machine.get_register("timestamp")
-    last_timestamp |= (1 << TIMESTAMP_COUNTER_BITS) - 1
-    start_interval = min(machine.lines.current_interval, machine.lines.first_unfinished_interval)
-    selection = Selection(
-        direction=change.direction, start_interval=start_interval, include_settled=False
-    )
+    selection, region = select_open_shifts(machine, change.direction), machine.region
     tested_flags = Flag.UNACKNOWLEDGED
     if isinstance(change, control.AcknowledgeSite):
         # A preview finds the lines that the shifts hold, whose owners get an audit entry.
@@ -221,11 +231,13 @@ def _create_search(
 
     def find_unacknowledged() -> _Unacknowledged:
         shift_count, unrevoked_count, found_rows = 0, 0, join_rows([])
+        uncovered_rows = join_rows([])
         for page in view.iterate_pages():
-            is_covered = page["flags"] & tested_flags.value == Flag.UNACKNOWLEDGED.value
-            is_earlier = page["ended_timestamp"] <= last_timestamp
-            is_earlier |= mark_curtailed_shifts(page, last_timestamp)
-            rows = page.compress(is_covered & is_earlier)
+            rows = page.compress(page["flags"] & tested_flags.value == Flag.UNACKNOWLEDGED.value)
+            is_earlier, may_be_earlier = order_revocations(rows, region, last_timestamp)
+            if len(uncovered_rows) < _LISTED_SHIFT_COUNT:
+                uncovered_rows = join_rows([uncovered_rows, rows.compress(may_be_earlier)])
+            rows = rows.compress(is_earlier)
             flags = page["flags"] & (tested_flags | Flag.CURTAILING).value
             unrevoked = page.compress(flags == Flag.CURTAILING.value)
             shift_count += len(rows) + len(unrevoked)
@@ -237,6 +249,8 @@ def _create_search(
                 is_selected = source_mask >> rows["source"].astype(np.int64) & 1 == 1
                 found_rows = join_rows([found_rows, rows.compress(is_selected)])
         is_outdated = any(any(map(len, each.iterate_pages())) for each in outdated_views)
-        return _Unacknowledged(shift_count, found_rows, unrevoked_count, is_outdated)
+        return _Unacknowledged(
+            shift_count, found_rows, unrevoked_count, is_outdated, uncovered_rows
+        )
 
     return find_unacknowledged

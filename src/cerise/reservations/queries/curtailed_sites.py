@@ -1,25 +1,46 @@
 """The sites whose shifts on a line direction were selected for revocation and still hold it."""
 
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterable
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
 from cerise.protocol.codes import Flag, Status
+from cerise.protocol.control import Excess
 from cerise.protocol.records import Records
 from cerise.reservations.host import ReplicaHost
+from cerise.reservations.kernels.layout import PAST_INTERVAL_COUNT
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.records import join_rows
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.state.step_function import Step
 from cerise.reservations.store.sealed_file import run_file_job
 from cerise.reservations.store.view import StoreView, select_rows
 
+UNREADABLE_REVOCATIONS = "a file of revocations is unreadable; repeat the call"
 _ENDED_MASK = 1 << Status.CANCELLED | 1 << Status.REVOKED
 
 
-def _find_site_keys(rows: Records) -> set[int]:
-    is_holding = rows["flags"] & (Flag.CURTAILING | Flag.ATTESTED).value == Flag.CURTAILING.value
-    return set(np.unique(rows["site_key"][is_holding]).tolist())
+class _Holders(NamedTuple):
+    site_keys: set[int]
+    # Only for the intervals that have no cell, by (start, end).
+    power_kw_by_window: Counter[tuple[int, int]]
+
+
+def _find_holders(pages: Iterable[Records], first_cell_interval: int) -> _Holders:
+    holders = _Holders(set(), Counter())
+    for page in pages:
+        flags = page["flags"] & (Flag.CURTAILING | Flag.ATTESTED).value
+        rows = page.compress(flags == Flag.CURTAILING.value)
+        holders.site_keys.update(np.unique(rows["site_key"]).tolist())
+        rows = rows.compress(rows["start_interval"] < first_cell_interval)
+        for start, count, power_kw in rows[
+            ["start_interval", "interval_count", "power_kw"]
+        ].tolist():
+            holders.power_kw_by_window[start, start + count] += power_kw
+    return holders
 
 
 class CurtailedSites:
@@ -28,7 +49,7 @@ class CurtailedSites:
     def __init__(self, machine: StateMachine, host: ReplicaHost) -> None:
         self._machine = machine
         self._host = host
-        self._scanned_site_keys: dict[int, set[int]] = {}
+        self._scanned_holders: dict[int, _Holders] = {}
         self._callbacks: list[Callable[[bool], None]] = []
         self._is_scanning = False
 
@@ -38,25 +59,43 @@ class CurtailedSites:
         Without `include_sites`, scan only if the sites determine whether a change is pending.
         """
         lines = self._machine.lines
-        if include_sites or any(map(lines.list_recycled_curtailment_ids, lines.initial_limits_kw)):
+        if include_sites or any(map(lines.list_recycled_curtailments, lines.initial_limits_kw)):
             self._callbacks.append(callback)
             self._start_scan()
         else:
             callback(True)
 
     def list_site_keys(self, direction: int) -> list[int]:
-        store = self._machine.store
+        return sorted(self._get_holders(direction).site_keys)
+
+    def list_unmet_curtailments(self, direction: int) -> list[tuple[Step, Excess]]:
+        """Return the recycled curtailments that a revoked shift still exceeds, and where first."""
+        steps, curtailments = self._machine.lines.list_recycled_curtailments(direction), []
+        windows = self._get_holders(direction).power_kw_by_window.items() if steps else ()
+        for step in steps:
+            starts = [start for (start, end), _ in windows if start < step.end and step.start < end]
+            if starts:
+                interval = max(min(starts), step.start)
+                power_kw = sum(kw for (start, end), kw in windows if start <= interval < end)
+                curtailments.append((step, Excess(interval, power_kw)))
+        return curtailments
+
+    def _get_holders(self, direction: int) -> _Holders:
+        store, no_holders = self._machine.store, _Holders(set(), Counter())
         if not self._has_curtailment(direction):
-            return []
+            return no_holders
         if store.has_sealed_open_rows:
-            return sorted(self._scanned_site_keys.get(direction, ()))
+            return self._scanned_holders.get(direction, no_holders)
         view = store.create_open_view(Selection(direction=direction))
-        return sorted(_find_site_keys(view.live_rows))
+        return _find_holders([view.live_rows], self._get_first_cell_interval())
+
+    def _get_first_cell_interval(self) -> int:
+        return self._machine.lines.current_interval - PAST_INTERVAL_COUNT
 
     def _has_curtailment(self, direction: int) -> bool:
         lines = self._machine.lines
         curtailing_kw = lines.ledger.cells["curtailing_kw"][lines.ledger.owned_indexes[direction]]
-        return bool(curtailing_kw.any() or lines.list_recycled_curtailment_ids(direction))
+        return bool(curtailing_kw.any() or lines.list_recycled_curtailments(direction))
 
     def _create_view(self, direction: int) -> StoreView:
         """Add the live rows that supersede a curtailed one, but not all accepted shifts."""
@@ -76,14 +115,16 @@ class CurtailedSites:
             if self._machine.store.has_sealed_open_rows and self._has_curtailment(direction)
         }
 
-        def scan_files() -> dict[int, set[int]]:
+        first_cell_interval = self._get_first_cell_interval()
+
+        def scan_files() -> dict[int, _Holders]:
             return {
-                direction: set[int]().union(*map(_find_site_keys, view.iterate_pages()))
+                direction: _find_holders(view.iterate_pages(), first_cell_interval)
                 for direction, view in views.items()
             }
 
-        def finish_scan(result: dict[int, set[int]] | None) -> None:
-            self._is_scanning, self._scanned_site_keys = False, result or {}
+        def finish_scan(result: dict[int, _Holders] | None) -> None:
+            self._is_scanning, self._scanned_holders = False, result or {}
             for callback in callbacks:
                 callback(result is not None)
             self._start_scan()

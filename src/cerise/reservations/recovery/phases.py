@@ -67,7 +67,12 @@ class _Lines(Protocol):
     initial_limits_kw: dict[int, int]
 
     def is_unconfirmed(self, direction: int) -> bool: ...
-    def replay_changes(self) -> None: ...
+    def unconfirm_directions(self) -> None: ...
+
+
+class _LineReplication(Protocol):
+    def start_rebuild(self) -> None: ...
+    def restart_stream(self, peer: int) -> None: ...
 
 
 class _Machine(Protocol):
@@ -82,6 +87,8 @@ class _Machine(Protocol):
     def streams(self) -> _Streams: ...
     @property
     def lines(self) -> _Lines: ...
+    @property
+    def line_replication(self) -> _LineReplication: ...
     @property
     def entry_version(self) -> int: ...
     def get_register(self, name: str) -> int: ...
@@ -204,8 +211,7 @@ class Recovery:
         open_loss(registers, previous_interval)
         if registers["rebuilding_mask"] == 0:
             self.accepted_shifts = self.accepted_shifts[:0]
-        # No confirmation names the new epoch, so this marks every direction as unconfirmed.
-        machine.lines.replay_changes()
+        machine.line_replication.start_rebuild()
         for peer in range(len(streams.epochs)):
             if peer != region:
                 registers["rebuilding_mask"] |= 1 << peer
@@ -218,6 +224,7 @@ class Recovery:
         """Drop the stream's messages, and have the leader resend this region's records."""
         machine, bit = self._machine, 1 << peer
         machine.streams.reset_stream(peer)
+        machine.line_replication.restart_stream(peer)
         machine.registers["resending_mask"] |= bit
         if reports_before_finishing(machine.entry_version):
             machine.registers["unreported_mask"] |= bit
@@ -242,6 +249,7 @@ class Recovery:
 
     def _mark_incomplete(self) -> None:
         """Called once for each rebuild of cluster version 6 that is not exact."""
+        self._machine.lines.unconfirm_directions()
 
     def _finish_reports(self) -> None:
         # The order of the live rows differs between replicas, and would show in the timestamps.

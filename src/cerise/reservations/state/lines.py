@@ -1,29 +1,20 @@
 """The limits, closures and quotas of the line directions that a region owns."""
 
-from collections.abc import Callable
-from itertools import takewhile
+from collections.abc import Callable, Iterable
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
-from cerise.protocol.codes import (
-    HORIZON_INTERVAL_COUNT,
-    INTERVAL_MS,
-    NO_DIRECTION,
-    TIMESTAMP_COUNTER_BITS,
-)
+from cerise.protocol.codes import INTERVAL_MS, NO_DIRECTION
 from cerise.protocol.control import (
-    AcknowledgeSite,
-    AttestStopped,
     ChangeRecord,
     ChangeResult,
     ConfirmLimits,
     Excess,
     LineChange,
-    SetClosed,
     SetLimit,
-    SetQuota,
 )
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.layout import (
@@ -42,37 +33,29 @@ from cerise.reservations.kernels.site_usage import (
     free_empty_site_rows,
     load_site_rows,
 )
+from cerise.reservations.state.audit_trail import VersionedRecord, get_range
 from cerise.reservations.state.batch import Configuration
+from cerise.reservations.state.line_settings import (
+    CLOSURE_SUBJECT,
+    CONFIRMATION_SUBJECT,
+    LIMIT_SUBJECT,
+    LineSettings,
+    LineUpdate,
+    convert_to_update,
+)
 from cerise.reservations.state.refused_limits import RefusedLimits
+from cerise.reservations.state.step_function import NO_VERSION, UNBOUNDED_INTERVAL, Step
 
 FUTURE_INTERVAL_COUNT = RING_LENGTH - PAST_INTERVAL_COUNT
+# For each group of the audit trail.
 MAX_CHANGE_COUNT = 10_000
-_UNBOUNDED_INTERVAL = 2**62
-
-
-def _get_range(record: ChangeRecord) -> tuple[int, int]:
-    """Return the intervals that a change covers. It never covers those that passed before it."""
-    change = record.change
-    first_interval = (record.timestamp >> TIMESTAMP_COUNTER_BITS) // INTERVAL_MS
-    if isinstance(change, AcknowledgeSite | AttestStopped):
-        return first_interval, first_interval + 1 + HORIZON_INTERVAL_COUNT
-    if isinstance(change, SetQuota | ConfirmLimits):
-        return first_interval, _UNBOUNDED_INTERVAL
-    return max(
-        change.start_interval or 0, first_interval
-    ), change.end_interval or _UNBOUNDED_INTERVAL
-
-
-def _get_subject(change: LineChange) -> object:
-    """Return a value that is equal for two changes if the later one can override the earlier."""
-    return type(change), change.direction, isinstance(change, SetQuota) and change.operator_index
 
 
 class OwnedLines:
-    """The ledger with its audit trail. Limits are the initial ones with every change replayed.
+    """The ledger, whose limits, closures and quotas are derived from `settings`.
 
-    A forced recovery may lose changes, and even whole directions. From then on, a direction takes
-    new shifts only if its audit trail has a ConfirmLimits for the region's current epoch.
+    A recovery that may have lost a change or a shift leaves every direction unconfirmed. It then
+    takes no new shifts until its owner commits a ConfirmLimits.
     """
 
     def __init__(self, region: int, get_recovery_epoch: Callable[[], int]) -> None:
@@ -83,9 +66,18 @@ class OwnedLines:
         self.first_unfinished_interval = 0
         # By direction, in the order of the ledger's arrays.
         self.initial_limits_kw: dict[int, int] = {}
-        self.records: dict[str, ChangeRecord] = {}
+        self.settings = LineSettings()
+        # False until `settings` are first sent to the peers, in cluster version 6. Until then the
+        # audit trail has every effective change, and any recovery may have lost some.
+        self.is_replicated = False
+        # The updates of the entry that is being applied.
+        self.unsent_updates: list[LineUpdate] = []
         self.refused_limits = RefusedLimits()
         self.ledger = self._create_ledger()
+
+    @property
+    def records(self) -> dict[str, VersionedRecord]:
+        return self.settings.trail.records
 
     def _create_ledger(self) -> CapacityLedger:
         count = len(self.initial_limits_kw)
@@ -109,7 +101,7 @@ class OwnedLines:
         self.ledger = load_site_rows(self._create_ledger(), dump_site_rows(previous))
         self.ledger.cells[: len(previous.cells)] = previous.cells
         self.ledger.operator_kw[: len(previous.cells)] = previous.operator_kw
-        self.replay_changes()
+        self.derive_ledger()
 
     def reserve_site_rows(self, row_count: int) -> bool:
         """Make room for `row_count` more rows of site usage. Return whether `ledger` is new."""
@@ -120,34 +112,20 @@ class OwnedLines:
         self.ledger = load_site_rows(self.ledger, dump, used_count + 2 * row_count)
         return True
 
-    def advance_interval(self, current_interval: int, retention_floor_interval: int) -> None:
-        """Recycle the ring positions of the oldest intervals."""
+    def advance_interval(self, current_interval: int, floor_interval: int) -> None:
+        """Recycle the oldest ring positions, and forget the settings before `floor_interval`."""
         step_count = min(current_interval - self.current_interval, RING_LENGTH)
         recycled = (self.current_interval - PAST_INTERVAL_COUNT + np.arange(step_count)) & RING_MASK
-        unconfirmed_bits = self.ledger.cells["closed"][:, :1] & UNCONFIRMED_BIT
         self.ledger.cells[:, recycled] = 0
-        self.ledger.cells["closed"][:, recycled] = unconfirmed_bits
-        for owned_index, limit_kw in enumerate(self.initial_limits_kw.values()):
-            self.ledger.cells["limit_kw"][owned_index, recycled] = limit_kw
         self.ledger.operator_kw[:, :, recycled] = 0
         self.ledger.site_kw[: count_site_rows(self.ledger), recycled] = 0
         free_empty_site_rows(self.ledger)
         self.current_interval = current_interval
-        oldest_interval = current_interval - PAST_INTERVAL_COUNT
-        self._drop_ineffective_records(min(retention_floor_interval, oldest_interval))
-        if len(self.records) > MAX_CHANGE_COUNT // 2:
-            # A full audit trail would keep the control room from lowering a limit.
-            self._drop_ineffective_records(oldest_interval)
-        end_interval = current_interval + FUTURE_INTERVAL_COUNT
-        first_new_interval = end_interval - step_count
-        for record in self.records.values():
-            change = record.change
-            if (
-                isinstance(change, (SetLimit, SetClosed))
-                and (change.end_interval or end_interval) > first_new_interval
-                and (change.start_interval or 0) < end_interval
-            ):
-                self._write_change(record, first_new_interval)
+        self.settings.drop_history(floor_interval)
+        if not self.is_replicated and len(self.records) > MAX_CHANGE_COUNT // 2:
+            self.settings.trail.drop_ineffective_records(current_interval - PAST_INTERVAL_COUNT)
+        for direction in self.initial_limits_kw:
+            self._derive_cells(direction, current_interval + FUTURE_INTERVAL_COUNT - step_count)
 
     def read_cells(self, direction: int, start_interval: int, end_interval: int) -> Records:
         """Return a copy of the direction's cells in a range that the ring covers."""
@@ -155,19 +133,39 @@ class OwnedLines:
         cells: Records = self.ledger.cells[self.ledger.owned_indexes[direction]].take(positions)
         return cells
 
+    def create_cells(self, direction: int, start_interval: int, end_interval: int) -> Records:
+        """Return cells without load for any retained or future range of the owned `direction`."""
+        cells = np.zeros(end_interval - start_interval, CELL_DTYPE)
+        cells["limit_kw"] = self.initial_limits_kw[direction]
+        for name, subject in (("limit_kw", LIMIT_SUBJECT), ("closed", CLOSURE_SUBJECT)):
+            column = cells[name]
+            for step in self.settings.list_steps(direction, subject, start_interval, end_interval):
+                column[max(step.start - start_interval, 0) : step.end - start_interval] = step.value
+        is_unconfirmed = self.is_unconfirmed(direction)
+        cells["closed"] = CLOSED_BIT * (cells["closed"] != 0) | UNCONFIRMED_BIT * is_unconfirmed
+        return cells
+
     def find_limit_kw(self, direction: int, interval: int) -> int:
         """Return the limit in `interval`, even beyond the ring, or 0 if another region owns it."""
-        for record in reversed(self.records.values()):
-            if isinstance(record.change, SetLimit) and record.change.direction == direction:
-                start, end = _get_range(record)
-                if start <= interval < end:
-                    return record.change.limit_kw
-        return self.initial_limits_kw.get(direction, 0)
+        initial_kw = self.initial_limits_kw.get(direction, 0)
+        return self.settings.get_value(direction, LIMIT_SUBJECT, interval, initial_kw)
+
+    def is_relaxed(self, direction: int, subject: int, step: Step) -> bool:
+        """Return whether `step` would raise a limit or quota, or reopen the direction."""
+        steps = self.settings.list_steps(direction, subject, step.start, step.end)
+        values = [each.value for each in steps]
+        if subject == CLOSURE_SUBJECT:
+            return step.value == 0 and any(values)
+        covered_count = sum(min(x.end, step.end) - max(x.start, step.start) for x in steps)
+        if subject == LIMIT_SUBJECT and covered_count < step.end - step.start:
+            values.append(self.initial_limits_kw[direction])
+        return any(step.value > value for value in values)
 
     def is_unconfirmed(self, direction: int) -> bool:
         """Return whether the owned `direction` awaits a ConfirmLimits."""
-        cell = self.ledger.cells[self.ledger.owned_indexes[direction], 0]
-        return bool(cell["closed"] & UNCONFIRMED_BIT)
+        settings = self.settings
+        epoch = settings.unconfirmed_epoch if self.is_replicated else self.get_recovery_epoch()
+        return settings.get_value(direction, CONFIRMATION_SUBJECT, 0, 0) < epoch
 
     def compute_utilization(self, direction: int) -> float:
         """Return the next hour's highest ratio of reserved power to a limit of at least 1 kW."""
@@ -182,7 +180,7 @@ class OwnedLines:
         first = self.current_interval
         cells = self.read_cells(direction, first, first + FUTURE_INTERVAL_COUNT)
         if previewed is not None and isinstance(previewed.change, SetLimit):
-            start, end = (max(interval - first, 0) for interval in _get_range(previewed))
+            start, end = (max(interval - first, 0) for interval in get_range(previewed))
             cells["limit_kw"][start:end] = previewed.change.limit_kw
         reserved_kw: NDArray[np.int64] = cells["booked_kw"] + cells["held_kw"]
         return reserved_kw - cells["curtailing_kw"] - cells["limit_kw"]  # type: ignore[no-any-return]
@@ -205,7 +203,7 @@ class OwnedLines:
         change = record.change
         if not isinstance(change, SetLimit | ConfirmLimits):
             return ()
-        start, reserved_kw, limit_kw = self._read_loads(change.direction, *_get_range(record))
+        start, reserved_kw, limit_kw = self._read_loads(change.direction, *get_range(record))
         is_over = reserved_kw > (change.limit_kw if isinstance(change, SetLimit) else limit_kw)
         if change.change_id in self.records:
             # A later change may have raised the limit again.
@@ -213,37 +211,36 @@ class OwnedLines:
         offsets = np.flatnonzero(is_over).tolist()
         return tuple(Excess(start + offset, int(reserved_kw[offset])) for offset in offsets)
 
-    def list_pending_change_ids(self, direction: int) -> set[str]:
-        """Return the IDs of the changes that set or confirm an overbooked interval's limit."""
-        first, reserved_kw, limit_kw = self._read_loads(direction, 0, _UNBOUNDED_INTERVAL)
-        is_over = reserved_kw > limit_kw
-        change_ids = set()
-        for record in reversed(self.records.values()) if is_over.any() else ():
-            change = record.change
-            if isinstance(change, SetLimit | ConfirmLimits) and change.direction == direction:
-                start, end = (max(interval - first, 0) for interval in _get_range(record))
-                if is_over[start:end].any():
-                    change_ids.add(change.change_id)
-                if isinstance(change, SetLimit):
-                    is_over[start:end] = False
-        return change_ids
+    def list_overbooked_steps(self, direction: int) -> list[Step]:
+        """Return the steps that set an overbooked interval's limit, or have confirmed it since."""
+        first, reserved_kw, limit_kw = self._read_loads(direction, 0, UNBOUNDED_INTERVAL)
+        is_over, end = reserved_kw > limit_kw, first + len(limit_kw)
+        if not is_over.any():
+            return []
+        steps = []
+        for step in self.settings.list_steps(direction, LIMIT_SUBJECT, first, end):
+            if is_over[max(step.start - first, 0) : step.end - first].any():
+                steps.append(step)
+        for confirmation in self.settings.list_steps(direction, CONFIRMATION_SUBJECT):
+            is_confirmed = is_over.copy()
+            for step in (each for each in steps if each.version > confirmation.version):
+                is_confirmed[max(step.start - first, 0) : step.end - first] = False
+            steps += [confirmation] * bool(is_confirmed.any())
+        return steps
 
-    def list_recycled_curtailment_ids(self, direction: int) -> set[str]:
-        """Return the IDs of the curtailments of intervals that may not have ended but have no cell.
+    def list_recycled_curtailments(self, direction: int) -> list[Step]:
+        """Return the curtailments of intervals that may not have ended but have no cell.
 
         A step of log time by more than PAST_INTERVAL_COUNT intervals recycles those cells.
         """
-        end_interval = self.current_interval - PAST_INTERVAL_COUNT
-        change_ids = set()
-        for record in (
-            self.records.values() if self.first_unfinished_interval < end_interval else ()
-        ):
-            change = record.change
-            if isinstance(change, SetLimit) and change.curtail and change.direction == direction:
-                start, end = _get_range(record)
-                if max(start, self.first_unfinished_interval) < min(end, end_interval):
-                    change_ids.add(change.change_id)
-        return change_ids
+        start, end = self.first_unfinished_interval, self.current_interval - PAST_INTERVAL_COUNT
+        steps = []
+        for step in self.settings.list_steps(direction, LIMIT_SUBJECT, start, end):
+            record = None if step.change_id is None else self.records.get(step.change_id)
+            # A record that has left the audit trail may have been that of a curtailment.
+            if getattr(record and record.change, "curtail", step.change_id is not None):
+                steps.append(replace(step, start=max(step.start, start), end=min(step.end, end)))
+        return steps
 
     def evaluate_change(self, change: LineChange, timestamp: int) -> ChangeResult:
         """Return the result that `change` would have, or has now if it was already applied."""
@@ -259,54 +256,86 @@ class OwnedLines:
         if result.status == "refused":
             self.refused_limits.add_refusal(change, result.excess[0])
         elif change.change_id not in self.records:
-            self.records[change.change_id] = record = ChangeRecord(change, timestamp)
-            self._write_change(record)
+            update = self._record_change(change, timestamp)
+            for direction, subject, (step,) in update.functions:
+                if subject in (LIMIT_SUBJECT, CLOSURE_SUBJECT):
+                    self._derive_cells(direction, step.start, step.end)
+                else:
+                    self._derive_direction(direction)
+            if self.is_replicated:
+                self.settings.trim_trail(MAX_CHANGE_COUNT)
+                self.unsent_updates.append(update)
         return result
 
-    def replay_changes(self) -> None:
-        """Derive the ledger's limits, closures, confirmations and quotas from the audit trail."""
-        for owned_index, limit_kw in enumerate(self.initial_limits_kw.values()):
-            self.ledger.cells["limit_kw"][owned_index] = limit_kw
-        self.ledger.cells["closed"] = UNCONFIRMED_BIT if self.get_recovery_epoch() > 0 else 0
-        self.ledger.quota_kw[:] = NO_QUOTA_KW
-        for record in self.records.values():
-            self._write_change(record)
+    def _record_change(self, change: LineChange, timestamp: int) -> LineUpdate:
+        version = self.settings.take_version(self.get_recovery_epoch(), timestamp)
+        update = convert_to_update(VersionedRecord(change, timestamp, version=version))
+        self.settings.merge_update(update)
+        return update
 
-    def _write_change(self, record: ChangeRecord, first_interval: int = 0) -> None:
-        change = record.change
-        if isinstance(change, AcknowledgeSite | AttestStopped):
-            return
-        owned_index = self.ledger.owned_indexes[change.direction]
-        if isinstance(change, SetQuota):
-            quota_kw = NO_QUOTA_KW if change.quota_kw is None else change.quota_kw
-            self.ledger.quota_kw[owned_index, change.operator_index] = quota_kw
-            return
-        closed_bits = self.ledger.cells["closed"][owned_index]
-        if isinstance(change, ConfirmLimits):
-            if change.recovery_epoch == self.get_recovery_epoch():
-                closed_bits &= ~UNCONFIRMED_BIT
-            return
-        start, end = _get_range(record)
-        start = max(start, first_interval, self.current_interval - PAST_INTERVAL_COUNT)
-        end = min(end, self.current_interval + FUTURE_INTERVAL_COUNT)
-        positions = np.arange(start, end) & RING_MASK
-        if isinstance(change, SetLimit):
-            self.ledger.cells["limit_kw"][owned_index, positions] = change.limit_kw
-        elif change.closed:
-            closed_bits[positions] |= CLOSED_BIT
-        else:
-            closed_bits[positions] &= ~CLOSED_BIT
+    def load_records(self, records: Iterable[ChangeRecord]) -> None:
+        """Replace `settings` by the replay of an audit trail of cluster version 5."""
+        self.settings = LineSettings()
+        for record in records:
+            self._record_change(record.change, record.timestamp)
 
-    def _drop_ineffective_records(self, floor_interval: int) -> None:
-        """Forget the changes that decide no interval from `floor_interval` on."""
-        overridden: set[object] = set()
-        # The others were made later, and so start later.
-        end_timestamp = (floor_interval + 1) * INTERVAL_MS << TIMESTAMP_COUNTER_BITS
-        old_records = takewhile(lambda each: each.timestamp < end_timestamp, self.records.values())
-        for record in reversed(list(old_records)):
-            start, end = _get_range(record)
-            subject = _get_subject(record.change)
-            if end <= floor_interval or (subject in overridden and start <= floor_interval):
-                del self.records[record.change.change_id]
-            elif start <= floor_interval and end == _UNBOUNDED_INTERVAL:
-                overridden.add(subject)
+    def list_records(self) -> list[ChangeRecord]:
+        """Return the audit trail in the format of cluster version 5."""
+        return [ChangeRecord(record.change, record.timestamp) for record in self.records.values()]
+
+    def complete_settings(self) -> None:
+        """Make `settings` independent of the manifest, before they are sent to a peer."""
+        if not self.is_replicated:
+            # The versions would otherwise depend on the snapshot from which the replica started.
+            self.load_records(self.list_records())
+            self.settings.unconfirmed_epoch = self.get_recovery_epoch()
+            self.is_replicated = True
+        # With the lowest version, it fills only intervals that have no limit yet.
+        step = Step(self.current_interval, UNBOUNDED_INTERVAL, 0, NO_VERSION)
+        functions = [
+            (direction, LIMIT_SUBJECT, [replace(step, value=limit_kw)])
+            for direction, limit_kw in self.initial_limits_kw.items()
+        ]
+        self.settings.merge_update(LineUpdate(NO_VERSION, functions))
+
+    def restore_settings(self, report: LineUpdate) -> None:
+        """Add a peer's copy of `settings`, without evaluating its changes again."""
+        if not self.is_replicated:
+            # The copy includes the effect of every earlier change.
+            unconfirmed_epoch, self.settings = self.settings.unconfirmed_epoch, LineSettings()
+            self.settings.unconfirmed_epoch, self.is_replicated = unconfirmed_epoch, True
+        self.settings.merge_update(report)
+        self.settings.trim_trail(MAX_CHANGE_COUNT)
+        self.derive_ledger()
+
+    def unconfirm_directions(self) -> None:
+        """Record that the current recovery may have lost a change or a shift."""
+        epoch = self.get_recovery_epoch()
+        if self.settings.unconfirmed_epoch < epoch:
+            self.settings.unconfirmed_epoch = epoch
+            self.unsent_updates.append(LineUpdate(self.settings.version, unconfirmed_epoch=epoch))
+            self.derive_ledger()
+
+    def derive_ledger(self) -> None:
+        """Write the limits, closures, confirmations and quotas of `settings` into the ledger."""
+        for direction in self.initial_limits_kw:
+            self._derive_direction(direction)
+
+    def _derive_direction(self, direction: int) -> None:
+        self._derive_cells(direction)
+        self.ledger.quota_kw[self.ledger.owned_indexes[direction]] = [
+            self.settings.get_value(direction, operator_index, 0, NO_QUOTA_KW)
+            for operator_index in range(MAX_OPERATOR_COUNT)
+        ]
+
+    def _derive_cells(
+        self, direction: int, start: int = -PAST_INTERVAL_COUNT, end: int = UNBOUNDED_INTERVAL
+    ) -> None:
+        start = max(start, self.current_interval - PAST_INTERVAL_COUNT)
+        end = max(start, min(end, self.current_interval + FUTURE_INTERVAL_COUNT))
+        cells, positions = (
+            self.create_cells(direction, start, end),
+            np.arange(start, end) & RING_MASK,
+        )
+        for name in ("limit_kw", "closed"):
+            self.ledger.cells[name][self.ledger.owned_indexes[direction], positions] = cells[name]

@@ -5,7 +5,7 @@ import zlib
 import msgspec
 import numpy as np
 
-from cerise.config.version_rules import takes_epochs_from_manifest
+from cerise.config.version_rules import stores_line_changes_at_peers, takes_epochs_from_manifest
 from cerise.protocol.control import ChangeRecord, Excess, LineChange
 from cerise.protocol.records import view_bytes
 from cerise.raft.interface import Snapshot
@@ -22,6 +22,7 @@ from cerise.reservations.state.hints import (
     load_allowances,
     load_site_ranges,
 )
+from cerise.reservations.state.line_replication import LineImage
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.streams import StreamImage
 from cerise.reservations.store.file_set import FileSet
@@ -61,6 +62,8 @@ class Image(msgspec.Struct, frozen=True, array_like=True):
     remote_site_ranges: dict[int, bytes] = {}
     # From version 6: `Recovery.accepted_shifts`.
     recovered_acceptances: bytes = b""
+    # From version 6, instead of `change_records`.
+    lines: LineImage | None = None
 
 
 def create_image(machine: StateMachine) -> Image:
@@ -69,12 +72,13 @@ def create_image(machine: StateMachine) -> Image:
     if not takes_epochs_from_manifest(machine.log_version):
         # A reader of version 5 fails on further registers.
         del registers[VERSION_5_REGISTER_COUNT:]
+    has_line_image = stores_line_changes_at_peers(machine.entry_version)
     return Image(
         machine.log_version,
         machine.configuration,
         tuple(registers),
         list(lines.initial_limits_kw.items()),
-        list(lines.records.values()),
+        [] if has_line_image else lines.list_records(),
         bytes(view_bytes(lines.ledger.cells.reshape(-1))),
         lines.ledger.operator_kw.tobytes(),
         machine.streams.create_images(),
@@ -84,6 +88,7 @@ def create_image(machine: StateMachine) -> Image:
         machine.routing.backoffs.tobytes(),
         dump_site_rows(lines.ledger),
         remote_allowances=dump_allowances(machine.routing.hints),
+        lines=machine.line_replication.create_image() if has_line_image else None,
         refused_limits=lines.refused_limits.list_refusals(),
         remote_site_ranges=dump_site_ranges(machine.routing.hints),
         recovered_acceptances=machine.recovery.accepted_shifts.tobytes(),
@@ -123,7 +128,9 @@ def restore_machine(
     lines = machine.lines
     lines.current_interval = machine.get_register("current_interval")
     lines.initial_limits_kw = dict(image.initial_limits_kw)
-    lines.records = {record.change.change_id: record for record in image.change_records}
+    lines.load_records(image.change_records)
+    if image.lines is not None:
+        machine.line_replication.load_image(image.lines)
     for change, excess in image.refused_limits:
         lines.refused_limits.add_refusal(change, excess)
     machine.apply_configuration(image.configuration)

@@ -14,6 +14,7 @@ from cerise.config.version_rules import (
     accepts_at_hold_time,
     answers_after_commit,
     detects_rollbacks,
+    stores_line_changes_at_peers,
     tracks_site_shares,
 )
 from cerise.protocol.codes import (
@@ -39,6 +40,7 @@ from cerise.reservations.kernels.clock import advance_log_time, compute_first_un
 from cerise.reservations.kernels.layout import (
     BACKOFF_DTYPE,
     OUTPUT_COUNTS_DTYPE,
+    PAST_INTERVAL_COUNT,
     REGISTERS_DTYPE,
     RING_LENGTH,
     Outputs,
@@ -69,6 +71,7 @@ from cerise.reservations.state.batch import (
 )
 from cerise.reservations.state.deferral import MESSAGE_SIZE, split_units
 from cerise.reservations.state.hints import create_hints, load_hints
+from cerise.reservations.state.line_replication import LineReplication
 from cerise.reservations.state.lines import OwnedLines
 from cerise.reservations.state.refused_limits import INVALID_EXCESS
 from cerise.reservations.state.site_shares import recount_site_usage
@@ -133,6 +136,9 @@ class StateMachine:
         # omit it, because repeating a part of a resend costs only time.
         self.last_resends: dict[int, Directive] = {}
         self.lines = OwnedLines(region, self.streams.get_own_epoch)
+        self.line_replication = LineReplication(region, self.lines, self.send_messages)
+        # The bound on the messages to one peer that the current entry has reserved room for.
+        self._operation_count = 0
         self.store = ShiftStore(np.empty(0, ROW_DTYPE), FileSet())
         self.routing = _create_routing(self.configuration)
         self.outputs = _create_outputs(0, 0)
@@ -235,8 +241,9 @@ class StateMachine:
     def apply_batch(self, batch: Batch, time_ms: int) -> list[ChangeResult]:
         """Apply `batch`, for which the live table has room. Return the results of its changes."""
         self._apply_header(batch, time_ms)
-        if operation_count := self.recovery.add_decision_count(batch.count_operations()):
-            self._reserve_capacity(operation_count)
+        self._operation_count = self.recovery.add_decision_count(batch.count_operations())
+        if self._operation_count > 0:
+            self._reserve_capacity(self._operation_count)
         load_hints(self.routing.hints, batch.hints, batch.format_version)
         if batch.stored_rows:
             rows = view_records(batch.stored_rows[READ_TIMESTAMP_SIZE:], ROW_DTYPE)
@@ -248,6 +255,8 @@ class StateMachine:
             for chunk in batch.chunks:
                 self._apply_chunk(chunk, batch.deferred_sequences.get(chunk.sender))
             self.recovery.finish_messages(time_ms)
+            if stores_line_changes_at_peers(batch.format_version):
+                self._send_line_settings()
             for directive in batch.directives:
                 if directive.epochs in (None, self.streams.get_epochs(directive.region)):
                     self._apply_directive(directive)
@@ -271,7 +280,10 @@ class StateMachine:
         first_counted_interval = self._get_first_counted_interval()
         self._set_register("entry_version", batch.format_version)
         if batch.configuration is not None:
+            direction_count = len(self.lines.initial_limits_kw)
             self.apply_configuration(batch.configuration)
+            if len(self.lines.initial_limits_kw) > direction_count:
+                self.line_replication.resend_settings()
         if accepts_at_hold_time(batch.format_version):
             self._set_register("max_vote_delay_ms", self.configuration.max_vote_delay_ms)
         if inherits_holds:
@@ -296,9 +308,23 @@ class StateMachine:
             self.lines.apply_change(change, time_ms << TIMESTAMP_COUNTER_BITS)
             for change in batch.changes
         ]
-        if batch.changes and detects_rollbacks(batch.format_version):
+        if batch.changes and stores_line_changes_at_peers(batch.format_version):
+            self.line_replication.send_updates()
+        elif batch.changes and detects_rollbacks(batch.format_version):
             send_change_markers(self.arrays)
         return results
+
+    def _send_line_settings(self) -> None:
+        self.line_replication.send_receipts()
+        self.line_replication.send_updates()
+        if self.get_register("rebuilding_mask") & self.get_register("unreported_mask") == 0:
+            self.line_replication.send_settings(len(self.streams.epochs))
+
+    def send_messages(self, peer: int, messages: Records) -> None:
+        """Append `messages` to the stream of `peer`, beyond those that the entry has room for."""
+        if self.streams.reserve_capacity(len(messages) + self._operation_count):
+            self.refresh_arrays()
+        send_messages(self.arrays, peer, messages)
 
     def _get_first_counted_interval(self) -> float:
         """Return the interval from which site usage must include every shift, or infinity."""
@@ -322,9 +348,12 @@ class StateMachine:
         shared_time_ms = time_ms + round(3_600_000 * settings.sharing.beyond_hours)
         self._set_register("first_shared_interval", shared_time_ms // INTERVAL_MS + 1)
         if time_ms // INTERVAL_MS > self.lines.current_interval:
-            self.lines.advance_interval(
-                time_ms // INTERVAL_MS, self.get_register("retention_floor_interval")
+            floor_interval = min(
+                self.get_register("retention_floor_interval"),
+                time_ms // INTERVAL_MS - PAST_INTERVAL_COUNT,
             )
+            self.lines.advance_interval(time_ms // INTERVAL_MS, floor_interval)
+            self.line_replication.drop_history(floor_interval)
 
     def _reserve_capacity(self, operation_count: int) -> None:
         if self.streams.reserve_capacity(operation_count):
@@ -371,6 +400,12 @@ class StateMachine:
             data = chunk.get_messages_from(received_sequence)
             messages = view_records(data, MESSAGE_DTYPE)
             if not receive_messages(self.arrays, peer, messages, np.uint64(chunk.running_hash)):
+                streams.halted_regions.add(peer)
+                return
+            # Line fragments take effect on receipt, so none is ever deferred.
+            if not self.line_replication.receive_messages(
+                peer, data, len(streams.epochs), self.recovery.restoring_mask
+            ):
                 streams.halted_regions.add(peer)
                 return
             if deferred_sequences:

@@ -5,12 +5,20 @@ import numpy as np
 from cerise.config.cluster_version import FIRST_CLUSTER_VERSION, MAX_CLUSTER_VERSION
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.errors import InputError, UnavailableError
-from cerise.protocol.codes import MAX_POWER_KW, NO_DIRECTION, SITE_INDEX_BITS, Kind
+from cerise.protocol.codes import (
+    INTERVAL_MS,
+    MAX_POWER_KW,
+    NO_DIRECTION,
+    SITE_INDEX_BITS,
+    TIMESTAMP_COUNTER_BITS,
+    Kind,
+)
 from cerise.protocol.control import (
     AcknowledgeSite,
     AttestStopped,
     ConfirmLimits,
     LineChange,
+    SetClosed,
     SetLimit,
     SetQuota,
 )
@@ -18,15 +26,20 @@ from cerise.protocol.records import view_records
 from cerise.reservations.records import (
     MESSAGE_DTYPE,
 )
+from cerise.reservations.state.audit_trail import VersionedRecord
 from cerise.reservations.state.batch import Chunk, StreamFrame
 from cerise.reservations.state.hints import is_valid_hint
+from cerise.reservations.state.line_settings import convert_to_update
 from cerise.reservations.state.lines import MAX_CHANGE_COUNT, OwnedLines
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.state.step_function import NO_VERSION, UNBOUNDED_INTERVAL
 from cerise.transport import ProtocolError
 
 MAX_TEXT_LENGTH = 500
 MAX_ACKNOWLEDGEMENT_COUNT = 2000
 MAX_ATTESTATION_COUNT = 10_000
+# More than a year of 5-minute steps.
+MAX_STEP_COUNT = 120_000
 _MAX_CHUNK_BYTE_COUNT = 2**13 * MESSAGE_DTYPE.itemsize
 _MAX_INTERVAL = 2**32 - 1
 _RESTORING_KINDS = (
@@ -117,60 +130,67 @@ def check_change(change: LineChange, lines: OwnedLines) -> None:
         if known.change != change and not change.preview:
             raise InputError(f"change_id={change.change_id!r} names another change; use a new ID")
         return
-    # Each operator's acknowledgements have their own bound, so that they block no other change.
-    operator_indexes = [
-        record.change.site_key >> SITE_INDEX_BITS
-        for record in lines.records.values()
-        if isinstance(record.change, AcknowledgeSite)
-    ]
+    record_count = lines.settings.trail.count_records(change)
     if isinstance(change, AcknowledgeSite):
         check_range("site_key", change.site_key, 0, (MAX_OPERATOR_COUNT << SITE_INDEX_BITS) - 1)
-        if operator_indexes.count(change.site_key >> SITE_INDEX_BITS) >= MAX_ACKNOWLEDGEMENT_COUNT:
+        if record_count >= MAX_ACKNOWLEDGEMENT_COUNT:
             raise InputError(
                 f"the region holds {MAX_ACKNOWLEDGEMENT_COUNT} acknowledgements of this operator; "
                 "acknowledge with the site's token"
             )
         return
-    # So have each direction's attestations.
-    attested_directions = [
-        record.change.direction
-        for record in lines.records.values()
-        if isinstance(record.change, AttestStopped)
-    ]
     if isinstance(change, AttestStopped):
         check_range("operator_index", change.operator_index, 0, MAX_OPERATOR_COUNT - 1)
         check_range("site_index", change.site_index, 0, (1 << SITE_INDEX_BITS) - 1)
-        if attested_directions.count(change.direction) >= MAX_ATTESTATION_COUNT:
+        if record_count >= MAX_ATTESTATION_COUNT:
             raise InputError(
                 f"the direction holds {MAX_ATTESTATION_COUNT} attestations; repeat the change with "
                 "a new change_id once the oldest have expired"
             )
         return
-    change_count = sum(
-        record.change.direction == change.direction
-        and not isinstance(record.change, (AcknowledgeSite, AttestStopped))
-        for record in lines.records.values()
-    )
-    # A full audit trail must not keep a direction unconfirmed.
-    is_awaited = isinstance(change, ConfirmLimits) and lines.is_unconfirmed(change.direction)
-    if change_count >= MAX_CHANGE_COUNT and not is_awaited:
-        raise InputError(
-            f"the direction holds {MAX_CHANGE_COUNT} line changes; repeat the change with a new "
-            "change_id once some have decided no interval for a day"
-        )
-    if isinstance(change, ConfirmLimits):
-        return
     if isinstance(change, SetQuota):
         check_range("operator_index", change.operator_index, 0, MAX_OPERATOR_COUNT - 1)
         check_range("quota_kw", change.quota_kw, 0, MAX_POWER_KW)
-        return
+    elif not isinstance(change, ConfirmLimits):
+        _check_range_change(change, lines.current_interval)
+    _check_capacity(change, lines, record_count)
+
+
+def _check_range_change(change: SetLimit | SetClosed, current_interval: int) -> None:
     if isinstance(change, SetLimit):
         check_range("limit_kw", change.limit_kw, 0, MAX_POWER_KW)
     check_range("start_interval", change.start_interval, 0, _MAX_INTERVAL)
-    first_interval = max(change.start_interval or 0, lines.current_interval)
+    first_interval = max(change.start_interval or 0, current_interval)
     if change.end_interval is not None and change.end_interval <= first_interval:
         raise InputError(
             f"end_interval={change.end_interval} is not after the start and the current interval "
             f"({first_interval}); choose a later end"
         )
     check_range("end_interval", change.end_interval, 0, _MAX_INTERVAL)
+
+
+def _check_capacity(change: LineChange, lines: OwnedLines, record_count: int) -> None:
+    """Raise InputError if `change` would grow a full direction, unless it only restricts it."""
+    timestamp = lines.current_interval * INTERVAL_MS << TIMESTAMP_COUNTER_BITS
+    update = convert_to_update(VersionedRecord(change, timestamp, version=NO_VERSION))
+    ((direction, subject, (step,)),) = update.functions
+    if not lines.is_replicated and record_count >= MAX_CHANGE_COUNT:
+        message = (
+            f"the direction holds {MAX_CHANGE_COUNT} line changes, and takes only those that "
+            "restrict it; run `cerise member activate`, then repeat it with a new change_id"
+        )
+    elif step.end < UNBOUNDED_INTERVAL and (
+        lines.settings.count_steps(direction, subject) >= MAX_STEP_COUNT
+    ):
+        message = (
+            f"the direction's schedule has {MAX_STEP_COUNT} steps, and takes only changes that "
+            "restrict it or have no end; clear its far end with such a change"
+        )
+    else:
+        return
+    if isinstance(change, ConfirmLimits):
+        is_needed = lines.is_unconfirmed(direction)
+    else:
+        is_needed = not lines.is_relaxed(direction, subject, step)
+    if not is_needed:
+        raise InputError(message)

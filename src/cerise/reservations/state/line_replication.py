@@ -1,0 +1,161 @@
+"""Stores each region's line settings in every other region, from cluster version 6.
+
+An owner sends all its settings once in each stream, and then every change. The peer returns a
+receipt, and reports its copy as the first message after the owner's recovery.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable
+
+import msgspec
+
+from cerise.protocol.records import Records
+from cerise.reservations.state.audit_trail import get_interval
+from cerise.reservations.state.line_fragments import join_fragments, split_payload
+from cerise.reservations.state.line_settings import LineSettings, LineUpdate
+from cerise.reservations.state.lines import OwnedLines
+from cerise.reservations.state.step_function import NO_VERSION, Version
+
+# For each group of an audit trail. A copy has all steps, but only this many records.
+MAX_COPIED_RECORD_COUNT = 1000
+
+
+class _Payload(msgspec.Struct, frozen=True, array_like=True):
+    """The content of consecutive fragments. One field is set."""
+
+    # Of the sender's lines.
+    update: LineUpdate | None = None
+    # The sender's copy of the receiver's lines.
+    report: LineUpdate | None = None
+    # The version of the latest update that the sender has stored.
+    receipt: Version | None = None
+
+
+class LineImage(msgspec.Struct, frozen=True, array_like=True):
+    """A region's own settings and the fields of LineReplication, in a snapshot."""
+
+    settings: LineUpdate
+    is_replicated: bool
+    copies: dict[int, LineUpdate]
+    receipts: dict[int, Version]
+    due_receipts: dict[int, Version]
+    stored_version: Version
+    prefixes: dict[int, bytes]
+
+
+_decode_payload = msgspec.msgpack.Decoder(_Payload).decode
+
+
+class LineReplication:
+    """Replicated state. `send_messages` appends to the stream to a peer."""
+
+    def __init__(
+        self, region: int, lines: OwnedLines, send_messages: Callable[[int, Records], None]
+    ) -> None:
+        self._region = region
+        self._lines = lines
+        self._send_messages = send_messages
+        # By owner.
+        self.copies: dict[int, LineSettings] = defaultdict(LineSettings)
+        # The latest receipt of each peer whose present stream has carried all own settings.
+        self.receipts: dict[int, Version] = {}
+        self._due_receipts: dict[int, Version] = {}
+        # Half of the peers, rounded up, have stored the own changes up to this one.
+        self.stored_version = NO_VERSION
+        self._prefixes: dict[int, bytearray] = defaultdict(bytearray)
+
+    def _send_payload(self, peers: list[int], payload: _Payload) -> None:
+        messages = split_payload(msgspec.msgpack.encode(payload))
+        for peer in peers:
+            self._send_messages(peer, messages)
+
+    def start_rebuild(self) -> None:
+        """Call in the first entry of the region's own recovery."""
+        self.stored_version = NO_VERSION
+        self._lines.derive_ledger()
+
+    def resend_settings(self) -> None:
+        """Have `send_settings` include every peer again."""
+        self.receipts.clear()
+
+    def restart_stream(self, peer: int) -> None:
+        """Call right after a reset, so that a limit precedes the shifts that it has admitted."""
+        for values in (self.receipts, self._due_receipts, self._prefixes):
+            values.pop(peer, None)
+        if peer in self.copies:
+            self._send_payload([peer], _Payload(report=self.copies[peer].create_update()))
+
+    def receive_messages(
+        self, peer: int, messages: memoryview, region_count: int, restoring_mask: int
+    ) -> bool:
+        """Apply the fragments among the next `messages` of `peer`. Return False if one is invalid.
+
+        Only the peers in `restoring_mask` may report this region's own settings.
+        """
+        for data in join_fragments(messages, self._prefixes[peer]):
+            try:
+                payload = _decode_payload(data)
+            except (msgspec.DecodeError, UnicodeDecodeError):
+                return False
+            if payload.update is not None:
+                self.copies[peer].merge_update(payload.update)
+                self.copies[peer].trim_trail(MAX_COPIED_RECORD_COUNT)
+                self._due_receipts[peer] = payload.update.version
+            if payload.report is not None and restoring_mask >> peer & 1:
+                self._lines.restore_settings(payload.report)
+                self.resend_settings()
+            if payload.receipt is not None and peer in self.receipts:
+                self.receipts[peer] = payload.receipt
+                versions = sorted(self.receipts.values(), reverse=True)
+                # `region_count // 2` is half of the peers, rounded up.
+                if len(versions) >= region_count // 2:
+                    self.stored_version = max(self.stored_version, versions[region_count // 2 - 1])
+        return True
+
+    def send_receipts(self) -> None:
+        """Send each receipt whose change is not from an interval that has yet to begin here.
+
+        A change does not cover the intervals before its own, in which shifts may still be running.
+        """
+        for peer, version in sorted(self._due_receipts.items()):
+            if get_interval(version[1]) <= self._lines.current_interval:
+                self._send_payload([peer], _Payload(receipt=self._due_receipts.pop(peer)))
+
+    def send_updates(self) -> None:
+        """Send the own lines' new changes to the peers that were sent all earlier ones."""
+        updates, self._lines.unsent_updates = self._lines.unsent_updates, []
+        for update in updates:
+            self._send_payload(sorted(self.receipts), _Payload(update))
+
+    def send_settings(self, region_count: int) -> None:
+        """Send all own settings to the other peers. In a rebuild, first await every report."""
+        if len(self.receipts) < region_count - 1:
+            peers = sorted({*range(region_count)} - {self._region, *self.receipts})
+            self._lines.complete_settings()
+            update = self._lines.settings.create_update(MAX_COPIED_RECORD_COUNT)
+            self._send_payload(peers, _Payload(update))
+            self.receipts |= dict.fromkeys(peers, NO_VERSION)
+
+    def drop_history(self, floor_interval: int) -> None:
+        for settings in self.copies.values():
+            settings.drop_history(floor_interval)
+
+    def create_image(self) -> LineImage:
+        return LineImage(
+            self._lines.settings.create_update(),
+            self._lines.is_replicated,
+            {owner: settings.create_update() for owner, settings in sorted(self.copies.items())},
+            dict(sorted(self.receipts.items())),
+            dict(sorted(self._due_receipts.items())),
+            self.stored_version,
+            {peer: bytes(prefix) for peer, prefix in sorted(self._prefixes.items()) if prefix},
+        )
+
+    def load_image(self, image: LineImage) -> None:
+        self._lines.settings.merge_update(image.settings)
+        self._lines.is_replicated = image.is_replicated
+        for owner, update in image.copies.items():
+            self.copies[owner].merge_update(update)
+        self.receipts, self._due_receipts = image.receipts, image.due_receipts
+        self.stored_version = image.stored_version
+        self._prefixes.update({peer: bytearray(data) for peer, data in image.prefixes.items()})

@@ -1,0 +1,137 @@
+"""The limits, closures, quotas and confirmations of one region's lines, with their audit trail.
+
+The owner and its peers store the same type. Updates can be merged in any order and any number of
+times, so a recovery needs only the union of what the surviving regions have.
+"""
+
+from collections import defaultdict
+
+import msgspec
+
+from cerise.protocol.control import ConfirmLimits, SetClosed, SetLimit, SetQuota
+from cerise.reservations.kernels.layout import NO_QUOTA_KW
+from cerise.reservations.state.audit_trail import (
+    AuditTrail,
+    VersionedRecord,
+    get_interval,
+    get_range,
+)
+from cerise.reservations.state.step_function import (
+    NO_VERSION,
+    UNBOUNDED_INTERVAL,
+    Count,
+    Step,
+    StepFunction,
+    Version,
+)
+
+# What a step function of a direction describes. A quota's subject is the operator's index.
+LIMIT_SUBJECT = -1
+# The value is 1 while the direction is closed.
+CLOSURE_SUBJECT = -2
+# The value is the recovery epoch that the owner has confirmed.
+CONFIRMATION_SUBJECT = -3
+
+
+class LineUpdate(msgspec.Struct, frozen=True, array_like=True):
+    """One change, or all of an owner's settings."""
+
+    # The owner's latest version.
+    version: Version
+    # (direction, subject, steps)
+    functions: list[tuple[int, int, list[Step]]] = []
+    records: list[VersionedRecord] = []
+    unconfirmed_epoch: Count = 0
+
+
+def convert_to_update(record: VersionedRecord) -> LineUpdate:
+    change, (start, end) = record.change, get_range(record)
+    if isinstance(change, SetLimit):
+        subject, value = LIMIT_SUBJECT, change.limit_kw
+    elif isinstance(change, SetClosed):
+        subject, value = CLOSURE_SUBJECT, int(change.closed)
+    elif isinstance(change, SetQuota):
+        start, subject = 0, change.operator_index
+        value = NO_QUOTA_KW if change.quota_kw is None else change.quota_kw
+    elif isinstance(change, ConfirmLimits):
+        start, subject, value = 0, CONFIRMATION_SUBJECT, change.recovery_epoch
+    else:
+        return LineUpdate(record.version, [], [record])
+    step = Step(start, end, value, record.version, change.change_id)
+    return LineUpdate(record.version, [(change.direction, subject, [step])], [record])
+
+
+class LineSettings:
+    """An interval without a step has the initial limit, and no closure or quota."""
+
+    def __init__(self) -> None:
+        self.version = NO_VERSION
+        # The latest recovery that may have lost a change or a shift. Each direction awaits a
+        # confirmation of this epoch or a later one.
+        self.unconfirmed_epoch = 0
+        self.trail = AuditTrail()
+        self._functions: dict[tuple[int, int], StepFunction] = defaultdict(StepFunction)
+
+    def list_steps(
+        self, direction: int, subject: int, start: int = 0, end: int = UNBOUNDED_INTERVAL
+    ) -> list[Step]:
+        """Return the whole steps that have an interval from `start` to `end`."""
+        function = self._functions.get((direction, subject))
+        return function.list_steps(start, end) if function else []
+
+    def count_steps(self, direction: int, subject: int) -> int:
+        function = self._functions.get((direction, subject))
+        return len(function.steps) if function else 0
+
+    def get_value(self, direction: int, subject: int, interval: int, default: int) -> int:
+        steps = self.list_steps(direction, subject, interval, interval + 1)
+        return steps[0].value if steps else default
+
+    def take_version(self, epoch: int, timestamp: int) -> Version:
+        """Return the version of the owner's next change."""
+        self.version = max((epoch, timestamp), (self.version[0], self.version[1] + 1))
+        return self.version
+
+    def merge_update(self, update: LineUpdate) -> None:
+        self.version = max(self.version, update.version)
+        self.unconfirmed_epoch = max(self.unconfirmed_epoch, update.unconfirmed_epoch)
+        for direction, subject, steps in update.functions:
+            for step in steps:
+                self._functions[direction, subject].write_step(step)
+                self.version = max(self.version, step.version)
+        self.trail.add_records(update.records)
+
+    def create_update(self, max_record_count: int | None = None) -> LineUpdate:
+        """Return a copy of all settings, with at most `max_record_count` records in each group."""
+        trail = self.trail
+        if max_record_count is not None and trail.exceeds_count(max_record_count):
+            trail = AuditTrail()
+            trail.add_records(self.trail.records.values())
+            trail.trim_groups(max_record_count, self._list_effective_ids())
+        functions = [
+            (*key, function.steps.copy())
+            for key, function in sorted(self._functions.items())
+            if function.steps
+        ]
+        records = list(trail.records.values())
+        return LineUpdate(self.version, functions, records, self.unconfirmed_epoch)
+
+    def trim_trail(self, max_record_count: int) -> None:
+        """Keep at most `max_record_count` records in each group."""
+        if self.trail.exceeds_count(max_record_count):
+            self.trail.trim_groups(max_record_count, self._list_effective_ids())
+
+    def _list_effective_ids(self) -> set[str | None]:
+        """Return the IDs of the changes that decide an interval from the latest change on."""
+        start = get_interval(self.version[1])
+        return {
+            step.change_id
+            for function in self._functions.values()
+            for step in function.list_steps(start, UNBOUNDED_INTERVAL)
+        }
+
+    def drop_history(self, floor_interval: int) -> None:
+        """Forget the steps and records that decide no interval from `floor_interval` on."""
+        for function in self._functions.values():
+            function.drop_steps(floor_interval)
+        self.trail.drop_ineffective_records(floor_interval)
