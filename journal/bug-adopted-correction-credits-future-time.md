@@ -1,5 +1,7 @@
 # A clock correction that is adopted late credits time that never ran (given up)
 
+Superseded by [site-time.md](site-time.md): a site now has three clocks.
+
 Case `connectors8/adopted_correction_credits_future_time`, found on real processes by an independent tester (a model). The site's and the operator's clocks were 60 s ahead, and were corrected in that order. A job reported 10 kWh and got 5.
 
 - **Cause:** `restart_timeline` settles energy until the old scheduling time, and withdraws setpoints that equipment on the corrected clock has not yet run.

@@ -1,5 +1,7 @@
 # A site stays on its local policy after a fast clock is corrected
 
+Superseded by [site-time.md](site-time.md): a site now has three clocks.
+
 KT28, found by a review of the journal and documents (a model). It is open, and given up. The site reports `stale` until the second new model.
 
 - **Cause.** It [remembers the highest time](site-freshness.md#how-long-to-remember-a-high-time) that any clock showed.

@@ -1,5 +1,7 @@
 # An ignored clock correction dropped the running setpoint
 
+Superseded by [site-time.md](site-time.md): a site now has three clocks.
+
 Case `connectors6/ignored_clock_correction_drops_setpoints`, found on real processes by an independent tester (a model). The site and its operator were 60 s ahead, and the site was corrected. An admitted job got 3.9 of 13 kWh.
 
 - **Cause:** The daemon ignores a step that the operator contradicts, so each revision started 60 s ahead and dropped the earlier setpoints. The comparison with the log time read only the wall clock, so such a site also booked shifts.

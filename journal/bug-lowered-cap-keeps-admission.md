@@ -1,5 +1,7 @@
 # A lower power cap left an impossible job admitted
 
+The open case is fixed: see [site-past-setpoints.md](site-past-setpoints.md#a-lowered-power-cap).
+
 Case `lowered_cap_keeps_admission`, found on real processes by an independent tester (a model). After `power_cap_kw` went from 100 to 20, a job read `is_admitted` while its plan missed 61 of 80 kWh.
 
 - **Cause:** An unchanged job kept its admission, and the state did not record the settings.

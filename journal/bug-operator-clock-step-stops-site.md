@@ -1,5 +1,7 @@
 # A step of the operator's clock stopped its site
 
+Superseded by [site-time.md](site-time.md): a site now has three clocks.
+
 `sites/operator_clock_step_stops_site`, found by an independent tester (a model). After 25 s with the operator's clock 2 h ahead, the site had no setpoint for the present, and credited energy that never ran.
 
 - **Cause.** Scheduling used the later of the two clocks, and decisions never went back.

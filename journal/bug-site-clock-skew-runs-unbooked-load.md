@@ -1,5 +1,7 @@
 # A site with a wrong clock ran remote load outside its booking
 
+Superseded by [site-time.md](site-time.md): a site now has three clocks.
+
 A lead of an independent tester (a model), reproduced in a test. A site whose clock was 45 s off kept 2 MW remote.
 
 - **Cause:** A region accepts IDs within 60 s of its log time, and earlier bookings stand at any difference. Equipment on the site's clock then starts before the booked window, or stops after it. A fast site also releases a shift early.

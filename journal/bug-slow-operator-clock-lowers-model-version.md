@@ -1,5 +1,7 @@
 # A site with an old disk used a lower model version
 
+Superseded by [site-time.md](site-time.md): a site now has three clocks.
+
 KT27, found by a review of the journal and documents (a model). A site used version 99, lost it, and then used version 98.
 
 - **Cause.** Only the operator's clock at its start decided which version could confirm a site. It took old disks at the site [and the operator](bug-restart-accepts-older-model.md), a slow clock there, and aggregators that hid the latest model.

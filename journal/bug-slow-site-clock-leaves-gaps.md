@@ -1,5 +1,7 @@
 # A slow site clock left gaps between setpoints
 
+Superseded by [site-time.md](site-time.md): a site now has three clocks.
+
 Case `connectors2/slow_site_clock_leaves_gaps`, found on real processes by an independent tester (a model). With a clock 50 s behind, each setpoint arrived 35 s late, and the job was credited for that time. No release had the bug.
 
 - **Cause:** Since [the fix for an operator's clock step](bug-operator-clock-step-stops-site.md), the site consulted its operator's clock only after a step of its own.

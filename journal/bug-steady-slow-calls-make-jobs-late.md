@@ -1,5 +1,7 @@
 # Admitted jobs fall short when every apply_command takes 25 s (partly fixed)
 
+The open case is fixed. A decision confirmed an admission by the spare time of its own plan, which starts at the next interval. An admission now stays provisional while the job has unapplied load before that start (`tests/site/test_daemon_faults.py::test_job_posted_during_the_first_slow_call_is_refused_or_finishes`).
+
 Case `site16/steady_slow_calls_make_admitted_jobs_late`, found on real processes by an independent tester (a model). Depots got a new job, a later deadline or new prices every 3 to 30 s, and every call took 25 s. 12 of 52 jobs that stayed admitted lacked 3 to 12 s of their power. With calls of up to 15 s, none of 93 lacked over 3 s.
 
 - **Cause:** `Site.revise_setpoints` deferred a plan's start only after a provisional admission's call. Every other revision planned from the present and spread the rest evenly until the deadline, so the next slow call left a new shortfall.

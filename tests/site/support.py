@@ -9,6 +9,7 @@ from unittest import mock
 
 import numpy as np
 
+from cerise.client import AsyncClient
 from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import Role
 from cerise.identity.credentials import find_signing_key_path
@@ -21,7 +22,7 @@ from cerise.rounds.distribution.server import ModelServer
 from cerise.rounds.schedule import create_schedule
 from cerise.rounds.signing import Certificate, Signer
 from cerise.runtime.context import NodeContext
-from cerise.site.freshness import Clocks
+from cerise.site.clock import Clocks
 
 PERIOD_SECONDS = 300
 
@@ -32,6 +33,17 @@ class AdjustableClocks:
 
     passed_seconds: float = 0.0
     wall_error_seconds: float = 0.0
+    log_error_seconds: float = 0.0
+
+    def patch_log_time(self, monkeypatch) -> None:
+        """Let `passed_seconds` pass in the log time that a site reads from a running region."""
+
+        async def read_log_time(client, region):
+            seconds = await read_real_time(client, region)
+            return seconds and seconds + self.passed_seconds + self.log_error_seconds
+
+        read_real_time = AsyncClient.read_log_time_seconds
+        monkeypatch.setattr(AsyncClient, "read_log_time_seconds", read_log_time)
 
     def create_clocks(self) -> Clocks:
         return Clocks(

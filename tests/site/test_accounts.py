@@ -10,9 +10,9 @@ import pytest
 
 from cerise.errors import InputError
 from cerise.learning.history.series import Series, SeriesKind
+from cerise.site.clock import Clocks
 from cerise.site.controller import Site
 from cerise.site.forecasts import ForecastSource
-from cerise.site.freshness import Clocks
 from cerise.site.settings import Job, SiteSettings
 from cerise.site.view import AllianceView
 from tests.support.clusters import create_cluster, issue_test_token
@@ -334,9 +334,6 @@ async def test_decision_adds_no_energy_to_a_bank_that_was_just_reported_empty(st
     assert min(each.home_kw for each in harness.applied) >= -1e-3
 
 
-@pytest.mark.xfail(
-    reason="a decision keeps the running interval", raises=AssertionError, strict=True
-)
 @run_in_loop
 async def test_first_decision_after_a_restart_follows_a_lowered_cap(stopped_cluster, tmp_path):
     settings, prices = msgspec.structs.replace(BANK, interval_minutes=60), [900] + [50] * 47
@@ -348,3 +345,24 @@ async def test_first_decision_after_a_restart_follows_a_lowered_cap(stopped_clus
     await harness.decide_intervals(1)
 
     assert max(abs(each.home_kw) for each in harness.applied) <= 100.001
+    assert harness.list_applied()[0] == (3585, 3600, -100)
+
+
+@run_in_loop
+async def test_job_that_needed_the_rest_of_the_interval_above_a_lowered_cap_is_not_admitted(
+    stopped_cluster, tmp_path
+):
+    settings = msgspec.structs.replace(DEPOT, interval_minutes=60)
+    jobs = [create_job(149.9, 100, 0, 7200)]
+    harness = Harness(stopped_cluster, settings, [50, 900] + [50] * 46, data_directory=tmp_path)
+    harness.site.replace_jobs(jobs, START)
+    await harness.decide_intervals(1)
+    settings = msgspec.structs.replace(settings, power_cap_kw=50)
+    harness = Harness(stopped_cluster, settings, data_directory=tmp_path)
+    harness.now = START + 3585
+    harness.site.replace_jobs(jobs, START + 3600)
+
+    await harness.decide_intervals(1)
+
+    assert harness.list_applied() == [(3585, 3600, 50), (3600, 7200, 50)]
+    assert not harness.site.list_jobs()[0].is_admitted

@@ -7,20 +7,14 @@ import pytest
 
 from cerise.errors import UnavailableError
 from cerise.protocol.shifts import has_daemon_mark
+from cerise.site.clock import Clocks, SchedulingClock
 from cerise.site.daemon import SiteDaemon
 from cerise.site.shift_requests import ShiftRequester
 from cerise.site.state import Booking
-from tests.site.test_bookings import Harness
+from tests.site.test_bookings import harness
 from tests.support.event_loop import run_in_loop
 
-
-@pytest.fixture
-def harness(cluster, tmp_path, monkeypatch):
-    monkeypatch.setattr("cerise.site.daemon._WARM_UP_SECONDS", 0)
-    monkeypatch.setattr("cerise.site.daemon._POLL_SECONDS", 0.02)
-    # These tests check results, so a busy machine must not turn an answer into a timeout.
-    monkeypatch.setattr("cerise.site.controller.SHIFT_TIMEOUT_SECONDS", 10.0)
-    return Harness(cluster, tmp_path)
+__all__ = ["harness"]
 
 
 @run_in_loop
@@ -39,16 +33,18 @@ async def test_adopted_shift_is_replaced_by_a_marked_one(harness):
 
 async def is_replaced_on_adoption(now, may_run, log_seconds=None):
     booking = Booking("south", 0, 900, 2000, "unconfirmed")
+    clock = SchedulingClock(Clocks(lambda: now, lambda: 0))
     requester = ShiftRequester(
         client=mock.Mock(timeout_seconds=2),
         bookings=mock.Mock(region="north", by_id={"old": booking}),
         equipment=mock.Mock(may_run_shift=lambda *_: may_run),
-        clock=mock.Mock(get_time_seconds=lambda: now),
+        clock=clock,
+        log_time=mock.Mock(),
         save_state=mock.Mock(),
         on_shift=mock.Mock(),
     )
     if log_seconds is not None:
-        requester._log_time_sample = (log_seconds, 0, 0)
+        clock.record_reading("region", log_seconds)
 
     with mock.patch.object(requester, "_send_requests") as send_requests:
         await requester.replace_unmarked(["old"])

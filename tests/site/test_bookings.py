@@ -97,7 +97,7 @@ class Harness:
     async def follow_operator(self, lead_seconds):
         site, clocks = self.daemon.site, self.clocks.create_clocks()
         operator_offset = clocks.get_wall_seconds() - clocks.get_boot_seconds() + lead_seconds
-        site.clock._get_operator_offset = lambda: operator_offset
+        site.clock.record_reading("operator", operator_offset)
         await site.align_with_clock()
 
     async def request_unmarked_shift(self, power_kw, end_seconds=600):
@@ -161,7 +161,9 @@ def harness(cluster, tmp_path, monkeypatch):
     monkeypatch.setattr("cerise.site.daemon._POLL_SECONDS", 0.02)
     # These tests check results, so a busy machine must not turn an answer into a timeout.
     monkeypatch.setattr("cerise.site.controller.SHIFT_TIMEOUT_SECONDS", 10.0)
-    return Harness(cluster, tmp_path)
+    harness = Harness(cluster, tmp_path)
+    harness.clocks.patch_log_time(monkeypatch)
+    return harness
 
 
 @run_in_loop

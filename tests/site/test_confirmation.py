@@ -111,7 +111,12 @@ async def test_replacement_during_a_call_inherits_its_load():
             may_run.append(equipment.may_run_shift("new", Booking("south", 0, 300, 10), 100))
 
     equipment = Equipment(
-        apply_setpoints, commitments.copy, create_setpoint, lambda _: None, lambda: None, 0
+        apply_setpoints,
+        lambda: [(each, create_setpoint(each)) for each in commitments],
+        lambda _: None,
+        lambda _: None,
+        lambda: None,
+        0,
     )
     await equipment.publish_setpoints()
 

@@ -12,10 +12,11 @@ import numpy as np
 import pytest
 
 from cerise.concurrency import cancel_tasks
+from cerise.errors import UnavailableError
 from cerise.learning.history.series import Series, SeriesKind
+from cerise.site.clock import Clocks
 from cerise.site.daemon import SiteDaemon
 from cerise.site.directory import DaemonSettings, SiteDirectory
-from cerise.site.freshness import Clocks
 from tests.site.test_accounts import START, create_job, stopped_cluster
 from tests.support.clusters import issue_test_token
 from tests.support.event_loop import run_in_loop, wait_until_true
@@ -32,6 +33,14 @@ class Depot:
         self.clocks = Clocks(
             lambda: START + self.seconds + self.wall_error_seconds, lambda: self.seconds
         )
+        # With None, no gateway answers.
+        self.log_error_seconds, self.log_read_count = None, 0
+
+    async def read_log_time(self, _region):
+        self.log_read_count += 1
+        if self.log_error_seconds is None:
+            raise UnavailableError("no gateway answers")
+        return START + self.seconds + self.log_error_seconds
 
     def create_files(self, kind="charging_depot", **fields):
         settings = DaemonSettings(kind=kind, power_cap_kw=600, efficiency=1, **fields)
@@ -83,7 +92,9 @@ class Depot:
 def depot(stopped_cluster, tmp_path, monkeypatch):
     monkeypatch.setattr("cerise.site.daemon._WARM_UP_SECONDS", 0)
     monkeypatch.setattr("cerise.site.daemon._POLL_SECONDS", 0.01)
-    return Depot(stopped_cluster, tmp_path)
+    depot = Depot(stopped_cluster, tmp_path)
+    monkeypatch.setattr("cerise.client.AsyncClient.read_log_time_seconds", depot.read_log_time)
+    return depot
 
 
 def announce_time(depot, error_seconds):
@@ -95,6 +106,7 @@ def announce_time(depot, error_seconds):
         held_ms=0,
         request_time_ms=1000 * (START + depot.seconds + error_seconds),
         current_round=0,
+        latest_version=None,
     )
     guard.accept_announcement(challenge, mock.Mock(operator_index=0), roster)
 
@@ -669,6 +681,27 @@ async def test_admitted_job_finishes_after_a_revision_with_steady_slow_calls(dep
         await equipment.run_until(155)
 
         assert (is_admitted, equipment.energies_kwh["van"]) == (True, pytest.approx(3.8))
+
+
+@run_in_loop
+async def test_job_posted_during_the_first_slow_call_is_refused_or_finishes(depot, monkeypatch):
+    # A decision waits this long for the equipment, in real time.
+    monkeypatch.setattr("cerise.site.controller.DECISION_LEAD_SECONDS", 0.01)
+    depot.create_files(apply_command=("true",))
+    depot.seconds = 205
+    async with depot.run_daemon() as site:
+        await site.start_synchronization()
+        equipment = SteadyEquipment(depot, monkeypatch, 25)
+        duration_seconds = depot.daemon._apply_durations.pop()
+        depot.daemon.replace_posted_jobs({"car"}, [create_job(0.1, 10, 0, 7200, "car")])
+        await equipment.run_until(220)
+        depot.daemon.replace_posted_jobs({"van"}, [create_job(11, 600, 0, 300)])
+        await equipment.run_until(230)
+        depot.daemon._apply_durations.append(duration_seconds)
+        await equipment.run_until(300)
+
+        is_admitted = site._state.jobs[1].is_admitted
+        assert not is_admitted or equipment.energies_kwh["van"] == pytest.approx(11)
 
 
 @pytest.mark.parametrize("changed_values", [None, (10, 120, 0, 280), (4, 240, 0, 280)])

@@ -212,6 +212,18 @@ async def test_interrupted_download_resumes_and_corrupt_one_restarts(
 
 
 @run_in_loop
+async def test_model_of_a_future_round_is_not_installed(idle_cluster: LocalCluster) -> None:
+    follower = create_follower(idle_cluster)
+    async with serve_models(idle_cluster) as server:
+        await publish_model(idle_cluster, server, 388)
+
+        with pytest.raises(VerificationError, match="ahead of the current round"):
+            await follower.poll_operator()
+
+    assert follower.guard.highest_version is None
+
+
+@run_in_loop
 async def test_damaged_model_file_is_fetched_again(
     idle_cluster: LocalCluster, tmp_path: Path
 ) -> None:

@@ -1,15 +1,14 @@
 """A daemon's shifts while another program changes them, or its clock differs from the region's."""
 
 import asyncio
-import time
 from unittest import mock
 
 import pytest
 
 from cerise.client import Shift
+from cerise.files import write_file_atomically
 from cerise.protocol.control import LineReport
 from cerise.site import daemon
-from cerise.site.freshness import Clocks
 from tests.site.test_bookings import harness
 from tests.site.test_confirmation import create_flexible_job, end_shift_without_push
 from tests.support.event_loop import run_in_loop, wait_until_true
@@ -141,7 +140,7 @@ async def test_old_last_entry_is_no_clock_skew(harness, monkeypatch):
             return LineReport(result.log_time_ms - 65_000, result.start_interval, result.directions)
         return result
 
-    monkeypatch.setattr("cerise.site.shift_requests._MAX_LOG_TIME_AGE_SECONDS", 0)
+    monkeypatch.setattr("cerise.site.log_time._MAX_READ_INTERVAL_SECONDS", 0)
     async with harness.run_daemon():
         await harness.start_remote_load(600)
         site = harness.daemon.site
@@ -159,34 +158,33 @@ async def test_old_last_entry_is_no_clock_skew(harness, monkeypatch):
 async def test_scheduling_clock_that_ignores_a_correction_books_nothing(harness):
     async with harness.run_daemon():
         await harness.follow_operator(0)
-        clock = harness.daemon.site.clock
-        clocks = clock._clocks
-        clock._clocks = Clocks(lambda: clocks.get_wall_seconds() - 60, clocks.get_boot_seconds)
+        harness.clocks.wall_error_seconds = -60
 
         await harness.post_jobs(harness.create_job(0, 600))
 
         assert await harness.list_bookings() == []
 
 
+@pytest.mark.parametrize("field", ["wall_error_seconds", "log_error_seconds"])
 @pytest.mark.parametrize("skew_seconds", [-45, 45])
 @run_in_loop
 async def test_load_runs_at_home_while_the_clock_differs_from_the_log_time(
-    harness, monkeypatch, skew_seconds
+    harness, field, skew_seconds
 ):
     async with harness.run_daemon():
         await harness.start_remote_load(600)
         harness.failure_path.touch()
-        with monkeypatch.context() as patch:
-            clock = mock.Mock(time=lambda: time.time() + skew_seconds)
-            patch.setattr("cerise.site.shift_requests.time", clock, raising=False)
-            await harness.daemon.site.reconcile_shifts()
+        setattr(harness.clocks, field, skew_seconds)
+        harness.set_time(81)
+        await harness.daemon.site.reconcile_shifts()
 
-            assert not harness.daemon.site.get_setpoints()[-1].remote_loads
-            await harness.post_jobs(harness.create_job(0, 600))
-            assert await harness.list_bookings() == [(2000, 0, 600)]
-            harness.failure_path.unlink()
-            await harness.wait_for_bookings()
+        assert not harness.daemon.site.get_setpoints()[-1].remote_loads
+        await harness.post_jobs(harness.create_job(0, 600))
+        assert await harness.list_bookings() == [(2000, 0, 600)]
+        harness.failure_path.unlink()
+        await harness.wait_for_bookings()
 
+        setattr(harness.clocks, field, 0)
         await harness.post_jobs(harness.create_job(0, 600))
         await harness.wait_for_load(100, 0, 2000)
 
@@ -207,19 +205,61 @@ async def test_failed_command_that_started_the_load_keeps_its_interval_booked(ha
         await harness.wait_for_bookings((2000, 0, 300))
 
 
+@pytest.mark.parametrize(
+    ("exit_codes", "expected"),
+    [([199], []), ([1], [(2000, 0, 300)]), ([1, 199], [(2000, 0, 300)])],
+    ids=["declared", "undeclared", "declared_too_late"],
+)
+@run_in_loop
+async def test_interval_that_was_never_applied_is_not_booked(harness, exit_codes, expected):
+    """Only exit code 199 shows that. The command reads its code from a file."""
+    path = harness.path / "exit_code"
+    path.write_text("0")
+    command = ("sh", "-c", f'read code < "{path}"; echo $code >> "{path}.log"; exit $code')
+    async with harness.run_daemon(jobs=[harness.create_job(0, 3600)], apply_command=command):
+        await harness.daemon.site.start_synchronization()
+        for code in map(str, exit_codes):
+            write_file_atomically(path, code.encode())
+            harness.set_time(-14)
+            log_path = path.with_suffix(".log")
+            await wait_until_true(lambda: log_path.read_text().split().count(code) > 1)  # noqa: B023
+        assert await harness.list_bookings() == [(2000, 0, 3600)]
+
+        harness.set_time(50)
+
+        await harness.wait_for_bookings(*expected)
+
+
+@run_in_loop
+async def test_unchanged_equipment_keeps_the_shift_of_its_earlier_setpoints(harness):
+    command = ("sh", "-c", f'test ! -e "{harness.failure_path}" || exit 199')
+    async with harness.run_daemon(apply_command=command):
+        await harness.start_remote_load(3600)
+        harness.failure_path.touch()
+        await harness.post_jobs()
+        await wait_until_true(lambda: harness.daemon.site.is_equipment_failing)
+
+        harness.set_time(100)
+        await wait_until_true(lambda: harness.daemon.site._bookings.is_suspended)
+        await harness.daemon.site.reconcile_shifts()
+
+        assert await harness.list_bookings() == [(2000, 0, 3600)]
+        harness.set_time(301)
+        await harness.wait_for_bookings()
+
+
 @run_in_loop
 async def test_correction_ends_the_skew_although_the_region_reports_no_time(harness, monkeypatch):
     async with harness.run_daemon():
         await harness.start_remote_load(600)
         site = harness.daemon.site
-        with monkeypatch.context() as patch:
-            clock = mock.Mock(time=lambda: time.time() + 45)
-            patch.setattr("cerise.site.shift_requests.time", clock)
-            await site.reconcile_shifts()
-            read_log_time = mock.AsyncMock(return_value=None)
-            monkeypatch.setattr(site._requester.client, "read_log_time_seconds", read_log_time)
-            await harness.post_jobs(harness.create_job(0, 600))
-            await harness.wait_for_bookings()
+        harness.clocks.wall_error_seconds = 45
+        await site.reconcile_shifts()
+        read_log_time = mock.AsyncMock(return_value=None)
+        monkeypatch.setattr(site._requester.client, "read_log_time_seconds", read_log_time)
+        await harness.post_jobs(harness.create_job(0, 600))
+        await harness.wait_for_bookings()
+        harness.clocks.wall_error_seconds = 0
 
         await harness.post_jobs(harness.create_job(0, 600))
 

@@ -11,7 +11,8 @@ from cerise.learning.forecast import Policy
 from cerise.rounds.distribution.protocol import Announcement
 from cerise.rounds.schedule import RoundSchedule
 from cerise.rounds.signing import Roster, Signed, Signer, VerificationError
-from cerise.site.freshness import Challenge, Clocks, FreshnessGuard, Model
+from cerise.site.clock import Clocks
+from cerise.site.freshness import Challenge, FreshnessGuard, Model, Selection
 
 SCHEDULE = RoundSchedule(0, 300)
 SIGNERS = [Signer("alliance", index, Ed25519PrivateKey.generate()) for index in range(2)]
@@ -64,6 +65,11 @@ class Machine:
         response = self.sign_response(challenge, latest, error_seconds=error_seconds)
         self.true_seconds += delay_seconds
         self.guard.accept_announcement(challenge, response, ROSTER)
+
+    def read_log_time(self, error_seconds: float = 0) -> None:
+        clock = self.guard.clock
+        boot_seconds = clock.clocks.get_boot_seconds()
+        clock.record_reading("region", self.true_seconds + error_seconds - boot_seconds)
 
     def receive_model(self, version: int) -> None:
         self.confirm(version)
@@ -119,22 +125,19 @@ def test_stored_model_needs_confirmation_and_must_be_the_latest() -> None:
 
 
 @pytest.mark.parametrize(
-    "wall_error_seconds",
-    [
-        0,
-        pytest.param(
-            -600,
-            marks=pytest.mark.xfail(
-                reason="no clock or disk shows version 99", raises=AssertionError, strict=True
-            ),
-        ),
-    ],
+    ("wall_error_seconds", "log_read"), [(0, None), (-600, "before"), (-600, "after")]
 )
-def test_operator_whose_clock_stays_behind_confirms_no_lower_version(wall_error_seconds) -> None:
+def test_operator_whose_clock_stays_behind_confirms_no_lower_version(
+    wall_error_seconds, log_read
+) -> None:
     machine = Machine(wall_error_seconds=wall_error_seconds)
     machine.receive_model(99)
     machine.restart(98)
+    if log_read == "before":
+        machine.read_log_time()
     machine.confirm(98, error_seconds=-600)
+    if log_read == "after":
+        machine.read_log_time()
     assert machine.select_version() == "unconfirmed"
     machine.confirm(100, error_seconds=-600)
     machine.guard.install_model(Model(100, Policy()))
@@ -149,10 +152,53 @@ def test_site_that_starts_with_a_fast_clock_is_confirmed_after_its_correction() 
     assert machine.select_version() == 99
 
 
-def test_delayed_model_is_stale_after_the_operators_clock_is_set_back() -> None:
-    # The guard gets the same inputs as in test_fresh_model_is_used_after_a_clock_correction.
+@pytest.mark.parametrize("source", ["wall", "operator", "region"])
+def test_fresh_model_is_used_after_a_clock_correction(source) -> None:
+    machine = Machine()
+    machine.read_log_time()
+    machine.receive_model(99)
+    machine.wall_error_seconds = 7200 * (source == "wall")
+    machine.confirm(99, error_seconds=7200 * (source == "operator"))
+    machine.read_log_time(7200 * (source == "region"))
+    assert machine.select_version() == "stale"
+
+    machine.wall_error_seconds = 0
+    machine.read_log_time()
+    machine.receive_model(100)
+
+    assert machine.select_version() == 100
+
+
+def test_stale_model_stays_stale_when_all_three_clocks_are_set_back() -> None:
+    machine = Machine()
+    machine.receive_model(100)
+    machine.true_seconds += 4 * 300
+    machine.confirm(100)
+    machine.wall_error_seconds = -1200
+    machine.confirm(100, error_seconds=-1200)
+    machine.read_log_time(-1200)
+    assert machine.select_version() == "stale"
+
+
+def test_model_of_a_future_round_is_neither_downloaded_nor_used() -> None:
+    machine = Machine()
+    machine.confirm(100)
+    machine.guard.check_version(101)
+    with pytest.raises(VerificationError, match="version 102 is ahead of the current round, 100"):
+        machine.guard.check_version(102)
+
+    machine.restart(388)
+    machine.confirm(100)
+
+    assert machine.guard.select_model() == Selection(100, None, "no_model")
+
+
+@pytest.mark.parametrize("has_log_time", [False, True])
+def test_delayed_model_is_stale_after_the_operators_clock_is_set_back(has_log_time) -> None:
     machine = Machine(true_seconds=124 * 300, wall_error_seconds=-7200)
     machine.confirm(99)
+    if has_log_time:
+        machine.read_log_time()
     machine.confirm(100, error_seconds=-7200)
     machine.guard.install_model(Model(100, Policy()))
     assert machine.select_version() == "stale"

@@ -18,13 +18,14 @@ from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import Role
 from cerise.identity.principal import TokenRole
 from cerise.learning.history.series import Series, SeriesKind
-from cerise.site.controller import Decision, RemoteLoad, Setpoint, Site
+from cerise.site.controller import Decision, Setpoint, Site
 from cerise.site.daemon import SiteDaemon
 from cerise.site.directory import SiteDirectory
 from cerise.site.forecasts import ForecastSource
 from cerise.site.settings import Job, SiteSettings
 from cerise.site.simulated_site import Audit, Market, SimulatedSite, create_settings
 from cerise.site.simulator import SiteSimulator
+from cerise.site.state import RemoteLoad
 from cerise.site.view import AllianceView
 from tests.site.support import AdjustableClocks
 from tests.support.clusters import issue_test_token, run_cerise, run_cerise_json
@@ -317,7 +318,7 @@ def test_command_decides_the_next_interval(cluster: LocalCluster, tmp_path: Path
 
 @run_in_loop
 async def test_daemon_survives_a_broken_job_file_and_a_failing_command(
-    harness: Harness, tmp_path: Path
+    harness: Harness, tmp_path: Path, monkeypatch
 ) -> None:
     directory, marker_path = SiteDirectory(tmp_path / "site"), tmp_path / "applied"
     # The command fails on its first call, and then copies the setpoints.
@@ -325,6 +326,7 @@ async def test_daemon_survives_a_broken_job_file_and_a_failing_command(
     apply_command = shlex.join(["sh", "-c", script, str(marker_path)])
     create_site_directory(harness.cluster, directory.path, harness.start, apply_command)
     clocks = AdjustableClocks(harness.start - 14 - time.time())
+    clocks.patch_log_time(monkeypatch)
     decisions = []
     task = asyncio.create_task(SiteDaemon(directory, clocks.create_clocks()).run(decisions.append))
     await wait_until_true(lambda: decisions)

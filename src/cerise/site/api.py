@@ -83,6 +83,9 @@ class StoredEnergy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class SetpointList(msgspec.Struct, frozen=True):
+    """`time` is the present by the clock that the setpoints go by."""
+
+    time: datetime
     setpoints: list[Setpoint]
 
 
@@ -198,7 +201,7 @@ class _Endpoints:
 
     def get_setpoints(self, _request: Request[None]) -> Response:
         """Return the last two decided intervals."""
-        return _create_response(SetpointList(self._daemon.site.get_setpoints()))
+        return _create_response(self._list_setpoints())
 
     async def follow_changes(self, _request: Request[None]) -> StreamingResponse:
         """Send the server-sent events `setpoints` and `plan`, at once and after each change."""
@@ -209,7 +212,7 @@ class _Endpoints:
         sent: dict[bytes, object] = {}
 
         def list_changes() -> list[tuple[bytes, object]]:
-            current = {b"setpoints": SetpointList(site.get_setpoints()), b"plan": site.get_plan()}
+            current = {b"setpoints": site.get_setpoints(), b"plan": site.get_plan()}
             return [(name, value) for name, value in current.items() if value != sent.get(name)]
 
         while True:
@@ -217,7 +220,11 @@ class _Endpoints:
                 yield KEEPALIVE_EVENT
             for name, value in list_changes()[:1]:
                 sent[name] = value
-                yield b"event: %b\ndata: %b\n\n" % (name, msgspec.json.encode(value))
+                document = self._list_setpoints() if name == b"setpoints" else value
+                yield b"event: %b\ndata: %b\n\n" % (name, msgspec.json.encode(document))
+
+    def _list_setpoints(self) -> SetpointList:
+        return SetpointList(self._daemon.get_datetime(), self._daemon.site.get_setpoints())
 
 
 @contextlib.asynccontextmanager

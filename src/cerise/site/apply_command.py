@@ -16,8 +16,14 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from cerise.errors import CeriseError
+from cerise.site.setpoints import EquipmentUnchangedError
 
 APPLY_TIMEOUT_SECONDS = 60.0
+# The lead of a decision covers a call of this duration.
+FAST_APPLY_SECONDS = 5.0
+# Declares that the call has changed nothing. It is outside the ranges of shells, signals, errno,
+# sysexits.h, curl and systemd, so that a script does not pass it on by accident.
+UNCHANGED_EXIT_CODE = 199
 _CALL_ID_VARIABLE = "CERISE_APPLY_ID"
 _CALL_ID_BYTES = 16
 _POLL_SECONDS = 0.05
@@ -76,7 +82,10 @@ class ApplyCommand:
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(process.wait(), 1)
         if exit_code:
-            raise CeriseError(f"apply_command exited with code {exit_code}")
+            error_type = (
+                EquipmentUnchangedError if exit_code == UNCHANGED_EXIT_CODE else CeriseError
+            )
+            raise error_type(f"apply_command exited with code {exit_code}")
 
     def _kill_processes(self, call_id: bytes) -> bool:
         """Send SIGKILL to the processes of the call. Return whether there were any."""

@@ -58,6 +58,10 @@ class Bookings:
         has_fault = self.is_token_refused or self.has_listing_failed or self.has_clock_skew
         return self._unmarked is not None and not has_fault
 
+    @property
+    def has_accepted_shifts(self) -> bool:
+        return any(each.status == "accepted" for each in self.by_id.values())
+
     def controls_shift(self, shift: Shift) -> bool:
         """Return whether this site, and not another program, runs and cancels `shift`."""
         return shift.source == self.region and (

@@ -2,12 +2,9 @@
 
 import asyncio
 import contextlib
-import itertools
 import math
 import re
-from collections.abc import Callable, Coroutine, Sequence
-from dataclasses import dataclass
-from datetime import UTC, datetime
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from pathlib import Path
 from typing import Any, Self
 
@@ -18,26 +15,27 @@ from cerise.concurrency import ChangeSignal
 from cerise.config.alliance import Alliance
 from cerise.errors import AuthorizationError, InputError
 from cerise.identity.principal import TokenRole, read_unverified_principal
-from cerise.site.apply_command import APPLY_TIMEOUT_SECONDS
+from cerise.site.admissions import Admissions
+from cerise.site.apply_command import APPLY_TIMEOUT_SECONDS, FAST_APPLY_SECONDS
 from cerise.site.bookings import Bookings
-from cerise.site.clock import CLOCK_TOLERANCE_SECONDS, SchedulingClock
+from cerise.site.clock import CLOCK_TOLERANCE_SECONDS, Clocks
 from cerise.site.follower import ModelFollower
 from cerise.site.forecasts import ForecastSource
-from cerise.site.freshness import Clocks, Selection
+from cerise.site.freshness import Selection
+from cerise.site.log_time import LogTimeReader
 from cerise.site.negotiation import Negotiator
 from cerise.site.setpoints import (
     ApplySetpoints,
     Decision,
     Equipment,
-    RemoteLoad,
     Setpoint,
     SitePlan,
-    compute_mean_setpoint,
     record_remote_power,
 )
 from cerise.site.settings import Job, SiteSettings
 from cerise.site.shift_requests import ShiftRequester
 from cerise.site.state import STATE_FILE_NAME, Booking, Commitment, Progress, load_state, save_state
+from cerise.site.timeline import Timeline
 from cerise.site.view import AllianceView
 from cerise.site.workload import Schedule, Workload, sum_by_name
 
@@ -45,8 +43,6 @@ SHIFT_TIMEOUT_SECONDS = 2.0
 DECISION_LEAD_SECONDS = 15.0
 # Equipment that has failed for this long suspends the site's shifts.
 MAX_FAILURE_SECONDS = 60
-# DECISION_LEAD_SECONDS covers an `apply_setpoints` of this duration.
-FAST_APPLY_SECONDS = 5.0
 _MAX_INTERVAL_SECONDS = 3600
 _logger = structlog.get_logger(__name__)
 
@@ -67,29 +63,15 @@ def get_home_region(alliance: Alliance, token: str) -> str:
     return regions[principal.region_index].name
 
 
-def _list_job_ids(commitments: list[Commitment]) -> set[int]:
-    return {job_id for each in commitments for job_id in each.power_kw_by_job_id}
-
-
-@dataclass
-class _ProvisionalAdmission:
-    """An admission that a slow `apply_setpoints` would invalidate."""
-
-    time_seconds: float
-    # The calls that started before the job was planned, or None until it is.
-    earlier_attempt_count: int | None = None
-    # Whether any call has ended late since the admission.
-    is_late: bool = False
-
-
 class Site:
     """Plans one site's flexible load. Use it as an async context manager.
 
     `apply_setpoints` gets the last two decided intervals whenever either changes, and must return
     only once the equipment follows them: they count as run, and the shifts that they no longer use
     are released, after it returns. If it raises, it is called again, and after MAX_FAILURE_SECONDS
-    the site gives up its shifts. `on_shift` gets the answer to each request, each adopted shift and
-    each revocation. Without `data_directory`, only the shifts survive a restart.
+    the site gives up its shifts, except those that a failed call may have started. Raising
+    EquipmentUnchangedError rules that out. `on_shift` gets the answer to each request, each adopted
+    shift and each revocation. Without `data_directory`, only the shifts survive a restart.
     """
 
     def __init__(
@@ -109,13 +91,15 @@ class Site:
         self.settings = settings
         self.region = get_home_region(view.alliance, token)
         self._view = view
+        self._token = token
         self._on_shift = on_shift
         self._state_path = data_directory and data_directory / STATE_FILE_NAME
         self._state = state = load_state(self._state_path)
         self.follower = ModelFollower(
             view, token, model_path=data_directory and data_directory / "model", clocks=clocks
         )
-        self.clock = SchedulingClock(clocks or Clocks(), self.follower.guard.get_operator_offset)
+        self.clock = self.follower.guard.clock
+        self._log_time = LogTimeReader(self.clock, self._fetch_log_time, self._record_skew)
         self._get_time = self.clock.get_time_seconds
         self._workload = Workload(settings, state)
         self._accounts = self._workload.accounts
@@ -124,20 +108,23 @@ class Site:
         # A former process whose state is lost may have had any interval.
         step = settings.interval_seconds if state.commitments else _MAX_INTERVAL_SECONDS
         state.extend_unknown_until((int(self._get_time()) // step + 2) * step)
+        self._timeline = Timeline(settings, state, self._bookings, self.clock)
         self._equipment = Equipment(
             apply_setpoints,
-            lambda: state.commitments,
-            self._create_setpoint,
+            self._timeline.create_update,
+            self._timeline.record_publication,
             self._record_application,
             self._record_failure,
             unknown_until=state.unknown_until,
             before_retry=self._verify_used_shifts,
         )
+        self._admissions = Admissions(state, self._workload, self._equipment, self.clock)
         self._requester = ShiftRequester(
             self._create_client(token),
             self._bookings,
             self._equipment,
             self.clock,
+            self._log_time,
             self._save_state,
             on_shift,
         )
@@ -158,26 +145,34 @@ class Site:
         # Whether setpoints were applied late or a shift was split, so `revise_setpoints` is due.
         self.is_behind_plan = False
         self._is_listing_due = True
-        # By job ID.
-        self._provisional_admissions: dict[int, _ProvisionalAdmission] = {}
-        # When the slow call for the next revision is expected to have ended, or 0.
-        self._catch_up_start = 0
+        # The steps of the wall clock that the equipment has been told of.
+        self._wall_step_count = 0
         self._schedule: Schedule | None = None
         self._planning_lock = asyncio.Lock()
         self._synchronization: asyncio.Task[None] | None = None
+        self._suspension: asyncio.Task[None] | None = None
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def __aenter__(self) -> Self:
-        if self._view.alliance.topology.training.enabled:
-            self._start_task(self.follower.run())
-        if self._state.bookings:
-            self._start_task(self._publish_setpoints())
-            self._start_task(self.reconcile_shifts())
-        self._connect_client()
+        await self.start()
         return self
 
     async def __aexit__(self, *_exception: object) -> None:
         await self.close()
+
+    async def start(self, timeout_seconds: float = 0) -> None:
+        """Start the background tasks, and wait up to `timeout_seconds` for the time and a model."""
+        self._connect_client()
+        first_read = self._start_task(self._log_time.read_first_time())
+        waits: list[Awaitable[object]] = [asyncio.wait([first_read], timeout=timeout_seconds)]
+        if self._view.alliance.topology.training.enabled:
+            self._start_task(self.follower.run())
+            waits.append(self.follower.wait_for_first_poll(timeout_seconds))
+        await asyncio.gather(*waits)
+        self._adopt_clock_step()
+        if self._state.bookings:
+            self._start_task(self._publish_setpoints())
+            self._start_task(self.reconcile_shifts())
 
     async def close(self) -> None:
         """Stop the background tasks and close the connections. Accepted shifts stay booked."""
@@ -235,7 +230,7 @@ class Site:
     def has_provisional_admissions(self) -> bool:
         """Whether a job's admission depends on the duration of a running `apply_setpoints`."""
         is_applying = not (self.is_equipment_failing or self.is_equipment_current)
-        return is_applying and bool(self._provisional_admissions)
+        return is_applying and bool(self._admissions.provisional)
 
     @property
     def is_gateway_connected(self) -> bool:
@@ -247,7 +242,8 @@ class Site:
 
         The gateways send the new connections every revocation that is not yet acknowledged.
         """
-        self.follower.replace_token(token.strip())
+        self._token = token.strip()
+        self.follower.replace_token(self._token)
         async with self._planning_lock:
             previous, self._requester.client = self._requester.client, self._create_client(token)
             self._connect_client()
@@ -262,28 +258,7 @@ class Site:
         other job gets the capacity that is left. A new job must fit although the equipment takes
         `delay_seconds` to follow, and the next revision tries to keep the setpoints until then.
         """
-        self._accounts.settle_energy(min(self._get_time(), start))
-        earliest_start = self._get_time() + delay_seconds if delay_seconds else 0
-        admitted = {each.job_id: each.job for each in self._state.jobs if each.is_admitted}
-        active_jobs = [each.job for each in self._state.jobs if each.is_active]
-        reasons = self._workload.replace_jobs(jobs, start, earliest_start)
-        if active_jobs != [each.job for each in self._state.jobs if each.is_active]:
-            self._catch_up_start = 0
-        plan_start = math.ceil(earliest_start)
-        if start < plan_start < self.decided_until and self._workload.can_keep_commitments(
-            start, plan_start
-        ):
-            # The equipment cannot follow an earlier change, so a plan must not rely on one.
-            new_ids = {each.job_id for each in self._state.jobs} - admitted.keys()
-            reasons = self._workload.repeat_admissions(new_ids, plan_start) | reasons
-            if any(each.is_admitted and each.is_active for each in self._state.jobs):
-                self._catch_up_start = max(self._catch_up_start, plan_start)
-        for progress in self._state.jobs:
-            if progress.is_admitted and progress.job != admitted.get(progress.job_id):
-                self._provisional_admissions[progress.job_id] = _ProvisionalAdmission(
-                    self._get_time()
-                )
-        return reasons
+        return self._admissions.replace_jobs(jobs, start, delay_seconds)
 
     def check_jobs(self, jobs: Sequence[Job], start: int) -> None:
         """Raise the InputError that `replace_jobs` would."""
@@ -311,11 +286,11 @@ class Site:
         self._state.measurement_id = measurement_id
 
     def get_setpoints(self) -> list[Setpoint]:
-        """Return the last two decided intervals, as the shifts that the site holds now allow.
+        """Return the last two decided intervals. Their rest is as the site's shifts now allow.
 
-        An interval is split where a job's window starts or ends inside it.
+        An interval is split where a job's window starts or ends inside it, or its shifts changed.
         """
-        return list(map(self._create_setpoint, self._state.commitments))
+        return [setpoint for _, setpoint in self._timeline.create_update()]
 
     def get_plan(self) -> SitePlan | None:
         """Return the latest plan, if there is one."""
@@ -324,7 +299,9 @@ class Site:
         planned = [
             each for each in schedule.list_commitments(math.inf) if each.start >= self.decided_until
         ]
-        return SitePlan(self._compute_means(planned), sum_by_name(schedule.list_shortfalls()))
+        return SitePlan(
+            self._timeline.compute_means(planned), sum_by_name(schedule.list_shortfalls())
+        )
 
     def can_absorb_delay(self, start: int, delay_seconds: float) -> bool:
         """Return whether the plan has room to make up for a late start of the interval `start`."""
@@ -337,6 +314,7 @@ class Site:
         """
         step = self.settings.interval_seconds
         self._raise_task_errors()
+        await self._log_time.resolve_disagreement()
         async with self._planning_lock:
             self._adopt_clock_step()
             if start % step or start < self.decided_until:
@@ -345,6 +323,11 @@ class Site:
                     f"last decided interval, {self.decided_until}"
                 )
             self._accounts.settle_energy(min(self._get_time(), start))
+            if self._timeline.exceeds_cap_after(revision_start := self.get_revision_start()):
+                # The admissions have counted on the energy above the cap.
+                job_ids = [each.job_id for each in self._state.jobs if each.is_active]
+                self._workload.repeat_admissions(job_ids, revision_start)
+                await self._commit_plan(revision_start, self.decided_until)
             shortfalls = self._workload.remove_expired_jobs(start)
             self._bookings.remove_ended(start - step)
             selection, schedule, synchronization = await self._commit_plan(start, start + step)
@@ -353,7 +336,7 @@ class Site:
         await asyncio.wait([synchronization], timeout=DECISION_LEAD_SECONDS)
         version = selection.model.version if selection.model else None
         return Decision(
-            self._compute_means(self._state.commitments)[-1],
+            self._timeline.compute_means(self._state.commitments)[-1],
             selection.current_round,
             version,
             None if version is None else selection.current_round - version,
@@ -367,6 +350,7 @@ class Site:
 
         They are from another clock or a longer interval. `revise_setpoints` replaces them.
         """
+        await self._log_time.resolve_disagreement()
         async with self._planning_lock:
             self._adopt_clock_step()
             now, step = int(self._get_time()), self.settings.interval_seconds
@@ -393,12 +377,7 @@ class Site:
         async with self._planning_lock:
             self._is_listing_due, self.is_behind_plan = True, False
             self._accounts.settle_energy(start)
-            plan_start, self._catch_up_start = self._catch_up_start, 0
-            if not (
-                start < plan_start < self.decided_until
-                and self._workload.can_finish_admitted_jobs(plan_start)
-            ):
-                plan_start = start
+            plan_start = self._admissions.take_plan_start(start)
             end = max(self.decided_until, start - start % step + step)
             await self._commit_plan(
                 plan_start, end, self._workload.slice_active_commitments(start, plan_start)
@@ -421,7 +400,7 @@ class Site:
 
         The servers push no cancellation. A lookup without an answer changes nothing.
         """
-        shift_ids = self._list_used_shift_ids(DECISION_LEAD_SECONDS)
+        shift_ids = self._timeline.list_used_shift_ids(DECISION_LEAD_SECONDS)
         if any(await asyncio.gather(*map(self._requester.has_shift_ended, shift_ids))):
             # This waits for the response to a replacement of the site's own.
             await self.confirm_shifts()
@@ -446,9 +425,34 @@ class Site:
         previous_time = int(self._get_time())
         if self.clock.adopt_step():
             _logger.warning("clock_stepped", seconds=int(self._get_time()) - previous_time)
-            self._accounts.restart_timeline(previous_time, int(self._get_time()))
+            # Before the first plan, nothing has run by the previous time.
+            if self._schedule is not None:
+                self._accounts.restart_timeline(previous_time, int(self._get_time()))
             self._equipment.record_clock_step()
-            self._catch_up_start = 0
+            self._admissions.catch_up_start = 0
+        elif self._wall_step_count < self.clock.wall_step_count:
+            # Equipment on the wall clock needs the site's time again.
+            self._equipment.record_clock_step()
+            self.start_synchronization()
+        self._wall_step_count = self.clock.wall_step_count
+
+    async def _fetch_log_time(self) -> float | None:
+        if self.needs_gateway:
+            return await self._requester.client.read_log_time_seconds(self.region)
+        # A site without shifts keeps no connection.
+        client = AsyncClient(
+            self._view.alliance, self._token, timeout_seconds=SHIFT_TIMEOUT_SECONDS
+        )
+        try:
+            return await client.read_log_time_seconds(self.region)
+        finally:
+            await client.close()
+
+    def _record_skew(self, has_skew: bool) -> None:
+        self._bookings.has_clock_skew = has_skew
+        if has_skew and self.has_shifts:
+            self._equipment.record_clock_step()
+            self.start_synchronization()
 
     async def _commit_plan(
         self, start: int, end: int, retained: Sequence[Commitment] = ()
@@ -462,12 +466,12 @@ class Site:
         self._schedule = schedule
         self._accounts.replace_commitments(
             [
-                record_remote_power(each, self._create_setpoint(each))
+                record_remote_power(each, self._timeline.create_setpoint(each))
                 for each in (*retained, *schedule.list_commitments(end))
             ],
-            lag_seconds=max(-self.clock.get_ignored_step_seconds(), 0),
+            lag_seconds=max(-self.clock.get_lead_seconds("wall"), 0),
         )
-        self._confirm_robust_admissions(start)
+        self._admissions.record_plan(schedule)
         self._save_state()
         synchronization = self.start_synchronization()
         await self._release_unused()
@@ -526,51 +530,8 @@ class Site:
 
         It takes no `_planning_lock`, whose holder may be waiting for the equipment.
         """
-        await asyncio.gather(*map(self._requester.verify_booking, self._list_used_shift_ids()))
-
-    def _list_used_shift_ids(self, window_seconds: float = math.inf) -> set[str]:
-        """Return the shifts that the setpoints use within `window_seconds` from now."""
-        now = self._get_time()
-        return {
-            load.shift_id
-            for each in self.get_setpoints()
-            if each.start.timestamp() - window_seconds <= now < each.end.timestamp()
-            for load in each.remote_loads
-        }
-
-    def _confirm_robust_admissions(self, start: int) -> None:
-        """End the provisional admissions that no delay of the plan from `start` can invalidate."""
-        admissions, self._provisional_admissions = self._provisional_admissions, {}
-        if admissions and not (
-            self.is_equipment_current or self.can_absorb_delay(start, 2 * APPLY_TIMEOUT_SECONDS)
-        ):
-            job_ids = admissions.keys() & _list_job_ids(self._state.commitments)
-            self._provisional_admissions = {job_id: admissions[job_id] for job_id in job_ids}
-        for admission in self._provisional_admissions.values():
-            if admission.earlier_attempt_count is None:
-                admission.earlier_attempt_count = self._equipment.attempt_count
-
-    def _resolve_admissions(self, applied: list[Commitment], now: float, *, is_late: bool) -> None:
-        """Repeat the provisional admissions of `applied` as if its delay had been known."""
-        delays_seconds, job_ids = {}, _list_job_ids(applied)
-        attempt_count, is_current = self._equipment.attempt_count, self.is_equipment_current
-        for job_id, admission in list(self._provisional_admissions.items()):
-            admission.is_late |= is_late
-            earlier_count = admission.earlier_attempt_count
-            has_plan = earlier_count is not None and (attempt_count > earlier_count or is_current)
-            if not has_plan or job_id not in job_ids:
-                continue
-            del self._provisional_admissions[job_id]
-            delay_seconds = now - admission.time_seconds
-            if admission.is_late and delay_seconds > FAST_APPLY_SECONDS:
-                delays_seconds[job_id] = delay_seconds
-        if delays_seconds:
-            # The call that makes up for the delay may take as long, or slightly longer. The present
-            # setpoints run until it ends, so the admission and the next plan both start then.
-            start = int(now + max(delays_seconds.values()) + FAST_APPLY_SECONDS)
-            self._workload.repeat_admissions(delays_seconds, start)
-            if any(each.is_admitted and each.job_id in delays_seconds for each in self._state.jobs):
-                self._catch_up_start = start
+        shift_ids = self._timeline.list_used_shift_ids()
+        await asyncio.gather(*map(self._requester.verify_booking, shift_ids))
 
     def _record_application(self, applied: list[Commitment]) -> None:
         now = self._get_time()
@@ -578,12 +539,12 @@ class Site:
         self.is_behind_plan |= is_late
         if self.is_equipment_failing:
             # These admissions have been reported.
-            self._provisional_admissions.clear()
+            self._admissions.provisional.clear()
         self.is_behind_plan |= self._bookings.is_suspended
         self._state.failing_since, self._bookings.is_suspended = None, False
         self._accounts.record_application(applied, now)
-        if self._provisional_admissions:
-            self._resolve_admissions(applied, now, is_late=is_late)
+        if self._admissions.provisional:
+            self._admissions.record_application(applied, now, is_late=is_late)
             self.changes.notify_waiters()
         self._save_state()
 
@@ -592,9 +553,12 @@ class Site:
             self._state.failing_since = int(self._get_time())
             self._save_state()
             self.changes.notify_waiters()
-        elif self._is_failure_persistent() and not self._bookings.is_suspended:
+        elif self._is_failure_persistent():
+            # A release during a call keeps that call's shifts, so it is repeated between calls.
+            is_due = not self._bookings.is_suspended or self._bookings.has_accepted_shifts
             self._bookings.is_suspended = True
-            self._start_task(self._suspend_shifts())
+            if is_due and (self._suspension is None or self._suspension.done()):
+                self._suspension = self._start_task(self._suspend_shifts())
 
     def _is_failure_persistent(self) -> bool:
         since = self._state.failing_since
@@ -604,24 +568,6 @@ class Site:
         async with self._planning_lock:
             await self._release_unused()
         self.changes.notify_waiters()
-
-    def _create_setpoint(self, commitment: Commitment) -> Setpoint:
-        powers_kw = self._bookings.assign_remote_power(commitment, self._get_time())
-        bookings = self._state.bookings
-        return Setpoint(
-            datetime.fromtimestamp(commitment.start, UTC),
-            datetime.fromtimestamp(commitment.end, UTC),
-            commitment.power_kw - sum(powers_kw.values()),
-            [RemoteLoad(key, bookings[key].region, value) for key, value in powers_kw.items()],
-            commitment.job_power_kw,
-        )
-
-    def _compute_means(self, commitments: list[Commitment]) -> list[Setpoint]:
-        step = self.settings.interval_seconds
-        return [
-            compute_mean_setpoint(list(map(self._create_setpoint, group)))
-            for _, group in itertools.groupby(commitments, lambda each: each.start // step)
-        ]
 
     async def _handle_revocation(self, shift: Shift) -> None:
         booking = self._state.bookings.get(shift.id)

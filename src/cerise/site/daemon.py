@@ -1,6 +1,7 @@
 """The site as a daemon: it decides each interval in real time and writes `setpoints.json`."""
 
 import asyncio
+import contextlib
 import functools
 import hashlib
 import math
@@ -8,6 +9,7 @@ import random
 import time
 from collections import deque
 from collections.abc import Callable, Collection, Mapping
+from datetime import UTC, datetime
 from pathlib import Path
 
 import msgspec
@@ -21,12 +23,12 @@ from cerise.files import create_private_directory, exclude_writers, write_file_a
 from cerise.identity.manifests import install_manifest
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.planning.flow import load_kernel
-from cerise.site.apply_command import APPLY_TIMEOUT_SECONDS, ApplyCommand
-from cerise.site.controller import DECISION_LEAD_SECONDS, FAST_APPLY_SECONDS, Site
+from cerise.site.apply_command import APPLY_TIMEOUT_SECONDS, FAST_APPLY_SECONDS, ApplyCommand
+from cerise.site.clock import Clocks
+from cerise.site.controller import DECISION_LEAD_SECONDS, Site
 from cerise.site.directory import Inputs, SiteDirectory
 from cerise.site.forecasts import ForecastSource
 from cerise.site.forwarding import ReadingForwarder
-from cerise.site.freshness import Clocks
 from cerise.site.setpoints import Decision, Setpoint, SitePlan
 from cerise.site.settings import Job
 from cerise.site.state import STATE_FILE_NAME, Progress
@@ -37,7 +39,7 @@ from cerise.site.workload import HORIZON_SECONDS
 SETPOINTS_FORMAT_VERSION = 1
 # The clock is read again this often, because it may be set or the machine suspended.
 _POLL_SECONDS = 0.25
-# Time for the operator to confirm a model and the time before the first decision.
+# Time for the operator and the region to answer before the first decision.
 _WARM_UP_SECONDS = 2.0
 # Bounds the revisions that make up for a late `apply_command`, since each of them is late too.
 _MAX_CATCH_UP_COUNT = 2
@@ -136,6 +138,10 @@ class SiteDaemon:
             tasks.append(self.forwarder.run())
         await run_until_first(*tasks)
 
+    def get_datetime(self) -> datetime:
+        """Return the time by which the setpoints go."""
+        return datetime.fromtimestamp(self.site.clock.get_time_seconds(), UTC)
+
     def request_plan(self) -> None:
         """Plan again soon, because an input has changed."""
         self._change_count += 1
@@ -212,8 +218,8 @@ class SiteDaemon:
         if remaining_seconds > self.settings.interval_seconds:
             # The decision would remove the running interval from the setpoints.
             return False
-        lead_seconds = self.site.clock.get_operator_lead_seconds()
-        if lead_seconds > _MAX_OPERATOR_LEAD_SECONDS:
+        lead_seconds = self.site.clock.get_lead_seconds("operator")
+        if not 0 < lead_seconds <= _MAX_OPERATOR_LEAD_SECONDS:
             lead_seconds = 0
         spare_seconds = remaining_seconds - lead_seconds - DECISION_LEAD_SECONDS
         return spare_seconds <= self._get_apply_delay() or (
@@ -233,10 +239,10 @@ class SiteDaemon:
         self, on_decision: Callable[[Decision], None], is_single: bool
     ) -> None:
         site, catch_up_count = self.site, 0
-        async with site:
-            if self.view.alliance.topology.training.enabled:
-                remaining_seconds = self._get_next_start() - site.clock.get_time_seconds()
-                await site.follower.wait_for_first_poll(min(_WARM_UP_SECONDS, remaining_seconds))
+        async with contextlib.AsyncExitStack() as stack:
+            stack.push_async_callback(site.close)
+            remaining_seconds = self._get_next_start() - site.clock.get_time_seconds()
+            await site.start(min(_WARM_UP_SECONDS, remaining_seconds))
             if is_single:
                 await self._wait_for_writer()
             while True:
@@ -354,7 +360,7 @@ class SiteDaemon:
     def _has_unstarted_remote_load(self) -> bool:
         now, is_applied = self.site.clock.get_time_seconds(), self.site.is_equipment_current
         return any(
-            each.remote_loads and (each.start.timestamp() > now or not is_applied)
+            each.remote_loads and (each.start if is_applied else each.end).timestamp() > now
             for each in self.site.get_setpoints()
         )
 
@@ -439,7 +445,11 @@ class SiteDaemon:
 
     async def _apply_setpoints(self, setpoints: list[Setpoint]) -> None:
         path = self.directory.setpoints_path
-        document = {"format_version": SETPOINTS_FORMAT_VERSION, "setpoints": setpoints}
+        document = {
+            "format_version": SETPOINTS_FORMAT_VERSION,
+            "time": self.get_datetime(),
+            "setpoints": setpoints,
+        }
         write_file_atomically(path, msgspec.json.encode(document))
         if self.settings.apply_command:
             start_seconds = time.monotonic()

@@ -17,7 +17,8 @@ from cerise.rounds import certificates
 from cerise.rounds.distribution import protocol
 from cerise.rounds.schedule import create_schedule
 from cerise.rounds.signing import Certificate, VerificationError
-from cerise.site.freshness import Clocks, FreshnessGuard, Model
+from cerise.site.clock import Clocks
+from cerise.site.freshness import FreshnessGuard, Model
 from cerise.site.operator_link import connect_to_operator
 from cerise.site.view import AllianceView
 from cerise.transport.http.client import ClientResponse, HttpsConnection
@@ -147,11 +148,7 @@ class ModelFollower:
 
     async def _install_model(self, certificate: Certificate) -> None:
         statement = certificates.verify_model_certificate(certificate, self._view.roster)
-        if not self.guard.is_version_newer(statement.round_number):
-            raise VerificationError(
-                f"the operator offered version {statement.round_number}, which is not above "
-                f"version {self.guard.highest_version}"
-            )
+        self.guard.check_version(statement.round_number)
         data = await self._download_file(statement.inference_file)
         model = self._view.verify_model(statement, data)
         if self._model_path is not None:

@@ -10,19 +10,16 @@ import msgspec
 import structlog
 
 from cerise.concurrency import ChangeSignal
+from cerise.errors import CeriseError
 from cerise.site.freshness import FallbackReason
-from cerise.site.state import Booking, Commitment
+from cerise.site.state import Booking, Commitment, RemoteLoad
 
 _RETRY_SECONDS = 1.0
 _logger = structlog.get_logger(__name__)
 
 
-class RemoteLoad(msgspec.Struct, frozen=True):
-    """Load that runs in `region` under an accepted shift."""
-
-    shift_id: str
-    region: str
-    power_kw: float
+class EquipmentUnchangedError(CeriseError):
+    """`apply_setpoints` has failed, and is certain that no equipment got any of the setpoints."""
 
 
 class Setpoint(msgspec.Struct, frozen=True):
@@ -57,10 +54,12 @@ class SitePlan(msgspec.Struct, frozen=True):
 
 
 ApplySetpoints = Callable[[list[Setpoint]], Awaitable[None]]
+# The setpoints in order, each with its part of a commitment.
+Update = list[tuple[Commitment, Setpoint]]
 
 
 class Equipment:
-    """Applies the setpoints of `get_commitments`, and calls `on_applied` or `on_failed`.
+    """Applies the result of `create_update`. Calls `on_attempt`, and `on_applied` or `on_failed`.
 
     Until the first success, the equipment may follow a former process until `unknown_until`.
     `before_retry` runs between a failure and the creation of the next attempt's setpoints.
@@ -69,16 +68,16 @@ class Equipment:
     def __init__(
         self,
         apply_setpoints: ApplySetpoints,
-        get_commitments: Callable[[], list[Commitment]],
-        create_setpoint: Callable[[Commitment], Setpoint],
+        create_update: Callable[[], Update],
+        on_attempt: Callable[[Update], None],
         on_applied: Callable[[list[Commitment]], None],
         on_failed: Callable[[], None],
         unknown_until: int,
         before_retry: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
         self._apply_setpoints = apply_setpoints
-        self._get_commitments = get_commitments
-        self._create_setpoint = create_setpoint
+        self._create_update = create_update
+        self._on_attempt = on_attempt
         self._on_applied = on_applied
         self._on_failed = on_failed
         self._before_retry = before_retry
@@ -91,10 +90,10 @@ class Equipment:
         self._signal = ChangeSignal()
         # The clock steps so far, and those before the start of the last successful attempt.
         self._step_count = self._applied_step_count = 0
-        self._applied: tuple[list[Commitment], list[Setpoint]] | None = None
-        # By shift ID, the end of its load in the last success and in any attempt since then.
+        self._applied: Update | None = None
+        # By shift ID, the end of its load in the last success and in any earlier attempt since.
         self._load_ends: dict[str, int] = {}
-        # The same for the latest attempt alone.
+        # The same for the latest attempt, unless that is known to have changed nothing.
         self._attempt_load_ends: dict[str, int] = {}
 
     @property
@@ -112,13 +111,13 @@ class Equipment:
         if self._step_count > self._applied_step_count:
             return True
         is_unknown = max(booking.start, now) < min(booking.end, self._get_unknown_until(shift_id))
-        return is_unknown or self._load_ends.get(shift_id, 0) > now
+        return is_unknown or self._get_known_load_end(shift_id) > now
 
     def get_load_end(self, shift_id: str) -> int:
         """Return the time after which the equipment certainly runs no load under this shift."""
         if self._step_count > self._applied_step_count:
             return sys.maxsize
-        return max(self._get_unknown_until(shift_id), self._load_ends.get(shift_id, 0))
+        return max(self._get_unknown_until(shift_id), self._get_known_load_end(shift_id))
 
     def record_clock_step(self) -> None:
         """Count every shift as running until the next success, since its end is uncertain."""
@@ -149,20 +148,22 @@ class Equipment:
         """Call `apply_setpoints` until it has succeeded with setpoints that are still current."""
         async with self._lock:
             while (update := self._create_update()) != self._applied:
-                commitments, setpoints = update
-                self._attempt_load_ends = load_ends = {
-                    load.shift_id: commitment.end
-                    for commitment, setpoint in zip(commitments, setpoints, strict=True)
+                for shift_id in self._attempt_load_ends:
+                    self._load_ends[shift_id] = self._get_known_load_end(shift_id)
+                self._attempt_load_ends = {
+                    load.shift_id: part.end
+                    for part, setpoint in update
                     for load in setpoint.remote_loads
                 }
-                for shift_id, end in load_ends.items():
-                    self._load_ends[shift_id] = max(end, self._load_ends.get(shift_id, 0))
                 self._applied, step_count = None, self._step_count
                 self._attempt_count += 1
+                self._on_attempt(update)
                 try:
-                    await self._apply_setpoints(setpoints)
+                    await self._apply_setpoints([setpoint for _, setpoint in update])
                 except Exception as error:
                     _logger.error("setpoints_not_applied", reason=repr(error))
+                    if isinstance(error, EquipmentUnchangedError):
+                        self._attempt_load_ends = {}
                     self._on_failed()
                     await asyncio.sleep(_RETRY_SECONDS)
                     if self._before_retry is not None:
@@ -170,8 +171,8 @@ class Equipment:
                     continue
                 if step_count == self._step_count:
                     self._applied_step_count = step_count
-                    self._applied, self._load_ends, self._unknown_until = update, load_ends, 0
-                    self._on_applied(list(map(record_remote_power, commitments, setpoints)))
+                    self._applied, self._load_ends, self._unknown_until = update, {}, 0
+                    self._on_applied([record_remote_power(*each) for each in update])
                     self._applied_attempt_number = self._attempt_count
                     self._signal.notify_waiters()
             self._signal.notify_waiters()
@@ -179,9 +180,8 @@ class Equipment:
     def _get_unknown_until(self, shift_id: str) -> int:
         return 0 if shift_id in self._new_shift_ids else self._unknown_until
 
-    def _create_update(self) -> tuple[list[Commitment], list[Setpoint]]:
-        commitments = self._get_commitments()
-        return commitments, list(map(self._create_setpoint, commitments))
+    def _get_known_load_end(self, shift_id: str) -> int:
+        return max(self._load_ends.get(shift_id, 0), self._attempt_load_ends.get(shift_id, 0))
 
 
 def record_remote_power(commitment: Commitment, setpoint: Setpoint) -> Commitment:

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import math
-import time
 from collections.abc import Callable, Collection, Iterable, Sequence
 from datetime import UTC, datetime
 
@@ -15,16 +14,13 @@ from cerise.learning import sites
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.shifts import has_daemon_mark
 from cerise.site.bookings import Bookings, create_marked_id, record_acceptance
-from cerise.site.clock import CLOCK_TOLERANCE_SECONDS, SchedulingClock
-from cerise.site.freshness import get_boot_seconds
+from cerise.site.clock import SchedulingClock
+from cerise.site.log_time import LogTimeReader
 from cerise.site.setpoints import Equipment
 from cerise.site.state import Booking, Commitment
 
 # The smallest grant, as a share of the request, that is worth moving equipment for.
 MIN_GRANT_SHARE = 0.02
-# The site's clock and the log time may each have the tolerated error.
-_MAX_CLOCK_SKEW_SECONDS = 2 * CLOCK_TOLERANCE_SECONDS
-_MAX_LOG_TIME_AGE_SECONDS = 60.0
 _logger = structlog.get_logger(__name__)
 
 
@@ -45,6 +41,7 @@ class ShiftRequester:
         bookings: Bookings,
         equipment: Equipment,
         clock: SchedulingClock,
+        log_time: LogTimeReader,
         save_state: Callable[[], None],
         on_shift: Callable[[Shift], None],
     ) -> None:
@@ -52,12 +49,11 @@ class ShiftRequester:
         self._bookings = bookings
         self._equipment = equipment
         self._clock = clock
+        self._log_time = log_time
         self._save_state = save_state
         self._on_shift = on_shift
         # By the ID of each request in progress, the shift that it replaces.
         self._replaced_ids: dict[str, str | None] = {}
-        # The last log time that was read, and the boot times of its request and response.
-        self._log_time_sample = (0.0, -math.inf, -math.inf)
 
     async def reconcile_bookings(self) -> list[str]:
         """Adopt the servers' listing, and look up the stored shifts that it does not confirm.
@@ -66,7 +62,7 @@ class ShiftRequester:
         """
         bookings = self._bookings
         try:
-            await self._check_clock_skew()
+            await self._log_time.check_skew()
             listing = await self.client.list_shifts(bookings.region)
         except CeriseError as error:
             _logger.warning("shifts_not_listed", reason=str(error))
@@ -190,7 +186,8 @@ class ShiftRequester:
         now = self._clock.get_time_seconds()
         earliest_start = self._compute_earliest_start(now)
         # The site's clock alone may be ahead of the equipment's by any amount.
-        min_equipment_time = min(now, self._log_time_sample[0]) - CLOCK_TOLERANCE_SECONDS
+        has_log_time = "region" in self._clock.read_offsets()
+        min_equipment_time = self._clock.get_earliest_seconds() if has_log_time else 0
         for shift_id in accepted_ids:
             booking = by_id.get(shift_id)
             if booking is None or booking.status != "unconfirmed" or has_daemon_mark(shift_id):
@@ -224,37 +221,6 @@ class ShiftRequester:
             start=_convert_time(max(part.start, earliest_start)),
             end=_convert_time(part.end),
             replaces=shift_id,
-        )
-
-    async def _check_clock_skew(self) -> None:
-        """Compare the site's time with the home region's log time, if the region knows that."""
-        bookings, now = self._bookings, get_boot_seconds()
-        if (
-            bookings.has_clock_skew
-            or now - self._log_time_sample[2] > _MAX_LOG_TIME_AGE_SECONDS
-            or abs(self._compute_skew_seconds()) > _MAX_CLOCK_SKEW_SECONDS
-        ):
-            log_seconds = await self.client.read_log_time_seconds(bookings.region)
-            if log_seconds is not None:
-                self._log_time_sample = (log_seconds, now, get_boot_seconds())
-            elif not bookings.has_clock_skew:
-                # The previous sample can end a skew, but not start one.
-                return
-        skew_seconds = self._compute_skew_seconds()
-        has_skew = abs(skew_seconds) > _MAX_CLOCK_SKEW_SECONDS
-        if has_skew:
-            _logger.error("clock_differs_from_region", lead_seconds=round(skew_seconds))
-            if not bookings.has_clock_skew:
-                self._equipment.record_clock_step()
-        bookings.has_clock_skew = has_skew
-
-    def _compute_skew_seconds(self) -> float:
-        """Return the larger skew of the wall and scheduling clocks. A delay never counts."""
-        log_seconds, sent_seconds, received_seconds = self._log_time_sample
-        wall_offset = time.time() - get_boot_seconds() - log_seconds
-        offsets = (wall_offset, wall_offset - self._clock.get_ignored_step_seconds())
-        return max(
-            (max(sent_seconds + each, min(received_seconds + each, 0)) for each in offsets), key=abs
         )
 
     def _compute_running_parts(self, now: float) -> dict[str, Booking]:

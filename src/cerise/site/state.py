@@ -37,6 +37,22 @@ class Commitment(msgspec.Struct, frozen=True):
     remote_kw: float = 0.0
 
 
+class RemoteLoad(msgspec.Struct, frozen=True):
+    """Load that runs in `region` under an accepted shift."""
+
+    shift_id: str
+    region: str
+    power_kw: float
+
+
+class RemoteSpan(msgspec.Struct, frozen=True):
+    """The remote loads of one setpoint."""
+
+    start: int
+    end: int
+    loads: list[RemoteLoad]
+
+
 class Booking(msgspec.Struct):
     """A shift that the site has requested. Only `accepted` lets load leave the site.
 
@@ -72,6 +88,8 @@ class SiteState(msgspec.Struct):
     commitments: list[Commitment] = []
     # The commitments that the equipment last confirmed.
     applied: list[Commitment] = []
+    # Those of the setpoints that the equipment was last given, in order.
+    remote_spans: list[RemoteSpan] = []
     # The energies above count what was applied until this time, and `commitments` after it.
     accounted_until: int = 0
     bookings: dict[str, Booking] = {}

@@ -1,0 +1,45 @@
+# A site's time from two of three clocks
+
+## The problem
+
+A site with a wrong clock credited energy for times that never ran, lost its setpoints after a correction, or refused two fresh models. Eight tests showed that.
+Each had been given up, because the site's clock and its operator's cannot show which of them is wrong. But the daemon already read a third, its region's log time.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Follow the operator | Tried earlier. [One fast operator clock stopped its sites' load](bug-fast-operator-clock-stops-load.md) |
+| Follow the wall clock, and ignore a step that the operator contradicts | The previous rule. A clock that is wrong from the start stays wrong |
+| Follow log time (considered) | One source again, and a region that is `unknown` or `ahead` gives none |
+| The median of three (considered) | With two readings it is one of them, and it moves with each reading's delay |
+| **The offset on which two agree within 10 s, or else the last one** | The true time in all 3,375 sequences of three faults with one wrong clock (`tests/site/test_clock.py`) |
+
+Offsets count from the boot clock. A wrong operator and region together now outvote a correct site. Equipment on a wrong machine clock must use the `time` in
+`setpoints.json`, which is written again after each step of that clock. Such a site still runs no remote load.
+
+## What the plain rule missed
+
+- **"With no other source, follow the wall clock"** would undo a correction two minutes into any network outage. The site follows only a step that no source has been compared with.
+- **A wall clock exactly 10 s off** would be outvoted and adopted in turn, and each step restarts the accounts. Once outvoted, it must come within 5 s.
+- **A restart with a fast clock** must not treat the first correction as a step, which credits the stored setpoints up to the wrong time. The daemon waits up to 2 s
+  for both sources before it applies anything.
+- **A step of the wall clock waits for one read of log time,** or a site without training would follow it before the region can object.
+- **Two rules for two clocks stay:** deciding earlier for an operator that is ahead, and keeping setpoints for a wall clock that is behind. The initial plan deleted
+  them, but a depot never needed a gateway before, so its network may not reach one.
+
+A site without shifts opens a connection for each read and closes it. While clocks disagree, it reads every 15 to 60 s.
+
+## Model freshness
+
+The initial plan remembers only agreed times. With two clocks that is [the failed attempt](bug-fast-clock-costs-two-models.md) that uses a model 24 rounds old. So the
+site remembers each source's highest time, as before, and forgets it when the other two agree. An agreed time is remembered separately, in case all three are set back.
+
+A first version dropped the operator's last time at each new model, unless it was under two minutes old. The random fault test found stale models in 2 of its 30 seeds.
+
+The region's time also bounds the round in which the site started. If its first reading comes after the operator's confirmation, the confirmation is checked again.
+If the site's and the operator's clocks are both slow and no gateway answers, a site with an old disk can still use a lower version.
+
+**A model of a future round** was selected as current: version 388 in round 100. Comparing it with the current round did not help, because an operator
+announces the round of its latest model if that is higher. The bound is the latest clock's round plus 1. Such a model is not downloaded. If it is already stored,
+it is not used, but remains the lowest version that the site accepts.
