@@ -1,5 +1,7 @@
 # A self-clipping trainer was called once for each block
 
+Superseded by [sample-independent training](sample-independent-training.md).
+
 A lead of an independent tester (a model), who measured a vectorized trainer as 30 times slower with `unit = "block"`. It was never released.
 
 - **Cause.** [The test for zero gradients](bug-nonfinite-trainers-leave-lone-gradient.md) replaced each call for 512 blocks with 512 calls.

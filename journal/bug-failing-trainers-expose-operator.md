@@ -1,5 +1,7 @@
 # Failing trainers formed the gradient quorum
 
+Superseded by [sample-independent training](sample-independent-training.md).
+
 `failing_trainers_expose_operator`, found by an independent tester (a model). The custom trainer of nine operators raised, and the tenth had the only gradient in every sum.
 
 - **Cause.** The noised count included the sampled units for which the trainer had failed.

@@ -1,5 +1,7 @@
 # Trainers that started to fail left one gradient in a sum
 
+Superseded by [sample-independent training](sample-independent-training.md).
+
 `failing_trainers_leave_lone_gradient`, found by an independent tester (a model). The custom trainers of nine operators raised in two of every three rounds. At each onset, a sum with only the tenth's gradient, and all ten operators' noise, was decrypted.
 
 - **Cause.** A failed trainer's update was pure noise. The activity is smoothed, so key holders still counted it as a gradient. A trainer that returned NaN was counted for good.

@@ -1,5 +1,7 @@
 # Long training showed in the upload's time
 
+Superseded by [sample-independent training](sample-independent-training.md).
+
 `training/long_training_shows_in_upload_time` and KT1, found by an independent tester (a model). A round with a sampled site was sealed after 2.5 s, and one without after 0.9 s.
 
 - **Cause.** After an overrun the upload waited for the next multiple of the wait.

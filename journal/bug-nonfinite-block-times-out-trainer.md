@@ -1,5 +1,7 @@
 # One block with NaN could time out a custom trainer
 
+Superseded by [sample-independent training](sample-independent-training.md).
+
 Case `nonfinite_block_times_out_trainer`, found by an independent tester (a model). With `unit = "block"`, the update counted no site after 1,280 calls.
 
 - **Cause.** A failed batch repeated every block singly, each with a synthetic call.

@@ -1,5 +1,7 @@
 # Trainers that returned only NaN stayed active
 
+Superseded by [sample-independent training](sample-independent-training.md).
+
 `nonfinite_trainers_leave_lone_gradient`, found by an independent tester (a model). Nine operators' trainers overflowed float16, and every sum had only the tenth's gradient.
 
 - **Cause.** Non-finite examples were skipped, but their sites were counted.

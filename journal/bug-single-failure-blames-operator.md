@@ -1,5 +1,7 @@
 # A transient fault suspended an honest operator
 
+Superseded by [naming a faulty operator](round-attribution.md), from cluster version 6.
+
 KT14, found by a review of the journal and documents (a model). After one or two failed sums, the search named an arbitrary operator and left it out of 12 rounds.
 
 - **Cause.** Each later publication counted as evidence against the operators that were left out, although the fault had ended.

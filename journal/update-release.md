@@ -62,6 +62,8 @@ that raises on one site, whose missing updates showed when it was sampled. One m
 still has two budgets.
 
 ## Training that outlasts the wait
+Superseded by [sample-independent training](sample-independent-training.md). The 640 ms below were for 39 sampled sites, not 643.
+
 The upload is delayed to a multiple of 30 s, so training that takes longer shows its duration in such steps. The largest
 sample of an operator's 16,384 sites, about 643, trains in 640 ms, so this takes a machine that is 47 times slower, or a custom trainer.
 It was left, and each option was only considered:

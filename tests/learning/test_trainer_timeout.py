@@ -195,3 +195,21 @@ def test_sample_omits_a_removed_site_and_is_cut_to_the_slots(tmp_path, monkeypat
     assert {unit.name for unit in operator.run_round(1)[0]} == {f"a site {i}" for i in range(1, 40)}
     monkeypatch.setattr(update, "compute_slot_count", lambda *_: 7)
     assert len(operator.run_round(2)[0]) == 7
+
+
+def test_unreadable_site_causes_neither_an_error_nor_a_declaration(tmp_path):
+    operator = Operator(tmp_path, noise_multiplier=100, budget_period="lifetime")
+    operator.run_round(0)
+    with mock.patch.object(HistoryStore, "read_series", side_effect=ValueError):
+        operator.producer.prepare_sample()
+
+    units, is_permitted, _ = operator.run_round(1)
+
+    assert len(units) == 40 and is_permitted
+    actual, expected = (
+        UpdateMechanism(SETTINGS).compute_update(
+            STATE, each, SecureRandom(KEY), plan=TrainingPlan(40)
+        )
+        for each in (units, [])
+    )
+    assert (actual.values == expected.values).all() and actual.activity == expected.activity

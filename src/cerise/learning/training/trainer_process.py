@@ -37,7 +37,7 @@ _LEADING_SLOT_COUNT = 1 + _PROBE_COUNT
 _TIMEOUT_FRACTION = 0.9
 # A process that hangs ends itself after this time, even if its parent was killed.
 _WATCHDOG_SECONDS = 300
-_TIMEOUT_REASON = "it timed out; raise upload_delay_seconds, or lower site_capacity"
+_TIMEOUT_REASON = "it timed out; raise upload_delay_seconds, or lower `cerise data capacity`"
 _logger = structlog.get_logger(__name__)
 
 

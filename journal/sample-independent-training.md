@@ -1,0 +1,82 @@
+# Training time that does not depend on the sample
+
+## Problem
+The trainer had one timeout for the whole sample, after which the update was that of an empty sample. So one site could remove every other site's
+gradient and count: a sensitivity of up to the sample's size, where the accounting assumes 1. With a slow custom trainer, a twentieth site changed the
+count term from 5.7 to 0 (a figure from the initial plan). And since a timeout showed a large sample, the operator could not declare it.
+Holders had to infer it from noised counts, and decrypted a single gradient in 22% of such rounds with 10 operators of 200 sites.
+
+## The mechanism
+1. After each round, the operator draws *candidates*, each site with the largest rate q' of any phase, and reads them.
+2. The next round keeps each eligible candidate with probability q/q', and cuts the sample to k slots.
+3. A custom trainer gets each site in a random one of k time slots, in a forked process. The phase ends at a fixed time.
+4. The default trainer computes the other sites, padded to k with a synthetic site of weight zero. It checks its deadline after each batch of 16.
+5. After a timeout the update is noise with a count of zero, and its activity declares the gradient withheld.
+
+That declaration is the encoding that the gradient quorum already used. So no format or rule of the holders changed, release 0.4.0
+reads it, and it applies before any activation. An operator of 0.4.0 still times out silently until it is upgraded.
+
+## The privacy argument
+Let D' be D plus the site x, both within the public capacity n. Let C = 0.954 and w = 0.3, so that C² + w² = 1.
+
+**Sampling.** The two draws are independent, so an eligible site is in the sample with probability q, independently of all others. Candidates are used for one round
+and then dropped. A site that was not yet stored at the draw has probability 0, which is less than the ledger charges.
+
+**One site's term.** A sampled site adds (g, c). Here g is the custom trainer's clipped gradient, the default trainer's, or zero; c is w or 0. So |(g, c)| ≤ 1 in every case. Which
+case applies depends only on the site's readings, the model, the probes' outcome and the machine's load in the site's slot:
+
+- Each call has its own process, which is killed at a deadline that is fixed before the round. It cannot use another slot's time.
+- Slots are a uniformly random injection. So those of the other sites can be coupled to be equal under D and D', with x in a free one.
+  A pause of the machine then fails the same other sites in both.
+- In the default batch, an example whose norm overflows is zeroed by itself, and an unreadable site is an empty series. Neither fails the batch.
+
+**Public events.** The quorum's permission is a function of released values. The first round after a start, the probes' outcome, and the timeout of a batch
+of fixed shape that starts at a fixed time do not depend on the sample. Given them, the output is either independent of all sites, or the count alone, or
+(P(sum of g), sum of c), plus Gaussian noise. P projects onto a ball, and brings no two sums further apart. The sums under D and D' differ by x's term, so **the
+L2 sensitivity is at most 1**, and each round is the Poisson-sampled Gaussian mechanism that is accounted.
+
+**Overflow.** Let G be the event that, in each of the T rounds in which x is eligible, at most k − 1 other sites are sampled. It concerns only the others' draws, so it has the
+same probability under D and D'. Fix those draws. Within G nothing is cut in these rounds, and the bound (ε, δ₀) holds for every fixed sample of the others. In the
+remaining rounds x is not in the sample, so the cut is the same. Hence P[M(D') ∈ S] ≤ e^ε P[M(D) ∈ S] + δ₀ + P(not G), and likewise in reverse.
+`compute_slot_count` takes the least k with P[Binomial(n − 1, q') ≥ k] ≤ 10⁻⁹ δ, and the accountant uses δ₀ = δ(1 − 10⁻⁹ T). With the defaults k = 86, and the
+rate and the epsilons are unchanged to the printed digits. My first bound went through the total variation distance, and had a factor 1 + e^ε, which is useless at the permitted ε = 50.
+
+**Assumptions.** These are not proved:
+
+- The padded batch's time does not depend on its values. Measured below; the arithmetic is dense, but filling gaps and sorting are not constant-time.
+- Reading the candidates ends before the next round. A year of one site took 1.4 to 5.5 ms (hourly to 1-minute readings), against about 270 s.
+- The ledger's work, which grows with the registered sites, fits into the delay. It precedes the trainer's timeout, so it cannot cause one.
+- A custom trainer shares no state through files, and does not slow the next slot after it is killed, as by exhausting the memory. A tenth of each slot is slack.
+- Nobody observes the machine's processor load. Only occupied slots fork a process.
+
+## Options
+| Option | Outcome |
+| --- | --- |
+| Draw round r + 1's exact sample in round r (the plan) | Eligibility depends on a confirmation that arrives later, and round numbers skip. Candidates do not depend on the round |
+| Read every eligible site ahead (considered) | 570 MB at the largest capacity |
+| Run the custom trainer on the padding too (the plan) | Its time for a synthetic site says nothing about a real one. Waiting for the phase's end is exact, and costs no processor time |
+| Custom slots in sample order, each with a relative timeout (considered) | One more site shifts the others' times, so a pause would fail a different site |
+| Pad in withheld rounds too (considered) | 810 ms instead of 60 ms in most of a day's 288 rounds. Skipping alone would let slow operators look active in every second round, and abort the others, so the batch still runs after a timeout |
+| A reused worker with a spare, for trainers that cannot fork (the plan) | A second slow site exhausts the spare and moves the remaining sites to the default trainer. Instead, a failed probe restarts the parent without preloading |
+| Leave fallback sites uncounted, as before | Their gradients do hide others', and the fallback can no longer fail silently. They are counted |
+
+An earlier [probe failed](bug-failing-trainers-leave-lone-gradient.md) because it used the sample's time and led to a silent empty update. These probes have slots of their own, and lead to the default trainer.
+
+## Measurements
+Processor time of one update at 3 million parameters, on one core of a busy machine. Three alternating runs, each the median of five calls:
+
+| Sampled sites | 0.4.0 | Now, 86 slots |
+| --- | --- | --- |
+| 0 | 55 to 64 ms | 805 to 822 ms |
+| 19, the mean for 643 sites | 247 to 288 ms | 790 to 849 ms |
+| 31, the mean for 1,024 | 362 to 436 ms | 785 to 816 ms |
+| 85 | 765 to 950 ms | 801 to 863 ms |
+| 19, gradient withheld | 244 to 273 ms | 57 to 65 ms |
+
+Capacities of 100, 256, 4,096 and 16,384 have 26, 40, 223 and 681 slots, and the last take 6.3 s. A lifetime budget samples twice as often, and has 135 at 1,024.
+
+The PyTorch example computed all 31 sites within timeouts of 0.18 s and 0.12 s, and failed its probes at 0.08 s. The phase took 18.03 s with 31 sites and 18.05 s with none.
+On a cluster of 10 operators with a delay of 3 s, a site that stalled its custom trainer gave seals after 3.85 to 4.09 s, against 3.77 to 4.16 s in rounds without it.
+
+**Cost.** A custom trainer now has 0.18 s for each site, where 19 sites had 1.2 s each. A slower one is replaced by the default trainer until `upload_delay_seconds` is raised or the capacity lowered.
+With a `noise_multiplier` so large that every site is sampled, there are as many slots as the capacity.
