@@ -78,9 +78,11 @@ def measure_import(directory: Path, layout: str, site_count: int) -> None:
     command = [sys.executable, "-m", "cerise"]
     subprocess.run([*command, "init", cluster_directory], check=True, capture_output=True)
     node_directory = min(cluster_directory.glob("nodes/operator-*"))
+    store_option = ("--directory", node_directory)
+    subprocess.check_output([*command, "data", "capacity", str(site_count), *store_option])
     start_seconds = time.monotonic()
     process = subprocess.Popen(
-        [*command, "data", "import", "--directory", node_directory, "--unit", "kWh", path],
+        [*command, "data", "import", *store_option, "--register", "--unit", "kWh", path],
         stdout=subprocess.DEVNULL,
     )
     _, exit_status, usage = os.wait4(process.pid, 0)

@@ -10,11 +10,14 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from cerise.config.alliance import load_alliance
 from cerise.config.topology_file import parse_topology
 from cerise.crypto.chunks import HEADER, ChunkKind
 from cerise.demo.monitors import is_chunk_confidential
-from cerise.demo.provisioning import Scale
+from cerise.demo.provisioning import Scale, create_demo_cluster
 from cerise.demo.scenario import run_demo
+from cerise.rounds.operator.trainers import create_privacy_schedule
+from tests.learning.operators import Operator
 from tests.support.clusters import format_topology, wait_until
 
 SETTINGS = """[sharing]
@@ -40,6 +43,16 @@ def list_command_lines() -> list[bytes]:
         except OSError:
             continue
     return command_lines
+
+
+def test_every_generated_meter_trains(tmp_path: Path) -> None:
+    topology = parse_topology(format_topology(operator_count=10, settings="[training]"))
+    create_demo_cluster(tmp_path, Scale(topology, 3, 0, 0), 3600)
+    schedule = create_privacy_schedule(load_alliance(tmp_path))
+
+    operator = Operator(tmp_path / "nodes" / "operator-op0" / "data", schedule)
+
+    assert len(operator.list_eligible()) == operator.charged.site_capacity == 3
 
 
 def test_demo_keeps_the_promises_and_leaves_nothing() -> None:

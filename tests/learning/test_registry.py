@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from cerise.errors import InputError
+from cerise.learning.history.registration import confirm_series
 from cerise.learning.history.series import SeriesKind
 from cerise.learning.privacy.budget import compute_site_epsilon
 from cerise.learning.privacy.ledger import get_ledger_path
@@ -75,6 +76,7 @@ def test_id_that_is_assigned_before_the_ledger_is_restored_gets_the_name_s_entry
     path.write_bytes(ledger)
 
     assert get_first_rounds(operator) == {MALO: 4}
+    operator.confirm("site-1")
 
 
 def test_new_id_of_one_series_applies_to_all_that_share_its_budget(operator):
@@ -123,6 +125,16 @@ def test_lost_meter_resumes_its_budget(operator, lose_meter, command):
         operator.rename(*["depot-7", "harbour"][:: 1 if command == "rename from" else -1])
 
     assert get_first_rounds(operator) == {"depot-7": 4}
+
+
+@pytest.mark.parametrize("privacy_id", [None, MALO])
+def test_command_that_assigns_every_lost_entry_needs_no_declaration(operator, privacy_id):
+    wipe_history(operator)
+    operator.forward(create_month("depot-7"), create_month("new", meter=1))
+
+    confirm_series(operator.store, {"depot-7": privacy_id, "new": None})
+
+    assert get_first_rounds(operator) == {privacy_id or "depot-7": 4, "new": 6}
 
 
 def test_rename_needs_a_known_old_name(operator):

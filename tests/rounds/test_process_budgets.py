@@ -8,8 +8,13 @@ import time
 from dataclasses import replace
 
 import pytest
+from msgspec import structs
 
+from cerise.cluster import provisioning
+from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import Role
+from cerise.config.privacy import PrivacySettings
+from cerise.config.topology_file import parse_topology
 from cerise.learning.privacy.eligibility import compute_site_id
 from cerise.learning.privacy.ledger import get_ledger_path, is_ledger_outdated, load_ledger
 from cerise.rounds.distribution.readings import split_periods
@@ -132,3 +137,23 @@ def test_meter_keeps_its_entry(operator, tmp_path):
     wait_until(lambda: operator.get_metric("ledger_missing") == 1, TIMEOUT_SECONDS)
     assert operator.run("policy", "budget")["epsilon_spent"] is None
     assert load_ledger(operator.node.data_directory).schedule.first_round_by_site == {}
+
+
+def test_block_alliance_converts_at_the_activation(tmp_path, monkeypatch):
+    topology = parse_topology(format_topology(("a", "b"), operator_count=10, settings=SETTINGS))
+    monkeypatch.setattr(provisioning, "MAX_CLUSTER_VERSION", 5)
+    privacy = PrivacySettings(unit="block")
+    provisioning.initialize_cluster(tmp_path, structs.replace(topology, privacy=privacy))
+    with LocalCluster(tmp_path) as cluster:
+        cluster.start()
+        operator = Operator(cluster, tmp_path)
+        round_number = wait_until(
+            lambda: operator.run("round", "list")["latest_model_round"], TIMEOUT_SECONDS
+        )
+        assert load_ledger(operator.node.data_directory) is None
+        assert "cerise member activate" in (operator.node.path / "node.log").read_text()
+
+        run_cerise("member", "activate", "--cluster", tmp_path)
+
+        operator.wait_for_rounds()
+        assert load_ledger(operator.node.data_directory).schedule.conversion_round > round_number

@@ -25,9 +25,9 @@ def register_forwarding_sites(
     names = [f"{FORWARDED_NAME_PREFIX}{index}" for index in site_indexes]
     if ids_path is not None:
         id_by_name = read_privacy_ids(ids_path)
-        confirm_series(
-            store, {name: id_by_name[name] for name in names if name in id_by_name}, is_new=True
-        )
+        id_by_name = {name: id_by_name[name] for name in names if name in id_by_name}
+        # No reading may keep a site from its token.
+        confirm_series(store, id_by_name, is_new=True, allow_duplicates=True)
     try:
         with store.read_history() as transaction:
             names = [name for name in names if transaction.registry.get_privacy_id(name) is None]

@@ -9,7 +9,7 @@ from cerise.learning.history.privacy_ids import find_metering_point_id
 from cerise.learning.history.registry import FirstRounds, Registry
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import HistoryStore, Transaction
-from cerise.learning.privacy.eligibility import MAX_SITE_COUNT
+from cerise.learning.privacy.eligibility import MAX_SITE_COUNT, compute_site_id
 from cerise.learning.privacy.ledger import load_ledger
 
 
@@ -37,8 +37,8 @@ def confirm_series(
             name: privacy_id or registry.get_privacy_id(name) or choose_default_id(name)
             for name, privacy_id in id_by_name.items()
         }
-        new_ids = _select_new_budgets(registry, ids, first_rounds)
-        if not is_new and (doubts := _list_doubts(registry, new_ids, first_rounds)):
+        new_ids, lost_entries = _select_new_budgets(registry, ids, first_rounds)
+        if not is_new and (doubts := _list_doubts(registry, new_ids, lost_entries)):
             name, doubt = min(doubts.items())
             raise InputError(
                 f"{name!r} may be a known meter, because {doubt}; if it is, pass that meter's "
@@ -73,14 +73,14 @@ def register_imported_series(
     if not ids:
         return
     first_rounds = load_first_rounds(store)
-    new_ids = _select_new_budgets(registry, ids, first_rounds)
+    new_ids, lost_entries = _select_new_budgets(registry, ids, first_rounds)
     if is_new or (
         all(identifier_by_name[name] for name in new_ids)
-        and registry.has_only_metering_point_ids(first_rounds)
+        and registry.has_only_metering_point_ids(lost_entries)
     ):
         doubtful_names: Collection[str] = ()
     else:
-        doubtful_names = _list_doubts(registry, new_ids, first_rounds) if register else new_ids
+        doubtful_names = _list_doubts(registry, new_ids, lost_entries) if register else new_ids
     if not allow_duplicates:
         _refuse_copies(transaction, _omit_names(new_ids, doubtful_names))
     registry.register_series(_omit_names(ids, doubtful_names), first_rounds)
@@ -121,20 +121,25 @@ def _omit_names(id_by_name: Mapping[str, str], names: Collection[str]) -> dict[s
 
 def _select_new_budgets(
     registry: Registry, id_by_name: Mapping[str, str], first_rounds: FirstRounds
-) -> dict[str, str]:
-    assigned_ids = {key for name, key in id_by_name.items() if registry.get_privacy_id(name)}
-    return {
-        name: privacy_id
+) -> tuple[dict[str, str], set[str]]:
+    """Return the assignments that start a budget, and the ledger keys that stay without series."""
+    unassigned_entries = registry.select_unassigned_entries(first_rounds)
+    known_ids = {
+        privacy_id
         for name, privacy_id in id_by_name.items()
-        if privacy_id not in assigned_ids and not registry.has_budget(privacy_id, first_rounds)
+        if registry.has_budget(privacy_id, first_rounds)
+        or registry.get_privacy_id(name)
+        or compute_site_id(name) in unassigned_entries
     }
+    new_ids = {name: key for name, key in id_by_name.items() if key not in known_ids}
+    return new_ids, unassigned_entries - set(map(compute_site_id, (*id_by_name, *known_ids)))
 
 
 def _list_doubts(
-    registry: Registry, id_by_name: Mapping[str, str], first_rounds: FirstRounds
+    registry: Registry, id_by_name: Mapping[str, str], lost_entries: set[str]
 ) -> dict[str, str]:
     """Return, by name, why an ID without a budget may be another ID's meter."""
-    if count := len(registry.list_unassigned_entries(first_rounds)):
+    if count := len(lost_entries):
         return dict.fromkeys(id_by_name, f"the ledger has {count} privacy IDs without a series")
     known_ids = (key for site in registry.sites for key in site.ledger_names)
     id_by_spelling, doubts = {_normalize_id(key): key for key in known_ids}, {}

@@ -102,13 +102,13 @@ class Registry:
             if name not in self._site_by_id and compute_site_id(name) in first_rounds
         ]
 
-    def list_unassigned_entries(self, first_rounds: FirstRounds) -> set[str]:
-        """Return the ledger keys under which no series is registered."""
-        return first_rounds.keys() - map(compute_site_id, self._site_by_id)
+    def select_unassigned_entries(self, first_rounds: FirstRounds) -> set[str]:
+        """Return the ledger keys of no registered ID or series."""
+        return first_rounds.keys() - map(compute_site_id, (*self._site_by_id, *self._site_by_name))
 
-    def has_only_metering_point_ids(self, first_rounds: FirstRounds) -> bool:
+    def has_only_metering_point_ids(self, unassigned_entries: set[str]) -> bool:
         """Return whether a metering-point ID without a budget is certainly another meter."""
-        return self.list_unassigned_entries(first_rounds) <= self._content.closed_site_ids and all(
+        return unassigned_entries <= self._content.closed_site_ids and all(
             is_metering_point_id(site.privacy_id) for site in self.sites
         )
 

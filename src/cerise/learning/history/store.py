@@ -258,8 +258,8 @@ class HistoryStore:
             self._open_transaction("IMMEDIATE") as connection,
         ):
             sites = Registry(connection)
-            is_unassigned = compute_site_id(old_name) in sites.list_unassigned_entries(first_rounds)
-            if not is_unassigned or not _find_summary(connection, new_name):
+            is_lost = compute_site_id(old_name) in sites.select_unassigned_entries(first_rounds)
+            if not is_lost or not _find_summary(connection, new_name):
                 self.check_names([old_name])
             if posted is not None:
                 statement = "UPDATE OR IGNORE readings SET meter = ? WHERE meter = ?"

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+import structlog
 from msgspec.structs import replace
 
 from cerise.config.cluster_version import MAX_CLUSTER_VERSION
@@ -29,6 +30,8 @@ from cerise.learning.privacy.ledger import (
 )
 from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.privacy.sampling import Span
+
+_logger = structlog.get_logger(__name__)
 
 
 class RegisteredSite(NamedTuple):
@@ -135,9 +138,13 @@ class SiteAccounts:
         is_current = self._confirmation.is_current or not self._schedule.settings.has_site_ledger
         ledger = self._load_ledger(is_current)
         schedule, budgets = ledger.schedule, None
-        is_open = round_number > max(ledger.last_round, self._last_round) and (
-            schedule.settings.unit != "block" or converts_block_unit(self.active_version)
-        )
+        is_open = round_number > max(ledger.last_round, self._last_round)
+        if schedule.settings.unit == "block" and not converts_block_unit(self.active_version):
+            is_open = False
+            _logger.warning(
+                "the block unit is retired, so the update is only noise",
+                correction="have the authority run `cerise member activate`",
+            )
         if is_open and is_current:
             schedule = conversion.convert_schedule(schedule, round_number)
             self._adopt_history(schedule)
