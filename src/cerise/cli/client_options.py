@@ -76,8 +76,13 @@ class ClusterAccess:
             if not operator.active and directory.get_token_path(operator.name, role).exists()
         ]
 
-    def create_client(self, token: str) -> AsyncClient:
-        client = AsyncClient(self._directory, token, timeout_seconds=self._timeout_seconds)
+    def create_client(self, token: str, *, is_site_daemon: bool = False) -> AsyncClient:
+        client = AsyncClient(
+            self._directory,
+            token,
+            timeout_seconds=self._timeout_seconds,
+            is_site_daemon=is_site_daemon,
+        )
         client.adopt_alliance(self.alliance)
         return client
 
@@ -93,14 +98,20 @@ class ClusterAccess:
             asyncio.run(client.refresh_manifest())
             self.adopt_alliance(client.alliance)
 
-    def run_client(self, token: str, use: Callable[[AsyncClient], Awaitable[_Result]]) -> _Result:
+    def run_client(
+        self,
+        token: str,
+        use: Callable[[AsyncClient], Awaitable[_Result]],
+        *,
+        is_site_daemon: bool = False,
+    ) -> _Result:
         """Return `await use(client)` for a new client."""
         self.has_sent_request = True
         # Not the task's result, whose repr Python 3.11 builds when it restores the SIGINT handler.
         results: list[_Result] = []
 
         async def run() -> None:
-            async with self.create_client(token) as client:
+            async with self.create_client(token, is_site_daemon=is_site_daemon) as client:
                 results.append(await use(client))
 
         asyncio.run(run())

@@ -81,6 +81,12 @@ def _exit_for_status(shift: Shift, successful_statuses: Collection[str]) -> None
     "--latest-start", help="Take the earliest start that fits, from --start to this time."
 )
 @click.option("--replaces", metavar="ID", help="Change this shift, which stands on a refusal.")
+@click.option(
+    "--load-stopped",
+    is_flag=True,
+    help="With --replaces, free a site daemon's shift too. The line can be overloaded unless the "
+    "daemon and that shift's load have stopped.",
+)
 @click.option("--id", "shift_id", help="Version 7 UUID. Repeating it returns the recorded state.")
 def request_shift(
     access: ClusterAccess,
@@ -93,6 +99,7 @@ def request_shift(
     duration: str | None,
     latest_start: str | None,
     replaces: str | None,
+    load_stopped: bool,
     shift_id: str | None,
 ) -> None:
     """Reserve tie-line capacity for a shift.
@@ -100,6 +107,8 @@ def request_shift(
     --start defaults to the current interval. With --id, that default and relative times count from
     the ID's creation, so a repeated command names the same window.
     """
+    if load_stopped and replaces is None:
+        raise InputError("--load-stopped concerns the replaced shift; also pass --replaces ID")
     if shift_id is None:
         shift_id = create_shift_id()
     id_time_seconds = parse_id_time_seconds(shift_id)
@@ -126,7 +135,8 @@ def request_shift(
 
     token = access.find_token(TokenRole.SITE)
     try:
-        shift = access.run_client(token, request_and_print)
+        # Without `on_revocation`, the client acknowledges only the shift that it replaces.
+        shift = access.run_client(token, request_and_print, is_site_daemon=load_stopped)
     except KeyboardInterrupt:
         print(f"shift {request.id} may have been accepted; see `cerise shift get`", file=sys.stderr)
         raise
