@@ -36,9 +36,10 @@ _CLUSTER_TEST_PREFIXES = (
     "tests/rounds/test_process_",
     "tests/site/test_api",
     "tests/site/test_bookings",
+    "tests/site/test_past_setpoints",
     "tests/site/test_proxy",
     "tests/site/test_rounds",
-    "tests/site/test_shifts",
+    "tests/site/test_shift",
 )
 # On a small machine, cluster tests that mostly wait run while the other worker has work. Gateway
 # tests with their own cluster run before that package's shared cluster, which would idle beside it.

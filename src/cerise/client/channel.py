@@ -21,7 +21,7 @@ from cerise.errors import AuthorizationError, CeriseError, UnavailableError
 from cerise.protocol import wire
 from cerise.protocol.control import ControlCall
 from cerise.protocol.shifts import RequestFields, Shift, format_shift_id, pack_requests
-from cerise.protocol.wire import ShiftResponse, SiteFrame, encode_frame
+from cerise.protocol.wire import ShiftChange, ShiftResponse, SiteFrame, encode_frame
 
 MANIFEST_CHECK_SECONDS = 300.0
 _REFUSAL_RETRY_SECONDS = 5.0
@@ -57,12 +57,14 @@ class RegionChannel:
         tracker: ManifestTracker,
         token: str,
         handle_revocation: Callable[[Shift], None],
+        handle_change: Callable[[ShiftChange], None] | None = None,
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._region_index = gateways[0].region_index
         self._tracker = tracker
         self._token = token
         self._handle_revocation = handle_revocation
+        self._handle_change = handle_change
         deadline_seconds = tracker.alliance.topology.reservations.deadline_ms / 1000
         self._random = random.Random()
         self._session = SiteSession(self, gateways, token, deadline_seconds, self._random)
@@ -82,6 +84,12 @@ class RegionChannel:
     def is_connected(self) -> bool:
         """Whether a gateway accepts the token and has a leader."""
         return any(link.state is LinkState.RESPONSIVE for link in self._pool.links)
+
+    @property
+    def is_watching(self) -> bool:
+        """Whether such a gateway reports changes of the site's shifts."""
+        links = self._pool.links
+        return any(link.is_watching and link.state is LinkState.RESPONSIVE for link in links)
 
     def connect(self) -> None:
         """Connect now and stay connected, so that revocations arrive."""
@@ -220,6 +228,12 @@ class RegionChannel:
             welcome = msgspec.json.decode(payload, type=wire.Welcome)
             if welcome.manifest_revision > self._tracker.alliance.revision:
                 self._request_manifest(link)
+            if welcome.supports_watch and self._handle_change is not None:
+                link.transport.write(encode_frame(SiteFrame.WATCH))
+        elif kind == SiteFrame.WATCH and self._handle_change is not None:
+            change = ShiftChange(int.from_bytes(payload[:1]))
+            link.is_watching = ShiftChange.IS_WATCHING in change
+            self._handle_change(change)
         elif kind == SiteFrame.MANIFEST:
             link.call_count -= link in self._manifest_links
             self._manifest_links.discard(link)

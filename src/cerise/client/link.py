@@ -91,6 +91,7 @@ class Link:
         "has_silence_timer",
         "hold_down_end_time",
         "is_leaving",
+        "is_watching",
         "overload_time",
         "parser",
         "pending",
@@ -108,6 +109,8 @@ class Link:
 
     def __init__(self, gateway: Node, connect_deadline: float) -> None:
         self.gateway = gateway
+        # Whether the gateway reports changes of the site's shifts.
+        self.is_watching = False
         self.parser = SiteFrameParser()
         self.state = LinkState.CONNECTING
         # The gateway sent GOAWAY, or the manifest no longer lists it.

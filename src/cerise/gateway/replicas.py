@@ -12,6 +12,7 @@ from cerise.errors import UnavailableError
 from cerise.gateway.dispatcher import Dispatcher
 from cerise.gateway.region_clock import RegionClock
 from cerise.gateway.revocations import RevocationRegistry
+from cerise.gateway.watchers import ShiftWatchers
 from cerise.identity.tls import get_node_identity
 from cerise.protocol.control import ControlCall, GetStatus, ReplicaStatus
 from cerise.protocol.replica_wire import (
@@ -50,6 +51,7 @@ class ReplicaGroup:
         # The last term in which each connection announced itself as the leader.
         self._announced_terms: dict[Connection, tuple[int, int]] = {}
         self.clock = RegionClock()
+        self.watchers = ShiftWatchers()
         self._call_deadlines: set[asyncio.Timeout] = set()
         self._leadership_decoder = msgspec.msgpack.Decoder(Leadership)
         router = Router()
@@ -58,6 +60,7 @@ class ReplicaGroup:
         router.add_frame_handler(
             (FrameKind.REVOCATIONS, FrameKind.RESET_REVOCATIONS), self._handle_revocations
         )
+        router.add_frame_handler(FrameKind.SHIFT_CHANGES, self.watchers.handle_changes)
         router.add_close_handler(self._handle_close)
         self._nodes = context.alliance.list_nodes(Role.REPLICA, context.node.region_index)
         self._links = [
@@ -117,6 +120,7 @@ class ReplicaGroup:
         return await asyncio.gather(*map(self._fetch_status, self._links))
 
     def close(self) -> None:
+        self.watchers.set_leader(None)
         for link in self._links:
             link.close()
 
@@ -210,3 +214,4 @@ class ReplicaGroup:
             self._call_deadlines.pop().reschedule(0)
         send = None if leader is None else functools.partial(leader.send, FrameKind.REQUESTS)
         self._dispatcher.set_leader(send)
+        self.watchers.set_leader(leader)

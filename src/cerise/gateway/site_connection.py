@@ -32,6 +32,7 @@ _LIMITS_AFTER_HELLO = {
     SiteFrame.CALL.value: wire.MAX_CALL_BYTES,
     SiteFrame.PING.value: 0,
     SiteFrame.RECEIPT.value: 0,
+    SiteFrame.WATCH.value: 0,
     SiteFrame.MANIFEST.value: wire.MANIFEST_REQUEST.size,
 }
 
@@ -137,6 +138,8 @@ class SiteConnection:
         if self._subscription is not None:
             self._services.site_connection_count -= 1
             self._services.revocations.remove_subscription(self._subscription)
+            site_key = self._subscription.site_key
+            self._services.replicas.watchers.remove_watcher(site_key, self._send_change)
             self._sender = self._subscription = None
 
     def send_goaway(self) -> None:
@@ -199,6 +202,11 @@ class SiteConnection:
             self._handle_call(self._principal, payload)
         elif kind == SiteFrame.MANIFEST:
             self._send_manifest(payload)
+        elif kind == SiteFrame.WATCH:
+            site_key = get_site_key(self._principal)
+            # A failed write may have closed the connection.
+            if self._subscription is not None:
+                self._services.replicas.watchers.add_watcher(site_key, self._send_change)
         elif self._sender is not None:
             self._sender.send_receipt = self._send_receipt
             self._services.dispatcher.senders.register_sender(self._sender)
@@ -215,6 +223,7 @@ class SiteConnection:
             site_key,
             services.context.alliance.revision,
             round(1000 * services.dispatcher.receipt_seconds),
+            supports_watch=True,
         )
         self._stream.write(encode_frame(SiteFrame.WELCOME, msgspec.json.encode(welcome)))
         if site_key is not None and not self._stream.is_closed:
@@ -275,6 +284,9 @@ class SiteConnection:
 
     def _send_receipt(self) -> None:
         self._stream.write(_RECEIPT_FRAME)
+
+    def _send_change(self, change: int) -> None:
+        self._stream.write(encode_frame(SiteFrame.WATCH, bytes([change])))
 
     def _send_revocations(self, records: bytes) -> bool:
         if self._stream.has_unsent_output:

@@ -14,6 +14,8 @@ MAX_REQUESTS_PER_FRAME = 16_384
 CONTINUES_BATCH_MASK = 1
 # The transport call that carries a `control.ControlCall` and its result, in MessagePack.
 CONTROL_CALL_METHOD = 48
+# An empty call, after which the replica sends SHIFT_CHANGES on this connection while it leads.
+SUBSCRIBE_CHANGES_METHOD = 53
 # The payload of a RESET_REVOCATIONS frame during a rebuild. Release 0.3.0 ignores and omits it.
 REBUILDING_PAYLOAD = b"\x01"
 
@@ -35,6 +37,8 @@ class FrameKind(IntEnum):
     REVOCATIONS = 51
     # Leader to gateway: forget all revocations. REVOCATIONS frames with the current set follow.
     RESET_REVOCATIONS = 52
+    # Leader to a gateway that has subscribed: `shift_changes.CHANGE_DTYPE` records.
+    SHIFT_CHANGES = 53
 
 
 class Leadership(msgspec.Struct, frozen=True, array_like=True):

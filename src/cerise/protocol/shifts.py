@@ -46,7 +46,7 @@ _NO_OPTIONS: _OptionFields = (0, 0, 0, b"", 0, 0)
 _ID_HALVES = struct.Struct(">QQ")
 _RESERVE = Kind.RESERVE.value
 # Replaces 32 of an ID's 74 random bits, so that a site recognizes its shifts without its disk.
-_ID_MARK = "ce415e5d"
+DAEMON_ID_MARK = "ce415e5d"
 _ID_MARK_OFFSET = 24
 
 # The last interval that `datetime` can represent, less the longest window.
@@ -127,12 +127,16 @@ def create_shift_id() -> str:
 
 
 def add_daemon_mark(shift_id: str) -> str:
-    return shift_id[:_ID_MARK_OFFSET] + _ID_MARK + shift_id[_ID_MARK_OFFSET + len(_ID_MARK) :]
+    return (
+        shift_id[:_ID_MARK_OFFSET]
+        + DAEMON_ID_MARK
+        + shift_id[_ID_MARK_OFFSET + len(DAEMON_ID_MARK) :]
+    )
 
 
 def has_daemon_mark(shift_id: str) -> bool:
     """Return whether a site daemon created `shift_id`."""
-    return shift_id.startswith(_ID_MARK, _ID_MARK_OFFSET)
+    return shift_id.startswith(DAEMON_ID_MARK, _ID_MARK_OFFSET)
 
 
 def format_shift_id(id_high: int, id_low: int) -> str:

@@ -7,7 +7,7 @@ every request on the connection.
 """
 
 import struct
-from enum import IntEnum, StrEnum
+from enum import IntEnum, IntFlag, StrEnum
 
 import msgspec
 
@@ -87,6 +87,21 @@ class SiteFrame(IntEnum):
     # Client: empty, to enable receipts. Gateway: empty, whenever it has a leader, has unanswered
     # requests of this connection, and has sent no answer for `Welcome.receipt_interval_ms`.
     RECEIPT = 14
+    # Client: empty, to watch the site's shifts. Gateway: one byte, a ShiftChange.
+    WATCH = 15
+
+
+class ShiftChange(IntFlag):
+    """The payload of a gateway's WATCH frame."""
+
+    # Later changes will be reported.
+    IS_WATCHING = 1
+    # Earlier changes may not have been reported.
+    HAS_GAP = 2
+    # A shift with the site daemon's mark has ended.
+    MARKED_ENDED = 4
+    # A shift without that mark was accepted or has ended.
+    UNMARKED_CHANGED = 8
 
 
 REQUEST_SIZES: dict[int, int] = {
@@ -146,6 +161,8 @@ class Welcome(msgspec.Struct, frozen=True):
     manifest_revision: int = 0
     # 0 from a gateway that does not know RECEIPT.
     receipt_interval_ms: int = 0
+    # False from a gateway that does not know WATCH.
+    supports_watch: bool = False
 
 
 def encode_frame(kind: int, payload: bytes = b"") -> bytes:

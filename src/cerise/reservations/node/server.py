@@ -37,6 +37,7 @@ from cerise.reservations.node.metrics import (
 )
 from cerise.reservations.node.recovery_service import RecoveryService, enter_manifest_epoch
 from cerise.reservations.node.replica import Replica
+from cerise.reservations.node.shift_changes import ChangePublisher
 from cerise.reservations.precompile import load_kernels
 from cerise.reservations.state.batch import STREAM_FRAME_KIND, encode_message, measure_entry
 from cerise.reservations.store.directory import DirectoryStorage
@@ -87,6 +88,7 @@ class ReplicaServer:
             for name in get_args(JobQueue)
         }
         self._gateways: dict[int, Connection] = {}
+        self._changes = ChangePublisher(self._router, self._gateways)
         self._peer_links: dict[tuple[int, int], RedundantLink] = {}
         self._peer_epochs: list[int] = []
         self._member_links: dict[int, Link] = {}
@@ -156,6 +158,7 @@ class ReplicaServer:
         )
 
     def send_to_gateway(self, gateway_index: int, kind: int, payload: Payload) -> None:
+        self._changes.record_frame(kind, payload)
         connection = self._gateways.get(gateway_index)
         if connection is None:
             return
