@@ -36,6 +36,7 @@ def read_export(machine):
     """Return the export's rows by `id_low`, for the region's own shifts and those of its peers."""
     export = {}
     for rows in machine.store.create_view(machine.select_retained()).iterate_pages():
+        rows = rows.compress(_mark_shifts_on_route(machine, rows))
         move_times_to_timestamps(rows)
         page = convert_to_public(rows, SHIFT_DTYPE).tobytes()
         for row, energy_mwh in zip(*ExportQuery().select_rows(page), strict=True):
@@ -91,12 +92,20 @@ def read_totals(machine, names=("shift_count", "energy_mwh", "cancelled_mwh"), *
             return {key: tuple(values.round(9).tolist()) for key, values in sums.items()}
 
 
+def _mark_shifts_on_route(machine, rows):
+    """Return False for the rows that the region stores only as a witness."""
+    directions = enumerate(machine.configuration.directions)
+    own_directions = [index for index, ends in directions if machine.region in ends[:2]]
+    is_on_route = np.isin(rows["route"], own_directions).any(axis=1)
+    return is_on_route | (rows["source"] == machine.region)
+
+
 def check_totals(machine):
     """Compare the region's totals with those of its rows, added up interval by interval."""
     expected = defaultdict(Counter)
     for rows in machine.store.create_view(Selection(status_mask=~REFUSED_MASK)).iterate_pages():
         move_times_to_timestamps(rows)
-        rows = rows[rows["decided_timestamp"] != 0]
+        rows = rows[(rows["decided_timestamp"] != 0) & _mark_shifts_on_route(machine, rows)]
         for row, released_ms in zip(rows, _list_release_times(rows), strict=True):
             decided_ms = int(row["decided_timestamp"]) >> TIMESTAMP_COUNTER_BITS
             ended_ms = int(row["ended_timestamp"]) >> TIMESTAMP_COUNTER_BITS or 2**62

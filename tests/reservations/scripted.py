@@ -9,6 +9,7 @@ from cerise.protocol.records import (
     join_records,
     view_bytes,
 )
+from cerise.reservations.kernels.protection import void_sequences
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.state.batch import FORMAT_VERSION, Batch, Chunk, create_configuration
 from cerise.reservations.state.hints import encode_hints
@@ -76,6 +77,7 @@ class ScriptedRegion:
         directives=(),
         changes=(),
         hints=(),
+        responsive_peers=(),
     ):
         """Apply one batch, and return the results of its changes."""
         payload = view_bytes(join_records(requests, REQUEST_DTYPE))
@@ -89,6 +91,7 @@ class ScriptedRegion:
             changes,
             payload,
             dict(hints),
+            responsive_peers=bytes(responsive_peers),
         )
         self._snapshotter.reserve_rows(0, batch.count_operations())
         if not self.grid.has_time_steps:
@@ -122,8 +125,8 @@ class ScriptedRegion:
             if response["id_low"] == request["id_low"][0]
         )
 
-    def time_out(self, request):
-        self.commit(directives=create_directives(Kind.TIME_OUT, self.index, request))
+    def time_out(self, request, **options):
+        self.commit(directives=create_directives(Kind.TIME_OUT, self.index, request), **options)
 
     def change_leader(self):
         """Lose the leader's scans and the directives that it has not committed."""
@@ -158,6 +161,7 @@ class ScriptedRegion:
             first_sequence,
             running_hash,
             memoryview(bytes(messages)),
+            streams.get_applied_sequence(receiver.index),
         )
 
     def send_to(self, receiver):
@@ -178,6 +182,7 @@ class ScriptedGrid:
         for region in self.regions:
             for peer in self.regions:
                 region.machine.streams.reset_stream(peer.index)
+                void_sequences(region.machine.arrays, peer.index)
 
     def create_request(
         self, destination, power_kw, start_interval=START_INTERVAL + 2, interval_count=1, **options

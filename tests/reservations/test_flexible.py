@@ -110,7 +110,7 @@ def test_outdated_hint_does_not_reduce_the_grant(grid):
     for power_kw in (100, 60):
         rival = grid.book_shift(central, south, power_kw)
         grid.log_hints(north)
-        central.submit(rival, Kind.CANCEL)
+        grid.decide(central, rival, Kind.CANCEL)
         request = grid.create_request(SOUTH, 90, min_power_kw=1)
 
         assert grid.decide(north, request)["power_kw"] == 90

@@ -100,7 +100,7 @@ def test_curtailment_revokes_newest_first_and_holds_until_the_site_acknowledges(
     assert north.get_reserved_kw(NORTH_TO_CENTRAL) == 100_000
     assert central.submit(grid.create_request(SOUTH, 1))["status"] == Status.REFUSED
 
-    central.submit(local, Kind.ACKNOWLEDGE_REVOCATION)
+    grid.decide(central, local, Kind.ACKNOWLEDGE_REVOCATION)
     assert commit_change(central, change) == ChangeResult(
         "pending", (Excess(START_INTERVAL + 2, 200_000),)
     )

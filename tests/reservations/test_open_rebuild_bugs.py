@@ -1,6 +1,6 @@
 """Open bugs: records that a rebuild cannot get from the other regions."""
 
-from cerise.protocol.codes import Kind, Status
+from cerise.protocol.codes import Kind
 from tests.reservations.exports import read_totals
 from tests.reservations.recovery import (
     force_recovery,
@@ -8,11 +8,10 @@ from tests.reservations.recovery import (
     resend_records,
 )
 from tests.reservations.scripted import ScriptedGrid
-from tests.reservations.support import CENTRAL_TO_SOUTH, SOUTH
+from tests.reservations.support import CENTRAL_TO_SOUTH
 from tests.reservations.test_known_line_issues import mark_known_issue
 from tests.reservations.test_settlement import advance_days, book_running_shift
 from tests.reservations.test_several_recoveries import is_rebuilding
-from tests.reservations.test_uncommitted_entries import Survivor, collect_votes
 
 
 def test_participant_counts_an_undelivered_ending_that_a_rebuild_repeats():
@@ -57,33 +56,3 @@ def test_rebuild_ends_while_one_region_is_unreachable():
     resend_records(grid, excluded=[south])
 
     assert not is_rebuilding(north)
-
-
-@mark_known_issue("only the lost disks and the site have the refusal")
-def test_uncommitted_acceptance_of_an_unreported_refusal_is_not_settled():
-    grid = ScriptedGrid()
-    north, _, _ = grid.regions
-    request = grid.create_request(SOUTH, 300_000)
-    north.submit(request)
-    with Survivor(north) as survivor:
-        collect_votes(grid)
-    north.time_out(request)
-
-    survivor.force_recovery()
-    resend_records(grid)
-
-    assert north.get_status(request) != Status.ACCEPTED
-
-
-@mark_known_issue("KR9: only the lost log and the site have the cancellation")
-def test_cancellation_that_no_other_region_received_stays_final():
-    grid = ScriptedGrid()
-    north, _, south = grid.regions
-    request = grid.book_shift(north, south, 1000)
-    backup = north.take_snapshot()
-    north.submit(request, Kind.CANCEL)
-
-    force_recovery(north, backup)
-    resend_records(grid)
-
-    assert north.get_status(request) in (Status.CANCELLING, Status.CANCELLED)

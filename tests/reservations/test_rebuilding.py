@@ -139,6 +139,7 @@ def test_lost_revocation_is_not_rebuilt_as_a_cancellation(grid, is_acceptance_lo
     assert north.get_reserved_kw(NORTH_TO_CENTRAL) == grid.count_open_shifts() == 0
 
 
+@ONLY_VERSION_5
 @pytest.mark.parametrize("delay_ms", [0, 3 * INTERVAL_MS])
 def test_acknowledgement_restores_a_revocation_that_reached_only_its_site(grid, delay_ms):
     north, central, south = grid.regions
@@ -181,6 +182,7 @@ def test_acknowledgement_does_not_revoke_a_shift_accepted_directly_after_the_reb
     assert north.submit(request, Kind.ACKNOWLEDGE_REVOCATION)["status"] == Status.ACCEPTED
 
 
+@ONLY_VERSION_5
 @pytest.mark.parametrize(("elapsed_interval_count", "expected_mwh"), [(2.5, 5), (4, 10)])
 def test_acknowledgement_keeps_the_energy_before_it(grid, elapsed_interval_count, expected_mwh):
     north, central, _ = grid.regions
@@ -197,6 +199,7 @@ def test_acknowledgement_keeps_the_energy_before_it(grid, elapsed_interval_count
     assert (row.status, row.energy_mwh) == (Status.REVOKED, expected_mwh)
 
 
+@ONLY_VERSION_5
 @pytest.mark.parametrize("later_recovery_count", [1, 10])
 def test_revocation_lost_in_an_earlier_recovery_can_be_acknowledged(grid, later_recovery_count):
     north, central, _ = grid.regions
@@ -218,14 +221,15 @@ def test_revocation_lost_in_an_earlier_recovery_can_be_acknowledged(grid, later_
     assert north.submit(revoked, Kind.ACKNOWLEDGE_REVOCATION)["status"] == Status.REVOKED
 
 
-def test_hold_of_a_forgotten_refusal_is_released_and_creates_no_shift(grid):
+def test_hold_of_a_forgotten_refusal_is_released_and_creates_no_shift(grid, cluster_version):
     north, central, _ = grid.regions
     request = grid.create_request(SOUTH, 300_000)
     north.submit(request)
     north.send_to(central)
     snapshot = central.take_snapshot()
     north.time_out(request)
-    grid.time_ms += 3_700_000
+    # From version 6, a timeout is retained like an accepted shift.
+    grid.time_ms += 3_700_000 if cluster_version == 5 else 8 * 86_400_000
     grid.exchange_messages()
 
     force_recovery(central, snapshot)

@@ -333,6 +333,7 @@ def test_reductions_and_extensions_keep_their_capacity_against_a_rival(grid, nor
             while rival_shifts:
                 region, *_, request = rival_shifts.pop()
                 region.submit(request, Kind.CANCEL)
+            grid.exchange_messages()
         power_kw, new_count = generator.randint(1, 60), generator.randint(1, 3)
         new = grid.create_request(SOUTH, power_kw, START, new_count, replaces=current)
         north.submit(new)

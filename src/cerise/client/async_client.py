@@ -518,8 +518,16 @@ class AsyncClient:
         return map(shifts.__getitem__, range(len(requests)))
 
     async def _acknowledge_shifts(self, keys: Sequence[ShiftKey]) -> list[Shift]:
+        """Acknowledge each shift, or cancel it if its region has lost the revocation."""
+        shifts = await self._release_shifts(Kind.ACKNOWLEDGE_REVOCATION, keys)
+        if indexes := [index for index, shift in enumerate(shifts) if shift.status == "accepted"]:
+            cancelled = await self._release_shifts(Kind.CANCEL, [keys[index] for index in indexes])
+            for index, shift in zip(indexes, cancelled, strict=True):
+                shifts[index] = shift
+        return shifts
+
+    async def _release_shifts(self, kind: Kind, keys: Sequence[ShiftKey]) -> list[Shift]:
         get_region_index = self._tracker.codec.get_region_index
-        kind = Kind.ACKNOWLEDGE_REVOCATION
         return await self._resolve_requests(
             [
                 (get_region_index(source or ""), encode_reference(kind, shift_id))

@@ -37,6 +37,8 @@ class Kind(IntEnum):
     ATTEST = 22
     # From version 5: ask the peers for the booking of a shift that has none.
     REQUEST_BOOKING = 23
+    # From version 6: send an unprotected release to another witness.
+    REPLACE_WITNESS = 24
     # From a shift's source region to a participant.
     PREPARE = 32
     COMMIT = 33
@@ -49,6 +51,8 @@ class Kind(IntEnum):
     REPLACED = 37
     # An attestation record, for the event feed.
     ATTESTATION = 38
+    # From version 6, to a region off the route: a release or, without an ending, a refusal.
+    WITNESS = 39
     # From a participant to the source region.
     VOTE = 48
     RELEASED = 49

@@ -11,12 +11,13 @@ from numba import int64, typeof
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import (
     REQUEST_DTYPE,
+    RESPONSE_DTYPE,
     view_records,
 )
 from cerise.reservations.apply.directives import apply_directives
 from cerise.reservations.apply.messages import apply_messages, receive_messages
 from cerise.reservations.apply.requests import apply_requests
-from cerise.reservations.kernels import planning, scanning
+from cerise.reservations.kernels import planning, protection, scanning
 from cerise.reservations.kernels.clock import advance_log_time, compute_first_unfinished_interval
 from cerise.reservations.kernels.hints import RUN_DTYPE, encode_runs
 from cerise.reservations.kernels.reference import create_reference
@@ -65,6 +66,12 @@ def load_kernels() -> None:
     send_final_markers(machine.arrays)
     send_change_markers(machine.arrays)
     move_times_to_timestamps(rows)
+    protection.remove_protected_outcomes(machine.arrays)
+    protection.void_sequences(machine.arrays, 0)
+    responses = view_records(b"", RESPONSE_DTYPE)
+    protection.mark_withheld_responses(machine.arrays, responses, np.empty(0, np.bool_))
+    protection.find_first_outcome(machine.arrays, scanning.Selection(), False)
+    protection.find_stalled_releases(machine.arrays, 0, np.empty(0, KEY_DTYPE))
     sender_thread.load_kernels()
     unpack_records(pack_records(memoryview(bytes(2**16)), 16), 16)
     hints = create_hints(1)

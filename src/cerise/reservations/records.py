@@ -72,6 +72,12 @@ _REVOKED_FIELD_ALIASES = {
 REVOKED_ROW_DTYPE = ROW_DTYPE[list(_REVOKED_FIELD_ALIASES.values())]
 REVOKED_ROW_DTYPE.names = tuple(_REVOKED_FIELD_ALIASES)
 NO_RELEASE_OFFSET = 2**32 - 1
+# From entry version 5, nothing reads `counts_for_site`. A release that has awaited protection has
+# NO_WITNESS_CODE in it, or FIRST_WITNESS_CODE plus the index of its witness.
+WITNESSED_ROW_DTYPE = ROW_DTYPE[["counts_for_site"]]
+WITNESSED_ROW_DTYPE.names = ("witness_code",)
+NO_WITNESS_CODE = 2
+FIRST_WITNESS_CODE = 3
 # The `status` of a row that is the event of an attestation (`kernels/attestation.py`).
 ATTESTATION_STATUS = 15
 

@@ -21,7 +21,7 @@ from cerise.reservations.kernels.outcomes import (
     complete_revocation,
     curtail_shift,
     is_refusable,
-    refuse_shift,
+    refuse_hold,
 )
 from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
@@ -32,6 +32,7 @@ from cerise.reservations.kernels.shifts import (
 )
 from cerise.reservations.kernels.source_times import convert_to_offset
 from cerise.reservations.kernels.table import load_row
+from cerise.reservations.kernels.witnesses import replace_witness
 from cerise.reservations.recovery.markers import finish_resend
 from cerise.reservations.recovery.rebuilding import (
     request_booking,
@@ -58,6 +59,8 @@ def apply_directives(state: State, kind: int, region: int, keys: Records) -> Non
             resend_as_participant(state, region, key)
         elif kind == Kind.REQUEST_BOOKING:
             request_booking(state, key)
+        elif kind == Kind.REPLACE_WITNESS:
+            replace_witness(state, key)
         elif kind == Kind.FINISH_RESEND:
             finish_resend(state, region)
 
@@ -71,7 +74,7 @@ def _time_out(state: State, key: Record) -> None:
     shift = state.table.rows[row_index]
     unfinished_interval = compute_first_unfinished_interval(state.registers)
     if is_refusable(shift):
-        refuse_shift(state, shift, Reason.TIMEOUT.value)
+        refuse_hold(state, shift, Reason.TIMEOUT.value)
     elif is_unacknowledged(shift) and get_end_interval(shift) <= unfinished_interval:
         complete_revocation(state, shift)
 

@@ -48,7 +48,8 @@ from cerise.reservations.kernels.outcomes import (
     accept_shift,
     count_release,
     curtail_shift,
-    refuse_for_line,
+    note_line_refusal,
+    refuse_hold,
     refuse_shift,
 )
 from cerise.reservations.kernels.prefetching import prefetch_lookups
@@ -72,6 +73,7 @@ from cerise.reservations.kernels.shifts import (
 )
 from cerise.reservations.kernels.source_times import unpack_window
 from cerise.reservations.kernels.table import find_live_row, insert_row, load_row
+from cerise.reservations.kernels.witnesses import apply_witness_message, restore_witness
 from cerise.reservations.legacy.inheritance import (
     count_inherited_vote,
     follow_inheritance,
@@ -124,9 +126,13 @@ def apply_messages(state: State, peer: int, messages: Records) -> None:
                 restore_pair(state, message, peer)
         elif Kind.REPORT <= message.kind <= Kind.REPORT_RELEASE or message.kind == Kind.REPORT_HOLD:
             apply_report(state, peer, message)
+            restore_witness(state, peer, message)
             restore_pair(state, message, state.registers[0].region)
         elif message.kind == Kind.REPORT_REFUSAL:
             apply_refusal_report(state, peer, message)
+            restore_witness(state, peer, message)
+        elif message.kind == Kind.WITNESS:
+            apply_witness_message(state, peer, message)
         elif message.kind == Kind.REPLACED:
             apply_replaced(state, peer, message)
         elif (
@@ -323,13 +329,13 @@ def _apply_reply(state: State, participant: int, message: Record) -> None:
         shift.awaited_mask &= ~(1 << hop)
         if reply.reason != Reason.NONE:
             set_limiting_line(shift, direction, reply.limiting_interval, reply.free_kw)
-            refuse_for_line(state, shift, reply.reason + 0)
+            refuse_shift(state, shift, note_line_refusal(state, shift, reply.reason + 0))
             return
         power_kw = apply_grant(shift, shift.power_kw, reply.granted_kw)
         if power_kw != shift.power_kw:
             set_booking(state, shift, shift.status + 0, shift.flags + 0, power_kw)
         if shift.awaited_mask == 0 and may_time_out and is_vote_late(state, shift):
-            refuse_shift(state, shift, Reason.TIMEOUT.value)
+            refuse_hold(state, shift, Reason.TIMEOUT.value)
         elif shift.awaited_mask == 0:
             accept_shift(state, shift)
     elif reply.kind == Kind.RELEASED and shift.status == Status.CANCELLING:

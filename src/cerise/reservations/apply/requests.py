@@ -4,6 +4,7 @@ import numpy as np
 
 from cerise.config.version_rules import (
     keeps_forgotten_outcomes,
+    protects_outcomes,
     takes_epochs_from_manifest,
     withholds_endings_in_rebuild,
 )
@@ -36,6 +37,7 @@ from cerise.reservations.kernels.outcomes import (
     start_cancellation,
 )
 from cerise.reservations.kernels.prefetching import prefetch_lookups
+from cerise.reservations.kernels.protection import has_unprotected_release
 from cerise.reservations.kernels.replacement import (
     find_base_validation_error,
     is_replaceable,
@@ -122,6 +124,8 @@ def _find_format_validation_error(state: State, request: Record) -> int:
 
 @compile_subroutine
 def _may_have_lost_revocation(state: State, shift: Record) -> bool:
+    if protects_outcomes(state.registers[0].entry_version):
+        return False
     losses = state.registers[0].losses
     for index in range(len(losses)):
         start_interval, ceiling_ms, last_timestamp = losses[index]
@@ -242,6 +246,11 @@ def _insert_tombstone(state: State, request: Record) -> None:
     respond_with_shift(state, request, shift, shift.reason, 0)
 
 
+@compile_cold_subroutine
+def _has_unprotected_refusal(state: State, shift: Record) -> bool:
+    return bool(shift.status == Status.REFUSED and has_unprotected_release(state, shift))
+
+
 @compile_subroutine
 def _decide_new_shift(state: State, request: Record) -> None:
     """Hold the first line of a route and send the prepares, or refuse."""
@@ -255,6 +264,9 @@ def _decide_new_shift(state: State, request: Record) -> None:
         return
     base_index = load_base(state, request, registers.region)
     validation_error = find_base_validation_error(state, request, base_index)
+    if base_index >= 0 and _has_unprotected_refusal(state, state.table.rows[base_index]):
+        # The base counts as undecided, since an error would show its refusal.
+        validation_error = InvalidField.NONE.value
     if is_replacement(request) and validation_error != InvalidField.NONE:
         _reject_invalid(state, request, validation_error)
         return

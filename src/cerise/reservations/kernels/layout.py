@@ -5,8 +5,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT
-from cerise.protocol.records import Records
+from cerise.protocol.records import BOOKING_FIELDS, Records
 from cerise.reservations.kernels.reference import create_reference
 
 # Each line direction has a ring of cells: PAST_INTERVAL_COUNT past intervals, then future ones.
@@ -93,7 +94,7 @@ CELL_DTYPE = np.dtype(
         ("limit_kw", "<i8"),
         ("booked_kw", "<i8"),
         ("held_kw", "<i8"),
-        # The part of `booked_kw + held_kw` that is being revoked.
+        # The part of `booked_kw + held_kw` that is being revoked, or awaits protection.
         ("curtailing_kw", "<i8"),
         ("closed", "<i8"),
         # The part of `booked_kw` that is revoked and not acknowledged.
@@ -146,6 +147,44 @@ SLOT_DTYPE = np.dtype([("row_number", "<u4"), ("fingerprint", "<u4")])
 # What a site's share allows in each interval of a half-open range.
 SITE_RANGE_DTYPE = np.dtype(
     [("site_key", "<u4"), ("start_interval", "<u4"), ("end_interval", "<u4"), ("allowed_kw", "<i4")]
+)
+
+# An outcome that no peer is known to have applied (`protection.py`).
+OUTCOME_DTYPE = np.dtype(
+    [
+        *BOOKING_FIELDS,
+        ("route", "u1", (MAX_ROUTE_LENGTH,)),
+        # REFUSED, CANCELLING or REVOKED, and 0 once the outcome is protected.
+        ("status", "u1"),
+        # 0 for a revocation, which frees nothing and delays only exports.
+        ("is_release", "u1"),
+        ("is_replacement", "u1"),
+        # 1 if a participant's reply has shown that it has the outcome.
+        ("is_confirmed", "u1"),
+        # A region, or NO_REGION.
+        ("witness", "<u2"),
+        # What the record holds of the first line: outside and inside the paired shift's window.
+        ("held_kw", "<u4"),
+        ("overlap_kw", "<u4"),
+        ("overlap_start_interval", "<u4"),
+        ("overlap_end_interval", "<u4"),
+        # The region's last timestamp before the outcome.
+        ("previous_timestamp", "<i8"),
+        # The end of the outcome's messages in the stream to each participant, then to the witness.
+        ("sequences", "<i8", (MAX_ROUTE_LENGTH + 1,)),
+    ]
+)
+# In `sequences`, from a reset of the stream until its resend has finished.
+VOID_SEQUENCE = 2**63 - 1
+QUEUE_HEADER_DTYPE = np.dtype(
+    [
+        ("first_index", "<i8"),
+        ("end_index", "<i8"),
+        ("release_count", "<i8"),
+        ("is_sweep_due", "<i8"),
+        ("sweep_count", "<i8"),
+        ("hash_seed", "<i8"),
+    ]
 )
 
 BACKOFF_DTYPE = np.dtype([("level", "<i8"), ("collision_time_ms", "<i8")])
@@ -225,6 +264,22 @@ class Outboxes(NamedTuple):
     spilled_sequences: NDArray[np.int64]
 
 
+class OutcomeQueue(NamedTuple):
+    """The unprotected outcomes in log order, with a chained hash index by key."""
+
+    header: Records
+    outcomes: Records
+    # The index of each bucket's last outcome, and of the one before each outcome, or -1.
+    buckets: NDArray[np.int32]
+    links: NDArray[np.int32]
+    # By the hash of a site and line, the last sweep that has left a paired release of theirs.
+    blocking_sweeps: NDArray[np.int64]
+    # By peer, the latest `Chunk.applied_sequence` in the log.
+    applied_sequences: NDArray[np.int64]
+    # `Batch.responsive_peers`, padded with NO_REGION.
+    responsive_peers: NDArray[np.uint8]
+
+
 class Outputs(NamedTuple):
     """Results for the leader. With no gateway rows, as on a follower, nothing is recorded."""
 
@@ -243,6 +298,7 @@ class State(NamedTuple):
     ledger: CapacityLedger
     routing: Routing
     outboxes: Outboxes
+    queue: OutcomeQueue
     outputs: Outputs
 
 

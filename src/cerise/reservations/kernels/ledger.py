@@ -1,4 +1,4 @@
-"""Books capacity. Only `set_booking` changes the ledger, so nothing is released twice.
+"""Books capacity. Only `set_booking` changes a shift's usage, so nothing is released twice.
 
 A shift and its replacement are paired shifts while both hold capacity. Their site runs only one of
 them, so together they count for the larger of the two in each interval of a line that both use.
@@ -189,6 +189,35 @@ def _add_usage(
 def load_paired_shift(state: State, shift: Record) -> Record:
     key = Key(shift.paired_id_high, shift.paired_id_low, shift.site_key)
     return state.table.rows[load_row(state, key, np.int64(shift.source))]
+
+
+@compile_cold_subroutine
+def measure_freed_capacity(state: State, shift: Record, outcome: Record) -> None:
+    """Record in the queued `outcome` what the release of `shift` will free."""
+    direction = find_owned_direction(state.ledger, shift)
+    if direction < 0 or not holds_owned_line(shift):
+        return
+    outcome.held_kw = shift.power_kw
+    if is_paired(shift):
+        other = load_paired_shift(state, shift)
+        if find_owned_direction(state.ledger, other) == direction and holds_owned_line(other):
+            outcome.overlap_kw = max(np.int64(shift.power_kw) - np.int64(other.power_kw), 0)
+            outcome.overlap_start_interval = other.start_interval
+            outcome.overlap_end_interval = get_end_interval(other)
+
+
+@compile_cold_subroutine
+def add_unprotected_usage(state: State, outcome: Record, sign: Any) -> None:
+    """Hold the capacity of `outcome`, or free it with a `sign` of -1. No curtailment counts it."""
+    if outcome.held_kw == 0:
+        return
+    direction = find_owned_direction(state.ledger, outcome)
+    start, end = clip_to_ring(state, outcome.start_interval, get_end_interval(outcome))
+    for interval in range(start, end):
+        is_overlap = outcome.overlap_start_interval <= interval < outcome.overlap_end_interval
+        power_kw = sign * np.int64(outcome.overlap_kw if is_overlap else outcome.held_kw)
+        change = Usage(power_kw, 0, 0, 0, 0)
+        _add_usage(state.ledger, outcome, direction, interval, interval + 1, change)
 
 
 @compile_cold_subroutine

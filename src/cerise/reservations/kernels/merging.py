@@ -64,6 +64,7 @@ class Outcome(NamedTuple):
 def read_outcome(state: State, peer: int, message: Record) -> Outcome:
     record, terms = view_as_outcome(message), state.outboxes.received_terms[peer]
     is_released = record.kind == Kind.RELEASE or record.kind == Kind.REPORT_RELEASE
+    is_released |= record.kind == Kind.WITNESS
     # A cancellation releases the shift when it ends it.
     is_released |= record.kind == Kind.REPLACED and record.reason == Reason.NONE
     default_offset = max(record.ending_offset_ms + 0, 1) if is_released else NO_RELEASE_OFFSET

@@ -2,9 +2,12 @@
 
 from typing import Any
 
+import numpy as np
+
 from cerise.config.version_rules import (
     checks_base_at_acceptance,
     lowers_backoff,
+    protects_outcomes,
     records_release_times,
 )
 from cerise.jit import compile_cold_subroutine, compile_subroutine
@@ -18,9 +21,14 @@ from cerise.reservations.kernels.effects import (
     send_to_participants,
 )
 from cerise.reservations.kernels.holds import is_derivable
-from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.ledger import set_booking, set_status
+from cerise.reservations.kernels.layout import Key, State
+from cerise.reservations.kernels.ledger import load_paired_shift, set_booking, set_status
 from cerise.reservations.kernels.memory import Record
+from cerise.reservations.kernels.protection import (
+    add_outcome,
+    await_participant_receipts,
+    confirm_outcome,
+)
 from cerise.reservations.kernels.releases import finish_hold, start_hold
 from cerise.reservations.kernels.replacement import load_base
 from cerise.reservations.kernels.shifts import (
@@ -31,11 +39,13 @@ from cerise.reservations.kernels.shifts import (
     is_flexible,
     is_in_doubt,
     is_inherited,
+    is_paired,
     is_replacement,
     set_limiting_line,
     was_accepted,
 )
 from cerise.reservations.kernels.source_times import get_replacement_offset
+from cerise.reservations.kernels.witnesses import finish_release
 
 
 @compile_subroutine
@@ -47,7 +57,7 @@ def await_participants(shift: Record) -> None:
 def accept_shift(state: State, shift: Record) -> None:
     """Accept a PENDING shift, for which every participant has voted, unless its base has ended."""
     if is_replacement(shift) and _has_ended_base(state, shift):
-        refuse_shift(state, shift, Reason.REPLACED_SHIFT_REVOKED.value)
+        refuse_hold(state, shift, Reason.REPLACED_SHIFT_REVOKED.value)
         return
     if shift.flags & HINTED_START_FLAG and lowers_backoff(state.registers[0].entry_version):
         record_success(state, shift)
@@ -93,7 +103,7 @@ def is_refusable(shift: Record) -> Any:
 
 @compile_subroutine
 def refuse_shift(state: State, shift: Record, reason: int) -> None:
-    """Refuse a new or PENDING shift."""
+    """Refuse a new shift, or a PENDING one that some participant does not hold."""
     shift.reason = reason
     shift.awaited_mask = 0
     if shift.status == Status.PENDING:
@@ -105,8 +115,36 @@ def refuse_shift(state: State, shift: Record, reason: int) -> None:
 
 
 @compile_subroutine
-def refuse_for_line(state: State, shift: Record, reason: int) -> None:
-    """Refuse a PENDING shift on its limiting line, which may not limit its other choices."""
+def _start_release(state: State, shift: Record, status: int) -> Any:
+    """Call before a holding `shift` gets `status`, and pass the result to `finish_release`."""
+    if not protects_outcomes(state.registers[0].entry_version):
+        return -1
+    return add_outcome(state, shift, np.int64(status), np.int64(1))
+
+
+@compile_cold_subroutine
+def refuse_hold(state: State, shift: Record, reason: int) -> None:
+    """Refuse a PENDING shift that every participant may hold, and a recovery would accept."""
+    outcome_index = _start_release(state, shift, Status.REFUSED.value)
+    refuse_shift(state, shift, reason)
+    finish_release(state, shift, outcome_index, np.int64(reason == Reason.TIMEOUT))
+
+
+@compile_subroutine
+def _refuse_pending_replacement(state: State, base: Record) -> None:
+    """Call before releasing `base`, whose queued release will hold only its excess over the pair.
+
+    The last vote would refuse the replacement anyway, and a no vote would free the rest at once.
+    """
+    if is_paired(base) and protects_outcomes(state.registers[0].entry_version):
+        replacement = load_paired_shift(state, base)
+        if is_refusable(replacement):
+            refuse_hold(state, replacement, Reason.REPLACED_SHIFT_REVOKED.value)
+
+
+@compile_subroutine
+def note_line_refusal(state: State, shift: Record, reason: int) -> int:
+    """Return the reason to refuse a PENDING shift on its limiting line, given its other choices."""
     if shift.flags & HINTED_START_FLAG and (
         reason == Reason.CAPACITY or reason == Reason.CONTENDED
     ):
@@ -116,22 +154,26 @@ def refuse_for_line(state: State, shift: Record, reason: int) -> None:
         and is_flexible(shift)
         and has_other_choice(state, shift, shift.limiting_direction + 0)
     ):
-        reason = Reason.CONTENDED.value
-    refuse_shift(state, shift, reason)
+        return Reason.CONTENDED.value
+    return reason
 
 
 @compile_subroutine
 def start_cancellation(state: State, shift: Record) -> None:
     """Cancel a PENDING or ACCEPTED shift. It is CANCELLED once all participants release it."""
+    _refuse_pending_replacement(state, shift)
+    outcome_index = _start_release(state, shift, Status.CANCELLING.value)
     set_status(state, shift, Status.CANCELLING.value, 0)
     await_participants(shift)
     send_to_participants(state, shift, Kind.RELEASE.value)
+    finish_release(state, shift, outcome_index, np.int64(0))
 
 
 @compile_subroutine
 def count_release(state: State, shift: Record, hop: int) -> None:
     """Record that the region at the end of `route[hop]` has released a CANCELLING shift."""
     shift.awaited_mask &= ~(1 << hop)
+    confirm_outcome(state, Key(shift.id_high, shift.id_low, shift.site_key))
     if shift.awaited_mask == 0:
         set_status(state, shift, Status.CANCELLED.value, 0)
         respond_to_waiter(state, shift)
@@ -142,6 +184,9 @@ def count_release(state: State, shift: Record, hop: int) -> None:
 @compile_subroutine
 def revoke_shift(state: State, shift: Record, reason: int) -> None:
     """Revoke a holding shift. Its site may still run the load, so every line stays booked."""
+    outcome_index = -1
+    if protects_outcomes(state.registers[0].entry_version):
+        outcome_index = add_outcome(state, shift, np.int64(Status.REVOKED.value), np.int64(0))
     shift.reason = reason
     shift.awaited_mask = 0
     set_status(state, shift, Status.REVOKED.value, REVOKING_FLAGS)
@@ -152,11 +197,15 @@ def revoke_shift(state: State, shift: Record, reason: int) -> None:
     if was_accepted(shift) or records_release_times(state.registers[0].entry_version):
         # Without this, a forced recovery would lose every unacknowledged revocation.
         send_to_participants(state, shift, Kind.RESTORE.value)
+    if outcome_index >= 0:
+        await_participant_receipts(state, state.queue.outcomes[outcome_index])
 
 
 @compile_subroutine
 def complete_revocation(state: State, shift: Record) -> None:
     """Release an unacknowledged REVOKED shift, which its site has stopped or which has ended."""
+    _refuse_pending_replacement(state, shift)
+    outcome_index = _start_release(state, shift, Status.REVOKED.value)
     was_revoked = shift.status == Status.REVOKED
     if not was_revoked:
         start_hold(state, shift)
@@ -166,6 +215,7 @@ def complete_revocation(state: State, shift: Record) -> None:
         send_revocation_update(state, shift, Kind.RELEASE.value)
     else:
         send_to_participants(state, shift, Kind.RELEASE.value)
+    finish_release(state, shift, outcome_index, np.int64(0))
     announce_revocation(state, shift)
 
 
@@ -175,7 +225,7 @@ def curtail_shift(state: State, shift: Record, direction: int, interval: int) ->
     if shift.status == Status.PENDING or shift.status == Status.ACCEPTED:
         set_limiting_line(shift, direction, interval, 0)
         if is_refusable(shift):
-            refuse_for_line(state, shift, Reason.CAPACITY.value)
+            refuse_hold(state, shift, note_line_refusal(state, shift, Reason.CAPACITY.value))
         elif is_derivable(state, shift):
             # A revocation now would lose an acceptance (`apply_deferred_revocation`).
             set_status(state, shift, Status.PENDING.value, shift.flags | CURTAILING_FLAG)

@@ -9,7 +9,12 @@ from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.jit import compile_subroutine
 from cerise.protocol.codes import NO_DIRECTION, SITE_INDEX_BITS, Flag, Status
 from cerise.reservations.kernels.memory import Record, create_record_cast
-from cerise.reservations.records import ATTESTATION_STATUS, REVOKED_ROW_DTYPE
+from cerise.reservations.records import (
+    ATTESTATION_STATUS,
+    NO_WITNESS_CODE,
+    REVOKED_ROW_DTYPE,
+    WITNESSED_ROW_DTYPE,
+)
 
 # Numba cannot combine IntFlag members with integers.
 REPEAT_FLAG = int(Flag.REPEAT)
@@ -20,6 +25,7 @@ ATTESTED_FLAG = int(Flag.ATTESTED)
 REVOKING_FLAGS = UNACKNOWLEDGED_FLAG | CURTAILING_FLAG
 
 view_as_revoked = create_record_cast(REVOKED_ROW_DTYPE)
+view_as_witnessed = create_record_cast(WITNESSED_ROW_DTYPE)
 
 
 @compile_subroutine
@@ -163,11 +169,18 @@ def was_accepted(shift: Record) -> Any:
 
 
 @compile_subroutine
+def is_retained_release(shift: Record) -> Any:
+    """Return whether a recovery may need this release to refute the holds of cut-off regions."""
+    return view_as_witnessed(shift).witness_code >= NO_WITNESS_CODE
+
+
+@compile_subroutine
 def is_forgotten(shift: Record, refusal_floor_ms: int, retention_floor_interval: int) -> Any:
     """Return whether the shift is past retention, whether or not its row has been deleted yet."""
     if is_open(shift) or get_id_time_ms(shift) >= refusal_floor_ms:
         return False
     is_retained = was_accepted(shift) or shift.status == ATTESTATION_STATUS
+    is_retained |= is_retained_release(shift)
     return not is_retained or get_end_interval(shift) < retention_floor_interval
 
 

@@ -20,8 +20,10 @@ from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK,
 from cerise.reservations.leader.curtailment import create_victim_scan
 from cerise.reservations.leader.declarations import create_attestation_scans
 from cerise.reservations.records import (
+    FIRST_WITNESS_CODE,
     KEY_DTYPE,
     TOTAL_MESSAGE_DTYPE,
+    WITNESSED_ROW_DTYPE,
 )
 from cerise.reservations.state.batch import Directive
 from cerise.reservations.state.state_machine import StateMachine
@@ -52,6 +54,12 @@ def _list_resent_keys(rows: Records) -> Records:
     for name in ("id_high", "id_low"):
         keys[name][indexes + np.arange(len(indexes))] = rows[f"replaced_{name}"][indexes]
     return keys
+
+
+def mark_witnessed_rows(rows: Records, source: int, witness: int) -> Records:
+    """Return which of contiguous `rows` a recovered `witness` must get again."""
+    has_witness = rows.view(WITNESSED_ROW_DTYPE)["witness_code"] == FIRST_WITNESS_CODE + witness
+    return np.asarray(has_witness & (rows["source"] == source))
 
 
 def _plan_directives(kind: Kind, scans: list[Callable[[], Records]]) -> list[Directive]:
@@ -187,9 +195,10 @@ class BulkWork:
             rows, next_key = view.read_page(start_key)
             self._resend_positions[peer] = (epochs, next_key or 0)
             is_own = (rows["source"] == region) & (rows["status"] != Status.REFUSED)
+            is_own &= np.isin(rows["route"], directions).any(axis=1)
             directives = []
             for kind, is_resent in (
-                (Kind.RESEND_AS_SOURCE, is_own & np.isin(rows["route"], directions).any(axis=1)),
+                (Kind.RESEND_AS_SOURCE, is_own | mark_witnessed_rows(rows, region, peer)),
                 (Kind.RESEND_AS_PARTICIPANT, rows["source"] == peer),
             ):
                 keys = _list_resent_keys(rows[is_resent])

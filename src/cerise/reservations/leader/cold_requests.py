@@ -7,6 +7,7 @@ so a flood is served in few groups, at a bounded rate. journal/cold-shifts.md ha
 """
 
 from collections import deque
+from collections.abc import Callable
 from functools import partial
 from itertools import groupby
 from typing import NamedTuple
@@ -155,12 +156,14 @@ class ColdRequests:
         raft: RaftMember,
         host: ReplicaHost,
         reader: RowReader,
+        withhold_responses: Callable[[Records], Records],
         max_wait_seconds: float,
     ) -> None:
         self._machine = machine
         self._raft = raft
         self._host = host
         self._reader = reader
+        self._withhold_responses = withhold_responses
         # Their rows are attached to the next entry.
         self._ready_requests = bytearray()
         self._max_wait_seconds = max_wait_seconds
@@ -307,7 +310,7 @@ class ColdRequests:
         # A row may have changed during the ReadIndex.
         elif reads := self._submit_writes(group):
             responses = self._machine.serve_reads(reads.requests, reads.rows)
-            for gateway_index, part in split_by_gateway(responses):
+            for gateway_index, part in split_by_gateway(self._withhold_responses(responses)):
                 self._host.send_to_gateway(gateway_index, FrameKind.ANSWERS, view_bytes(part))
 
     def _submit_writes(self, group: _Group) -> _Group | None:

@@ -32,6 +32,7 @@ from cerise.reservations.leader.inbox import Inbox
 from cerise.reservations.leader.intake import Intake
 from cerise.reservations.leader.peer_channel import FULL_CHUNK_BYTE_COUNT, PeerChannel, is_awaited
 from cerise.reservations.leader.peer_clocks import PeerClocks
+from cerise.reservations.leader.protection import Protection
 from cerise.reservations.leader.revocations import Revocations
 from cerise.reservations.leader.search_queues import SearchQueues
 from cerise.reservations.leader.stored_rows import ColdDirectives, RowReader
@@ -95,7 +96,17 @@ class RegionLeader:
         self._reader = reader = RowReader(machine, host)
         self._cold_messages: dict[int, ColdMessages] = {}
         self._cold_directives = ColdDirectives(reader, raft.request_proposal)
-        self._cold_requests = ColdRequests(machine, raft, host, reader, settings.max_wait_seconds)
+        self.channels: dict[int, PeerChannel] = {}
+        self._protection = protection = Protection(
+            machine,
+            self.channels,
+            self.submit_directive,
+            host.get_monotonic_seconds,
+            settings.deadline_ms / 1000,
+        )
+        self._cold_requests = ColdRequests(
+            machine, raft, host, reader, protection.withhold_responses, settings.max_wait_seconds
+        )
         self._searches = SearchQueues(machine, host, settings.max_wait_seconds)
         self.queries = QueryScheduler(host)
         self.curtailed_sites = CurtailedSites(machine, host)
@@ -113,7 +124,6 @@ class RegionLeader:
         self._hints = create_hints(NO_DIRECTION)
         self._hints_reference = create_reference(self._hints)
         self._unlogged_hints: dict[int, bytes] = {}
-        self.channels: dict[int, PeerChannel] = {}
         self._unreachable_mask = 0
         self._next_hint_seconds = self._next_periodic_entry_seconds = 0.0
         self._is_periodic_entry_due = True
@@ -296,7 +306,7 @@ class RegionLeader:
         if frame.hints:
             load_hints(self._hints, frame.hints, frame.log_version)
             self._unlogged_hints |= frame.hints
-        if is_awaited(frame.chunk.messages):
+        if is_awaited(frame.chunk.messages) or self._protection.is_receipt_awaited(channel):
             self._raft.request_proposal()
         elif frame.chunk.messages:
             self._message_deadline_seconds = min(self._message_deadline_seconds, now + TICK_SECONDS)
@@ -347,6 +357,7 @@ class RegionLeader:
             self._invalid_changes,
             self.commit_records.take_commit_index(),
             self.detect_rollback(),
+            responsive_peers=self._protection.responsive_peers,
         )
         self._changes, self._invalid_changes = [], []
         self._has_proposed = True
@@ -359,6 +370,8 @@ class RegionLeader:
         outputs.counts.fill(0)
         has_operations = bool(batch.invalid_changes) or batch.count_operations() > 0
         self.commit_records.handle_batch(batch, has_operations)
+        for gateway_index, responses in self._protection.take_protected_responses():
+            self._send_records(gateway_index, FrameKind.ANSWERS, responses)
         self._send_responses(outputs.revocations[:revocation_count])
         self._revocations.track_rebuild()
         if batch.requests:
@@ -395,8 +408,13 @@ class RegionLeader:
         for channel in self.channels.values():
             channel.handle_tick(now)
         self._update_reachability(now)
+        self._protection.handle_tick(now)
         # A hold ends at the last tick before its timeout, since the refusal must still commit.
-        self._time_out_shifts(self._timeouts.take_expired_keys(now + TICK_SECONDS, self.channels))
+        self._time_out_shifts(
+            self._timeouts.take_expired_keys(
+                now + TICK_SECONDS, self.channels, self._protection.delay_seconds
+            )
+        )
         if not (self._directives or self._cold_directives.queues):
             self._time_out_shifts(self._revocations.take_ended_rows())
             if directive := self._bulk_work.take_directive(now):
@@ -439,6 +457,7 @@ class RegionLeader:
                 deferred_sequences[peer] = sequences
             if len(chunk.messages) >= FULL_CHUNK_BYTE_COUNT:
                 self._raft.request_proposal()
+        chunks += self._protection.take_receipts()
         return chunks, deferred_sequences, resumptions
 
     def is_overloaded(self) -> bool:
@@ -515,6 +534,7 @@ class RegionLeader:
         for gateway_index, count in enumerate(response_counts):
             if count > 0:
                 responses, kind = outputs.responses[gateway_index, :count], FrameKind.ANSWERS
+                responses = self._protection.withhold_responses(responses)
                 if is_rolled_back:
                     responses = responses.compress(self._mark_later_ids(responses))
                 is_delayed = _AWAITS_COMMIT_RECORD.take(responses["status"])

@@ -1,5 +1,6 @@
 """The leader's side of the stream pair with one peer region."""
 
+import math
 from collections import defaultdict
 
 from msgspec.structs import replace
@@ -40,12 +41,20 @@ _MESSAGE_SIZE = MESSAGE_DTYPE.itemsize
 _KIND_OFFSET = MESSAGE_DTYPE.fields["kind"][1]  # type: ignore[index]
 FULL_CHUNK_BYTE_COUNT = _MAX_CHUNK_MESSAGE_COUNT * _MESSAGE_SIZE
 _COMMIT_KIND = bytes([Kind.COMMIT])
+# No outcome is protected by the receipt of these.
+_UNCONFIRMED_KINDS = bytes([Kind.PREPARE, Kind.VOTE, Kind.COMMIT, Kind.RELEASED, Kind.TERMS])
+# The estimate of a round trip is the least sample, and rises by at most this at each tick.
+_ROUND_TRIP_RISE_SECONDS = 0.0005
+
+
+def _has_other_kind(messages: memoryview, kinds: bytes) -> bool:
+    # Bytes are sliced several times as fast as a memoryview.
+    return bool(messages.tobytes()[_KIND_OFFSET::_MESSAGE_SIZE].strip(kinds))
 
 
 def is_awaited(messages: memoryview) -> bool:
     """Return False if all are of Kind.COMMIT, which delays no answer and frees no capacity."""
-    # Bytes are sliced several times as fast as a memoryview.
-    return bool(messages.tobytes()[_KIND_OFFSET::_MESSAGE_SIZE].strip(_COMMIT_KIND))
+    return _has_other_kind(messages, _COMMIT_KIND)
 
 
 class PeerChannel:
@@ -78,6 +87,10 @@ class PeerChannel:
         self._slow_timeout_seconds = settings.deadline_ms / 1000 - self._timers.refusal_seconds
         self.epochs = self._streams.get_epochs(peer)
         self._acknowledged_sequence = 0
+        # The peer's latest `Chunk.applied_sequence`, and the latest one that was proposed.
+        self._applied_sequence = self._proposed_applied_sequence = 0
+        # This region's last sent `Chunk.applied_sequence`, and the one that the peer awaits.
+        self._sent_receipt_sequence = self._awaited_receipt_sequence = 0
         self._read_positions()
         self._proposed_sequence = self._received_sequence
         backlog_end = self._streams.get_positions(peer)[1]
@@ -87,6 +100,8 @@ class PeerChannel:
         self._known_leadership = inbox.leadership
         now = host.get_monotonic_seconds()
         self._start_seconds = self._progress_seconds = self._rewind_seconds = now
+        self._applied_seconds = now
+        self.round_trip_seconds = math.inf
         self._send_seconds = self._election_seconds = float("-inf")
         # (sequence, send time) of the one message whose acknowledgement is being timed.
         self._sample: tuple[int, float] | None = None
@@ -113,8 +128,26 @@ class PeerChannel:
             and self.backlog_count < _MAX_BACKLOG_MESSAGE_COUNT
         )
 
-    def get_vote_timeout_seconds(self, now: float) -> float:
-        """Return how long a shift may await the peer's vote, by what is now known of the peer."""
+    def is_responsive(self, now: float) -> bool:
+        """Return whether the peer can be expected to apply a message within a round trip."""
+        max_gap_seconds = self._timers.recent_progress_seconds
+        max_delay_seconds = max(self._get_reply_seconds() + _HEARTBEAT_SECONDS, max_gap_seconds)
+        return (
+            self.is_reachable(now)
+            and now - self._inbox.last_contact_seconds < max_gap_seconds
+            and now - self._applied_seconds < max_delay_seconds
+        )
+
+    @property
+    def has_unlogged_receipt(self) -> bool:
+        """Whether the peer has applied messages beyond the position in the proposed entries."""
+        return self._applied_sequence > self._proposed_applied_sequence
+
+    def get_vote_timeout_seconds(self, now: float, protection_seconds: float = 0.0) -> float:
+        """Return how long a shift may await the peer's vote, by what is now known of the peer.
+
+        `protection_seconds` is the time for which the response to a timeout will be withheld.
+        """
         # A new leader proves a majority too, and first works off what its predecessor left.
         is_leader_new = (
             now - self._election_seconds < self._failover_timeout_seconds
@@ -122,9 +155,11 @@ class PeerChannel:
         )
         if is_leader_new or self._is_failing_over(now):
             return self._failover_timeout_seconds
-        if now - self._progress_seconds < self._timers.recent_progress_seconds:
-            return self._slow_timeout_seconds
-        return self._timeout_seconds
+        is_slow = now - self._progress_seconds < self._timers.recent_progress_seconds
+        timeout_seconds = self._slow_timeout_seconds if is_slow else self._timeout_seconds
+        if protection_seconds > 0:
+            return min(timeout_seconds, self._get_early_timeout_seconds(now, protection_seconds))
+        return timeout_seconds
 
     def handle_frame(self, chunk: Chunk, now: float) -> None:
         """Note the acknowledgement of a frame that the inbox has taken."""
@@ -134,6 +169,9 @@ class PeerChannel:
             if self._sample is not None and self._sample[0] <= self._acknowledged_sequence:
                 self._host.record_latency("peer", now - self._sample[1])
                 self._sample = None
+        if chunk.epochs == self.epochs and chunk.applied_sequence > self._applied_sequence:
+            self._applied_sequence = min(chunk.applied_sequence, self._next_sequence)
+            self._applied_seconds = now
         if self._inbox.leadership != self._known_leadership:
             # The first leader that this replica hears of may have led for a long time.
             if self._known_leadership != NO_LEADERSHIP:
@@ -154,8 +192,12 @@ class PeerChannel:
         """
         previous_sequence = self._next_sequence
         self._read_positions()
-        if self._next_sequence != previous_sequence and self._inbox.leader_slot >= 0:
-            self._send_outbox(self._inbox.leader_slot, now, is_heartbeat_due=False)
+        is_receipt_due = self._sent_receipt_sequence < min(
+            self._receipt_sequence, self._awaited_receipt_sequence
+        )
+        has_messages = self._next_sequence != previous_sequence
+        if (has_messages or is_receipt_due) and self._inbox.leader_slot >= 0:
+            self._send_outbox(self._inbox.leader_slot, now, is_heartbeat_due=is_receipt_due)
 
     def send_hint(self, hints: dict[int, bytes]) -> None:
         if self._inbox.leader_slot >= 0:
@@ -163,6 +205,13 @@ class PeerChannel:
 
     def handle_tick(self, now: float) -> None:
         self._advance_complete_time()
+        if (checkpoint := self._read_checkpoint()) is not None:
+            self.round_trip_seconds = min(
+                self._inbox.last_contact_seconds - checkpoint[1],
+                self.round_trip_seconds + _ROUND_TRIP_RISE_SECONDS,
+            )
+        if self._next_sequence == self._applied_sequence:
+            self._applied_seconds = now
         if self._next_sequence == self._acknowledged_sequence:
             self._progress_seconds = now
         elif (
@@ -183,12 +232,24 @@ class PeerChannel:
         chunk = self._inbox.take_chunk(
             self.epochs, self._proposed_sequence, _MAX_CHUNK_MESSAGE_COUNT
         )
-        if chunk is not None:
-            self._proposed_sequence += len(chunk.messages) // _MESSAGE_SIZE
+        if chunk is None:
+            return self.take_empty_chunk() if include_empty else None
+        self._proposed_sequence += len(chunk.messages) // _MESSAGE_SIZE
+        if _has_other_kind(chunk.messages, _UNCONFIRMED_KINDS):
+            self._awaited_receipt_sequence = self._proposed_sequence
+        return self._add_receipt(chunk)
+
+    def take_empty_chunk(self) -> Chunk | None:
+        """Return the peer's latest positions for the log."""
+        chunk = self._inbox.latest_chunk
+        return None if chunk is None else self._add_receipt(replace(chunk, messages=_NO_MESSAGES))
+
+    def _add_receipt(self, chunk: Chunk) -> Chunk:
+        """Return `chunk` with the highest applied sequence, which a later frame may have had."""
+        self._proposed_applied_sequence = self._applied_sequence
+        if chunk.epochs != self.epochs or chunk.applied_sequence >= self._applied_sequence:
             return chunk
-        if include_empty and self._inbox.latest_chunk is not None:
-            return replace(self._inbox.latest_chunk, messages=_NO_MESSAGES)
-        return None
+        return replace(chunk, applied_sequence=self._applied_sequence)
 
     def detect_rollback(self) -> bool:
         """Return whether the peer has seen a later term, or other messages than this log has.
@@ -215,13 +276,13 @@ class PeerChannel:
         if self._checkpoint is None:
             return
         sequence, seconds = self._checkpoint
-        deferred_sequences = self._streams.deferred_units[self._peer]
-        is_applied = next(iter(deferred_sequences), self._received_sequence) >= sequence
+        is_applied = self._receipt_sequence >= sequence
         # After a reset of the stream, the peer's resend replaces the dropped messages.
         if is_applied and not self._machine.get_register("unreported_mask") >> self._peer & 1:
             self.complete_seconds, self._checkpoint = max(self.complete_seconds, seconds), None
 
     def _read_checkpoint(self) -> tuple[int, float] | None:
+        """Return the peer's latest `next_sequence`, and the time of this leader that it echoes."""
         inbox = self._inbox
         chunk, state, progress = inbox.latest_chunk, inbox.receiver_state, inbox.progress
         if chunk is None or state is None or progress is None or chunk.epochs != self.epochs:
@@ -233,6 +294,7 @@ class PeerChannel:
     def _read_positions(self) -> None:
         positions = self._streams.get_positions(self._peer)
         self._trimmed_sequence, self._next_sequence, self._received_sequence = positions
+        self._receipt_sequence = self._streams.get_applied_sequence(self._peer)
         self._received_hash = self._streams.get_received_hash(self._peer)
         # A third region may still report a lost ending, for which the outbox has no message yet.
         self._may_lack_messages = (
@@ -241,6 +303,26 @@ class PeerChannel:
         )
         # An entry can carry an acknowledgement that arrived before this channel existed.
         self._acknowledged_sequence = max(self._acknowledged_sequence, self._trimmed_sequence)
+
+    def _get_early_timeout_seconds(self, now: float, protection_seconds: float) -> float:
+        """Return the timeout that leaves `protection_seconds`, or infinity if the peer responds."""
+        timers, early_seconds = self._timers, self._timeout_seconds - protection_seconds
+        # A partition that loses a vote has shown at least this gap by the early timeout.
+        gap_seconds = min(
+            max(early_seconds - self.round_trip_seconds, timers.peer_silence_seconds),
+            timers.recent_progress_seconds,
+        )
+        if now - max(self._inbox.last_contact_seconds, self._start_seconds) >= gap_seconds:
+            return early_seconds
+        if now - self._progress_seconds >= gap_seconds:
+            # The peer does not hear this region, or it is distant.
+            return max(early_seconds, self._get_reply_seconds())
+        return math.inf
+
+    def _get_reply_seconds(self) -> float:
+        """Return the time after which the reply to a message is overdue."""
+        reply_seconds = self.round_trip_seconds + self._timers.peer_silence_seconds
+        return min(reply_seconds, self._slow_timeout_seconds)
 
     def _is_failing_over(self, now: float) -> bool:
         """Return whether most of the peer's replicas have just been without a leader."""
@@ -294,7 +376,10 @@ class PeerChannel:
             first_sequence,
             running_hash,
             messages,
+            self._receipt_sequence,
         )
+        if slot == self._inbox.leader_slot:
+            self._sent_receipt_sequence = self._receipt_sequence
         state = ReceiverState(self._received_hash, self._inbox.leadership)
         echoed = None if self._may_lack_messages else self._inbox.progress
         progress = StreamProgress(

@@ -32,14 +32,17 @@ class Timeouts:
     def add_holds(self, keys: Records, arrival_seconds: float) -> None:
         self._holds.append((arrival_seconds, bytes(view_bytes(keys))))
 
-    def take_expired_keys(self, now: float, channels: Mapping[int, PeerChannel]) -> Records:
+    def take_expired_keys(
+        self, now: float, channels: Mapping[int, PeerChannel], protection_seconds: float
+    ) -> Records:
         """Return the keys for a Kind.TIME_OUT directive.
 
         A shift that is due stays queued while every region that it awaits has a longer timeout.
+        `protection_seconds` shortens the timeout of a silent region.
         """
         machine = self._machine
-        due = []
-        while self._holds and self._holds[0][0] + self._timeout_seconds <= now:
+        due, min_timeout_seconds = [], self._timeout_seconds - protection_seconds
+        while self._holds and self._holds[0][0] + min_timeout_seconds <= now:
             due.append(self._holds.popleft())
         if not due:
             return np.empty(0, KEY_DTYPE)
@@ -55,7 +58,9 @@ class Timeouts:
         is_expired = np.zeros(len(keys), np.bool_)
         for peer in range(len(machine.streams.epochs)):
             channel = channels.get(peer)
-            timeout_seconds = channel.get_vote_timeout_seconds(now) if channel else 0.0
+            timeout_seconds = (
+                channel.get_vote_timeout_seconds(now, protection_seconds) if channel else 0.0
+            )
             is_expired |= (awaited_masks >> peer & 1 != 0) & (arrivals + timeout_seconds <= now)
         is_waiting = (awaited_masks != 0) & ~is_expired
         for seconds in sorted(set(arrivals[is_waiting].tolist()), reverse=True):

@@ -21,6 +21,7 @@ from cerise.reservations.node.line_service import (
     reply_after_commit_record,
     serve_change,
 )
+from cerise.reservations.node.protected_replies import add_protected_query
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.node.stopped_loads import report_invalid_change
 from cerise.reservations.queries.jobs import Query, create_job
@@ -142,7 +143,7 @@ def _serve_call(
             caller = _identify_caller(call.filter)
             # The result may show an acceptance whose response still waits.
             delayed_reply = partial(reply_after_commit_record, leader, reply)
-            leader.queries.add_query(caller, prepare_job, delayed_reply)
+            add_protected_query(machine, leader, caller, call, delayed_reply, prepare_job)
 
         if is_export and call.filter.direction is not None:
             serve_line_export(machine, leader, call, add_query, reply)

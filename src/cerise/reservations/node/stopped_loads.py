@@ -9,12 +9,13 @@ from functools import partial
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
 from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Flag, Kind, Status
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.scanning import ANY
+from cerise.reservations.kernels.scanning import ANY, Selection
 from cerise.reservations.leader.bulk_work import create_directives
 from cerise.reservations.leader.curtailment import create_current_open_view
 from cerise.reservations.leader.declarations import order_revocations, select_open_shifts
@@ -24,6 +25,8 @@ from cerise.reservations.node.line_receipts import (
     MAX_PEER_WAIT_TICK_COUNT,
     reply_after_receipts,
 )
+from cerise.reservations.node.protected_replies import wait_for_protection
+from cerise.reservations.queries.protection import create_protection_check
 from cerise.reservations.queries.scheduler import Caller, Job, Reply, Result
 from cerise.reservations.records import join_rows
 from cerise.reservations.state.batch import Directive
@@ -75,7 +78,16 @@ def acknowledge_for_site(
         rows = found.rows[:_MAX_DIRECTIVE_KEY_COUNT]
         result = _create_result(found, is_complete=len(rows) == len(found.rows))
         directives = create_directives(Kind.ACKNOWLEDGE_REVOCATION, machine.region, rows)
-        _commit_directives(leader, change, directives, lambda: reply(result), reply)
+        _commit_directives(leader, change, directives, partial(await_protection, result), reply)
+
+    def await_protection(result: control.ChangeResult) -> None:
+        selection = Selection(site_key=change.site_key, direction=change.direction)
+        wait_for_protection(
+            leader,
+            create_protection_check(machine, selection, includes_revocations=False),
+            MAX_PEER_WAIT_TICK_COUNT,
+            lambda is_done: reply(result if is_done else replace(result, status="pending")),
+        )
 
     _search_shifts(machine, leader, change, 1 << machine.region, submit_acknowledgement, reply)
 

@@ -25,6 +25,7 @@ from cerise.reservations.kernels.attestation import convert_records_to_revocatio
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
 from cerise.reservations.kernels.source_times import encode_release_times, move_times_to_timestamps
 from cerise.reservations.queries.events import read_events
+from cerise.reservations.queries.protection import find_last_protected_event
 from cerise.reservations.queries.scheduler import Job
 from cerise.reservations.queries.settlement import read_totals_page
 from cerise.reservations.records import (
@@ -44,7 +45,7 @@ Query = control.ScanShifts | control.ReadEvents | control.ReadTotals
 
 def create_job(machine: StateMachine, call: Query) -> Job:
     """Return a function that computes the result as of now, or raise InputError."""
-    selection = _create_selection(machine.region, call.filter)
+    selection = create_selection(machine.region, call.filter)
     if isinstance(call, control.ScanShifts):
         return _create_scan_job(machine, call, selection)
     check_range("cursor", call.cursor, 0, MAX_INTEGER)
@@ -65,7 +66,7 @@ def create_job(machine: StateMachine, call: Query) -> Job:
 
 def select_undecided_shifts(machine: StateMachine, shift_filter: control.ShiftFilter) -> Records:
     """Return the shifts of `shift_filter` whose outcome this region awaits from their source."""
-    selection = _create_selection(machine.region, shift_filter)
+    selection = create_selection(machine.region, shift_filter)
     selection = selection._replace(status_mask=1 << Status.PENDING, after_timestamp=ANY)
     rows = select_rows(machine.store.live_rows, selection)
     return rows.compress(rows["source"] != machine.region)
@@ -79,7 +80,7 @@ def create_holder_check(
     It covers the IDs from `call.cursor` to its argument, the page's `next_cursor`. It ignores
     `after_timestamp`, which the ending of any such shift would match.
     """
-    selection = _create_selection(machine.region, call.filter)
+    selection = create_selection(machine.region, call.filter)
     selection = selection._replace(
         source=source,
         min_id_time_ms=_get_cursor_time_ms(call.cursor) if call.cursor else 0,
@@ -102,7 +103,7 @@ def _get_cursor_time_ms(cursor: bytes) -> int:
     return int(control.SCAN_CURSOR.unpack(cursor)[0] >> 16)
 
 
-def _create_selection(region: int, shift_filter: control.ShiftFilter) -> Selection:
+def create_selection(region: int, shift_filter: control.ShiftFilter) -> Selection:
     conditions = {}
     for name in ("operator_index", "site_key", "direction", "start_interval", "end_interval"):
         value = getattr(shift_filter, name)
@@ -211,6 +212,7 @@ def _create_events_job(
             returns_mark = False
             selection = selection._replace(after_timestamp=zone.max_timestamp)
     selection = _exclude_deleted_shifts(machine, selection, mark)
+    timestamp = find_last_protected_event(machine, selection)
     old_timestamp = machine.store.file_set.max_unfiltered_timestamp
     is_wide = selection.operator_index == ANY and machine.store.has_many_live_rows
     if is_wide and selection.after_timestamp < old_timestamp:

@@ -31,6 +31,7 @@ from cerise.config.version_rules import (
 from cerise.protocol.codes import Status
 from cerise.protocol.records import Records, copy_prefixes
 from cerise.reservations.kernels.layout import State
+from cerise.reservations.kernels.protection import void_sequences
 from cerise.reservations.legacy.unverified_endings import send_unverified_endings
 from cerise.reservations.records import BOOKING_DTYPE
 from cerise.reservations.recovery.decisions import decide_shifts_in_doubt
@@ -225,6 +226,7 @@ class Recovery:
         machine, bit = self._machine, 1 << peer
         machine.streams.reset_stream(peer)
         machine.line_replication.restart_stream(peer)
+        void_sequences(machine.arrays, peer)
         machine.registers["resending_mask"] |= bit
         if reports_before_finishing(machine.entry_version):
             machine.registers["unreported_mask"] |= bit

@@ -88,6 +88,7 @@ from cerise.reservations.kernels.table import (
     call_store,
     load_row,
 )
+from cerise.reservations.kernels.witnesses import is_from_witness, resend_to_witness
 from cerise.reservations.legacy.inheritance import set_missing_votes
 from cerise.reservations.legacy.unverified_endings import (
     has_unverified_ending,
@@ -172,6 +173,7 @@ def resend_as_source(state: State, participant: int, key: Record) -> None:
         return
     shift = state.table.rows[row_index]
     hop = find_hop(state.routing.importers, shift.route, participant)
+    resend_to_witness(state, participant, shift)
     is_resent = hop >= 0 and shift.status != Status.REFUSED
     if not is_resent and restores_refusals(state.registers[0].entry_version):
         # The leader names the base of a replacement without reading its row.
@@ -240,7 +242,9 @@ def apply_refusal_report(state: State, participant: int, report: Record) -> None
         if not is_in_doubt(shift) or has_other_booking(shift, report):
             return
         refuse_shift(state, shift, report.reason + 0)
-    elif get_id_time_ms(report) >= registers.refusal_floor_ms:
+    elif get_id_time_ms(report) >= registers.refusal_floor_ms or is_from_witness(
+        state, participant, report
+    ):
         # No ABORT is sent, because a region of this route may hold another booking of the ID.
         shift = state.table.rows[insert_lost_shift(state, participant, report, registers.region)]
         shift.reason = report.reason

@@ -87,7 +87,7 @@ class Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # The group epochs of the sender and, as the sender knows it, the receiver. A stream restarts
     # when either rises.
     epochs: tuple[int, int]
-    # How many of the receiver's messages the sender has applied.
+    # How many of the receiver's messages the sender has committed.
     received_sequence: int
     # How many of its own messages the sender has dropped as acknowledged.
     trimmed_sequence: int
@@ -95,6 +95,9 @@ class Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # The running hash after the last of `messages`.
     running_hash: int
     messages: memoryview
+    # Like `received_sequence`, but it stops at the first deferred message, which a reset would
+    # drop. Only cluster version 6 reads it.
+    applied_sequence: int = 0
 
     @property
     def end_sequence(self) -> int:
@@ -200,6 +203,8 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # From cluster version 5, whether a peer's ReceiverState contradicts this log. It halts all
     # streams before `chunks`.
     is_rolled_back: bool = False
+    # From cluster version 6, the regions that may be witnesses, nearest first.
+    responsive_peers: bytes = b""
 
     def count_operations(self) -> int:
         """Return a bound on the batch's new live rows, revocations and messages to one peer."""

@@ -23,6 +23,7 @@ from cerise.reservations.state.hints import (
     load_site_ranges,
 )
 from cerise.reservations.state.line_replication import LineImage
+from cerise.reservations.state.outcome_queue import QueueImage, UnprotectedOutcomes
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.streams import StreamImage
 from cerise.reservations.store.file_set import FileSet
@@ -64,6 +65,7 @@ class Image(msgspec.Struct, frozen=True, array_like=True):
     recovered_acceptances: bytes = b""
     # From version 6, instead of `change_records`.
     lines: LineImage | None = None
+    unprotected: QueueImage = QueueImage()
 
 
 def create_image(machine: StateMachine) -> Image:
@@ -87,6 +89,7 @@ def create_image(machine: StateMachine) -> Image:
         machine.routing.hints.free_kw.tobytes(),
         machine.routing.backoffs.tobytes(),
         dump_site_rows(lines.ledger),
+        unprotected=machine.unprotected.create_image(),
         remote_allowances=dump_allowances(machine.routing.hints),
         lines=machine.line_replication.create_image() if has_line_image else None,
         refused_limits=lines.refused_limits.list_refusals(),
@@ -148,6 +151,7 @@ def restore_machine(
         version_2.load_cells(lines.ledger, image.cells, open_rows, lines.current_interval)
     lines.ledger = load_site_rows(lines.ledger, image.site_rows)
     lines.ledger.operator_kw.reshape(-1).view(np.uint8).data[:] = image.operator_kw
+    machine.unprotected = UnprotectedOutcomes(image.unprotected)
     machine.streams.load_images(image.streams)
     for peer, infos in enumerate(image.outbox_files):
         machine.streams.restore_segments(peer, [SealedFile(storage, info) for info in infos])

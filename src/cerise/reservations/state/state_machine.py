@@ -14,6 +14,7 @@ from cerise.config.version_rules import (
     accepts_at_hold_time,
     answers_after_commit,
     detects_rollbacks,
+    protects_outcomes,
     stores_line_changes_at_peers,
     tracks_site_shares,
 )
@@ -49,6 +50,7 @@ from cerise.reservations.kernels.layout import (
     State,
     create_references,
 )
+from cerise.reservations.kernels.protection import remove_protected_outcomes
 from cerise.reservations.kernels.residency import load_stored_rows
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.kernels.windows import Measure
@@ -73,6 +75,7 @@ from cerise.reservations.state.deferral import MESSAGE_SIZE, split_units
 from cerise.reservations.state.hints import create_hints, load_hints
 from cerise.reservations.state.line_replication import LineReplication
 from cerise.reservations.state.lines import OwnedLines
+from cerise.reservations.state.outcome_queue import UnprotectedOutcomes
 from cerise.reservations.state.refused_limits import INVALID_EXCESS
 from cerise.reservations.state.site_shares import recount_site_usage
 from cerise.reservations.state.streams import Streams
@@ -132,6 +135,7 @@ class StateMachine:
         self._register_values = self.register_array.view(np.int64).data
         self.registers["region"] = region
         self.streams = Streams(region)
+        self.unprotected = UnprotectedOutcomes()
         # By peer, the latest directive of a resend, from which a new leader continues. Snapshots
         # omit it, because repeating a part of a resend costs only time.
         self.last_resends: dict[int, Directive] = {}
@@ -152,6 +156,7 @@ class StateMachine:
             self.lines.ledger,
             self.routing,
             self.streams.outboxes,
+            self.unprotected.queue,
             self.outputs,
         )
         self.arrays, self.table = create_references(self._arrays)
@@ -261,6 +266,8 @@ class StateMachine:
                 if directive.epochs in (None, self.streams.get_epochs(directive.region)):
                     self._apply_directive(directive)
             self.recovery.finish_directives()
+            if self.unprotected.is_sweep_due:
+                remove_protected_outcomes(self.arrays)
             results = self._apply_changes(batch, time_ms)
             if batch.requests:
                 apply_requests(self.arrays, view_records(batch.requests, REQUEST_DTYPE))
@@ -300,6 +307,7 @@ class StateMachine:
         if batch.is_rolled_back:
             self.recovery.halt()
         self._set_register("unreachable_mask", batch.unreachable_mask)
+        self.unprotected.set_responsive_peers(batch.responsive_peers)
 
     def _apply_changes(self, batch: Batch, time_ms: int) -> list[ChangeResult]:
         for change in batch.invalid_changes:
@@ -358,6 +366,8 @@ class StateMachine:
     def _reserve_capacity(self, operation_count: int) -> None:
         if self.streams.reserve_capacity(operation_count):
             self.refresh_arrays()
+        if self.unprotected.reserve_capacity(operation_count):
+            self.refresh_arrays()
         has_site_share = self.configuration.sharing.site_percent < UNLIMITED_PERCENT
         if has_site_share and self.lines.reserve_site_rows(operation_count):
             self.refresh_arrays()
@@ -396,6 +406,9 @@ class StateMachine:
             return
         if chunk.received_sequence > acknowledged_sequence:
             streams.trim_outbox(peer, chunk.received_sequence)
+        if protects_outcomes(self.entry_version):
+            applied_sequence = min(chunk.applied_sequence, next_sequence)
+            self.unprotected.record_applied_sequence(peer, applied_sequence)
         if chunk.first_sequence <= received_sequence < chunk.end_sequence:
             data = chunk.get_messages_from(received_sequence)
             messages = view_records(data, MESSAGE_DTYPE)

@@ -94,6 +94,10 @@ class Streams:
         positions: tuple[int, int, int] = self.outboxes.streams.item(peer)[:3]
         return positions
 
+    def get_applied_sequence(self, peer: int) -> int:
+        """Return the sequence before which no message of `peer` is deferred."""
+        return next(iter(self.deferred_units[peer]), self.get_positions(peer)[2])
+
     def get_received_hash(self, peer: int) -> int:
         running_hash: int = self.outboxes.streams["received_hash"].item(peer)
         return running_hash

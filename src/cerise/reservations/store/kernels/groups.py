@@ -28,6 +28,7 @@ from cerise.reservations.kernels.shifts import (
     get_id_time_ms,
     get_last_timestamp,
     is_open,
+    is_retained_release,
 )
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.store.kernels.page_cache import (
@@ -132,7 +133,7 @@ def classify_rows(
             classes[index] = 2 * _OMITTED
         elif is_open(row):
             classes[index] = 2 * (_OPEN if index < carried_index else _OMITTED)
-        elif row.status == Status.REFUSED:
+        elif row.status == Status.REFUSED and not is_retained_release(row):
             classes[index] = 2 * _REFUSED
         else:
             category = _ACCEPTED if get_id_time_ms(row) >= recent_floor_ms else _OVERLAY

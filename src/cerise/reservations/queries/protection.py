@@ -1,0 +1,61 @@
+"""Which unprotected outcomes (`kernels/protection.py`) a listing, export or feed would show."""
+
+from collections.abc import Callable
+
+from cerise.config.version_rules import protects_outcomes
+from cerise.protocol.codes import Status
+from cerise.reservations.kernels.protection import find_first_outcome
+from cerise.reservations.kernels.scanning import ANY, Selection
+from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.store.view import select_rows
+
+
+def find_last_protected_event(machine: StateMachine, selection: Selection) -> int:
+    """Return the timestamp up to which the events of `selection` may be read.
+
+    A revocation never waits, and its acknowledgement is no event.
+    """
+    status_mask = selection.status_mask & ~(1 << Status.REVOKED)
+    timestamp = find_first_outcome(
+        machine.arrays, selection._replace(status_mask=status_mask), False
+    )
+    return int(timestamp) if timestamp >= 0 else machine.get_register("timestamp")
+
+
+def create_protection_check(
+    machine: StateMachine, selection: Selection, *, includes_revocations: bool
+) -> Callable[[], bool]:
+    """Return a check for whether the outcomes that `selection` has now are all protected.
+
+    A recovery would accept a shift whose refusal it has lost, so refusals count in any selection.
+    With `includes_revocations`, so do undecided replacements: an acceptance by a recovery would
+    move the ending of their base.
+    """
+    selection = selection._replace(status_mask=ANY, after_timestamp=ANY)
+    last_timestamp = machine.get_register("timestamp")
+    awaited_keys = _list_pending_replacements(machine, selection) if includes_revocations else set()
+
+    def is_protected() -> bool:
+        nonlocal last_timestamp
+        if awaited_keys:
+            awaited_keys.intersection_update(_list_pending_replacements(machine, selection))
+            last_timestamp = machine.get_register("timestamp")
+        earlier = selection._replace(last_timestamp=last_timestamp)
+        is_found = find_first_outcome(machine.arrays, earlier, includes_revocations) >= 0
+        return not (awaited_keys or is_found)
+
+    return is_protected
+
+
+def _list_pending_replacements(machine: StateMachine, selection: Selection) -> set[tuple[int, ...]]:
+    if not protects_outcomes(machine.log_version):
+        return set()
+    of_sites = Selection(
+        source=machine.region,
+        operator_index=selection.operator_index,
+        site_key=selection.site_key,
+        status_mask=1 << Status.PENDING,
+    )
+    rows = select_rows(machine.store.live_rows, of_sites)
+    replacements = rows.compress(rows["replaced_id_high"] != 0)
+    return set(replacements[["id_high", "id_low", "site_key"]].tolist())
