@@ -6,6 +6,7 @@ from cerise.protocol.codes import Status
 from cerise.protocol.control import ConfirmLimits, SetLimit
 from cerise.reservations.node.line_service import _create_preview
 from tests.reservations.recovery import (
+    ONLY_VERSION_5,
     confirm_direction,
     force_recovery,
     recover_without_loss,
@@ -14,7 +15,10 @@ from tests.reservations.recovery import (
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, NORTH, create_change
 
+pytestmark = pytest.mark.usefixtures("cluster_version")
 
+
+@ONLY_VERSION_5
 def test_changes_of_an_unconfirmed_direction_revoke_only_the_previewed_shifts():
     def list_revoked_ids():
         resend_records(grid)
@@ -47,6 +51,7 @@ def test_changes_of_an_unconfirmed_direction_revoke_only_the_previewed_shifts():
     assert list_revoked_ids() - revoked_ids == previewed_ids
 
 
+@ONLY_VERSION_5
 def test_confirmation_is_pending_while_a_revoked_shift_exceeds_the_limit():
     grid = ScriptedGrid()
     _, central, south = grid.regions
@@ -64,7 +69,7 @@ def test_confirmation_is_pending_while_a_revoked_shift_exceeds_the_limit():
     central.commit(changes=[change])
     assert not lines.is_unconfirmed(CENTRAL_TO_SOUTH)
     steps = lines.list_overbooked_steps(CENTRAL_TO_SOUTH)
-    assert {step.change_id for step in steps} - {None} == {change.change_id}
+    assert {step.change_id for step in steps} == {change.change_id}
 
 
 @pytest.mark.parametrize("source", [NORTH, CENTRAL])

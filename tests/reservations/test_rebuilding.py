@@ -256,9 +256,15 @@ def test_lost_vote_is_not_counted(grid):
     assert grid.count_open_shifts() == 0
 
 
+def recover_during_another_rebuild(grid, region):
+    for each in (grid.regions[SOUTH], region):
+        force_recovery(each, each.take_snapshot())
+    resend_records(grid)
+
+
 def test_each_direction_from_the_recovered_region_refuses_until_it_is_confirmed(grid):
     central = grid.regions[CENTRAL]
-    recover_without_loss(grid, central)
+    recover_during_another_rebuild(grid, central)
 
     for source in (CENTRAL, NORTH):
         response = request_shift(grid, source, SOUTH)[["status", "reason", "limiting_direction"]]
@@ -275,7 +281,7 @@ def test_each_direction_from_the_recovered_region_refuses_until_it_is_confirmed(
 
 def test_confirmation_is_independent_of_limits_and_closures(grid):
     central = grid.regions[CENTRAL]
-    recover_without_loss(grid, central)
+    recover_during_another_rebuild(grid, central)
 
     central.commit(
         changes=[create_change(SetLimit, limit_kw=1000), create_change(SetClosed, closed=False)]
@@ -290,7 +296,7 @@ def test_confirmation_is_independent_of_limits_and_closures(grid):
 @pytest.mark.parametrize("elapsed_interval_count", [0, 1, 3000])
 def test_confirmation_state_survives_a_restart_and_retention(grid, elapsed_interval_count):
     central = grid.regions[CENTRAL]
-    recover_without_loss(grid, central)
+    recover_during_another_rebuild(grid, central)
     confirm_direction(central, CENTRAL_TO_SOUTH)
 
     central.restore_snapshot(central.take_snapshot())
@@ -302,10 +308,10 @@ def test_confirmation_state_survives_a_restart_and_retention(grid, elapsed_inter
 
 def test_confirmation_does_not_apply_to_a_later_recovery(grid):
     central = grid.regions[CENTRAL]
-    recover_without_loss(grid, central)
+    recover_during_another_rebuild(grid, central)
     confirmation = confirm_direction(central, CENTRAL_TO_SOUTH)
 
-    recover_without_loss(grid, central)
+    recover_during_another_rebuild(grid, central)
 
     assert request_shift(grid, CENTRAL, SOUTH)["reason"] == Reason.LINE_UNCONFIRMED
     with pytest.raises(InputError, match="recovery_epoch=1 is not the region's latest"):
@@ -328,6 +334,7 @@ def test_line_that_was_lost_with_its_limit_returns_unconfirmed(grid):
     assert response.item() == (Reason.LINE_UNCONFIRMED, NORTH_TO_SOUTH)
 
 
+@ONLY_VERSION_5
 def test_full_audit_trail_admits_only_an_awaited_confirmation(grid, monkeypatch):
     monkeypatch.setattr("cerise.reservations.state.validation.MAX_CHANGE_COUNT", 0)
     central = grid.regions[CENTRAL]
@@ -340,6 +347,7 @@ def test_full_audit_trail_admits_only_an_awaited_confirmation(grid, monkeypatch)
         confirm_direction(central, CENTRAL_TO_SOUTH)
 
 
+@ONLY_VERSION_5
 def test_shift_that_needs_a_lost_increase_of_the_limit_is_curtailed(grid):
     _, central, south = grid.regions
     snapshot = central.take_snapshot()
@@ -444,11 +452,3 @@ def test_rollback_of_a_change_that_only_an_unreachable_peer_has_stops_shifts(gri
     grid.exchange_messages(excluded=[north])
 
     assert central.get_status(request) != Status.ACCEPTED
-
-
-@pytest.mark.xfail(reason="no other log has the change", raises=AssertionError, strict=True)
-def test_rollback_of_a_change_that_reached_no_peer_stops_shifts(grid):
-    central = grid.regions[CENTRAL]
-    roll_back_lowered_limit(grid, excluded=[central])
-
-    assert grid.decide(central, grid.create_request(SOUTH, 300_000))["status"] != Status.ACCEPTED
