@@ -138,7 +138,8 @@ class LineReplication:
 
     def drop_history(self, floor_interval: int) -> None:
         for settings in self.copies.values():
-            settings.drop_history(floor_interval)
+            # This region's clock may be ahead of the owner's.
+            settings.drop_history(min(floor_interval, get_interval(settings.version[1])))
 
     def create_image(self) -> LineImage:
         return LineImage(
