@@ -39,6 +39,8 @@ Only the chosen ones were built. The others were considered.
 - **A restored attestation is not its effect.** The record goes to every region, but the release only to the shift's route. After
   a rebuild every restored row has a new timestamp, so a repetition would have found nothing and said `applied`. The leader
   now reruns attestations by the source's time of each revocation, before it curtails anything.
+- **Waiting for receipts broke a test of slow searches.** Fourteen attestations with searches of 1.5 s no longer finished in 63 s. Most searches were
+  repetitions of a finished attestation whose caller had timed out. The leader now remembers those, and searches once.
 - **A quota that is `pending` was shown to competitors** in my first version, because listings give everyone the pending changes.
 
 ## Changes from the future
@@ -63,6 +65,21 @@ Take two executions. In one, a region commits a lower limit while cut off, and a
 never got the change, and restarts. Every surviving disk is the same in both. The second must serve, so the first does too, under the old limit.
 What can differ is what the owner was told: never `applied`. So the change reads `pending` in its answer and in `line show`, the
 command repeats it, and a repetition after the loss applies it again (`test_change_that_reached_no_peer_is_pending_and_can_be_repeated`).
+
+## Measurements
+One run each, with scripted regions and no Raft, on a shared machine. One direction got 192 quarter-hour limits every 15 minutes, for 10 simulated days
+with the default retention of 7.
+
+| After day | 1 | 4 | 7 | 8 | 10 |
+| --- | --- | --- | --- | --- | --- |
+| Steps | 288 | 576 | 864 | 865 | 865 |
+| Owner's settings in a snapshot, uncompressed | 2.26 MB | 2.33 MB | 2.40 MB | 2.26 MB | 2.22 MB |
+| A peer's copy | 0.24 MB | 0.23 MB | 0.26 MB | 0.24 MB | 0.24 MB |
+
+Nearly all of that is the audit trail, which is why a copy keeps 1,000 records and not 10,000. The recovery from an empty disk then took 0.36 s of CPU time for all
+three regions, and 5,300 messages in each direction of a stream.
+
+Under cluster version 5, the ledger, quotas, results and audit trail equalled those of release 0.4.0's class in 400 random sequences with 38,558 changes.
 
 ## Model
 A randomized model of four regions with partitions, recoveries from any prefix and replaced groups got these receipts, and this order

@@ -1,5 +1,7 @@
 # Limits lost in a forced recovery
 
+Superseded by `line-settings.md`, except after overlapping losses.
+
 ## Problem
 A forced recovery restarts a region from an old disk. Bookings come back from the other regions, but
 limits, closures and quotas are only in the region's own log. After losing a lowered limit, the region
