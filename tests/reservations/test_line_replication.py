@@ -270,6 +270,23 @@ def test_changes_of_version_5_are_restored_once_a_peer_has_them(
     assert is_unconfirmed(central) != reaches_peer
 
 
+def test_backup_of_version_5_does_not_revive_a_change_that_was_overridden_at_once(monkeypatch):
+    monkeypatch.setattr(scripted, "FORMAT_VERSION", 5)
+    grid = ScriptedGrid(retention_seconds=3600)
+    central = grid.regions[CENTRAL]
+    for limit_kw in (30, 20):
+        commit_limit(central, limit_kw)
+    snapshot = central.take_snapshot()
+    commit_limit(central, 10)
+    grid.time_ms += 300 * INTERVAL_MS
+    monkeypatch.undo()
+    grid.exchange_messages()
+
+    rebuild_region(grid, central, snapshot)
+
+    assert get_limit_kw(central, START_INTERVAL + 300) == 10
+
+
 def test_added_region_stores_the_earlier_changes():
     grid = ScriptedGrid()
     commit_limit(grid.regions[CENTRAL], 5)

@@ -16,6 +16,7 @@ from cerise.config.version_rules import (
     detects_rollbacks,
     protects_outcomes,
     stores_line_changes_at_peers,
+    takes_epochs_from_manifest,
     tracks_site_shares,
 )
 from cerise.protocol.codes import (
@@ -306,7 +307,11 @@ class StateMachine:
         )
         if batch.is_rolled_back:
             self.recovery.halt()
-        self._set_register("unreachable_mask", batch.unreachable_mask)
+        unreachable_mask = batch.unreachable_mask
+        if self.streams.halted_regions and takes_epochs_from_manifest(batch.format_version):
+            # The log may have lost a limit, and its recovery would accept a hold that peers have.
+            unreachable_mask |= sum(1 << peer for peer in self.streams.halted_regions)
+        self._set_register("unreachable_mask", unreachable_mask)
         self.unprotected.set_responsive_peers(batch.responsive_peers)
 
     def _apply_changes(self, batch: Batch, time_ms: int) -> list[ChangeResult]:
