@@ -1,5 +1,7 @@
 # The listings before a decision exhausted the operator's call limit
 
+Superseded by [site-shift-events.md](site-shift-events.md): gateways report such changes.
+
 Case `connectors6/decision_listings_exhaust_call_limit`, found on real processes by an independent tester (a model). With 650 daemons and no fault, 341 and 681 listings failed around one decision.
 
 - **Cause:** A regression. Every daemon listed in the same second, and a gateway serves 8 calls of an operator at once. Each also looked up its running shifts every second.

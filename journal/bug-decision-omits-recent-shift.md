@@ -1,5 +1,7 @@
 # A decision omitted a shift that another program had just booked
 
+Superseded by [site-shift-events.md](site-shift-events.md): gateways report such changes.
+
 KT31, found by a review of the journal and documents (a model). A site that may move 2 MW decided to move 2 MW beside another program's 1.5 MW.
 
 - **Cause:** The daemon listed its shifts once in each interval, at a random phase.

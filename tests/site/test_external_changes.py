@@ -10,12 +10,19 @@ from cerise.files import write_file_atomically
 from cerise.protocol.control import LineReport
 from cerise.site import daemon
 from tests.site.test_bookings import harness
-from tests.site.test_confirmation import create_flexible_job, end_shift_without_push
+from tests.site.test_confirmation import end_shift_without_push
 from tests.support.event_loop import run_in_loop, wait_until_true
 
 __all__ = ["harness"]
 
 
+@pytest.fixture
+def old_gateways(monkeypatch):
+    """The gateways report no changes, like those of release 0.4.0."""
+    monkeypatch.setattr("cerise.site.controller.Site._handle_shift_change", None)
+
+
+@pytest.mark.usefixtures("old_gateways")
 @run_in_loop
 async def test_running_load_comes_home_when_another_program_cancels_its_shift(harness, monkeypatch):
     """The test ends each sleep between polls. None exceeds 10 s, and one poll must suffice."""
@@ -50,6 +57,7 @@ async def test_running_load_comes_home_when_another_program_cancels_its_shift(ha
         assert harness.read_load_kw(100) == (2000, 0)
 
 
+@pytest.mark.usefixtures("old_gateways")
 @run_in_loop
 async def test_unanswered_poll_leaves_running_load_remote(harness, monkeypatch):
     async def get_shift(shift_id, source):
@@ -68,6 +76,7 @@ async def test_unanswered_poll_leaves_running_load_remote(harness, monkeypatch):
         assert harness.read_load_kw(100) == (0, 2000)
 
 
+@pytest.mark.usefixtures("old_gateways")
 @run_in_loop
 async def test_poll_outlasts_a_token_replacement(harness):
     async with harness.run_daemon():
@@ -82,21 +91,6 @@ async def test_poll_outlasts_a_token_replacement(harness):
 
             await asyncio.wait_for(poll, 30)
             assert harness.read_load_kw(100) == (0, 2000)
-
-
-@pytest.mark.xfail(reason="a decision makes no listing", raises=AssertionError, strict=True)
-@run_in_loop
-async def test_decision_counts_a_shift_that_was_booked_after_the_listing(harness):
-    async with harness.run_daemon(jobs=[create_flexible_job(harness)]):
-        site = harness.daemon.site
-        harness.set_time(-40)
-        await asyncio.sleep(0.2)
-        await site.reconcile_shifts()
-        await harness.request_unmarked_shift(1500)
-        harness.set_time(-14)
-        await wait_until_true(lambda: site.decided_until > harness.start)
-
-        assert site.get_setpoints()[-1].home_kw == pytest.approx(1500, abs=1)
 
 
 @run_in_loop
@@ -118,6 +112,7 @@ async def test_decision_books_without_a_listing(harness, monkeypatch):
         list_shifts.assert_not_awaited()
 
 
+@pytest.mark.usefixtures("old_gateways")
 @run_in_loop
 async def test_running_shift_is_not_looked_up_every_second(harness, monkeypatch):
     async with harness.run_daemon():

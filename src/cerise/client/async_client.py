@@ -35,7 +35,7 @@ from cerise.protocol.shifts import (
     format_shift_id,
     parse_shift_id,
 )
-from cerise.protocol.wire import ROW_RECORD
+from cerise.protocol.wire import ROW_RECORD, ShiftChange
 
 DEFAULT_TIMEOUT_SECONDS = 5.0
 _MAX_BLOCKING_SECONDS = 5.0
@@ -109,7 +109,8 @@ class AsyncClient:
     The client acknowledges the revocation, which frees the capacity, when the callback returns.
     A revocation for which `revocation_filter` returns False is left to the site's other clients.
     `on_token_refused` is called when revocations stop because the gateways refuse the token.
-    Only the site daemon sets `is_site_daemon`, without which its shifts are not acknowledged.
+    Only the site daemon sets `is_site_daemon`, without which its shifts are not acknowledged,
+    and `on_shift_change`, which is told when another program changes the site's shifts.
 
     The client adopts newer manifests from the gateways, and passes each file to `on_manifest`. If
     `alliance` is the directory of a manifest, it also stores them there.
@@ -126,6 +127,7 @@ class AsyncClient:
         on_manifest: Callable[[bytes], object] | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
         is_site_daemon: bool = False,
+        on_shift_change: Callable[[ShiftChange], None] | None = None,
     ) -> None:
         self.timeout_seconds = timeout_seconds
         self._token = token.strip()
@@ -134,6 +136,7 @@ class AsyncClient:
         self._loop: asyncio.AbstractEventLoop | None = None
         self._channels: dict[int, RegionChannel] = {}
         self._on_revocation = on_revocation
+        self._on_shift_change = on_shift_change
         # They outlive the connections, which end with `close` or with their event loop.
         self._subscribed_indexes: set[int] = set()
         self._revocations = RevocationHandler(
@@ -201,6 +204,11 @@ class AsyncClient:
         """Return whether a connection to `region` is open, to a gateway that has a leader."""
         channel = self._channels.get(self._tracker.codec.get_region_index(region))
         return channel is not None and channel.is_connected
+
+    def is_watching(self, region: str) -> bool:
+        """Return whether a gateway of `region` reports changes to `on_shift_change`."""
+        channel = self._channels.get(self._tracker.codec.get_region_index(region))
+        return channel is not None and channel.is_watching
 
     async def request_shift(self, request: ShiftRequest) -> Shift:
         """Return the decision on `request`, or raise InputError if it is invalid."""
@@ -433,6 +441,7 @@ class AsyncClient:
                 self._tracker,
                 self._token,
                 self._revocations.handle_revocation,
+                self._on_shift_change,
             )
         return channel
 

@@ -15,6 +15,7 @@ from cerise.concurrency import ChangeSignal
 from cerise.config.alliance import Alliance
 from cerise.errors import AuthorizationError, InputError
 from cerise.identity.principal import TokenRole, read_unverified_principal
+from cerise.protocol.wire import ShiftChange
 from cerise.site.admissions import Admissions
 from cerise.site.apply_command import APPLY_TIMEOUT_SECONDS, FAST_APPLY_SECONDS
 from cerise.site.bookings import Bookings
@@ -34,6 +35,7 @@ from cerise.site.setpoints import (
 )
 from cerise.site.settings import Job, SiteSettings
 from cerise.site.shift_requests import ShiftRequester
+from cerise.site.shift_watch import ShiftWatch
 from cerise.site.state import STATE_FILE_NAME, Booking, Commitment, Progress, load_state, save_state
 from cerise.site.timeline import Timeline
 from cerise.site.view import AllianceView
@@ -144,6 +146,7 @@ class Site:
         self.changes = ChangeSignal()
         # Whether setpoints were applied late or a shift was split, so `revise_setpoints` is due.
         self.is_behind_plan = False
+        self.watch = ShiftWatch()
         self._is_listing_due = True
         # The steps of the wall clock that the equipment has been told of.
         self._wall_step_count = 0
@@ -398,10 +401,17 @@ class Site:
     async def poll_running_shifts(self) -> None:
         """Bring load home that runs, or is about to, under a shift that another program has ended.
 
-        The servers push no cancellation. A lookup without an answer changes nothing.
+        It makes no call while a gateway watches the shifts and has reported no such change. A
+        lookup without an answer changes nothing.
         """
+        watch = self.watch
+        if not watch.is_lookup_due and self._requester.client.is_watching(self.region):
+            return
+        watch.is_lookup_due = False
         shift_ids = self._timeline.list_used_shift_ids(DECISION_LEAD_SECONDS)
-        if any(await asyncio.gather(*map(self._requester.has_shift_ended, shift_ids))):
+        results = await asyncio.gather(*map(self._requester.has_shift_ended, shift_ids))
+        watch.is_lookup_due |= None in results
+        if any(results):
             # This waits for the response to a replacement of the site's own.
             await self.confirm_shifts()
 
@@ -458,7 +468,8 @@ class Site:
         self, start: int, end: int, retained: Sequence[Commitment] = ()
     ) -> tuple[Selection, Schedule, asyncio.Task[None]]:
         """Plan from `start`, and make `retained` and then that plan the setpoints until `end`."""
-        if self._is_listing_due or not self._bookings.is_reconciled:
+        is_listing_due = self._is_listing_due or self.watch.has_other_shifts_changed
+        if is_listing_due or not self._bookings.is_reconciled:
             await self._reconcile_bookings(finds_orphans=self._schedule is None)
         else:
             await self._requester.confirm_bookings()
@@ -479,6 +490,7 @@ class Site:
 
     async def _reconcile_bookings(self, *, finds_orphans: bool) -> None:
         self._is_listing_due = False
+        self.watch.record_listing()
         self._connect_client()
         # Without movable load, a data center still looks once for the shifts of a lost disk.
         finds_orphans &= self.settings.kind == "data_center" and not self._bookings.is_reconciled
@@ -588,6 +600,11 @@ class Site:
                 _, self._schedule = await self._negotiator.negotiate_plan(start, refused)
         self.start_synchronization()
 
+    def _handle_shift_change(self, change: ShiftChange) -> None:
+        self.watch.record_change(change)
+        if ShiftChange.MARKED_ENDED in change:
+            self._start_task(self.poll_running_shifts())
+
     def _handle_token_refusal(self) -> None:
         self._bookings.is_token_refused = True
         self._start_task(self._publish_setpoints())
@@ -601,6 +618,7 @@ class Site:
             on_token_refused=self._handle_token_refusal,
             on_manifest=self._view.adopt_manifest,
             is_site_daemon=True,
+            on_shift_change=self._handle_shift_change,
             timeout_seconds=SHIFT_TIMEOUT_SECONDS,
         )
 

@@ -46,9 +46,11 @@ _MAX_CATCH_UP_COUNT = 2
 _LISTING_RETRY_SECONDS = 10.0
 # Spreads the retries of 1,500 sites whose listings have failed together to 60 a second.
 _MAX_LISTING_RETRY_SECONDS = 30.0
-# Bounds how long load runs under a shift that another program has cancelled. 9,000 running shifts
-# cause 900 lookups a second.
+# Bounds how long load runs under a shift that another program has cancelled, while no gateway
+# reports that. 9,000 running shifts then cause 900 lookups a second.
 _SHIFT_POLL_SECONDS = 10.0
+# Bounds the listings of a site whose other programs change shifts all the time.
+_MIN_CHANGE_LISTING_SECONDS = 10.0
 # `jobs.toml` is read although it is open for writing after this long. A writer may never close it.
 _WRITER_TIMEOUT_SECONDS = 30.0
 # A larger lead of the operator's clock is beyond the next interval, and advances no decision.
@@ -132,6 +134,7 @@ class SiteDaemon:
                 self._watch_inputs(),
                 self._maintain_shifts(),
                 self._poll_shifts(),
+                self._list_changed_shifts(),
                 self.renewer.run(),
             ]
         if self.settings.forward_readings and self.view.alliance.list_nodes(Role.AGGREGATOR):
@@ -356,6 +359,14 @@ class SiteDaemon:
         while True:
             await self.site.poll_running_shifts()
             await asyncio.sleep(_SHIFT_POLL_SECONDS)
+
+    async def _list_changed_shifts(self) -> None:
+        while True:
+            await self.site.watch.wait_until_listing_is_due()
+            is_change = self.site.watch.has_other_shifts_changed
+            await self.site.reconcile_shifts()
+            if is_change:
+                await asyncio.sleep(_MIN_CHANGE_LISTING_SECONDS)
 
     def _has_unstarted_remote_load(self) -> bool:
         now, is_applied = self.site.clock.get_time_seconds(), self.site.is_equipment_current

@@ -99,12 +99,13 @@ class ShiftRequester:
         if booking is not None and booking.status == "accepted":
             booking.status = "unconfirmed"
 
-    async def has_shift_ended(self, shift_id: str) -> bool:
-        """Return whether the servers answer that the shift is not accepted. It changes nothing."""
+    async def has_shift_ended(self, shift_id: str) -> bool | None:
+        """Return whether the shift is not accepted, or None without an answer. Changes nothing."""
         with contextlib.suppress(CeriseError):
             response = await self.client.get_shift(shift_id, self._bookings.region)
-            return response.status != "accepted" and _is_conclusive(response)
-        return False
+            if _is_conclusive(response):
+                return response.status != "accepted"
+        return None
 
     def revoke_replaced_booking(self, shift_id: str) -> None:
         """Stop using the shift that the revoked `shift_id` replaced, if its response is pending."""
