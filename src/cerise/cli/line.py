@@ -426,14 +426,14 @@ def confirm_limits(access: ClusterAccess, line: str, source: str, **fields: Any)
 async def _preview_acknowledgement(
     client: AsyncClient, region_index: int, change: SiteAcknowledgement
 ) -> list[LineChangeResult]:
-    """Preview `change` on the region's directions. Return the results that cover a shift."""
+    """Preview `change` on the region's directions. Return the results with work left."""
     topology, preview = client.alliance.topology, msgspec.structs.replace(change, preview=True)
     results = [
         await client.change_line(each.line_name, topology.regions[region_index].name, preview)
         for each in topology.list_directions()
         if each.source == region_index
     ]
-    return [result for result in results if result.shift_count > 0]
+    return [result for result in results if result.shift_count or result.status == "pending"]
 
 
 async def _acknowledge_routes(
@@ -456,15 +456,22 @@ async def _acknowledge_routes(
         if result.status == "pending":
             errors[result.source] = (
                 f"a shift that {result.line} has curtailed is not yet revoked by its source "
-                "region; repeat the command once the regions are connected"
+                "region, or no other region has its release; repeat the command once the regions "
+                "are connected"
             )
     partial_results = {}
     for index, result in enumerate(() if change.preview else results):
         part = msgspec.structs.replace(change, change_id=f"{change.change_id}-{index}")
         first = last = await client.change_line(result.line, result.source, part)
-        while last.status == "pending":
+        while last.status == "pending" and last.shift_count > 0:
             last = await client.change_line(result.line, result.source, part)
-        if first.shift_count < result.shift_count:
+        if last.status == "pending":
+            results[index] = msgspec.structs.replace(first, status="pending")
+            errors[result.source] = (
+                f"no other region has the releases on {result.line} yet; repeat the command once "
+                "the regions are connected"
+            )
+        elif first.shift_count < result.shift_count:
             partial_results[index] = msgspec.structs.replace(first, status="pending")
     # Only its source frees a shift, and the release must then reach each transit region.
     deadline_seconds = time.monotonic() + (0 if errors else client.timeout_seconds)

@@ -427,5 +427,6 @@ def test_acknowledgement_is_pending_until_the_transit_line_is_free(is_isolated):
 
     results, errors = acknowledge_routes(grid, shift.site_key)
 
-    assert [each.status for each in results] == ["applied", "pending" if is_isolated else "applied"]
+    assert [each.status for each in results] == ["pending" if is_isolated else "applied"] * 2
     assert bool(errors) == is_isolated
+    assert ("region0" in acknowledge_routes(grid, shift.site_key)[1]) == is_isolated

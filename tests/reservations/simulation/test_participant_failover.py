@@ -106,7 +106,10 @@ def test_participant_without_a_majority_is_refused_in_time():
 def test_votes_that_keep_arriving_may_use_the_deadline():
     grid = SimulatedGrid(0)
     grid.simulation.network.remote_latency_seconds = 0.075
+    # Until the leader has measured the new round trip, it times out the first shifts.
+    grid.simulation.run_for(1.5)
     statuses, max_seconds = request_around_fault(grid, lambda: None)
 
+    assert {shift.last_status for shift in grid.history.shifts.values()} == statuses
     assert statuses == {Status.ACCEPTED}
     assert 0.15 < max_seconds < 0.185

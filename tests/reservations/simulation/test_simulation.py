@@ -108,7 +108,8 @@ def test_shifts_that_await_a_region_are_refused_once_it_is_unreachable():
     grid.simulation.run_for(0.1)
 
     assert get_outcome(waiting) == (Status.REFUSED, Reason.TIMEOUT)
-    assert waiting.answer_seconds < 0.09
+    # The witness adds a round trip.
+    assert waiting.answer_seconds < 0.09 + 2 * grid.simulation.network.remote_latency_seconds
     assert {shift.last_status for shift in unaffected} == {Status.ACCEPTED}
 
 

@@ -69,7 +69,7 @@ def test_transit_export_fails_while_the_source_has_a_backlog(monkeypatch):
     # The source sends only heartbeats, as it does while it reads its outbox from a file.
     monkeypatch.setattr(grid.get_machine(NORTH).streams, "load_messages", lambda *_: False)
     grid.submit(shift, Kind.CANCEL)
-    grid.simulation.run_until(lambda: Status.CANCELLING in shift.statuses)
+    grid.simulation.run_until(lambda: not grid.get_machine(NORTH).unprotected.is_empty)
 
     assert isinstance(call_leader(grid, ReadTotals(filter=LINE)), UnavailableError)
 

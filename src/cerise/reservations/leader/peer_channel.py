@@ -23,6 +23,7 @@ from cerise.reservations.state.batch import (
 from cerise.reservations.state.state_machine import StateMachine
 
 _HEARTBEAT_SECONDS = 0.02
+_MIN_SILENCE_SECONDS = 3 * _HEARTBEAT_SECONDS
 # While the peer changes its leader, a shift waits this many times `prepare_timeout_ms`.
 _FAILOVER_TIMEOUT_FACTOR = 3
 # These two bound the time that one entry, or one burst of sends, can block the loop.
@@ -44,7 +45,7 @@ _COMMIT_KIND = bytes([Kind.COMMIT])
 # No outcome is protected by the receipt of these.
 _UNCONFIRMED_KINDS = bytes([Kind.PREPARE, Kind.VOTE, Kind.COMMIT, Kind.RELEASED, Kind.TERMS])
 # The estimate of a round trip is the least sample, and rises by at most this at each tick.
-_ROUND_TRIP_RISE_SECONDS = 0.0005
+_ROUND_TRIP_RISE_SECONDS = 0.001
 
 
 def _has_other_kind(messages: memoryview, kinds: bytes) -> bool:
@@ -155,11 +156,14 @@ class PeerChannel:
         )
         if is_leader_new or self._is_failing_over(now):
             return self._failover_timeout_seconds
-        is_slow = now - self._progress_seconds < self._timers.recent_progress_seconds
-        timeout_seconds = self._slow_timeout_seconds if is_slow else self._timeout_seconds
-        if protection_seconds > 0:
-            return min(timeout_seconds, self._get_early_timeout_seconds(now, protection_seconds))
-        return timeout_seconds
+        early_seconds = self._timeout_seconds - protection_seconds
+        is_measured = protection_seconds > 0 and self.round_trip_seconds < math.inf
+        if is_measured and self._is_silent(now, early_seconds):
+            # A distant peer seems silent until its first reply.
+            return max(early_seconds, self._get_reply_seconds())
+        if now - self._progress_seconds < self._timers.recent_progress_seconds:
+            return self._slow_timeout_seconds
+        return self._timeout_seconds
 
     def handle_frame(self, chunk: Chunk, now: float) -> None:
         """Note the acknowledgement of a frame that the inbox has taken."""
@@ -304,20 +308,14 @@ class PeerChannel:
         # An entry can carry an acknowledgement that arrived before this channel existed.
         self._acknowledged_sequence = max(self._acknowledged_sequence, self._trimmed_sequence)
 
-    def _get_early_timeout_seconds(self, now: float, protection_seconds: float) -> float:
-        """Return the timeout that leaves `protection_seconds`, or infinity if the peer responds."""
-        timers, early_seconds = self._timers, self._timeout_seconds - protection_seconds
-        # A partition that loses a vote has shown at least this gap by the early timeout.
+    def _is_silent(self, now: float, early_timeout_seconds: float) -> bool:
+        """Return whether the peer shows the gap that a lost vote leaves by the early timeout."""
         gap_seconds = min(
-            max(early_seconds - self.round_trip_seconds, timers.peer_silence_seconds),
-            timers.recent_progress_seconds,
+            max(early_timeout_seconds - self.round_trip_seconds, _MIN_SILENCE_SECONDS),
+            self._timers.recent_progress_seconds,
         )
-        if now - max(self._inbox.last_contact_seconds, self._start_seconds) >= gap_seconds:
-            return early_seconds
-        if now - self._progress_seconds >= gap_seconds:
-            # The peer does not hear this region, or it is distant.
-            return max(early_seconds, self._get_reply_seconds())
-        return math.inf
+        contact_seconds = max(self._inbox.last_contact_seconds, self._start_seconds)
+        return now - min(contact_seconds, self._progress_seconds) >= gap_seconds
 
     def _get_reply_seconds(self) -> float:
         """Return the time after which the reply to a message is overdue."""

@@ -63,11 +63,11 @@ class Protection:
 
     @property
     def delay_seconds(self) -> float:
-        """The time that the protection of a timeout adds to its response, or 0 if none can."""
+        """The time that the protection of a timeout adds to its response, or 0 if unknown."""
         if not self.responsive_peers:
             return 0.0
         round_trip_seconds = self._channels[self.responsive_peers[0]].round_trip_seconds
-        return min(round_trip_seconds, self._deadline_seconds)
+        return round_trip_seconds if round_trip_seconds < self._deadline_seconds else 0.0
 
     def is_receipt_awaited(self, channel: PeerChannel) -> bool:
         """Return whether an entry with the peer's positions may protect an outcome."""

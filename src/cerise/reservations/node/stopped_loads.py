@@ -80,7 +80,11 @@ def acknowledge_for_site(
         directives = create_directives(Kind.ACKNOWLEDGE_REVOCATION, machine.region, rows)
         _commit_directives(leader, change, directives, partial(await_protection, result), reply)
 
-    def await_protection(result: control.ChangeResult) -> None:
+    def await_protection(result: Result) -> None:
+        # A repetition or preview no longer finds the shifts that an earlier call has released.
+        if not isinstance(result, control.ChangeResult):
+            reply(result)
+            return
         selection = Selection(site_key=change.site_key, direction=change.direction)
         wait_for_protection(
             leader,
@@ -89,7 +93,9 @@ def acknowledge_for_site(
             lambda is_done: reply(result if is_done else replace(result, status="pending")),
         )
 
-    _search_shifts(machine, leader, change, 1 << machine.region, submit_acknowledgement, reply)
+    _search_shifts(
+        machine, leader, change, 1 << machine.region, submit_acknowledgement, await_protection
+    )
 
 
 def attest_for_site(
