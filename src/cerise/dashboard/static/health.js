@@ -9,7 +9,7 @@ const REJECTION_CAUSES = {
   disk_full: "its leader's disk is nearly full",
   overloaded: "its leader is overloaded",
   rebuilding: "it is rebuilding its bookings",
-  rolled_back: "it has lost log entries, and needs a forced recovery",
+  rolled_back: "it has lost log entries, and needs a recovery (see cerise node status)",
 };
 
 export function isDeciding(health) {
