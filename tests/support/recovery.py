@@ -13,7 +13,8 @@ NORTH_REPLICAS = [f"north-replica-{index}" for index in range(3)]
 def destroy_disks(cluster: LocalCluster, names: list[str]) -> None:
     cluster.kill_node(*names)
     for name in names:
-        shutil.rmtree(cluster.get_node_directory(name).data_directory)
+        if (path := cluster.get_node_directory(name).data_directory).exists():
+            shutil.rmtree(path)
 
 
 def recover_region(path: Path, *options: object, region: str = "north") -> Any:
