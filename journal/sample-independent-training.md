@@ -60,6 +60,8 @@ rate and the epsilons are unchanged to the printed digits. My first bound went t
 | A reused worker with a spare, for trainers that cannot fork (the plan) | A second slow site exhausts the spare and moves the remaining sites to the default trainer. Instead, a failed probe restarts the parent without preloading |
 | Leave fallback sites uncounted, as before | Their gradients do hide others', and the fallback can no longer fail silently. They are counted |
 
+Forked children start with equal random generators, so a trainer with dropout would have used one mask for ever. Each child reseeds the global ones.
+
 An earlier [probe failed](bug-failing-trainers-leave-lone-gradient.md) because it used the sample's time and led to a silent empty update. These probes have slots of their own, and lead to the default trainer.
 
 ## Measurements

@@ -36,6 +36,10 @@ def return_zeros(parameters, *_):
     return {name: np.zeros_like(array) for name, array in parameters.items()}
 
 
+def return_random_values(parameters, *_):
+    return {name: np.random.rand(*array.shape) for name, array in parameters.items()}
+
+
 def raise_error(*_):
     raise ZeroDivisionError
 

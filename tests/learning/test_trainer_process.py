@@ -152,6 +152,15 @@ def test_trainer_with_a_slow_first_call_or_threads_works(create_process, functio
     np.testing.assert_allclose(gradient, -compute_plain_gradient(SITES[:1]), atol=1e-4)
 
 
+def test_calls_draw_different_random_numbers(create_process):
+    process = create_process("return_random_values", "cerise")
+    wait_until_loaded(process)
+
+    (first, _, failures), (second, *_) = (compute_update(process, SITES[:1]) for _ in range(2))
+
+    assert not failures and not np.allclose(first, second)
+
+
 def test_empty_sample_occupies_every_slot(create_process):
     process = create_process("compute_by_site")
     wait_until_loaded(process)

@@ -146,6 +146,10 @@ def _run_child(task: _Task, site: HourlySeries, result: FloatArray, pipe: Connec
     os.setpgid(0, 0)
     signal.alarm(_WATCHDOG_SECONDS)
     try:
+        # Every child would otherwise draw the same numbers, such as one dropout mask.
+        np.random.seed()
+        if (torch := sys.modules.get("torch")) is not None:
+            torch.seed()
         result[:] = task.compute_gradient(site)
         pipe.send(None)
     except BaseException as error:
