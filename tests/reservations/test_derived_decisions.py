@@ -5,7 +5,7 @@ import copy
 import pytest
 from msgspec.structs import replace
 
-from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.control import SetLimit
 from cerise.reservations.recovery.phases import Phase
 from cerise.reservations.state.batch import create_configuration
@@ -227,6 +227,49 @@ def test_replacement_of_a_cancelled_shift_is_refused():
 
 
 @pytest.mark.parametrize("is_commit_delivered", [False, True])
+def test_only_the_later_of_two_replacements_is_accepted(is_commit_delivered):
+    grid = ScriptedGrid(lines=TRIANGLE)
+    north, central, south = grid.regions
+    base = grid.book_shift(north, south, 1000, **RUNNING)
+    first = grid.create_request(CENTRAL, 2000, replaces=base, **RUNNING)
+    north.submit(first)
+    north.send_to(central)
+    north.time_out(first)
+    second = grid.create_request(SOUTH, 3000, replaces=base, **RUNNING)
+    north.submit(second)
+    exchange_vote(north, south)
+    assert north.get_last_response(second)["status"] == Status.ACCEPTED
+    if is_commit_delivered:
+        north.send_to(south)
+    expected = read_export(north.machine)
+
+    force_recovery(north, None)
+    resend_records(grid)
+
+    assert read_export(north.machine) == expected
+
+
+def test_base_that_passes_during_the_rebuild_does_not_refuse_its_replacement():
+    grid = ScriptedGrid(lines=((0, 1), (1, 2), (0, 3)))
+    north, central, south, east = grid.regions
+    base = grid.book_shift(north, south, 1000, start_interval=START_INTERVAL)
+    request = grid.create_request(east.index, 2000, replaces=base, **RUNNING)
+    north.submit(request)
+    exchange_vote(north, east)
+    force_recovery(north, None)
+    central.commit(changes=[create_change(SetLimit, limit_kw=0, curtail=True)])
+    for _ in range(2):
+        resend_records(grid, excluded=[east])
+    assert north.revocations[-1]["reason"] == Reason.CURTAILED
+
+    grid.time_ms += 2 * INTERVAL_MS
+    north.time_out(base)
+    resend_records(grid)
+
+    assert north.get_status(request) == Status.ACCEPTED
+
+
+@pytest.mark.parametrize("is_commit_delivered", [False, True])
 def test_revocation_of_a_shift_in_doubt_follows_its_acceptance(is_commit_delivered):
     grid = ScriptedGrid()
     north, central, south = grid.regions
@@ -422,8 +465,6 @@ def test_repeated_prepare_does_not_turn_a_no_vote_into_a_hold():
         region.commit(configuration=create_configuration(grid.alliance, region.index))
     grid.regions += [scripted.ScriptedRegion(grid, index) for index in (2, 3)]
     transit, destination = grid.regions[2:]
-    for direction in filter(north.machine.lines.is_unconfirmed, (0, 2)):
-        confirm_direction(north, direction)
     transit.commit(changes=[create_change(SetLimit, 4, limit_kw=0)])
     request = grid.create_request(3, 1000)
     north.submit(request)

@@ -82,10 +82,11 @@ class Revocations:
         self._is_complete, self._reset_payload = True, b""
 
     def track_rebuild(self) -> None:
-        """Call after each entry. The end of a rebuild sends the revocations that it withheld."""
+        """Call after each entry. The end of a rebuild sends and expires what it withheld."""
         is_rebuilding = self._machine.get_register("rebuilding_mask") != 0
         if self._is_rebuilding and not is_rebuilding:
             self._synchronize_all_gateways()
+            self._expiry, self._checked_interval = None, -1
         self._is_rebuilding = is_rebuilding
 
     def _synchronize_all_gateways(self) -> None:

@@ -8,6 +8,8 @@ acknowledges, since the site may have been told `accepted`.
 
 from typing import Any
 
+import numpy as np
+
 from cerise.config.version_rules import keeps_forgotten_outcomes
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
@@ -25,7 +27,6 @@ from cerise.reservations.kernels.shifts import (
     is_holding,
     is_in_doubt,
     is_replacement,
-    was_accepted,
 )
 from cerise.reservations.kernels.source_times import (
     get_ending_offset,
@@ -48,15 +49,14 @@ def decide_shifts_in_doubt(state: State, rows: Records) -> None:
             revoke_shift(state, shift, Reason.REGION_RECOVERED.value)
         elif is_in_doubt(shift):
             _decide_shift(state, key, shift)
-    # A base may be in doubt too, and must be accepted before it ends.
-    for key in rows:
-        shift = _get_live_row(state, key)
-        if is_replacement(shift) and was_accepted(shift):
-            restore_replacement(state, shift)
     for index, key in enumerate(rows):
-        shift = _get_live_row(state, key)
-        apply_deferred_revocation(state, shift)
-        rows[index] = shift
+        rows[index] = _get_live_row(state, key)
+
+
+def sort_latest_holds_first(rows: Records) -> Records:
+    """A base's second replacement was admitted only because the first one had been refused."""
+    hold_times = (rows["id_high"] >> 16).astype(np.int64) + rows["acceptance_offset_ms"]
+    return rows.take(np.argsort(-hold_times, kind="stable"))
 
 
 @compile_subroutine
@@ -78,6 +78,9 @@ def _decide_shift(state: State, key: Record, shift: Record) -> None:
         commit_shift(state, shift, shift.flags & CURTAILING_FLAG)
         if replaced_offset != 0:
             end_replaced_shift(state, shift, replaced_offset)
+        apply_deferred_revocation(state, shift)
+        if is_replacement(shift):
+            restore_replacement(state, shift)
     elif replaced_offset != 0:
         end_replaced_shift(state, shift, replaced_offset)
     elif is_derivable(state, shift):
@@ -88,17 +91,20 @@ def _decide_shift(state: State, key: Record, shift: Record) -> None:
 
 @compile_subroutine
 def _may_replace_base(state: State, shift: Record) -> Any:
-    """Return False if the base's site has released it after another ending.
+    """Return False if the base was released, or replaced by another shift.
 
-    No request is applied during a rebuild, so the lost log had that ending, and refused `shift`.
+    A rebuild releases nothing, so the lost log had that ending, and cannot have accepted `shift`.
     """
     base_index = load_base(state, shift, shift.source + 0)
     if base_index < 0:
         return True
     base = state.table.rows[base_index]
     hold_offset = rebase_offset(shift, shift.acceptance_offset_ms + 0)
-    is_replaced = base.reason == Reason.REPLACED and get_ending_offset(base) == hold_offset
-    return is_replaced or is_holding(base)
+    if is_in_doubt(base):
+        return base.ending_offset_ms == 0 or base.ending_offset_ms == hold_offset
+    if base.reason == Reason.REPLACED:
+        return get_ending_offset(base) == hold_offset
+    return is_holding(base)
 
 
 @compile_subroutine

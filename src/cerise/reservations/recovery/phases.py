@@ -28,13 +28,13 @@ from cerise.config.version_rules import (
     reports_before_finishing,
     takes_epochs_from_manifest,
 )
-from cerise.protocol.codes import Status
+from cerise.protocol.codes import Kind, Status
 from cerise.protocol.records import Records, copy_prefixes
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.protection import void_sequences
 from cerise.reservations.legacy.unverified_endings import send_unverified_endings
 from cerise.reservations.records import BOOKING_DTYPE
-from cerise.reservations.recovery.decisions import decide_shifts_in_doubt
+from cerise.reservations.recovery.decisions import decide_shifts_in_doubt, sort_latest_holds_first
 from cerise.reservations.recovery.losses import close_loss, open_loss
 from cerise.reservations.recovery.markers import send_final_markers
 from cerise.reservations.recovery.rebuilding import put_holds_in_doubt
@@ -43,6 +43,8 @@ from cerise.reservations.store.view import sort_current_rows
 
 # An acceptance, its ending and the ending of its base, each with a TERMS message.
 _OPERATIONS_PER_DECISION = 6
+# The leader nominates these shifts again after the rebuild.
+_ENDING_DIRECTIVE_KINDS = (Kind.TIME_OUT, Kind.CURTAIL)
 
 
 class Phase(StrEnum):
@@ -124,6 +126,21 @@ class Recovery:
         """The peers that may still send shifts which this region has lost."""
         get_register = self._machine.get_register
         return get_register("rebuilding_mask") | get_register("added_mask")
+
+    @property
+    def awaited_mask(self) -> int:
+        """The peers whose reports, or else whose end markers, the rebuild awaits."""
+        rebuilding_mask = self._machine.get_register("rebuilding_mask")
+        return rebuilding_mask & self._machine.get_register("unreported_mask") or rebuilding_mask
+
+    def permits_directive(self, kind: int) -> bool:
+        """Return False for a directive that would end a shift by incomplete records."""
+        machine = self._machine
+        return not (
+            kind in _ENDING_DIRECTIVE_KINDS
+            and machine.get_register("rebuilding_mask") != 0
+            and takes_epochs_from_manifest(machine.entry_version)
+        )
 
     def start_entry(
         self, previous: Records, known_region_count: int, epoch: int, epochs: Sequence[int]
@@ -256,6 +273,8 @@ class Recovery:
     def _finish_reports(self) -> None:
         # The order of the live rows differs between replicas, and would show in the timestamps.
         rows = sort_current_rows(self._machine.select_own_shifts(1 << Status.PENDING))
+        if self._machine.get_register("is_rebuild_exact"):
+            rows = sort_latest_holds_first(rows)
         decide_shifts_in_doubt(self._machine.arrays, rows)
         accepted = rows.compress(
             (rows["decided_timestamp"] != 0) & (rows["status"] != Status.REFUSED)

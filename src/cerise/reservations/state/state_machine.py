@@ -379,6 +379,8 @@ class StateMachine:
         self.reserve_outputs(operation_count)
 
     def _apply_directive(self, directive: Directive) -> None:
+        if not self.recovery.permits_directive(directive.kind):
+            return
         if directive.page_key is not None:
             self.last_resends[directive.region] = directive
         if directive.kind == Kind.RESEND_TOTALS:
