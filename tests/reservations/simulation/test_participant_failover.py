@@ -73,17 +73,11 @@ def test_new_leader_with_steady_slow_syncs_refuses_nothing(region, seed, sync_se
     check_backlog(region, seed, sync_seconds)
 
 
-LONG_BACKLOG = pytest.mark.xfail(
-    reason="the backlog outlasts the 450 ms after an election", raises=AssertionError, strict=True
-)
-
-
 @pytest.mark.parametrize("region", [CENTRAL, SOUTH])
 def test_new_leader_with_a_backlog_refuses_nothing(region):
     check_backlog(region, seed=region)
 
 
-@LONG_BACKLOG
 def test_new_leader_with_a_long_backlog_refuses_nothing():
     for seed in range(300):
         check_backlog(SOUTH, seed)

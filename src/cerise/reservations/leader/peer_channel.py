@@ -84,6 +84,7 @@ class PeerChannel:
         self._term = term
         self._timeout_seconds = settings.prepare_timeout_ms / 1000
         self._failover_timeout_seconds = _FAILOVER_TIMEOUT_FACTOR * self._timeout_seconds
+        self._max_vote_delay_seconds = settings.max_vote_delay_ms / 1000
         self._timers = derive_failover_timers(settings.deadline_ms)
         self._slow_timeout_seconds = settings.deadline_ms / 1000 - self._timers.refusal_seconds
         self.epochs = self._streams.get_epochs(peer)
@@ -151,10 +152,12 @@ class PeerChannel:
         """
         # A new leader proves a majority too, and first works off what its predecessor left.
         is_leader_new = (
-            now - self._election_seconds < self._failover_timeout_seconds
+            now - self._election_seconds < self._max_vote_delay_seconds
             and now - self._inbox.last_contact_seconds < self._timers.recent_progress_seconds
         )
-        if is_leader_new or self._is_failing_over(now):
+        if is_leader_new:
+            return self._max_vote_delay_seconds
+        if self._is_failing_over(now):
             return self._failover_timeout_seconds
         early_seconds = self._timeout_seconds - protection_seconds
         is_measured = protection_seconds > 0 and self.round_trip_seconds < math.inf
