@@ -9,6 +9,7 @@ from unittest import mock
 
 import numpy as np
 
+from cerise.config.version_rules import takes_epochs_from_manifest
 from cerise.protocol.codes import INTERVAL_MS, Kind, Status
 from cerise.reservations.records import (
     join_rows,
@@ -16,6 +17,7 @@ from cerise.reservations.records import (
 from cerise.reservations.state.batch import decode_commit_record
 from cerise.reservations.store.sealed_file import SealedFile, UnreadableFileError
 from tests.reservations.exports import check_totals
+from tests.reservations.recovery import record_recovery
 from tests.reservations.simulation.clients import ControlRoom, Gateway, History, SiteShift
 from tests.reservations.simulation.nodes import SimulatedReplica
 from tests.reservations.simulation.settlement import (
@@ -166,12 +168,14 @@ class SimulatedGrid:
     def force_recovery(self, region, survivor, old_disk):
         """Lose every disk of the region but an old copy of one, and recover from that."""
         machines = self.list_newest_machines()
+        is_exact = takes_epochs_from_manifest(self.alliance.active_version)
         for id_low in self._settlement.record_exports(machines, region):
-            self.history.shifts[id_low].is_acceptance_lost = True
+            self.history.shifts[id_low].is_acceptance_lost = not is_exact
         for id_low, shift in self.history.shifts.items():
             if self.has_early_responses and not self._settlement.has_acceptance(id_low):
                 shift.lost_vote_directions.update(machines[region].lines.initial_limits_kw)
-        self._recovered_regions.add(region)
+        if not is_exact:
+            self._recovered_regions.add(region)
         group = self.groups[region]
         for node in group.nodes:
             node.wipe_disk()
@@ -181,10 +185,19 @@ class SimulatedGrid:
         old_records = _read_records(survivor)
         survivor.force_recover(decode_commit_record)
         _check_truncation(old_records, survivor)
+        if is_exact:
+            epoch = survivor.disk.load_log(sys.maxsize).hard_state.epoch
+            self.alliance = record_recovery(self.alliance, region, epoch)
+            for node in self.simulation.nodes:
+                # The manifest reaches the other regions before or after the new epoch's frames.
+                node.call_later(self.generator.uniform(0, 0.5), self._install_alliance, node)
         survivor.start()
         group.checker.discard_entries_after(survivor.raft.state.log.base.log_index)
         for node in group.nodes:
             node.start()
+
+    def _install_alliance(self, node):
+        node.application.update_alliance(self.alliance)
 
     def settle(self):
         """Run until every request has a final answer and no region has anything left to do."""
@@ -253,7 +266,7 @@ class SimulatedGrid:
                 _check_replica(node.application.machine, expected_ids, expected_kw)
         check_replacements(self.history.shifts.values(), self.list_newest_machines())
         self._settlement.check_exports(self.list_newest_machines())
-        # A source's own forced recovery can lose a decision, which `SettlementChecker` covers.
+        # Version 5 can lose a decision of a recovered source, which `SettlementChecker` covers.
         shifts = self.history.shifts.items()
         check_acceptances(
             {id_low: x for id_low, x in shifts if x.source not in self._recovered_regions},

@@ -1,4 +1,4 @@
-"""A forced recovery from a disk and a manifest that are older than a line."""
+"""A forced recovery from a disk and a manifest that are older than a line (version 5)."""
 
 from cerise.protocol.codes import Status
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
@@ -15,10 +15,10 @@ def install_alliance(grid, alliance):
 
 
 def test_restored_shift_is_booked_on_a_line_that_the_backup_lacks():
-    grid = SimulatedGrid(0)
+    grid = SimulatedGrid(0, active_version=5)
     old_alliance, survivor = grid.alliance, grid.groups[NORTH].nodes[0]
     old_disk = survivor.copy_disk()
-    new_alliance = create_alliance(lines=(*CHAIN, (NORTH, SOUTH)), revision=2)
+    new_alliance = create_alliance(lines=(*CHAIN, (NORTH, SOUTH)), revision=2, active_version=5)
     install_alliance(grid, new_alliance)
     shift = grid.request_shift(NORTH, SOUTH, 300_000)
     grid.simulation.run_for(0.5)

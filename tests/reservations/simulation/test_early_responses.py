@@ -35,7 +35,7 @@ def lose_votes(grid, power_kw=300_000, **options):
     """Return a shift whose last vote only a deposed leader has appended."""
     leader = grid.groups[NORTH].get_leader()
     shift = grid.request_shift(NORTH, SOUTH, power_kw, **options)
-    grid.simulation.run_for(0.02)
+    grid.simulation.run_for(0.015)
     grid.simulation.network.partition(
         grid.groups[SOUTH].node_names, list_follower_names(grid, leader)
     )
@@ -265,13 +265,18 @@ def recover_source_after_replacement(grid, is_cut_off):
 
 
 @pytest.mark.parametrize(
-    ("is_cut_off", "expected_statuses"),
-    [(False, (Status.REVOKED, Status.ACCEPTED)), (True, (Status.ACCEPTED, Status.REVOKED))],
+    ("version", "is_cut_off", "expected_statuses"),
+    [
+        (5, False, (Status.REVOKED, Status.ACCEPTED)),
+        (5, True, (Status.ACCEPTED, Status.REVOKED)),
+        (6, False, (Status.REVOKED, Status.ACCEPTED)),
+        (6, True, (Status.REVOKED, Status.ACCEPTED)),
+    ],
 )
 def test_forced_recovery_loses_only_a_replacement_that_no_peer_has_heard_of(
-    is_cut_off, expected_statuses
+    version, is_cut_off, expected_statuses
 ):
-    grid = SimulatedGrid(0)
+    grid = SimulatedGrid(0, active_version=version)
     replacement = recover_source_after_replacement(grid, is_cut_off)
 
     heal_and_check(grid)

@@ -36,7 +36,6 @@ def test_shifts_are_accepted_beside_a_dead_and_a_slow_follower(sync_seconds, gap
     grid.check_final_state()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each commit awaits two slow writes")
 def test_acceptances_are_timely_beside_a_dead_and_a_slow_follower(sync_seconds, gap_seconds):
     _, _, shifts = request_shifts(sync_seconds, gap_seconds)
 

@@ -192,7 +192,7 @@ def test_transit_export_fails_while_its_source_rebuilds():
     grid.simulation.network.heal()
     isolate_replicas(grid, SOUTH)
     grid.simulation.run_for(3)
-    assert grid.get_machine(NORTH).get_register("rebuilding_mask") == 1 << SOUTH
+    assert grid.get_machine(NORTH).recovery.awaited_mask == 1 << SOUTH
 
     for call in (ReadTotals(filter=LINE), ScanShifts(filter=LINE)):
         assert isinstance(call_leader(grid, call), UnavailableError)
@@ -206,7 +206,7 @@ def start_stalled_rebuild(grid, survivor, old_disk):
     isolate_replicas(grid, CENTRAL)
     grid.force_recovery(NORTH, survivor, old_disk)
     grid.simulation.run_for(3)
-    assert grid.get_machine(NORTH).get_register("rebuilding_mask") == 1 << CENTRAL
+    assert grid.get_machine(NORTH).recovery.awaited_mask == 1 << CENTRAL
 
 
 def test_log_time_is_available_during_a_rebuild():
@@ -272,6 +272,11 @@ def test_known_revocation_is_acknowledged_during_a_rebuild(version):
     grid.history.stop_load(shift)
     grid.submit(shift, Kind.ACKNOWLEDGE_REVOCATION)
     grid.simulation.run_for(1)
+    if version == 6:
+        # It is rejected with `rebuilding`, and the site repeats it.
+        assert grid.get_machine(NORTH).get_register("open_count") == 1
+        grid.simulation.network.heal()
+        grid.simulation.run_for(3)
     assert grid.get_machine(NORTH).get_register("open_count") == 0
 
 

@@ -19,9 +19,14 @@ from tests.reservations.support import (
 )
 
 
+@pytest.fixture(params=[5, 6], ids=["version_5", "version_6"])
+def version(request):
+    return request.param
+
+
 @pytest.fixture(params=range(3))
-def grid(request):
-    return SimulatedGrid(request.param)
+def grid(request, version):
+    return SimulatedGrid(request.param, active_version=version)
 
 
 def request_running_shift(grid, power_kw=300_000, **options):
@@ -101,7 +106,7 @@ def test_later_uncommitted_acceptance_of_a_paused_leader_changes_no_export(grid)
     assert read_exports(grid) == expected
 
 
-def test_shift_whose_vote_never_committed_is_not_settled(grid):
+def test_shift_whose_vote_never_committed_is_settled_only_if_it_is_accepted(grid, version):
     shift = request_running_shift(grid)
     wait_until_prepare_is_sent(grid)
     survivor = partition_leader(grid)
@@ -113,8 +118,9 @@ def test_shift_whose_vote_never_committed_is_not_settled(grid):
 
     recover_north(grid, survivor)
 
-    assert read_exports(grid) == [{}, {}, {}]
-    assert shift.statuses == {Status.REVOKED}
+    # From version 6, central's hold determines the acceptance.
+    assert list(map(len, read_exports(grid))) == ([0, 0, 0] if version == 5 else [1, 1, 0])
+    assert shift.statuses == {Status.REVOKED if version == 5 else Status.ACCEPTED}
 
 
 def test_uncommitted_cancellation_changes_no_export(grid):

@@ -25,7 +25,7 @@ def test_restored_replacement_is_pushed_when_the_rebuild_ends(has_reconnection):
     if has_reconnection:
         grid.gateways[NORTH][0].reconnect()
     simulation.run_for(0.5)
-    assert grid.get_machine(NORTH).get_register("rebuilding_mask") == 1 << SOUTH
+    assert grid.get_machine(NORTH).recovery.awaited_mask == 1 << SOUTH
     assert base.statuses == {Status.ACCEPTED}
 
     simulation.network.heal()

@@ -1,11 +1,13 @@
 """Delays results until a committed entry records the commit index of the entry that produced them.
 
-A forced recovery drops the entries after the last recorded commit index.
+A recovery drops the entries after the last recorded commit index. From cluster version 6, the peers
+store or can derive every result, so none waits.
 """
 
 from collections import deque
 from collections.abc import Callable
 
+from cerise.config.version_rules import protects_outcomes
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.state.batch import Batch
 
@@ -13,10 +15,10 @@ from cerise.reservations.state.batch import Batch
 class CommitRecords:
     """Belongs to one term."""
 
-    def __init__(self, raft: RaftMember) -> None:
+    def __init__(self, raft: RaftMember, log_version: int) -> None:
         self._raft = raft
         # A recorded commit index of at least this covers every operation applied so far.
-        self._required_index = raft.state.commit_index
+        self._required_index = 0 if protects_outcomes(log_version) else raft.state.commit_index
         self._proposed_index = self._recorded_index = 0
         self._callbacks: deque[tuple[int, Callable[[bool], None]]] = deque()
         self._is_closed = False
@@ -26,12 +28,16 @@ class CommitRecords:
         """Whether a callback awaits a commit index that no proposed entry has."""
         return bool(self._callbacks) and self._callbacks[-1][0] > self._proposed_index
 
+    @property
+    def is_delaying(self) -> bool:
+        return self._required_index > self._recorded_index or bool(self._callbacks)
+
     def call_after_record(self, callback: Callable[[bool], None]) -> None:
         """Call back with True once a forced recovery would keep every operation applied so far.
 
         Call back with False if leadership ends before that. Callbacks run in order.
         """
-        if self._required_index <= self._recorded_index and not self._callbacks:
+        if not self.is_delaying:
             callback(True)
         elif self._is_closed:
             callback(False)
@@ -48,7 +54,7 @@ class CommitRecords:
     def handle_batch(self, batch: Batch, has_operations: bool) -> None:
         """Call after applying `batch`, and before delivering its results."""
         self._recorded_index = batch.commit_index
-        if batch.commit_index != 0 and has_operations:
+        if has_operations and not protects_outcomes(batch.format_version):
             self._required_index = self._raft.state.commit_index
         while self._callbacks and self._callbacks[0][0] <= self._recorded_index:
             self._callbacks.popleft()[1](True)

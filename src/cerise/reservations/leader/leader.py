@@ -131,7 +131,7 @@ class RegionLeader:
         self._message_deadline_seconds = math.inf
         # If no other entry has recorded the commit of the last operations by this time, one is due.
         self._commit_record_deadline_seconds = math.inf
-        self.commit_records = CommitRecords(raft)
+        self.commit_records = CommitRecords(raft, machine.log_version)
         # The latest ID time that a rolled-back log can have admitted, once this leader knows of it.
         self._lost_id_ceiling_ms = math.inf
         # No line export whose pages this leader serves has started later.
@@ -538,6 +538,7 @@ class RegionLeader:
                 if is_rolled_back:
                     responses = responses.compress(self._mark_later_ids(responses))
                 is_delayed = _AWAITS_COMMIT_RECORD.take(responses["status"])
+                is_delayed &= self.commit_records.is_delaying
                 delayed_count = np.count_nonzero(is_delayed)
                 if delayed_count < len(responses):
                     self._send_records(gateway_index, kind, responses.compress(~is_delayed))
