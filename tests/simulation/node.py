@@ -8,6 +8,7 @@ from concurrent.futures import Future
 from typing import TYPE_CHECKING, Any
 
 from cerise.errors import StorageError
+from cerise.raft.core.clock import TimeServiceStatus
 from cerise.raft.core.log import HardState, LogWrite
 from cerise.raft.core.messages import BaseMessage, DiskState, Message
 from cerise.raft.driver.loop import RaftLoop
@@ -58,6 +59,7 @@ class SimulatedNode:
         self.is_paused = False
         self.clock_offset_ms = 0
         self.suspended_seconds = 0.0
+        self.time_service = TimeServiceStatus()
         # A power loss changes it, and a process restart does not.
         self._boot_id = 0
         # The time that a log write takes is drawn between half and twice this.
@@ -94,6 +96,9 @@ class SimulatedNode:
 
     def read_clocks(self) -> tuple[float, int, float]:
         return self.simulation.now, self.get_wall_time_ms(), self.suspended_seconds
+
+    def read_time_service(self) -> TimeServiceStatus:
+        return self.time_service
 
     def get_clock_offset_ms(self) -> float | None:
         boot_id, offset_ms = self.disk.image.clock_offset

@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import itertools
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
 from datetime import datetime
 from pathlib import Path
@@ -111,6 +112,7 @@ class AsyncClient:
     `on_token_refused` is called when revocations stop because the gateways refuse the token.
     Only the site daemon sets `is_site_daemon`, without which its shifts are not acknowledged,
     and `on_shift_change`, which is told when another program changes the site's shifts.
+    `get_time_seconds` replaces the wall clock as the time that a cancellation states.
 
     The client adopts newer manifests from the gateways, and passes each file to `on_manifest`. If
     `alliance` is the directory of a manifest, it also stores them there.
@@ -128,7 +130,9 @@ class AsyncClient:
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
         is_site_daemon: bool = False,
         on_shift_change: Callable[[ShiftChange], None] | None = None,
+        get_time_seconds: Callable[[], float] | None = None,
     ) -> None:
+        self._get_time_seconds = get_time_seconds or time.time
         self.timeout_seconds = timeout_seconds
         self._token = token.strip()
         self._principal = read_unverified_principal(self._token)
@@ -539,7 +543,10 @@ class AsyncClient:
         get_region_index = self._tracker.codec.get_region_index
         return await self._resolve_requests(
             [
-                (get_region_index(source or ""), encode_reference(kind, shift_id))
+                (
+                    get_region_index(source or ""),
+                    encode_reference(kind, shift_id, self._get_time_seconds()),
+                )
                 for source, shift_id in keys
             ]
         )
@@ -547,7 +554,7 @@ class AsyncClient:
     @_repeat_for_new_names
     @_repeat_for_new_regions
     async def _resolve_reference(self, kind: Kind, shift_id: str, source: str | None) -> Shift:
-        request = encode_reference(kind, shift_id)
+        request = encode_reference(kind, shift_id, self._get_time_seconds())
         if source is None and kind is Kind.CANCEL:
             # A cancellation leaves a tombstone in every region that does not have the shift.
             shift = await self.get_shift(shift_id)

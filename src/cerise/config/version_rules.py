@@ -28,6 +28,11 @@ def takes_epochs_from_manifest(version: int) -> bool:
     return version >= 6
 
 
+def checks_cancellation_time(version: int) -> bool:
+    """A caller whose time is ahead of log time cancels no shift that has begun by its time."""
+    return version >= 6
+
+
 def confirms_cold_start(version: int) -> bool:
     """After all its voters restarted, a region books nothing until peers confirm its log."""
     return version >= 6

@@ -108,7 +108,7 @@ _REASON_DETAILS = {
     Reason.OVERLOADED: "the region is overloaded and did nothing; retry later",
     Reason.NO_LEADER: "the region has no leader and did nothing; retry later",
     Reason.REBUILDING: "the region is rebuilding its bookings and did nothing; retry later",
-    Reason.CLOCK_AHEAD: "the id's timestamp is in the future; correct the clock",
+    Reason.CLOCK_AHEAD: "the caller's time is ahead of the region's; correct the wrong clock",
     Reason.NOT_FOUND: "this site has no shift with this id",
 }
 _STATUS_DETAILS = {
@@ -239,9 +239,13 @@ def _encode_replaced_id(replaces: str | None) -> tuple[int, int]:
     return halves
 
 
-def encode_reference(kind: Kind, shift_id: str) -> RequestFields:
-    """Return the request of `kind`, other than RESERVE, for an existing shift."""
-    return (*parse_shift_id(shift_id), 0, 0, 0, kind, 0, None)
+def encode_reference(kind: Kind, shift_id: str, time_seconds: float = 0) -> RequestFields:
+    """Return the request of `kind`, other than RESERVE, for an existing shift.
+
+    Only a cancellation carries `time_seconds`, the caller's Unix time. 0 is unknown.
+    """
+    caller_seconds = min(int(time_seconds), 2**32 - 1) if kind is Kind.CANCEL else 0
+    return (*parse_shift_id(shift_id), 0, caller_seconds, 0, kind, 0, None)
 
 
 def pack_requests(requests: Sequence[RequestFields], first_tag: int) -> tuple[int, bytes]:

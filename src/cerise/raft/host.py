@@ -4,6 +4,7 @@ import errno
 from collections.abc import Callable
 from typing import NamedTuple, Protocol, TypeVar
 
+from cerise.raft.core.clock import TimeServiceStatus
 from cerise.raft.core.log import HardState, LogWrite, RaftLog
 from cerise.raft.core.messages import Message, Record
 
@@ -23,6 +24,8 @@ class Host(Protocol):
 
         The monotonic clock omits the time for which the machine has been suspended.
         """
+
+    def read_time_service(self) -> TimeServiceStatus: ...
 
     def get_clock_offset_ms(self) -> float | None:
         """Return the last `save_clock_offset` of any process since the machine booted, or None."""

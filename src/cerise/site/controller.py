@@ -618,6 +618,7 @@ class Site:
             on_token_refused=self._handle_token_refusal,
             on_manifest=self._view.adopt_manifest,
             is_site_daemon=True,
+            get_time_seconds=self._get_time,
             on_shift_change=self._handle_shift_change,
             timeout_seconds=SHIFT_TIMEOUT_SECONDS,
         )

@@ -202,13 +202,17 @@ class Gateway:
         self._leadership = (-1, -1)
         self._leader_slot = 0
         self._tag = 0
+        self.states_cancellation_times = True
         self.unanswered = {}
         # The requests that were sent after their site had heard of the shift's ending.
         self._tags_after_ending = set()
 
     def submit(self, shift, kind):
         self._tag += 1
-        self.unanswered[self._tag] = change_fields(shift.request, kind=kind, tag=self._tag)
+        fields = {"kind": kind, "tag": self._tag}
+        if kind == Kind.CANCEL and self.states_cancellation_times:
+            fields["start_interval"] = self._grid.get_time_ms() // 1000
+        self.unanswered[self._tag] = change_fields(shift.request, **fields)
         if shift.statuses & _ENDINGS:
             self._tags_after_ending.add(self._tag)
         self._repeat_request(self._tag)

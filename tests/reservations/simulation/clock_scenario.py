@@ -16,10 +16,15 @@ def set_clocks(nodes, offset_ms):
         node.group.checker.max_time_error_ms = max(node.group.checker.max_time_error_ms, offset_ms)
 
 
-def confirm_time(grid, region, offset_ms=0):
-    """Do what `cerise node confirm-time` does, and return whether the region took the time."""
+def confirm_time(grid, region, offset_ms=0, hears_peers=False):
+    """Do what `cerise node confirm-time` does, and return whether the region took the time.
+
+    Without `hears_peers`, the other regions are unreachable at that moment, and dispute nothing.
+    """
     grid.simulation.run_until(grid.groups[region].is_healthy)
     clock = grid.groups[region].get_leader().raft.clock
+    if not hears_peers:
+        clock.peer_readings = ()
     return clock.confirm_by_operator(grid.simulation.now, grid.get_time_ms() + offset_ms)
 
 

@@ -1,7 +1,7 @@
 """The clock from which a leader takes log time.
 
-It runs on the monotonic clock, which nobody can set, and passes from leader to leader. Wall clocks
-only correct its drift. It steps to a member's wall clock by one of three rules:
+It runs at the rate of the hardware's clock, and passes from leader to leader. Wall clocks only
+correct an oscillator's drift. It steps to a member's wall clock by one of three rules:
 
 1. Other groups show that time (`confirm_by_readings`). A group that spans regions has no other
    groups, and asks its own members (`confirm_by_majority`).
@@ -10,6 +10,7 @@ only correct its drift. It steps to a member's wall clock by one of three rules:
 3. An administrator confirms that time (`confirm_by_operator`).
 
 A machine that has not rebooted also objects to wall clocks that are slow. That confirms no time.
+A leader whose time service has not confirmed the wall clocks takes them only from running groups.
 
 The rules keep a group available. No line limit depends on them (journal/log-time.md).
 """
@@ -29,7 +30,8 @@ AGREEMENT_MS = 10_000
 MAX_TIME_ERROR_MS = 30_000
 # Most wall clocks of a group that spans regions must contradict its clock this long to step it.
 PERSISTENCE_SECONDS = 60.0
-MAX_SLEW_MS_PER_SECOND = 10.0
+# The largest frequency error of an oscillator that NTP corrects. A faster drift is not followed.
+MAX_SLEW_MS_PER_SECOND = 0.5
 _SAMPLE_LIFETIME_SECONDS = 3.0
 # How long a restarted group listens for another group that knows a different time.
 _OBJECTION_WAIT_SECONDS = 1.0
@@ -38,11 +40,18 @@ _STALE_INPUT_SECONDS = 2.0
 
 
 class ClockReading(NamedTuple):
-    """What one group shows to the others: its running clock or else its wall clocks. 0 is none."""
+    """What one group shows to the others: its running clock and its wall clocks. 0 is none."""
 
     # A negative value is an objection: the negated saved time, beside the wall clocks.
     known_time_ms: int = 0
     unconfirmed_time_ms: int = 0
+
+
+class TimeServiceStatus(NamedTuple):
+    # Whether the wall clock is synchronized. None if the machine has never had a time service.
+    is_synchronized: bool | None = None
+    # The time that the service has added to the monotonic clock by changing its rate.
+    correction_seconds: float = 0.0
 
 
 def _agrees(first_ms: float, second_ms: float) -> bool:
@@ -80,6 +89,19 @@ def _is_time_confirmed(
     return not (objection_count or has_own_objection) and 2 * unconfirmed_count > len(readings)
 
 
+def _is_time_disputed(time_ms: float, readings: Sequence[ClockReading]) -> bool:
+    """Whether most groups that show their wall clocks have neither those nor a clock at `time_ms`.
+
+    After a pause of all machines, only the wall clocks are right.
+    """
+    disputes = [
+        min(abs(each_ms - time_ms) for each_ms in reading) > MAX_TIME_ERROR_MS
+        for reading in readings
+        if reading.unconfirmed_time_ms
+    ]
+    return 2 * sum(disputes) > len(disputes)
+
+
 class LogClock:
     """One member's copy. An offset is a Unix time in ms minus the monotonic time `now`."""
 
@@ -103,6 +125,10 @@ class LogClock:
         self._disagreement: tuple[float, float] | None = None
         # By slot: its `get_saved_time_ms` at the time of the sample in `_wall_samples`.
         self._saved_time_ms_by_slot: dict[int, int] = {}
+        self._time_service = TimeServiceStatus()
+        self._own_wall_offset_ms = 0.0
+        # The last argument of `confirm_by_readings`.
+        self.peer_readings: Sequence[ClockReading] = ()
 
     def get_time_ms(self, now: float) -> int:
         """Return the Unix time, or 0 while it is unknown."""
@@ -121,6 +147,20 @@ class LogClock:
         self._start_time, self._stale_input_end_time = now, now + _STALE_INPUT_SECONDS
         self._offset_ms = self._adoption_time = self._disagreement = None
         self._wall_samples.clear()
+
+    def record_time_service(self, now: float, wall_time_ms: int, status: TimeServiceStatus) -> None:
+        """Take the service's corrections out of the monotonic clock. Call it about each second."""
+        if self._offset_ms is not None:
+            added_seconds = status.correction_seconds - self._time_service.correction_seconds
+            self._offset_ms -= 1000 * added_seconds
+        self._time_service, self._own_wall_offset_ms = status, wall_time_ms - 1000 * now
+
+    def get_later_wall_time_ms(self, now: float) -> int:
+        """On the leader: return the time of most wall clocks if they are ahead of this, or 0."""
+        if self._disagreement is None or self._offset_ms is None:
+            return 0
+        offset_ms = self._disagreement[0]
+        return int(1000 * now + offset_ms) if offset_ms > self._offset_ms else 0
 
     def follow_clock(self, now: float, time_ms: int, step_count: int) -> None:
         """Adopt another member's `get_time_ms`, which is too low by the message's delay."""
@@ -174,14 +214,20 @@ class LogClock:
             self._disagreement = majority_ms, now
 
     def get_reading(self, now: float) -> ClockReading:
-        if self._offset_ms is None and (offsets_ms := self._list_wall_offsets_ms(now)):
-            saved_ms = self._find_later_saved_offset_ms(now, offsets_ms[0])
-            objection_ms = 0 if saved_ms is None else -int(1000 * now + saved_ms)
-            return ClockReading(objection_ms, int(1000 * now + offsets_ms[0]))
-        return ClockReading(self.get_time_ms(now))
+        offsets_ms = self._list_wall_offsets_ms(now)
+        if not offsets_ms:
+            return ClockReading(self.get_time_ms(now))
+        wall_time_ms = int(1000 * now + offsets_ms[0])
+        if self._offset_ms is not None:
+            return ClockReading(self.get_time_ms(now), wall_time_ms)
+        saved_ms = self._find_later_saved_offset_ms(now, offsets_ms[0])
+        objection_ms = 0 if saved_ms is None else -int(1000 * now + saved_ms)
+        is_unsynchronized = self._is_unsynchronized(now, offsets_ms[0])
+        return ClockReading(objection_ms, 0 if is_unsynchronized else wall_time_ms)
 
     def confirm_by_readings(self, now: float, readings: Sequence[ClockReading]) -> None:
         """On the leader: step to a member's wall clock if the other groups confirm it (rule 1)."""
+        self.peer_readings = readings
         offsets_ms = self._list_wall_offsets_ms(now)
         if not offsets_ms:
             return
@@ -204,8 +250,9 @@ class LogClock:
             offsets_ms, tolerance_ms = [majority_ms], min(tolerance_ms, abs(step_ms) / 2)
         for offset_ms in offsets_ms:
             is_slow = self._find_later_saved_offset_ms(now, offset_ms) is not None
+            objects = is_slow or self._is_unsynchronized(now, offset_ms)
             filtered_readings = self._filter_objections(now, offset_ms, readings)
-            if _is_time_confirmed(1000 * now + offset_ms, tolerance_ms, filtered_readings, is_slow):
+            if _is_time_confirmed(1000 * now + offset_ms, tolerance_ms, filtered_readings, objects):
                 self._step_clock(offset_ms)
                 return
 
@@ -227,16 +274,20 @@ class LogClock:
             elif self._has_disagreed_for(now, PERSISTENCE_SECONDS):
                 self._step_clock(majority_ms)
 
+    def is_time_disputed(self, time_ms: int) -> bool:
+        """On the leader: return whether most reachable groups show another time."""
+        return _is_time_disputed(time_ms, self.peer_readings)
+
     def confirm_by_operator(self, now: float, time_ms: int) -> bool:
         """On the leader: step to the wall clock that is closest to `time_ms` (rule 3).
 
-        Return False if none is within MAX_TIME_ERROR_MS. Log time never decreases, so a typing
-        error alone must not advance it.
+        Return False if none is within MAX_TIME_ERROR_MS, or if that time is disputed. Log time
+        never decreases, so neither a typing error nor one group's wrong clocks may advance it.
         """
         typed_ms = time_ms - 1000 * now
         offsets_ms = self._list_wall_offsets_ms(now)
         offset_ms = min(offsets_ms, key=lambda each: abs(each - typed_ms), default=math.inf)
-        if abs(offset_ms - typed_ms) > MAX_TIME_ERROR_MS:
+        if abs(offset_ms - typed_ms) > MAX_TIME_ERROR_MS or self.is_time_disputed(time_ms):
             return False
         self._step_clock(offset_ms)
         return True
@@ -270,6 +321,18 @@ class LogClock:
             abs(wall_ms - saved_ms) <= MAX_TIME_ERROR_MS
             and abs(wall_ms - offset_ms) <= 2 * AGREEMENT_MS
             for wall_ms, saved_ms in self._list_saved_samples(now)
+        )
+
+    def _is_unsynchronized(self, now: float, offset_ms: float) -> bool:
+        """Whether this machine has a time service, and neither it nor an uptime shows `offset_ms`.
+
+        Machines without a hardware clock all boot at the time of a common power loss.
+        """
+        is_synchronized = self._time_service.is_synchronized
+        return not (
+            is_synchronized is None
+            or (is_synchronized and abs(self._own_wall_offset_ms - offset_ms) <= 2 * AGREEMENT_MS)
+            or self._has_verified_sample(now, offset_ms)
         )
 
     def _find_later_saved_offset_ms(self, now: float, offset_ms: float) -> float | None:

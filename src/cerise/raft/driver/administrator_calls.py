@@ -109,6 +109,11 @@ def _confirm_time(member: RaftMember, time_ms: int) -> None:
     if not member.is_leader:
         raise UnavailableError("this member is not the leader")
     time_text = format_time(time_ms / 1000)
+    if member.clock.is_time_disputed(time_ms):
+        raise InputError(
+            f"most reachable regions have clocks over {MAX_TIME_ERROR_MS // 1000} s from "
+            f"time={time_text}; pass the current time, or correct their clocks first"
+        )
     if not member.clock.confirm_by_operator(member.state.now, time_ms):
         raise InputError(
             f"no member's clock is within {MAX_TIME_ERROR_MS // 1000} s of time={time_text}; "

@@ -20,6 +20,7 @@ from cerise.raft.driver.clock_offset_saver import ClockOffsetSaver
 from cerise.raft.driver.duplicates import DuplicateDetector
 from cerise.raft.driver.loop import RaftLoop
 from cerise.raft.driver.scheduler import LoopScheduler
+from cerise.raft.driver.time_service import TimeService
 from cerise.raft.interface import Application
 from cerise.raft.storage import ring_syncer
 from cerise.raft.storage.directory import MemberDirectory
@@ -116,6 +117,7 @@ class RaftDriver:
         self._directory = MemberDirectory(path)
         self._directory.acquire()
         self.files_directory = self._directory.files_directory
+        self.read_time_service = TimeService(path, self._log_scheduler).read_status
         offset_saver = ClockOffsetSaver(path, self._log_scheduler)
         self.get_clock_offset_ms = offset_saver.get_offset_ms
         self.save_clock_offset = offset_saver.save_offset

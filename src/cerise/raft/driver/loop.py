@@ -28,6 +28,7 @@ from cerise.raft.storage.startup import discard_state, load_state
 _TIMER_HORIZON_HEARTBEATS = 1.25
 # Slewing corrects a shorter one.
 _MIN_SUSPENSION_SECONDS = 1.0
+_TIME_SERVICE_CHECK_SECONDS = 0.5
 
 _logger = structlog.get_logger(__name__)
 
@@ -65,6 +66,7 @@ class RaftLoop:
         now, _, self._suspended_seconds = host.read_clocks()
         self.member.load_state(stored, LogClock(member_count, now), now)
         self._load_clock_offset()
+        self._check_time_service()
 
     def start(self, application: Application) -> None:
         """Restore the stored snapshot into `application` and begin to take part in the group."""
@@ -137,6 +139,8 @@ class RaftLoop:
             self._cpu_seconds = host.get_cpu_seconds()
             member.handle_tick(host.has_free_disk())
             self._save_clock_offset()
+            if member.state.now >= self._time_service_check_time:
+                self._check_time_service()
         if member.is_input_due():
             host.read_input()
         if member.can_propose():
@@ -206,6 +210,11 @@ class RaftLoop:
         if not deadline - slack_seconds <= self._timer_deadline <= deadline:
             self._timer_deadline = deadline
             self._host.set_timer(deadline)
+
+    def _check_time_service(self) -> None:
+        now, wall_time_ms, _ = self._host.read_clocks()
+        self._time_service_check_time = now + _TIME_SERVICE_CHECK_SECONDS
+        self.member.clock.record_time_service(now, wall_time_ms, self._host.read_time_service())
 
     def _load_clock_offset(self) -> None:
         if (offset_ms := self._host.get_clock_offset_ms()) is not None:

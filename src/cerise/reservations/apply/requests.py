@@ -3,6 +3,7 @@
 import numpy as np
 
 from cerise.config.version_rules import (
+    checks_cancellation_time,
     keeps_forgotten_outcomes,
     protects_outcomes,
     takes_epochs_from_manifest,
@@ -11,6 +12,7 @@ from cerise.config.version_rules import (
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,
+    INTERVAL_MS,
     MAX_POWER_KW,
     InvalidField,
     Kind,
@@ -168,6 +170,23 @@ def _may_repeat_lost_ending(state: State, request: Record, shift: Record) -> boo
 
 
 @compile_subroutine
+def _may_cancel_used_time(state: State, request: Record, shift: Record) -> bool:
+    """Return whether a cancellation at log time would end `shift` before its caller stopped it.
+
+    A cancellation has its caller's Unix seconds in `start_interval`.
+    """
+    registers = state.registers[0]
+    caller_time_ms = 1000 * np.int64(request.start_interval)
+    return bool(
+        request.kind == Kind.CANCEL
+        and shift.status == Status.ACCEPTED
+        and get_end_interval(shift) > registers.current_interval
+        and caller_time_ms > max(registers.admission_ceiling_ms, INTERVAL_MS * shift.start_interval)
+        and checks_cancellation_time(registers.entry_version)
+    )
+
+
+@compile_subroutine
 def _apply_to_known_shift(state: State, request: Record, shift: Record) -> None:
     is_tombstone = shift.power_kw == 0
     if request.kind == Kind.RESERVE and not (is_tombstone or is_retry(request, shift)):
@@ -175,6 +194,9 @@ def _apply_to_known_shift(state: State, request: Record, shift: Record) -> None:
         return
     if _may_repeat_lost_ending(state, request, shift):
         respond_without_shift(state, request, Status.REJECTED.value, Reason.REBUILDING.value, 0)
+        return
+    if _may_cancel_used_time(state, request, shift):
+        respond_without_shift(state, request, Status.REJECTED.value, Reason.CLOCK_AHEAD.value, 0)
         return
     may_have_lost_release = _may_have_lost_release(state, shift)
     had_waiter = has_waiter(shift) and not may_have_lost_release

@@ -3,7 +3,9 @@
 from collections import deque
 from collections.abc import Iterator
 
-from cerise.protocol.codes import Reason, Status
+import numpy as np
+
+from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.overload import split_urgent_records
 from cerise.protocol.records import (
     REQUEST_DTYPE,
@@ -34,6 +36,9 @@ def reject_requests(host: ReplicaHost, region: int, payload: bytes | memoryview)
     for gateway_index, requests in split_by_gateway(view_records(payload, REQUEST_DTYPE)):
         responses = create_responses(requests, region, Status.REJECTED, Reason.OVERLOADED)
         host.send_to_gateway(gateway_index, FrameKind.ANSWERS, view_bytes(responses))
+
+
+_MIN_CALLER_TIME_SECONDS = 10**9
 
 
 class Intake:
@@ -96,3 +101,12 @@ class Intake:
         self._host.record_latency("batch", closing_seconds - arrival_seconds)
         self._host.record_latency("commit", self._host.get_monotonic_seconds() - closing_seconds)
         return arrival_seconds
+
+
+def add_cancellation_times(payload: bytes, time_ms: int) -> bytes:
+    """Return `payload` with `time_ms` in each cancellation whose caller has stated no time."""
+    requests = np.frombuffer(bytearray(payload), REQUEST_DTYPE)
+    # A caller may have left the shift's first interval there, which as a time is in 1970.
+    has_no_time = requests["start_interval"] < _MIN_CALLER_TIME_SECONDS
+    requests["start_interval"][has_no_time & (requests["kind"] == Kind.CANCEL)] = time_ms // 1000
+    return bytes(view_bytes(requests))

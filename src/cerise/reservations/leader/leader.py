@@ -29,7 +29,7 @@ from cerise.reservations.leader.cold_messages import ColdMessages
 from cerise.reservations.leader.cold_requests import ColdRequests
 from cerise.reservations.leader.commit_records import CommitRecords
 from cerise.reservations.leader.inbox import Inbox
-from cerise.reservations.leader.intake import Intake
+from cerise.reservations.leader.intake import Intake, add_cancellation_times
 from cerise.reservations.leader.peer_channel import FULL_CHUNK_BYTE_COUNT, PeerChannel, is_awaited
 from cerise.reservations.leader.peer_clocks import PeerClocks
 from cerise.reservations.leader.protection import Protection
@@ -234,6 +234,8 @@ class RegionLeader:
             return
         if self.is_rolled_back():
             payload = self._reject_earlier_ids(gateway_index, payload)
+        if wall_time_ms := self._raft.clock.get_later_wall_time_ms(now):
+            payload = add_cancellation_times(payload, wall_time_ms)
         payload, excess = self._intake.split_excess(payload, now)
         if excess:
             self._reject_requests(gateway_index, excess, Reason.OVERLOADED)
