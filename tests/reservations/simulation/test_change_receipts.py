@@ -89,7 +89,7 @@ def test_region_that_is_cut_off_curtails():
     grid.simulation.run_for(1)
 
     assert (result.status, result.shift_count) == ("pending", 1)
-    assert shift.last_status == Status.REVOKED
+    assert shift.statuses == {Status.ACCEPTED, Status.REVOKED}
     assert get_line_status(grid).intervals[2].limit_kw == 100
 
 

@@ -277,7 +277,7 @@ def test_cancellations_wait_for_the_participant_to_release_earlier_ones(grid, mo
         grid.submit(shift, Kind.CANCEL)
     grid.simulation.run_for(0.08)
 
-    assert sum(Status.CANCELLING in shift.statuses for shift in shifts) == 2
+    assert len(grid.get_machine(NORTH).select_own_shifts(1 << Status.CANCELLING)) == 2
 
 
 def run_jobs_promptly(node):
