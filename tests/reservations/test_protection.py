@@ -245,6 +245,44 @@ def test_cancellation_that_no_other_region_received_stays_final(has_witness):
     assert (answer, north.get_status(request)) == expected
 
 
+@pytest.mark.parametrize("has_row", [False, True])
+def test_cancellation_that_overtakes_its_request_survives_the_loss_of_its_source(has_row):
+    grid = ScriptedGrid()
+    north, central, _ = grid.regions
+    backup, request = north.take_snapshot(), grid.create_request(CENTRAL, 1000)
+    assert get_answer(north, request, Kind.CANCEL, responsive_peers=[CENTRAL]) is None
+    backup = north.take_snapshot() if has_row else backup
+    exchange_chunks(north, central)
+    assert get_answer(north, request) == (Status.CANCELLED, 0)
+
+    force_recovery(north, backup)
+    finish_rebuild(grid)
+    north.commit(
+        directives=create_directives(Kind.REPLACE_WITNESS, NORTH, request),
+        responsive_peers=[CENTRAL],
+    )
+    exchange_chunks(north, central)
+
+    assert get_answer(north, request, Kind.RESERVE) == (Status.CANCELLED, 0)
+    assert grid.count_open_shifts() == 0
+
+
+def test_region_that_voted_no_stores_the_cancellation_that_it_protects():
+    grid = ScriptedGrid()
+    north, central, south = grid.regions
+    rival, backup = grid.book_shift(central, south, 400_000), north.take_snapshot()
+    north.submit(request := grid.create_request(SOUTH, 1000))
+    north.submit(request, Kind.CANCEL)
+    exchange_chunks(north, central)
+    assert get_answer(north, request) == (Status.CANCELLING, 0)
+
+    force_recovery(north, backup)
+    finish_rebuild(grid)
+    grid.decide(central, rival, Kind.CANCEL)
+
+    assert grid.decide(north, request)["status"] == Status.CANCELLED
+
+
 def test_acknowledgement_after_a_recovery_revokes_no_accepted_shift():
     grid = ScriptedGrid()
     north, central, _ = grid.regions

@@ -7,6 +7,7 @@ from cerise.config.version_rules import (
     accepts_at_hold_time,
     bounds_time_error,
     keeps_finished_shifts,
+    protects_outcomes,
     records_release_times,
     verifies_peer_messages,
 )
@@ -73,7 +74,12 @@ from cerise.reservations.kernels.shifts import (
 )
 from cerise.reservations.kernels.source_times import unpack_window
 from cerise.reservations.kernels.table import find_live_row, insert_row, load_row
-from cerise.reservations.kernels.witnesses import apply_witness_message, restore_witness
+from cerise.reservations.kernels.witnesses import (
+    apply_witness_message,
+    is_tombstone,
+    restore_tombstone,
+    restore_witness,
+)
 from cerise.reservations.legacy.inheritance import (
     count_inherited_vote,
     follow_inheritance,
@@ -124,6 +130,8 @@ def apply_messages(state: State, peer: int, messages: Records) -> None:
             _apply_source_record(state, peer, message)
             if message.kind == Kind.RESTORE:
                 restore_pair(state, message, peer)
+        elif message.kind == Kind.REPORT_RELEASE and is_tombstone(state, message):
+            restore_tombstone(state, peer, message)
         elif Kind.REPORT <= message.kind <= Kind.REPORT_RELEASE or message.kind == Kind.REPORT_HOLD:
             apply_report(state, peer, message)
             restore_witness(state, peer, message)
@@ -253,7 +261,14 @@ def _apply_source_record(state: State, source: int, message: Record) -> None:
         and records_release_times(state.registers[0].entry_version)
         and get_restoring_mask(state) >> source & 1 != 0
     )
-    is_missing = row_index < 0 and (outcome.acceptance_offset_ms != 0 or is_lost_hold)
+    # After a no vote, this region may be the only one that receives the cancellation.
+    is_protecting = (
+        message.kind == Kind.RELEASE
+        and message.reason == Reason.NONE
+        and protects_outcomes(state.registers[0].entry_version)
+    )
+    is_recorded = outcome.acceptance_offset_ms != 0 or is_lost_hold or is_protecting
+    is_missing = row_index < 0 and is_recorded
     has_new_ending = outcome.ending_offset_ms != 0 and not outcome_flags & REPEATED_OUTCOME_FLAG
     if is_missing and (
         has_new_ending or not may_undo_forgotten_outcome(state, source, message, outcome)

@@ -63,6 +63,7 @@ from cerise.reservations.kernels.terms import (
     is_retry,
     record_terms,
 )
+from cerise.reservations.kernels.witnesses import insert_tombstone, protect_tombstone
 from cerise.reservations.legacy.unverified_endings import has_unverified_ending
 
 
@@ -259,12 +260,8 @@ def _apply_to_unseen_id(state: State, request: Record) -> None:
 @compile_subroutine
 def _insert_tombstone(state: State, request: Record) -> None:
     """Record a cancellation that has overtaken its request."""
-    shift = insert_row(state.table, request, state.registers[0].region)
-    shift.power_kw = 0
-    shift.start_interval = 0
-    shift.interval_count = 0
-    shift.destination = shift.source
-    set_status(state, shift, Status.CANCELLED.value, 0)
+    shift = insert_tombstone(state, request, state.registers[0].region)
+    protect_tombstone(state, shift)
     respond_with_shift(state, request, shift, shift.reason, 0)
 
 

@@ -200,6 +200,8 @@ def _is_selected(outcome: Record, selection: Selection) -> Any:
     )
     return (
         outcome.status != 0
+        # A tombstone is no event, and is not settled.
+        and outcome.power_kw != 0
         and selection.status_mask >> np.int64(outcome.status) & 1 == 1
         and selection.after_timestamp <= outcome.previous_timestamp < selection.last_timestamp
         and is_of_site

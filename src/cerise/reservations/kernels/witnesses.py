@@ -10,27 +10,32 @@ import numpy as np
 
 from cerise.config.version_rules import protects_outcomes
 from cerise.jit import compile_cold_subroutine, compile_subroutine
-from cerise.protocol.codes import NO_REGION, Kind, Status
+from cerise.protocol.codes import NO_DIRECTION, NO_REGION, Kind, Status
 from cerise.reservations.kernels.effects import send_shift
+from cerise.reservations.kernels.holds import get_restoring_mask
 from cerise.reservations.kernels.layout import Key, State
 from cerise.reservations.kernels.ledger import set_status
 from cerise.reservations.kernels.memory import Record
 from cerise.reservations.kernels.merging import insert_lost_shift, merge_outcome, read_outcome
 from cerise.reservations.kernels.protection import (
     WITNESS_INDEX,
+    add_outcome,
     await_participant_receipts,
     confirm_outcome,
     find_outcome,
     get_route_mask,
 )
 from cerise.reservations.kernels.shifts import is_holding, view_as_witnessed
-from cerise.reservations.kernels.table import find_live_row, load_row
+from cerise.reservations.kernels.table import find_live_row, insert_row, load_row
 from cerise.reservations.records import FIRST_WITNESS_CODE, NO_WITNESS_CODE
 
 
 @compile_cold_subroutine
-def finish_release(state: State, shift: Record, outcome_index: Any, is_timeout: Any) -> None:
-    """Await the receivers of the release that `shift` has just sent to its participants."""
+def finish_release(state: State, shift: Record, outcome_index: Any, needs_witness: Any) -> None:
+    """Await the receivers of the release that `shift` has just sent to its participants.
+
+    Without `needs_witness`, it goes to a witness only if its first hop does not respond.
+    """
     if outcome_index < 0:
         return
     outcome = state.queue.outcomes[outcome_index]
@@ -39,7 +44,7 @@ def finish_release(state: State, shift: Record, outcome_index: Any, is_timeout: 
     is_first_hop_responsive = False
     for peer in state.queue.responsive_peers:
         is_first_hop_responsive |= peer == state.routing.importers[shift.route[0]]
-    if is_timeout or not is_first_hop_responsive:
+    if needs_witness or not is_first_hop_responsive:
         _send_to_new_witness(state, shift, outcome)
 
 
@@ -87,6 +92,10 @@ def resend_to_witness(state: State, peer: Any, shift: Record) -> None:
 def apply_witness_message(state: State, source: int, message: Record) -> None:
     """Store a release of `source`. One without an ending is a refusal."""
     row_index, outcome = load_row(state, message, source), read_outcome(state, source, message)
+    if is_tombstone(state, message):
+        if row_index < 0:
+            insert_tombstone(state, message, source)
+        return
     if row_index < 0:
         row_index = insert_lost_shift(state, source, message, source)
         state.table.rows[row_index].is_excluded_from_totals = 1
@@ -97,6 +106,37 @@ def apply_witness_message(state: State, source: int, message: Record) -> None:
         shift.reason = outcome.reason
         set_status(state, shift, Status.REFUSED.value, 0)
     _set_witness(shift, state.registers[0].region)
+
+
+@compile_subroutine
+def insert_tombstone(state: State, key: Record, source: Any) -> Record:
+    """Insert the row of a cancellation whose request has not arrived. It has no route."""
+    shift = insert_row(state.table, key, source)
+    shift.power_kw = shift.start_interval = shift.interval_count = 0
+    shift.destination = source
+    set_status(state, shift, Status.CANCELLED.value, 0)
+    return shift
+
+
+@compile_cold_subroutine
+def protect_tombstone(state: State, shift: Record) -> None:
+    """Send the new tombstone to a witness. Its loss would admit a late copy of the request."""
+    if protects_outcomes(state.registers[0].entry_version):
+        outcome_index = add_outcome(state, shift, np.int64(Status.CANCELLING.value), np.int64(1))
+        finish_release(state, shift, outcome_index, np.int64(1))
+
+
+@compile_subroutine
+def is_tombstone(state: State, message: Record) -> Any:
+    has_route = message.route[0] != NO_DIRECTION
+    return not has_route and protects_outcomes(state.registers[0].entry_version)
+
+
+@compile_cold_subroutine
+def restore_tombstone(state: State, peer: int, report: Record) -> None:
+    region = state.registers[0].region
+    if get_restoring_mask(state) >> peer & 1 and load_row(state, report, region) < 0:
+        _set_witness(insert_tombstone(state, report, region), peer)
 
 
 @compile_cold_subroutine
