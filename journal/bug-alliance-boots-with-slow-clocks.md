@@ -1,5 +1,7 @@
 # Regions that boot with slow clocks confirm each other (open)
 
+Superseded by [further sources of time](time-sources.md).
+
 Case `alliance_power_loss_cancels_finished_shift`, found on real processes by an independent tester (a model). A shift became `cancelled` 76 s after its window. Release 0.3.0 has it too.
 
 - **Cause.** Machines without a hardware clock boot at their last saved time, so after a common power loss most regions show the same wrong time.

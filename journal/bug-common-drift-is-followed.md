@@ -1,5 +1,7 @@
 # Log time follows a drift of all wall clocks
 
+Superseded by [further sources of time](time-sources.md).
+
 KR19, found by a review of the journal and documents (a model). It is given up, because no fix is possible with the clocks that the system has. With wall clocks 0.9% fast, log time was 65 s ahead after 2 h.
 
 - **Cause.** The clock slews toward agreeing wall clocks by up to 1%. A region cannot tell their drift from that of its monotonic clock.

@@ -1,5 +1,7 @@
 # Log time stays behind after an unreported pause of all machines
 
+Superseded by [further sources of time](time-sources.md).
+
 KR18, found by a review of the journal and documents (a model). It is given up, because no fix is possible with the clocks that the system has. After a pause of 3 h, every region continues at the old time.
 
 - **Cause.** If the kernel reports no suspension, the pause looks exactly like a wrong step of every wall clock. `test_step_of_every_clock_changes_nothing` has the same input and requires the opposite result.
