@@ -1,5 +1,7 @@
 # Upgrading one machine at a time
 
+Superseded in part by [retiring version 4](retiring-version-4.md): named predicates, and an activation while stopped.
+
 ## Problem
 The upgrade to 0.2.0 needed 14 companies to stop in one window. One late machine kept its region down, and going back
 meant restoring a copy, which lost every booking since. Two things stood in the way of mixed releases: nodes

@@ -1,0 +1,46 @@
+# Retiring cluster version 4
+
+## Problem
+Release 0.4.0 had 101 version conditions in 38 files (a figure from the initial plan). They mixed three things: what a leader
+writes while old servers run, what goes over the wire to them, and how an old entry replays. Six known bugs existed only
+while version 4 was active. Version 6 was about to add conditions to the same functions.
+
+## Decisions
+- **Nodes run versions 5 and 6.** Every condition of a leader, an operator or an aggregator for version 4 is deleted.
+- **Replay rules stay,** because a stop takes no snapshot, so the first start after an upgrade replays old entries. The recordings
+  of all four releases still give the same messages, answers and exports.
+- **Each difference is a predicate** in `config/version_rules.py`. They are plain functions, which `register_jitable` makes callable
+  from kernels, so operators and commands use them without importing Numba. The module imports nothing. The cost is that an
+  edit recompiles a region's kernels, which took 83 s on one core.
+- **`log_version` and `entry_version` differ now.** The first is at least 5, and says what a leader sends. The second can be lower,
+  and selects rules. With one value, raising the minimum would have hidden the step from 4 to 5, which inherits undecided holds.
+- **`reservations/legacy/` is not only history.** The first leader after a version 4 entry still inherits its holds, since a site may
+  run a shift whose last vote the stop lost. The simulator therefore writes version 4 until a first leader is replaced.
+
+## Activation while stopped
+A manifest of 0.1.0 to 0.3.0 names version 4, under which no node starts any more.
+
+| Option | Result |
+| --- | --- |
+| Read version 4 as 5 (considered only) | Needs no command, but a machine that was not upgraded would run beside nodes that write what it cannot read. Only a signed revision makes it exit |
+| Activate the newest version offline (considered only) | One command less. But stopped nodes cannot show that they speak it, and the step from 5 to 6 would have a second, rarely used path |
+| Activate the minimum offline | Chosen. A node of 0.4.0 also runs the result, and the ordinary activation follows |
+
+The command still asks every node, and refuses while one of an earlier release answers. The authority's other commands accept
+an old manifest, so that expired certificates can be renewed first. Stopped nodes cannot gossip, so each machine installs the revision.
+
+## What went wrong
+- The repair scan for routeless rows lost its version condition, which is right, since its directives enter version 5 entries. Seven
+  tests failed, because they use the real leader code to build a version 4 state. They now turn the scan off for that part.
+- The simulated rounds had silently run under version 4, the default of a manifest that names none. They now run the newest.
+- Clock frames of 0.4.0 carry the default `log_version`, 4. Refusing frames below the minimum would have broken the rolling upgrade.
+
+## Bugs that ended with the version
+| Bug | Why it cannot occur |
+| --- | --- |
+| A rebuild ends the base of a refused replacement | No rebuild runs under version 4 |
+| A transit export misses a backlog of 0.3.0 | Every peer sends `StreamProgress` |
+| The command line of 0.3.0 misreads a `pending` closure | Only that release's text is wrong. The upgrade replaces it |
+| A routeless revocation stays unsettled | Only a version 4 rebuild creates such a row. The scan repairs stored ones within retention |
+| A row of format 1 gets a participant's times | Such rows expire with retention after an upgrade from 0.1.0 |
+| A recovery from a version 4 disk omits an ending from a peer's totals | It needs such a disk, and a peer that was cut off beyond retention. The upgrade ends with new backups. **Older backups still open, and still have this gap** |
