@@ -40,7 +40,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} reaches no leader."}
       - alert: CeriseNeedsResumption
-        expr: cerise_raft_needs_resumption == 1
+        expr: cerise_raft_needs_resumption == 1 or cerise_region_cold_start == 1
         for: 30s
         labels: {severity: critical}
         annotations:

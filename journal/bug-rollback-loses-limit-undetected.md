@@ -1,5 +1,7 @@
 # A rollback of a region's disks lost a limit undetected
 
+Superseded in part by [the cold start](cold-start.md), which also covers peers that are unreachable.
+
 KR4 in `operations/known_rollback_and_recovery`, reproduced by an independent tester (a model). All of a region's disks were put back to copies from before a lower limit, and the line was booked above it.
 
 - **Cause.** Only a lost stream message reveals a rollback, and a line change sent none.

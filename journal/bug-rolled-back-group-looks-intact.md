@@ -1,5 +1,7 @@
 # A group whose machines were rolled back looks intact
 
+Superseded by [the cold start](cold-start.md) for regions, whose peers are the outside counter.
+
 KT41, found by a review of the journal and documents (a model). It is given up, because no fix within the group is possible. With every disk put back to an earlier copy, the group elects a leader without a committed entry.
 
 - **Cause.** The disks are exactly as they were at that time, so nothing within the group can show the loss. The same holds for an operator's memory snapshot, which the test does not cover.

@@ -1,48 +1,9 @@
 """Open bugs of recovery."""
 
-import contextlib
-from pathlib import Path
-
 import pytest
 
-from cerise.errors import StorageError
-from cerise.raft.storage.force_recovery import force_recover
-from tests.raft.real_group import RealGroup
 from tests.raft.scenario import Scenario
-from tests.raft.storage import flip_bit
-from tests.raft.test_driver import run_with_group, save_snapshots
 from tests.raft.test_fencing import wait_for_fence
-
-
-@pytest.mark.xfail(reason="KR13: only line changes are kept", raises=AssertionError, strict=True)
-@run_with_group
-async def test_corrupt_sole_survivor_keeps_its_log(group: RealGroup, _path: Path) -> None:
-    await save_snapshots(group)
-    await group.kill_members()
-    files = (group.paths[0] / "files").iterdir()
-    for path in (each for each in files if not each.name.startswith("raft-")):
-        flip_bit(path, 0)
-
-    last_index = 0
-    with contextlib.suppress(StorageError):
-        last_index = force_recover(group.paths[0]).last_index
-
-    assert last_index > 0
-
-
-@pytest.mark.xfail(reason="KT41: old disks look intact", raises=AssertionError, strict=True)
-def test_group_whose_disks_were_rolled_back_elects_no_leader() -> None:
-    scenario = Scenario()
-    images = [node.copy_disk() for node in scenario.nodes]
-    scenario.commit_payload(b"lost;")
-    for node, image in zip(scenario.nodes, images, strict=True):
-        node.restore_old_disk(image)
-    for node in scenario.nodes:
-        node.start()
-
-    scenario.run_for(2.0)
-
-    assert scenario.group.get_leader() is None
 
 
 @pytest.mark.xfail(reason="KR24: only a commit ends a fence", raises=AssertionError, strict=True)

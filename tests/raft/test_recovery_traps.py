@@ -219,3 +219,23 @@ def test_trap_breaks_weaker_rule(
     plant_bug(monkeypatch)
     with pytest.raises(InvariantError, match=planted_bugs.SAFETY_VIOLATION):
         run_trap()
+
+
+def test_group_whose_disks_were_rolled_back_awaits_every_member_and_reports_a_cold_start() -> None:
+    """The disks look intact, so only the application can find that entries are lost."""
+    scenario = Scenario()
+    images = [node.copy_disk() for node in scenario.nodes]
+    scenario.commit_payload(b"lost;")
+    for node, image in zip(scenario.nodes, images, strict=True):
+        node.restore_old_disk(image)
+    entries = []
+    scenario.group.checker.check_leader = lambda *_: None
+    scenario.group.checker.check_entry = lambda _node, entry: entries.append(entry)
+
+    for node in scenario.nodes:
+        assert scenario.group.get_leader() is None
+        node.start()
+        scenario.run_for(2.0)
+
+    term = scenario.get_leader().raft.term
+    assert next(entry for entry in entries if entry.term == term).is_cold_start

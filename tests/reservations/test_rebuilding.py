@@ -438,17 +438,3 @@ def test_rollback_that_one_peer_reveals_stops_shifts_on_every_line(grid, is_peer
     recover_without_loss(grid, central)
     confirm_direction(central, CENTRAL_TO_SOUTH)
     grid.book_shift(central, south, 1000)
-
-
-@pytest.mark.xfail(reason="no reachable log has the change", raises=AssertionError, strict=True)
-def test_rollback_of_a_change_that_only_an_unreachable_peer_has_stops_shifts(grid):
-    north, central, south = grid.regions
-    snapshot = central.take_snapshot()
-    central.commit(changes=[create_change(SetLimit, limit_kw=100_000)])
-    grid.exchange_messages(excluded=[south])
-    central.restore_snapshot(snapshot)
-
-    central.submit(request := grid.create_request(SOUTH, 300_000))
-    grid.exchange_messages(excluded=[north])
-
-    assert central.get_status(request) != Status.ACCEPTED

@@ -267,7 +267,7 @@ class LocalCluster:
         region_indexes = {node.region_index for node in replicas}
         deadline = time.monotonic() + _STREAM_TIMEOUT_SECONDS
         while time.monotonic() < deadline and not all(
-            stream["reachable"]
+            stream["reachable"] and status.get("rejection_cause") != "cold_start"
             for status in self._get_statuses(replicas)
             if status.get("leader")
             for stream in status["streams"]

@@ -11,8 +11,10 @@ from cerise.cluster.admin_client import fetch_node_status
 from cerise.cluster.roles import RAFT_ROLES, get_group_key
 from cerise.config.alliance import Node, Role
 from cerise.config.layout import NodeDirectory
+from cerise.config.version_rules import confirms_cold_start
 from cerise.errors import InputError, UnavailableError
 from cerise.identity.tls import get_node_identity
+from cerise.protocol.replica_wire import CONFIRM_LOG_METHOD
 from cerise.raft.core.resumption import ATTESTATION_LIFETIME_SECONDS
 from cerise.raft.driver.administrator_calls import (
     ADMINISTRATOR_CALL_METHOD,
@@ -34,8 +36,45 @@ _POLL_SECONDS = 0.05
 
 def confirm_group_time(directory: NodeDirectory, time_seconds: float) -> None:
     """Tell the leader of the node's group that the clocks that show `time_seconds` are right."""
+    _call_leader(NodeContext(directory), ConfirmTime(int(1000 * time_seconds)))
+
+
+def resume_group(directory: NodeDirectory) -> bool:
+    """Have the running node's group trust its disks. Return False if it awaited nothing."""
     context = NodeContext(directory)
-    call = ConfirmTime(int(1000 * time_seconds))
+    _list_members(context)
+    had_leader = asyncio.run(_call_member(context, context.node, Resume()))
+    deadline = time.monotonic() + ATTESTATION_LIFETIME_SECONDS
+    while not (had_leader or fetch_node_status(directory).get("has_leader")):
+        if time.monotonic() > deadline:
+            raise UnavailableError(
+                f"{context.node.name} has no leader after {ATTESTATION_LIFETIME_SECONDS:g} s; "
+                "check that the other members still run, and repeat the command"
+            )
+        time.sleep(_POLL_SECONDS)
+    return _confirm_log(context) or not had_leader
+
+
+def _confirm_log(context: NodeContext) -> bool:
+    """End the cold start of the node's region. Return False if it has none."""
+    is_region = context.node.role is Role.REPLICA
+    if not (is_region and confirms_cold_start(context.alliance.active_version)):
+        return False
+    deadline, was_pending = time.monotonic() + _LEADER_TIMEOUT_SECONDS, False
+    while _call_leader(context, None, CONFIRM_LOG_METHOD):
+        if time.monotonic() > deadline:
+            raise UnavailableError(
+                f"the region of {context.node.name} commits no entry; follow the action in "
+                "`cerise cluster status`, such as `cerise node confirm-time`, and repeat this"
+            )
+        was_pending = True
+        time.sleep(_POLL_SECONDS)
+    return was_pending
+
+
+def _call_leader(
+    context: NodeContext, call: AdministratorCall | None, method: int = ADMINISTRATOR_CALL_METHOD
+) -> bool:
     deadline = time.monotonic() + _LEADER_TIMEOUT_SECONDS
     cause_by_name = {}
     is_last_pass = False
@@ -44,8 +83,7 @@ def confirm_group_time(directory: NodeDirectory, time_seconds: float) -> None:
         is_last_pass = time.monotonic() >= deadline
         for member in _list_members(context):
             try:
-                asyncio.run(_call_member(context, member, call))
-                return
+                return asyncio.run(_call_member(context, member, call, method))
             except UnavailableError as error:
                 cause_by_name[member.name] = f"{member.name}: {error}"
         time.sleep(_POLL_SECONDS)
@@ -53,23 +91,6 @@ def confirm_group_time(directory: NodeDirectory, time_seconds: float) -> None:
         f"the group of {context.node.name} has no leader that responds "
         f"({'; '.join(cause_by_name.values())}); start its members"
     )
-
-
-def resume_group(directory: NodeDirectory) -> bool:
-    """Have the running node's group elect a leader. Return False if it already had one."""
-    context = NodeContext(directory)
-    _list_members(context)
-    if asyncio.run(_call_member(context, context.node, Resume())):
-        return False
-    deadline = time.monotonic() + ATTESTATION_LIFETIME_SECONDS
-    while not fetch_node_status(directory).get("has_leader"):
-        if time.monotonic() > deadline:
-            raise UnavailableError(
-                f"{context.node.name} has no leader after {ATTESTATION_LIFETIME_SECONDS:g} s; "
-                "check that the other members still run, and repeat the command"
-            )
-        time.sleep(_POLL_SECONDS)
-    return True
 
 
 def recover_group(
@@ -111,16 +132,19 @@ def _list_members(context: NodeContext) -> list[Node]:
     return context.alliance.list_nodes(*get_group_key(node))
 
 
-async def _call_member(context: NodeContext, member: Node, call: AdministratorCall) -> bool:
+async def _call_member(
+    context: NodeContext,
+    member: Node,
+    call: AdministratorCall | None,
+    method: int = ADMINISTRATOR_CALL_METHOD,
+) -> bool:
     identity = get_node_identity(context.alliance, member)
     connection = await open_connection(
         *context.get_address(member), identity, context.tls.peer_client
     )
     with contextlib.closing(connection):
         result = await connection.call(
-            ADMINISTRATOR_CALL_METHOD,
-            msgspec.msgpack.encode(call),
-            timeout_seconds=_CALL_TIMEOUT_SECONDS,
+            method, msgspec.msgpack.encode(call), timeout_seconds=_CALL_TIMEOUT_SECONDS
         )
     return msgspec.msgpack.decode(result, type=bool)
 

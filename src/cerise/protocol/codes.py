@@ -39,6 +39,9 @@ class Kind(IntEnum):
     REQUEST_BOOKING = 23
     # From version 6: send an unprotected release to another witness.
     REPLACE_WITNESS = 24
+    # From version 6, after a cold start: append LINE_CHANGED to every stream; end the cold start.
+    PROBE_STREAMS = 30
+    CONFIRM_LOG = 31
     # From a shift's source region to a participant.
     PREPARE = 32
     COMMIT = 33

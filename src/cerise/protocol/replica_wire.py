@@ -16,7 +16,9 @@ CONTINUES_BATCH_MASK = 1
 CONTROL_CALL_METHOD = 48
 # An empty call, after which the replica sends SHIFT_CHANGES on this connection while it leads.
 SUBSCRIBE_CHANGES_METHOD = 53
-# The payload of a RESET_REVOCATIONS frame during a rebuild. Release 0.3.0 ignores and omits it.
+# From an administrator to the leader: end a cold start. The result is whether one is pending.
+CONFIRM_LOG_METHOD = 50
+# The payload of a RESET_REVOCATIONS frame during a rebuild.
 REBUILDING_PAYLOAD = b"\x01"
 
 

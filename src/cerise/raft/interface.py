@@ -15,6 +15,9 @@ class Entry(NamedTuple):
     # Log time: never decreases, and a majority of the replicas' wall clocks have reached it.
     time_ms: int
     payload: bytes
+    # True in the first entry of a leader that only a unanimous vote could elect, because members
+    # had restarted. If most of their disks were old copies, committed entries are lost.
+    is_cold_start: bool = False
 
 
 class Snapshot(NamedTuple):

@@ -16,11 +16,11 @@ def test_report_after_an_outage_has_the_present_time_or_none():
         node.crash()
     restart_nodes(grid, grid.groups[CENTRAL].nodes, outage_seconds=65)
 
-    report = call_leader(grid, ListLines())
+    report = call_leader(grid, ListLines(include_directions=False))
     assert report.log_time_ms < grid.get_time_ms() - 60_000
     assert report.current_time_ms is None
 
     assert confirm_time(grid, CENTRAL, 0)
     grid.simulation.run_for(0.1)
-    report = call_leader(grid, ListLines())
+    report = call_leader(grid, ListLines(include_directions=False))
     assert report.current_time_ms == pytest.approx(grid.get_time_ms(), abs=1000)

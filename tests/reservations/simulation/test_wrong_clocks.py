@@ -72,6 +72,12 @@ def restart_nodes(grid, nodes, outage_seconds=0.1):
     grid.simulation.run_for(1.0)
 
 
+def confirm_log(grid, region=NORTH):
+    """Do what `cerise node resume` does for a restarted region that reaches too few others."""
+    grid.groups[region].get_leader().application.leader.cold_start.confirm_log()
+    grid.simulation.run_for(0.1)
+
+
 def get_clock_state(grid, region=NORTH):
     return grid.groups[region].get_leader().raft.get_clock_state()
 
@@ -313,6 +319,8 @@ def test_one_running_region_confirms_another_while_the_third_is_down(grid, monke
     for node in grid.groups[SOUTH].nodes:
         node.crash()
     restart_nodes(grid, grid.groups[NORTH].nodes, outage_seconds=2.0)
+    assert get_clock_state(grid) == "synchronized"
+    confirm_log(grid)
     book_shift(grid, CENTRAL)
 
 
@@ -324,11 +332,12 @@ def test_operator_confirms_the_time_of_a_region_that_returns_alone(grid):
     # By the old log time, this would cancel a shift that has run.
     grid.submit(shift, Kind.CANCEL)
     grid.simulation.run_for(0.5)
-    assert shift.last_status == Status.REJECTED
+    assert (shift.last_status, get_clock_state(grid)) == (Status.REJECTED, "unknown")
 
     log_clock = grid.groups[NORTH].get_leader().raft.clock
     assert not log_clock.confirm_by_operator(grid.simulation.now, grid.get_time_ms() + 40_000)
     assert log_clock.confirm_by_operator(grid.simulation.now, grid.get_time_ms() + 20_000)
+    confirm_log(grid)
     grid.simulation.run_for(0.5)
     assert shift.last_status == Status.ACCEPTED
 

@@ -39,7 +39,9 @@ class EntryReader:
             return []
         entries = []
         for record in records[: state.commit_index + 1 - first_index]:
-            entries.append(Entry(first_index, record.term, record.time_ms, record.payload))
+            # Fewer are admitted if a fence, or an administrator, vouches for the log.
+            is_cold = record.is_unanimous and len(record.incarnation_ids) == state.member_count
+            entries.append(Entry(first_index, record.term, record.time_ms, record.payload, is_cold))
             first_index += 1
             if (
                 record.payload

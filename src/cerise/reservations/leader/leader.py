@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.config.alliance import Alliance, Role
-from cerise.config.version_rules import answers_after_commit
+from cerise.config.version_rules import answers_after_commit, confirms_cold_start
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.protocol.control import ChangeResult, LineChange
 from cerise.protocol.records import (
@@ -27,6 +27,7 @@ from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.leader.cold_messages import ColdMessages
 from cerise.reservations.leader.cold_requests import ColdRequests
+from cerise.reservations.leader.cold_start import ColdStart
 from cerise.reservations.leader.commit_records import CommitRecords
 from cerise.reservations.leader.inbox import Inbox
 from cerise.reservations.leader.intake import Intake, add_cancellation_times
@@ -124,6 +125,7 @@ class RegionLeader:
         self._hints = create_hints(NO_DIRECTION)
         self._hints_reference = create_reference(self._hints)
         self._unlogged_hints: dict[int, bytes] = {}
+        self.cold_start = ColdStart(machine, self.channels, inboxes, self.submit_directive)
         self._unreachable_mask = 0
         self._next_hint_seconds = self._next_periodic_entry_seconds = 0.0
         self._is_periodic_entry_due = True
@@ -204,6 +206,15 @@ class RegionLeader:
         """Like `detect_rollback`, once a committed entry has halted a stream."""
         return bool(self._machine.streams.halted_regions) and self.detect_rollback()
 
+    def is_log_unconfirmed(self) -> bool:
+        """Return whether the log may be an old copy, which no peer has contradicted so far."""
+        return (
+            self._machine.recovery.cold_region_count > 0
+            and confirms_cold_start(self._entry_version)
+            and not self._is_rebuild_due()
+            and self._machine.region not in self._machine.streams.halted_regions
+        )
+
     def close(self) -> None:
         self._machine.set_gateway_count(0)
         self._cold_requests.close()
@@ -231,6 +242,9 @@ class RegionLeader:
         now = self._host.get_monotonic_seconds()
         if self.clock_state in UNUSABLE_CLOCK_STATES:
             self._reject_requests(gateway_index, payload, Reason.NO_LEADER)
+            return
+        if self.is_log_unconfirmed():
+            self._reject_requests(gateway_index, payload, Reason.REBUILDING)
             return
         if self.is_rolled_back():
             payload = self._reject_earlier_ids(gateway_index, payload)
@@ -341,12 +355,13 @@ class RegionLeader:
         ):
             hints, self._unlogged_hints = self._unlogged_hints, {}
         is_outdated = machine.configuration.revision < self._configuration.revision
+        # A region that is ahead takes no line changes, and an old log may have lost some.
+        is_closed = self.clock_state == "ahead" or self.is_log_unconfirmed()
         batch = Batch(
             self._entry_version,
             self._raft.epoch,
             self._configuration if is_outdated else None,
-            # A region that is ahead takes no line changes, so it must not book its lines either.
-            self._unreachable_mask | (self.clock_state == "ahead") << machine.region,
+            self._unreachable_mask | is_closed << machine.region,
             chunks,
             directives,
             self._changes,
@@ -421,7 +436,9 @@ class RegionLeader:
             self._time_out_shifts(self._revocations.take_ended_rows())
             if directive := self._bulk_work.take_directive(now):
                 self._directives.append(directive)
-        is_rolled_back = self._is_rebuild_due() or self.detect_rollback()
+        if is_unconfirmed := self.is_log_unconfirmed():
+            self.cold_start.handle_tick(len(self._alliance.topology.regions))
+        is_rolled_back = is_unconfirmed or self._is_rebuild_due() or self.detect_rollback()
         self._revocations.send_next_rows(is_rolled_back=is_rolled_back)
         self._cold_requests.handle_tick()
         self._run_tick_callbacks(is_leading=True)

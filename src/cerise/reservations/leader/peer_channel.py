@@ -381,7 +381,9 @@ class PeerChannel:
         )
         if slot == self._inbox.leader_slot:
             self._sent_receipt_sequence = self._receipt_sequence
-        state = ReceiverState(self._received_hash, self._inbox.leadership)
+        state = ReceiverState(
+            self._received_hash, self._inbox.leadership, len(self._streams.epochs)
+        )
         echoed = None if self._may_lack_messages else self._inbox.progress
         progress = StreamProgress(
             self._next_sequence,

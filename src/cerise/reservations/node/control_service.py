@@ -31,6 +31,11 @@ from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.validation import check_regions_restored
 
 _REBUILD_CAUSE = "the region is rebuilding its bookings from the other regions"
+COLD_START_ACTION = (
+    "the region has restarted, and waits for most other regions to confirm its log; start or "
+    "reconnect them or, if no replica's disk was rolled back to a copy, run "
+    "`cerise node resume NODE`"
+)
 
 
 def describe_rollback(alliance: Alliance, region: int) -> str:
@@ -79,6 +84,8 @@ def _find_rejection_cause(replica: Replica) -> str:
         return "rolled_back"
     if replica.leader is not None and replica.leader.clock_state in UNUSABLE_CLOCK_STATES:
         return "clock"
+    if replica.leader is not None and replica.leader.is_log_unconfirmed():
+        return "cold_start"
     if replica.leader is not None and replica.leader.is_overloaded():
         return "overloaded"
     return "rebuilding" if replica.machine.get_register("rebuilding_mask") != 0 else ""
@@ -125,6 +132,9 @@ def _serve_call(
             "another region has seen entries that this leader lacks; repeat the call, and see "
             "`cerise node status` if this persists"
         )
+    is_listing = isinstance(call, control.ListLines) and call.include_directions
+    if (is_listing or isinstance(call, Query)) and leader.is_log_unconfirmed():
+        raise UnavailableError(COLD_START_ACTION)
     if isinstance(call, control.ListLines):
         if call.include_directions:
             _check_rebuilt(machine, "call")

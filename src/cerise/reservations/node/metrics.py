@@ -15,7 +15,11 @@ from prometheus_client.core import (
 from prometheus_client.registry import Collector
 
 from cerise.reservations.host import Stage
-from cerise.reservations.node.control_service import describe_rollback, get_status
+from cerise.reservations.node.control_service import (
+    COLD_START_ACTION,
+    describe_rollback,
+    get_status,
+)
 from cerise.reservations.node.replica import Replica
 
 _SEALING_ACTION = (
@@ -62,6 +66,7 @@ def describe_replica(replica: Replica) -> dict[str, object]:
     return {
         **({} if replica.can_store_shifts() else {"action": _SEALING_ACTION}),
         **({"action": rollback_action} if status.rejection_cause == "rolled_back" else {}),
+        **({"action": COLD_START_ACTION} if status.rejection_cause == "cold_start" else {}),
         "leader": status.is_leader,
         "log_version": machine.log_version,
         "region_epochs": machine.streams.epochs,
@@ -104,6 +109,10 @@ class ReplicaCollector(Collector):
             "region_rebuilding": (
                 "1 while bookings are rebuilt after a forced recovery",
                 machine.get_register("rebuilding_mask") != 0,
+            ),
+            "region_cold_start": (
+                "1 while a restarted region awaits the confirmation of its log by most others",
+                status.rejection_cause == "cold_start",
             ),
             "unconfirmed_lines": (
                 "Line directions that refuse new shifts until their owners confirm the limits",

@@ -128,6 +128,8 @@ class Replica:
         if self.leader is not None and entries[-1].term != self.leader.term:
             self._end_leadership()
         for entry in entries:
+            if entry.is_cold_start:
+                self.machine.begin_cold_start()
             if entry.payload:
                 batch = decode_batch(entry.payload)
                 self._snapshotter.reserve_rows(self.applied_index, batch.count_operations())

@@ -23,7 +23,7 @@ from cerise.errors import (
 )
 from cerise.identity.tls import get_node_identity
 from cerise.protocol.control import ControlCall
-from cerise.protocol.replica_wire import CONTROL_CALL_METHOD, FrameKind
+from cerise.protocol.replica_wire import CONFIRM_LOG_METHOD, CONTROL_CALL_METHOD, FrameKind
 from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
 from cerise.raft.driver.node import create_driver
 from cerise.reservations.host import THREAD_COUNTS, JobQueue, Payload, Result
@@ -108,6 +108,7 @@ class ReplicaServer:
         router.add_frame_handler(FrameKind.REQUESTS, self._handle_requests)
         router.add_frame_handler(STREAM_FRAME_KIND, self._handle_stream_frame)
         router.add_call_handler(CONTROL_CALL_METHOD, self._handle_call)
+        router.add_call_handler(CONFIRM_LOG_METHOD, self._confirm_log)
         router.add_call_handler(_FETCH_METHOD, self._handle_fetch)
         self._driver.member.snapshot_store.request_repair = self.files.corrupt_names.add
         self._driver.start(self._replica)
@@ -303,9 +304,21 @@ class ReplicaServer:
             raise AuthorizationError(f"{peer} sent a stream frame but is not a replica")
         self._replica.handle_stream_frame(peer.region_index, peer.index, payload)
 
-    async def _handle_fetch(self, connection: Connection, request: bytes) -> bytes:
+    def _check_member(self, connection: Connection) -> None:
         if connection.peer.role is not Role.REPLICA or connection.peer.region_index != self._region:
             raise AuthorizationError(f"{connection.peer} is not a replica of this region")
+
+    async def _confirm_log(self, connection: Connection, _request: bytes) -> bytes:
+        self._check_member(connection)
+        if (leader := self._replica.leader) is None:
+            raise UnavailableError("this member is not the leader")
+        if is_pending := leader.is_log_unconfirmed():
+            self._context.logger.warning("an administrator confirms the log without other regions")
+            leader.cold_start.confirm_log()
+        return encode_message(is_pending)
+
+    async def _handle_fetch(self, connection: Connection, request: bytes) -> bytes:
+        self._check_member(connection)
         future: asyncio.Future[bytes | None] = self._loop.create_future()
         self._replica.handle_fetch(request, future.set_result)
         if (result := await asyncio.shield(future)) is None:

@@ -1,6 +1,8 @@
 """The state machine of a region's recovery. Every transition happens while an entry is applied.
 
     From                    Event                                             To
+    any                     an election had to trust restarted members        COLD_START
+    COLD_START              most peers, or an administrator, confirm the log  the earlier phase
     any                     a peer has seen more than this log holds          HALTED
     any                     an entry has a new epoch of this region           REBUILDING
     REBUILDING              every peer has sent RESEND_FINISHED               SERVING
@@ -24,6 +26,7 @@ import numpy as np
 
 from cerise.config.version_rules import (
     answers_after_commit,
+    confirms_cold_start,
     detects_rollbacks,
     reports_before_finishing,
     takes_epochs_from_manifest,
@@ -51,6 +54,8 @@ class Phase(StrEnum):
     SERVING = "serving"
     # The log has lost entries. No stream carries messages until the region has a new epoch.
     HALTED = "halted"
+    # The log may be an old copy. The region rejects requests, and grants no line.
+    COLD_START = "cold_start"
     # The region rejects requests, and grants no line.
     REBUILDING = "rebuilding"
     # The region serves requests, but some of its line directions take no new shifts.
@@ -106,6 +111,8 @@ class Recovery:
         self._machine = machine
         # The shifts in doubt that the latest rebuild accepted. Their sites may not have run them.
         self.accepted_shifts: Records = np.empty(0, BOOKING_DTYPE)
+        # During a cold start, how many regions the log knew at its beginning. Otherwise 0.
+        self.cold_region_count = 0
         # The state before the messages of the current entry.
         self._was_rebuilding = self._was_restoring = self._was_exact = False
         self._unreported_mask = 0
@@ -115,6 +122,8 @@ class Recovery:
         machine = self._machine
         if machine.region in machine.streams.halted_regions:
             return Phase.HALTED
+        if self.cold_region_count > 0:
+            return Phase.COLD_START
         if machine.get_register("rebuilding_mask") != 0:
             return Phase.REBUILDING
         if any(map(machine.lines.is_unconfirmed, machine.lines.initial_limits_kw)):
@@ -155,6 +164,9 @@ class Recovery:
             machine.entry_version
         )
         has_new_epoch = epoch > streams.get_own_epoch()
+        if has_new_epoch or not confirms_cold_start(machine.entry_version):
+            # A rebuild needs every peer.
+            self.cold_region_count = 0
         if starts_commit_records:
             machine.registers["unreported_mask"] = machine.registers["rebuilding_mask"]
             machine.registers["unverified_timestamp"] = previous["timestamp"].item() * has_new_epoch

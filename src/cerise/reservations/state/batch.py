@@ -118,6 +118,8 @@ class ReceiverState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     running_hash: int
     # The highest (epoch, term) of the receiver's leaders.
     leadership: tuple[int, int]
+    # How many regions the sender's log knows.
+    region_count: int = 0
 
 
 class StreamProgress(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -66,6 +66,7 @@ class Image(msgspec.Struct, frozen=True, array_like=True):
     # From version 6, instead of `change_records`.
     lines: LineImage | None = None
     unprotected: QueueImage = QueueImage()
+    cold_region_count: int = 0
 
 
 def create_image(machine: StateMachine) -> Image:
@@ -94,6 +95,7 @@ def create_image(machine: StateMachine) -> Image:
         lines=machine.line_replication.create_image() if has_line_image else None,
         refused_limits=lines.refused_limits.list_refusals(),
         remote_site_ranges=dump_site_ranges(machine.routing.hints),
+        cold_region_count=machine.recovery.cold_region_count,
         recovered_acceptances=machine.recovery.accepted_shifts.tobytes(),
     )
 
@@ -137,6 +139,7 @@ def restore_machine(
     for change, excess in image.refused_limits:
         lines.refused_limits.add_refusal(change, excess)
     machine.apply_configuration(image.configuration)
+    machine.recovery.cold_region_count = image.cold_region_count
     machine.recovery.accepted_shifts = np.frombuffer(image.recovered_acceptances, BOOKING_DTYPE)
     if image.format_version > 2:
         open_rows = np.frombuffer(bytearray(image.open_rows), ROW_DTYPE)

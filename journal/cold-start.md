@@ -1,0 +1,56 @@
+# Confirming a region's log after a cold start
+
+## Problem
+All disks of a region can be put back to earlier copies, for example snapshots of its virtual machines. They look intact, so the group
+elects a leader, and [nothing inside it can tell](bug-rolled-back-group-looks-intact.md). Peers revealed the loss only once one that had a lost
+message was reachable. In a test, a limit of 100 MW was `applied` with north's receipt. After a rollback with north cut off, the region accepted 300 MW to south.
+
+## Rule
+After an election that had to trust restarted members, the region rejects requests and grants no line until more than half of its peers
+confirm its log. A line change is `applied` once half of them, rounded up, store it. The two sets intersect.
+
+## Decisions
+**Which elections.** The plan said "if every voter has restarted". That misses two old disks beside a running member that lags. The rule covers every
+election that only unanimity could decide. It exempts three cases:
+
+- A fence proves that a running member has every committed entry.
+- `cerise node resume` is the administrator's statement that no disk is a copy.
+- An empty log is a new region. A copy from before the first start looks the same, but any peer that ever got a message contradicts it
+  with the first vote that it sends.
+
+**Where the state is.** The leader can fail before the peers answer, and its successor wins an ordinary election.
+
+| Option | Result |
+| --- | --- |
+| A flag in each process, passed in votes and appends (considered only) | A member that stayed up has an outdated flag, so flags need terms. It changes two Raft messages |
+| A payload in the term's first entry (considered only) | Four other readers of the log decode every payload as a batch |
+| Derive it from the first entry, which already lists the admitted members | Chosen. Raft's formats do not change, and the region's snapshot gets one element |
+
+**What confirms.** A heartbeat with matching positions is not enough: a paused leader of the peer can send one long after it was deposed. An echo of
+this leader's time (considered only) proves that the frame is recent, but not that its sender still leads. So the leader appends a marker to each stream.
+An acknowledgement means that the peer's majority has committed it, and the running hash shows that nothing else came before it.
+
+**Added regions.** A change may have been applied under more regions than the old log knows, and the manifest is on the same old disk. Frames therefore carry the
+sender's region count, and the quorum must hold for every count from the log's to the highest known.
+
+**What is served meanwhile.** Line changes, because a control room must be able to curtail. Lookups, listings and exports would show the old state, so they wait too.
+
+**The override is `cerise node resume`.** It already asks for the same statement, so a new command (considered only) would add nothing.
+
+**Versions.** Under version 5 a replica of 0.4.0 could not apply the markers. The flag is set under any version and cleared by the next version 5 entry,
+so that activation starts without one. A new epoch clears it too, since a rebuild needs every peer.
+
+## Cost
+One round trip and three commits after a power loss, beside the confirmation of the clock. With three regions both peers are needed, so a
+restart while one is down needs the command. Three clock tests relied on that case, and now use it.
+
+## Checks
+`tests/reservations/simulation/test_cold_start.py` and `tests/cluster/test_cold_start.py`.
+
+## Limits
+- **Raft alone, the aggregators and an operator** have no outside counter. Take two executions: every machine loses power at time T, or the group commits
+  after T and is put back to its copies from T. The members start with identical disks, and the first must serve. The safest behaviour is what happens:
+  the group waits for every member, so that one current disk prevails, and tells the application. Operators refuse an older model.
+- A confirming peer that has itself lost its disks, or was rolled back, knows less. That is an overlap of two losses.
+- A copy from before the activation of version 6, with its old manifest, starts under version 5.
+- A shift that only unreachable peers store is found when they return, not at the confirmation. Its region then halts.

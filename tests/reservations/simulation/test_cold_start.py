@@ -1,0 +1,246 @@
+"""A region whose replicas have all restarted books nothing until most peers confirm its log."""
+
+import itertools
+
+import pytest
+from msgspec.structs import replace
+
+from cerise.errors import UnavailableError
+from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.control import ListLines, ScanShifts, SetLimit
+from cerise.reservations.leader.cold_start import has_quorum
+from cerise.reservations.node.control_service import get_status
+from cerise.reservations.node.metrics import describe_replica
+from tests.reservations.simulation.grid import SimulatedGrid
+from tests.reservations.simulation.test_line_changes import call_leader
+from tests.reservations.support import (
+    CENTRAL,
+    CENTRAL_TO_SOUTH,
+    CHAIN,
+    NORTH,
+    SOUTH,
+    create_change,
+)
+
+EAST, WEST = 3, 4
+STAR = (*CHAIN, (CENTRAL, EAST), (CENTRAL, WEST))
+
+
+def cut_off_central(grid, *peers):
+    grid.simulation.network.heal()
+    for peer in peers:
+        names = grid.groups[CENTRAL].node_names, grid.groups[peer].node_names
+        grid.simulation.network.partition(*names)
+
+
+def restart_regions(grid, *regions):
+    nodes = [node for region in regions for node in grid.groups[region].nodes]
+    for node in nodes:
+        node.crash()
+    for node in nodes:
+        node.start()
+    grid.simulation.run_for(2)
+
+
+def copy_disks(grid):
+    return [node.copy_disk() for node in grid.groups[CENTRAL].nodes]
+
+
+def roll_back_central(grid, disks):
+    """Restore `disks`, and reset the checks that assume that no committed entry is lost."""
+    group = grid.groups[CENTRAL]
+    for node, disk in zip(group.nodes, disks, strict=True):
+        node.restore_old_disk(disk)
+    group.checker.check_leader = group.checker.check_entry = lambda *_: None
+    grid.check_agreement = lambda _: None
+    grid.simulation.run_for(4 * grid.simulation.network.local_latency_seconds)
+    for gateway in grid.gateways[CENTRAL]:
+        gateway._leadership = (-1, -1)
+    restart_regions(grid, CENTRAL)
+
+
+def lower_limit(grid):
+    change = create_change(SetLimit, CENTRAL_TO_SOUTH, limit_kw=100_000)
+    assert call_leader(grid, change).status == "applied"
+
+
+def get_rejection_cause(grid, region=CENTRAL):
+    return get_status(grid.groups[region].get_leader().application).rejection_cause
+
+
+def request_shift(grid, source=CENTRAL, destination=SOUTH, power_kw=300_000):
+    shift = grid.request_shift(source, destination, power_kw)
+    grid.simulation.run_for(1)
+    return shift
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_rollback_of_a_change_that_only_an_unreachable_peer_has_stops_shifts(seed):
+    grid = SimulatedGrid(seed)
+    disks = copy_disks(grid)
+    cut_off_central(grid, SOUTH)
+    lower_limit(grid)
+    cut_off_central(grid, NORTH)
+    roll_back_central(grid, disks)
+
+    shift = request_shift(grid)
+
+    assert (shift.last_status, get_rejection_cause(grid)) == (Status.REJECTED, "cold_start")
+    grid.simulation.network.heal()
+    grid.simulation.run_for(2)
+    assert (shift.last_status, get_rejection_cause(grid)) == (Status.REJECTED, "rolled_back")
+    assert not shift.statuses
+
+
+def test_rolled_back_transit_region_grants_no_line():
+    grid = SimulatedGrid(0, lines=STAR)
+    disks = copy_disks(grid)
+    cut_off_central(grid, NORTH, SOUTH)
+    lower_limit(grid)
+    cut_off_central(grid, EAST, WEST)
+    roll_back_central(grid, disks)
+
+    response = request_shift(grid, NORTH).first_response
+
+    assert (response["status"], response["reason"]) == (Status.REFUSED, Reason.REGION_UNREACHABLE)
+
+
+def test_region_whose_disks_were_rolled_back_serves_no_old_state():
+    grid = SimulatedGrid(0)
+    disks = copy_disks(grid)
+    shift = request_shift(grid)
+    assert shift.statuses == {Status.ACCEPTED}
+    cut_off_central(grid, SOUTH)
+    roll_back_central(grid, disks)
+
+    for kind in (Kind.LOOKUP, Kind.RESERVE, Kind.CANCEL):
+        grid.submit(shift, kind)
+        grid.simulation.run_for(0.5)
+        assert (shift.statuses, shift.last_status) == ({Status.ACCEPTED}, Status.REJECTED)
+    for call in (ScanShifts(), ListLines()):
+        error = call_leader(grid, call)
+        assert isinstance(error, UnavailableError) and "cerise node resume" in str(error)
+
+
+def test_peer_that_has_lost_messages_confirms_nothing_although_its_position_is_reached():
+    grid = SimulatedGrid(0, lines=CHAIN[:1])
+    disks = copy_disks(grid)
+    call_leader(grid, create_change(SetLimit, 1, limit_kw=100_000))
+    cut_off_central(grid, NORTH)
+    roll_back_central(grid, disks)
+    for _ in range(5):
+        call_leader(grid, create_change(SetLimit, 1, limit_kw=400_000))
+    causes = set()
+
+    grid.simulation.network.heal()
+    for _ in range(200):
+        grid.simulation.run_for(0.005)
+        causes.add(get_rejection_cause(grid))
+
+    assert causes == {"cold_start", "rolled_back"}
+
+
+@pytest.mark.parametrize("lines", [CHAIN[:1], CHAIN, STAR])
+@pytest.mark.parametrize("restarts_every_region", [False, True])
+def test_restarted_regions_serve_without_a_command(lines, restarts_every_region):
+    grid = SimulatedGrid(0, lines=lines)
+    request_shift(grid, NORTH, CENTRAL, 1)
+
+    restart_regions(grid, *(range(len(grid.groups)) if restarts_every_region else [NORTH]))
+
+    assert request_shift(grid, NORTH, CENTRAL).statuses == {Status.ACCEPTED}
+    grid.check_final_state()
+
+
+@pytest.mark.parametrize(("peers", "expected_cause"), [([WEST], ""), ([EAST, WEST], "cold_start")])
+def test_most_peers_are_needed_and_suffice(peers, expected_cause):
+    grid = SimulatedGrid(0, lines=STAR)
+    cut_off_central(grid, *peers)
+
+    restart_regions(grid, CENTRAL)
+
+    assert get_rejection_cause(grid) == expected_cause
+
+
+def test_cold_start_outlasts_snapshots_and_leaders_until_an_administrator_ends_it():
+    grid = SimulatedGrid(0, snapshot_interval_seconds=0.4)
+    cut_off_central(grid, NORTH)
+    restart_regions(grid, CENTRAL)
+    group = grid.groups[CENTRAL]
+    for node in group.nodes * 2:
+        node.restart()
+        grid.simulation.run_for(2)
+        assert get_rejection_cause(grid) == "cold_start"
+    replica = group.get_leader().application
+    assert "cerise node resume" in describe_replica(replica)["action"]
+
+    replica.leader.cold_start.confirm_log()
+    grid.simulation.run_for(0.1)
+
+    assert request_shift(grid).statuses == {Status.ACCEPTED}
+    group.get_leader().restart()
+    grid.simulation.run_for(1)
+    assert get_rejection_cause(grid) == ""
+
+
+def test_cold_region_lowers_a_limit():
+    grid = SimulatedGrid(0)
+    shift = request_shift(grid)
+    cut_off_central(grid, NORTH)
+    restart_regions(grid, CENTRAL)
+
+    call_leader(grid, create_change(SetLimit, CENTRAL_TO_SOUTH, limit_kw=0, curtail=True))
+    grid.simulation.run_for(1)
+
+    assert Status.REVOKED in shift.statuses and get_rejection_cause(grid) == "cold_start"
+
+
+def test_elections_beside_a_running_member_need_no_peer():
+    grid = SimulatedGrid(0)
+    cut_off_central(grid, NORTH)
+    group = grid.groups[CENTRAL]
+
+    # The second election counts the restarted member, because the first one is fenced.
+    group.get_leader().crash()
+    grid.simulation.run_for(2)
+    assert get_rejection_cause(grid) == ""
+    group.get_leader().restart()
+    grid.simulation.run_for(2)
+
+    assert request_shift(grid).statuses == {Status.ACCEPTED}
+
+
+def test_restart_before_the_activation_needs_no_peer():
+    grid = SimulatedGrid(0, active_version=5)
+    cut_off_central(grid, NORTH)
+    restart_regions(grid, CENTRAL)
+    assert request_shift(grid, power_kw=1).statuses == {Status.ACCEPTED}
+
+    leader = grid.groups[CENTRAL].get_leader()
+    leader.application.update_alliance(replace(grid.alliance, active_version=6))
+
+    assert request_shift(grid, power_kw=1).statuses == {Status.ACCEPTED}
+
+
+def test_old_manifest_hides_no_region_from_the_quorum():
+    grid = SimulatedGrid(0, lines=CHAIN[:1])
+    # North's log learns of a third region, which may store central's later changes.
+    grid.groups[NORTH].get_leader().application.machine.streams.add_regions(3)
+    grid.check_agreement = lambda _: None
+
+    restart_regions(grid, CENTRAL)
+
+    assert get_rejection_cause(grid) == "cold_start"
+
+
+@pytest.mark.parametrize("last_count", range(1, 8))
+def test_quorum_includes_a_peer_of_every_applied_change(last_count):
+    """Region 0 has restarted from a log with `first_count` regions."""
+    for first_count, size in itertools.product(range(1, last_count + 1), range(last_count)):
+        counts = range(first_count, last_count + 1)
+        for peers in itertools.combinations(range(1, last_count), size):
+            can_miss_change = any(
+                count > 1 and len(set(range(1, count)) - set(peers)) >= count // 2
+                for count in counts
+            )
+            assert has_quorum(peers, counts) != can_miss_change
