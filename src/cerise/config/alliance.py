@@ -109,7 +109,7 @@ class Alliance(msgspec.Struct, frozen=True):
     added_operator_indexes: tuple[int, ...] = ()
     # The cluster version whose formats and decision rules the nodes use. It never decreases.
     active_version: int = FIRST_CLUSTER_VERSION
-    # A random ID for this revision and for each ancestor. Release 0.3.0 ignores and omits them.
+    # A random ID for this revision and for each ancestor. Release 0.3.0 wrote none.
     revision_ids: dict[int, str] = {}
     # Every `cerise region recover`, oldest first.
     recoveries: tuple[RegionRecovery, ...] = ()

@@ -183,7 +183,7 @@ class LineReport(msgspec.Struct, frozen=True):
     start_interval: int
     directions: list[DirectionReport]
     # The log time of the call, whereas `log_time_ms` is that of the last entry. None if the
-    # region's time is `unknown` or `ahead`, or the leader or gateway runs 0.3.0.
+    # region's time is `unknown` or `ahead`.
     current_time_ms: int | None = None
 
 
@@ -244,7 +244,7 @@ class ReadEvents(Call, frozen=True, kw_only=True):
     filter: ShiftFilter = ShiftFilter()
     cursor: int | None = 0
     limit: int = MAX_PAGE_ROW_COUNT
-    # None from release 0.3.0, which returns no mark, and so starts after the last deleted event.
+    # None from a client of release 0.3.0, which therefore starts after the last deleted event.
     deletion_mark: DeletionMark | None = None
 
 
@@ -311,7 +311,7 @@ class EventPage(msgspec.Struct, frozen=True):
     # By row index, the line direction that an attestation has freed. The row reads as revoked.
     attested_directions: dict[int, int] = {}
     # For the next call. Its bounds are 0 if no omitted event follows the call's cursor.
-    # Release 0.3.0 sends none.
+    # None if the call had none, and events were deleted.
     deletion_mark: DeletionMark | None = None
 
 
@@ -345,7 +345,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     unconfirmed_lines: list[str] = []
     # Why this replica rejects every request, or would as the leader. Empty if it does not.
     rejection_cause: str = ""
-    # Whether this replica knows a leader. Release 0.3.0 does not report it.
+    # Whether this replica knows a leader.
     has_leader: bool = True
 
 

@@ -61,7 +61,7 @@ class Update(msgspec.Struct, frozen=True):
     manifest: bytes | None
     revocations: tuple[Revocation, ...]
     time_seconds: float
-    # In the reply to a pull, the sender's revision. Release 0.3.0 ignores and omits it.
+    # In the reply to a pull, the sender's revision.
     revision: int | None = None
     # Likewise, whether the sender has `min_free_disk_mib` free.
     has_free_disk: bool = True
