@@ -273,11 +273,14 @@ def test_cancellations_wait_for_the_participant_to_release_earlier_ones(grid, mo
         0.01, lambda: handle_result(job())
     )
 
+    streams = leader.application.machine.streams
+    first_sequence = streams.get_positions(SOUTH)[1]
+
     for shift in shifts:
         grid.submit(shift, Kind.CANCEL)
     grid.simulation.run_for(0.08)
 
-    assert len(grid.get_machine(NORTH).select_own_shifts(1 << Status.CANCELLING)) == 2
+    assert streams.get_positions(SOUTH)[1] - first_sequence == 2
 
 
 def run_jobs_promptly(node):
