@@ -68,3 +68,26 @@ def test_no_region_gets_a_tombstone_while_one_is_unreachable(credentials, monkey
 
     replace_gateways(monkeypatch, respond)
     assert asyncio.run(AsyncClient(*credentials).cancel_shift(SHIFT_ID)).status == "rejected"
+
+
+@pytest.mark.parametrize("status", ["revoked", "accepted"])
+def test_shift_is_cancelled_if_its_region_has_lost_the_revocation(credentials, monkeypatch, status):
+    kinds = []
+
+    def respond(_region_index, kind, handle_revocation):
+        kinds.append(kind)
+        if kind == Kind.LOOKUP:
+            handle_revocation(Shift(SHIFT_ID, "revoked", "curtailed", source="north", power_kw=1))
+        return Shift(SHIFT_ID, "cancelled" if kind == Kind.CANCEL else status, source="north")
+
+    async def receive_revocation():
+        async with AsyncClient(*credentials, on_revocation=lambda _shift: None) as client:
+            await client.get_shift(SHIFT_ID, "north")
+            while len(kinds) < 2:
+                await asyncio.sleep(0.01)
+
+    replace_gateways(monkeypatch, respond)
+    asyncio.run(receive_revocation())
+
+    expected = [Kind.LOOKUP, Kind.ACKNOWLEDGE_REVOCATION] + [Kind.CANCEL] * (status == "accepted")
+    assert kinds == expected

@@ -428,6 +428,8 @@ def test_revocation_expires_by_the_time_that_has_passed_without_steps(step_ms):
         grid.time_ms += 10_000
         elapsed_seconds += 10
         north.time_out(request)
+        north.send_to(central)
+        central.send_to(north)
 
     end_seconds = (int(request["start_interval"][0]) + 1 - START_INTERVAL) * INTERVAL_MS // 1000
     assert elapsed_seconds == end_seconds + clock.MAX_TIME_ERROR_MS // 1000
