@@ -20,7 +20,7 @@ def credentials(tmp_path_factory):
 
 
 def replace_gateways(monkeypatch, respond):
-    def create_channel(gateways, _tracker, _token, handle_revocation):
+    def create_channel(gateways, _tracker, _token, handle_revocation, _handle_change):
         async def resolve_requests(requests, *_arguments, **_options):
             return [respond(gateways[0].region_index, requests[0][5], handle_revocation)]
 

@@ -526,13 +526,17 @@ def plant_unchecked_caller_time(monkeypatch):
     monkeypatch.setattr(control_service, "_check_caller_time", lambda *_: None)
 
 
-@pytest.mark.parametrize("plant_bug", [plant_rules_of_version_3, plant_unchecked_caller_time])
-def test_clock_steps_find_a_missing_rule(monkeypatch, plant_bug):
+@pytest.mark.parametrize(
+    ("plant_bug", "active_version"),
+    # A snapshot with the planted version omits the state of version 6.
+    [(plant_rules_of_version_3, 5), (plant_unchecked_caller_time, 6)],
+)
+def test_clock_steps_find_a_missing_rule(monkeypatch, plant_bug, active_version):
     plant_bug(monkeypatch)
 
     with pytest.raises(AssertionError, match=r"overloaded line|released while its site runs it"):
         for seed in CLOCK_SEEDS:
-            run_clock_scenario(seed)
+            run_clock_scenario(seed, active_version=active_version)
 
 
 def test_frame_carries_an_objection_apart_from_the_running_clock(grid, monkeypatch):
