@@ -113,11 +113,13 @@ groups:
         expr: cerise_privacy_units{state="unconfirmed"} > 0
         for: 1h
         labels: {severity: warning}
-        annotations: {summary: "{{ $value }} meters of {{ $labels.instance }} do not train."}
+        annotations:
+          summary: "{{ $value }} meters of {{ $labels.instance }} do not train. Run `cerise data confirm`."
       - alert: CerisePrivacyLedgerMissing
         expr: cerise_privacy_ledger_missing == 1
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} has no current ledger, so no site trains."}
+        annotations:
+          summary: "{{ $labels.instance }} has no current ledger, so its sites train once a day at most."
       - alert: CeriseSitesOnFallback
         expr: cerise_sites{state="fallback"} > 0
         for: 30m

@@ -124,7 +124,17 @@ def test_region_is_rebuilt_after_an_operator_confirmed_a_wrong_time(cluster, mon
         in run_cerise("node", "confirm-time", node_path, "now", exit_code=2).stderr
     )
     wrong_seconds = time.time() + 10 * DAY_SECONDS
+    result = run_cerise("node", "confirm-time", node_path, format_time(wrong_seconds), exit_code=2)
+    assert "most reachable regions have clocks" in result.stderr
+    south_names = [name.replace("north", "south") for name in REPLICAS]
+    for name in south_names:
+        cluster.pause_node(name)
+    # Twice the lifetime of another region's clock reading.
+    time.sleep(2.0)
+    wrong_seconds = time.time() + 10 * DAY_SECONDS
     run_cerise("node", "confirm-time", node_path, format_time(wrong_seconds))
+    for name in south_names:
+        cluster.resume_node(name)
     wait_until(lambda: cluster.get_node_status(REPLICAS[0])["log_time_ms"] > 1000 * wrong_seconds)
     line_options = ("north-south", "--cluster", cluster.path, "--from", "north", "--timeout", "2s")
     result = run_cerise("line", "set-limit", *line_options, "--limit", "0MW", exit_code=4)
