@@ -75,12 +75,15 @@ def test_repetition_completes_an_attestation_of_unrevoked_shifts(grid, monkeypat
     curtail_line(grid)
     grid.simulation.network.heal()
 
-    statuses = []
+    results = []
     for _ in range(2):
         grid.simulation.run_for(3)
-        statuses.append(call_leader(grid, change).status)
+        results.append(call_leader(grid, change))
 
-    assert (statuses, get_held_kw(grid)) == (["pending", "applied"], 100)
+    assert ([each.status for each in results], get_held_kw(grid)) == (["pending"] * 2, 100)
+    # Its source was cut off, and may have revoked that shift before the attestation.
+    assert [[shift.power_kw for shift in each.victims] for each in results] == [[], [100]]
+    assert results[1].shift_count == 0
 
 
 def test_line_report_names_the_current_sites_of_sealed_revocations(grid):

@@ -361,6 +361,7 @@ def test_followers_route_on_the_logged_reachability_only(monkeypatch):
 
 def test_booking_against_unconfirmed_limits_is_caught(monkeypatch):
     monkeypatch.setattr("cerise.reservations.state.lines.UNCONFIRMED_BIT", 0)
+    monkeypatch.setattr(OwnedLines, "restore_settings", lambda _lines, _report: None)
 
     with pytest.raises(AssertionError, match="overloaded"):
         test_lost_limit_is_not_exceeded_before_or_after_the_confirmation()
