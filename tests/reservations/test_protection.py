@@ -12,7 +12,7 @@ from cerise.reservations.leader.protection import split_responses
 from cerise.reservations.queries.protection import create_protection_check
 from cerise.reservations.state import outcome_queue
 from cerise.reservations.state.batch import Batch, Resumption
-from tests.reservations import scripted
+from tests.reservations import protection_bugs, scripted
 from tests.reservations.exports import read_totals
 from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
@@ -606,3 +606,32 @@ def test_only_outcomes_after_the_activation_wait(monkeypatch):
     assert north.get_reserved_kw(NORTH_TO_CENTRAL) == 301_000
     grid.exchange_messages()
     assert (get_answer(north, later), north.get_reserved_kw(NORTH_TO_CENTRAL)) == (TIMEOUT, 0)
+
+
+@pytest.mark.parametrize(
+    ("plant_bug", "check_rule"),
+    [
+        (
+            protection_bugs.plant_unprotected_responses,
+            test_timeout_that_no_region_has_is_not_answered_before_a_recovery_accepts_it,
+        ),
+        (
+            protection_bugs.plant_receipts_of_deferred_messages,
+            test_deferred_message_protects_nothing,
+        ),
+        (
+            protection_bugs.plant_missing_witnesses,
+            test_uncommitted_acceptance_of_an_unreported_refusal_is_not_settled,
+        ),
+        (protection_bugs.plant_unrestored_witnesses, test_recovered_witness_gets_its_rows_again),
+        (
+            protection_bugs.plant_unheld_releases,
+            test_transit_vote_does_not_depend_on_a_release_that_can_be_lost,
+        ),
+    ],
+)
+def test_missing_rule_is_caught(monkeypatch, plant_bug, check_rule):
+    plant_bug(monkeypatch)
+
+    with pytest.raises(AssertionError):
+        check_rule()

@@ -132,11 +132,13 @@ class PeerChannel:
 
     def is_responsive(self, now: float) -> bool:
         """Return whether the peer can be expected to apply a message within a round trip."""
-        max_gap_seconds = self._timers.recent_progress_seconds
-        max_delay_seconds = max(self._get_reply_seconds() + _HEARTBEAT_SECONDS, max_gap_seconds)
+        # A COMMIT waits for a heartbeat, and so does its acknowledgement.
+        max_delay_seconds = max(
+            self._get_reply_seconds() + _HEARTBEAT_SECONDS, self._timers.recent_progress_seconds
+        )
         return (
             self.is_reachable(now)
-            and now - self._inbox.last_contact_seconds < max_gap_seconds
+            and now - self._inbox.last_contact_seconds < _MIN_SILENCE_SECONDS
             and now - self._applied_seconds < max_delay_seconds
         )
 

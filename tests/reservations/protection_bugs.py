@@ -1,0 +1,58 @@
+"""Each function removes one rule of `kernels/protection.py`, through pytest's `monkeypatch`."""
+
+import numpy as np
+
+from cerise.protocol.codes import SITE_INDEX_BITS
+from cerise.reservations.kernels.layout import RING_MASK
+from cerise.reservations.leader import bulk_work, protection
+from cerise.reservations.state.outcome_queue import UnprotectedOutcomes
+from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.state.streams import Streams
+
+
+def plant_unprotected_responses(monkeypatch):
+    monkeypatch.setattr(protection, "mark_withheld_responses", lambda *_: 0)
+
+
+def plant_receipts_of_deferred_messages(monkeypatch):
+    monkeypatch.setattr(
+        Streams, "get_applied_sequence", lambda streams, peer: streams.get_positions(peer)[2]
+    )
+
+
+def plant_missing_witnesses(monkeypatch):
+    monkeypatch.setattr(UnprotectedOutcomes, "set_responsive_peers", lambda *_: None)
+
+
+def plant_unrestored_witnesses(monkeypatch):
+    monkeypatch.setattr(
+        bulk_work, "mark_witnessed_rows", lambda rows, *_: np.zeros(len(rows), np.bool_)
+    )
+
+
+def plant_unheld_releases(monkeypatch):
+    """Free the capacity of each release at the end of its own entry."""
+    apply_batch = StateMachine.apply_batch
+
+    def apply_and_free(machine, *arguments):
+        results = apply_batch(machine, *arguments)
+        queue = machine.unprotected.queue
+        first_index, end_index = queue.header[["first_index", "end_index"]].item()
+        for outcome in queue.outcomes[first_index:end_index]:
+            if outcome["status"] and outcome["held_kw"]:
+                _free_capacity(machine.lines.ledger, outcome)
+        return results
+
+    monkeypatch.setattr(StateMachine, "apply_batch", apply_and_free)
+
+
+def _free_capacity(ledger, outcome):
+    owned_index, start = ledger.owned_indexes[outcome["route"][0]], int(outcome["start_interval"])
+    for interval in range(start, start + int(outcome["interval_count"])):
+        is_overlap = outcome["overlap_start_interval"] <= interval < outcome["overlap_end_interval"]
+        power_kw = int(outcome["overlap_kw" if is_overlap else "held_kw"])
+        for field in ("held_kw", "curtailing_kw"):
+            ledger.cells[field][owned_index, interval & RING_MASK] -= power_kw
+        operator_index = outcome["site_key"] >> SITE_INDEX_BITS
+        ledger.operator_kw[owned_index, operator_index, interval & RING_MASK] -= power_kw
+    outcome["held_kw"] = 0
