@@ -145,7 +145,7 @@ def test_shift_that_a_participant_does_not_hold_is_refused(holder_index, has_hol
     force_recovery(north, backup)
     resend_records(grid)
 
-    assert get_outcome(north, request) == (Status.REFUSED, Reason.REGION_RECOVERED)
+    assert get_outcome(north, request) == (Status.REFUSED, Reason.TIMEOUT)
     assert north.get_reserved_kw(NORTH_TO_CENTRAL) == central.get_reserved_kw(CENTRAL_TO_SOUTH) == 0
     assert list_accepted_ids(north) == []
     assert grid.count_open_shifts() == 0
@@ -352,8 +352,8 @@ def test_overlapping_recoveries_revoke_a_shift_in_doubt(has_reported):
     assert north.machine.recovery.phase == Phase.AWAITING_CONFIRMATION
 
 
-def test_shift_that_every_region_of_its_route_lost_leaves_its_line_unconfirmed():
-    """No disk has the shift, so only the line's owner can tell whether a site runs it."""
+def test_shift_that_every_region_of_its_route_lost_keeps_its_capacity():
+    """No disk has the shift, so its line takes no other until the owner has asked the sites."""
     grid = ScriptedGrid()
     _, central, south = grid.regions
     backups = [(region, region.take_snapshot()) for region in (central, south)]

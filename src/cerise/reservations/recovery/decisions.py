@@ -84,7 +84,7 @@ def _decide_shift(state: State, key: Record, shift: Record) -> None:
     elif replaced_offset != 0:
         end_replaced_shift(state, shift, replaced_offset)
     elif is_derivable(state, shift):
-        refuse_shift(state, shift, Reason.REGION_RECOVERED.value)
+        refuse_shift(state, shift, Reason.TIMEOUT.value)
     else:
         revoke_shift(state, shift, Reason.REGION_RECOVERED.value)
 
