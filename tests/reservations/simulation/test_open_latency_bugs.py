@@ -25,12 +25,18 @@ DEADLINE_SECONDS = 0.2
 
 
 @pytest.mark.parametrize(
-    "is_leader_silent", [False, expect_failure(True, "KR37: a failover adds to the slow commits")]
+    ("sync_seconds", "is_leader_silent"),
+    [
+        (0.012, False),
+        (0.012, True),
+        (0.015, False),
+        pytest.param(0.015, True, marks=expect_failure(True, "KR37: a failover adds time").marks),
+    ],
 )
-def test_decisions_with_slow_writes_are_timely(is_leader_silent):
+def test_decisions_with_slow_writes_are_timely(sync_seconds, is_leader_silent):
     grid = SimulatedGrid(0)
     for node in grid.simulation.nodes:
-        node.sync_seconds = 0.012
+        node.sync_seconds = sync_seconds
     grid.simulation.run_for(0.3)
     inject_fault = grid.groups[NORTH].get_leader().pause if is_leader_silent else lambda: None
 
