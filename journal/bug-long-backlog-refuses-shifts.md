@@ -1,5 +1,7 @@
 # A new leader's long backlog refuses shifts that fit
 
+Superseded by [deriving a lost decision](derived-decisions.md): the source now allows a new leader 1 s.
+
 R22, found in the simulator by an independent tester (a model). It is open. With random syncs of 80 ms after an election, 11 to 22 of 300 seeds have `timeout` refusals.
 
 - **Cause.** The source allows a new leader 450 ms, and several slow syncs can take longer.

@@ -1,5 +1,7 @@
 # A rebuild settles a replaced shift for too long
 
+Superseded by [deriving a lost decision](derived-decisions.md), from cluster version 6.
+
 KR12, found by a review of the journal and documents (a model). It is given up, because the surviving state equals that of an execution which needs another answer. A was replaced by B, and B by C a minute later. With B's acceptance lost, A is settled until C starts.
 
 - **Cause.** Only the lost log had the time of B's acceptance, which is also A's end. It is a case of [lost decisions](bug-recovery-loses-unreported-decisions.md).

@@ -1,5 +1,7 @@
 # A forced recovery dropped a limit or an acceptance that its disk had
 
+Superseded by [deriving a lost decision](derived-decisions.md): from cluster version 6, no response awaits its commit record.
+
 `recovery_drops_confirmed_entries`, found by an independent tester (a model). It was never released. The leader was killed just after it responded `applied`.
 
 - **Cause.** A recovery [keeps only entries whose commit a later one records](bug-uncommitted-replacement-ends-shift.md), and responses preceded that record.

@@ -1,5 +1,7 @@
 # A recovery erased the shifts to an added region
 
+Superseded by [deriving a lost decision](derived-decisions.md): from cluster version 6 a recovery is a revision of the manifest, and so knows every region.
+
 `operations/recovery_erases_shifts_to_added_region`, found by an independent tester (a model). A region was restored from backups older than another region, while no region that it knew was running. It then aborted the newer region's shifts.
 
 - **Cause.** It rebuilt only from the regions of its manifest, and took later reports for forgotten refusals.

@@ -1,5 +1,7 @@
 # A forced recovery loses decisions that no other region had received
 
+Superseded by [deriving a lost decision](derived-decisions.md), from cluster version 6.
+
 KR9, found by a review of the journal and documents (a model). It is given up, because the surviving state equals that of an execution which needs another answer. An accepted shift whose COMMIT was undelivered leaves the export.
 
 - **Cause.** Only the lost disks and the site had the decision. The participants have the same hold whether the source accepted, refused or had not decided.

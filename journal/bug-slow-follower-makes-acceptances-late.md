@@ -1,5 +1,7 @@
 # Beside a dead and a slow follower, no acceptance was timely
 
+Superseded by [deriving a lost decision](derived-decisions.md): from cluster version 6, no response awaits its commit record.
+
 A lead of an independent tester (a model), with durable writes of 20 ms. It was never released.
 
 - **Cause.** Three fixes added up. The source commits [three times](bug-recovery-drops-confirmed-entries.md) for an acceptance, where release 0.3.0 waited for one commit, and a log write is [two durable writes](bug-corrupt-last-block-loses-limit.md). Pipelined entries also kept the follower writing, so each commit first waited for the write before it.

@@ -1,5 +1,7 @@
 # Every region of a route loses the same shift
 
+Superseded by [deriving a lost decision](derived-decisions.md), which has the argument for this limit and its passing test.
+
 KR5, found by a review of the journal and documents (a model). It is given up, because the surviving state equals that of an execution which needs another answer. Both regions were recovered from older backups. After the line's confirmation, it had 600 MW against a limit of 400.
 
 - **Cause.** A rebuild reads only the other regions, and none has the shift. Their state equals that of a history without it, so no rule in a region can restore it.
