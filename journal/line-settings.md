@@ -39,6 +39,8 @@ Only the chosen ones were built. The others were considered.
 - **A restored attestation is not its effect.** The record goes to every region, but the release only to the shift's route. After
   a rebuild every restored row has a new timestamp, so a repetition would have found nothing and said `applied`. The leader
   now reruns attestations by the source's time of each revocation, before it curtails anything.
+- **A rerun can reach into the future.** A recovery is also how a region that was hours ahead gets its clock back. Its attestations would
+  then have covered the next hours' revocations, and freed loads that still run. A restored declaration is dated no later than its restoration.
 - **Waiting for receipts broke a test of slow searches.** Fourteen attestations with searches of 1.5 s no longer finished in 63 s. Most searches were
   repetitions of a finished attestation whose caller had timed out. The leader now remembers those, and searches once.
 - **A quota that is `pending` was shown to competitors** in my first version, because listings give everyone the pending changes.

@@ -47,7 +47,7 @@ def is_unconfirmed(region):
 
 def is_stored(region, change):
     version = region.machine.lines.records[change.change_id].version
-    return region.machine.line_replication.stored_version >= version
+    return region.machine.line_replication.is_stored(version)
 
 
 def commit_limit(region, limit_kw, **fields):
@@ -345,6 +345,31 @@ def test_recovery_reruns_an_attestation_that_the_route_did_not_receive():
     assert central.get_status(attested) == central.get_status(later) == Status.REVOKED
     intervals = (START_INTERVAL + 2, START_INTERVAL + 3)
     assert [central.get_reserved_kw(CENTRAL_TO_SOUTH, each) for each in intervals] == [0, 20]
+
+
+def test_changes_of_a_lost_log_that_was_ahead_do_not_take_effect_early():
+    grid = ScriptedGrid()
+    north, central, south = grid.regions
+    grid.book_shift(central, south, 300)
+    closure = create_change(SetClosed, closed=True)
+    grid.time_ms += 2 * INTERVAL_MS
+    central.commit(changes=[closure, create_change(AttestStopped, operator_index=0, site_index=1)])
+    grid.time_ms -= 2 * INTERVAL_MS
+    central.send_to(north)
+    rebuild_region(grid, central)
+
+    commit_limit(central, 0, curtail=True)
+    central.run_bulk_work()
+    grid.exchange_messages()
+    assert not is_stored(central, closure)
+    central.change_leader()
+    central.run_bulk_work()
+    assert central.get_reserved_kw(CENTRAL_TO_SOUTH) == 300
+
+    grid.time_ms += 2 * INTERVAL_MS + 1000
+    rebuild_region(grid, central)
+    central.run_bulk_work()
+    assert central.get_reserved_kw(CENTRAL_TO_SOUTH) == 300
 
 
 def test_republished_profile_grows_no_state(monkeypatch):

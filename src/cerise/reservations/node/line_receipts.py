@@ -11,7 +11,6 @@ from cerise.protocol import control
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.queries.scheduler import Reply
 from cerise.reservations.state.state_machine import StateMachine
-from cerise.reservations.state.step_function import NO_VERSION
 
 LEADER_CHANGED = "the leader changed; repeat the call with the same change_id"
 # How long a line change awaits reachable peers. It is below a client's default `attempt_seconds`,
@@ -28,7 +27,7 @@ def _create_receipt_check(machine: StateMachine, change: control.LineChange) -> 
     version = machine.lines.settings.version if record is None else record.version
     return lambda: (
         {peer for peer, receipt in replication.receipts.items() if receipt >= version},
-        replication.stored_version >= version > NO_VERSION,
+        replication.is_stored(version),
     )
 
 

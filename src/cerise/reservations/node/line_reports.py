@@ -121,8 +121,8 @@ def _select_changes(
     pending_steps += [step for step, _ in sites.list_unmet_curtailments(direction)]
     pending_ids = {step.change_id for step in pending_steps}
     if lines.is_replicated:
-        stored_version = machine.line_replication.stored_version
-        pending_ids |= {each.change.change_id for each in records if each.version > stored_version}
+        is_stored = machine.line_replication.is_stored
+        pending_ids |= {each.change.change_id for each in records if not is_stored(each.version)}
     listed_ids = pending_ids | {
         step.change_id
         for subject in (LIMIT_SUBJECT, CLOSURE_SUBJECT)

@@ -61,7 +61,7 @@ class LineReplication:
         self.receipts: dict[int, Version] = {}
         self._due_receipts: dict[int, Version] = {}
         # Half of the peers, rounded up, have stored the own changes up to this one.
-        self.stored_version = NO_VERSION
+        self._stored_version = NO_VERSION
         self._prefixes: dict[int, bytearray] = defaultdict(bytearray)
 
     def _send_payload(self, peers: list[int], payload: _Payload) -> None:
@@ -69,9 +69,15 @@ class LineReplication:
         for peer in peers:
             self._send_messages(peer, messages)
 
+    def is_stored(self, version: Version) -> bool:
+        """Return whether enough peers have the change of `version`, and its interval has begun."""
+        # A recovery can restore a change of a log whose clock was ahead.
+        has_begun = get_interval(version[1]) <= self._lines.current_interval
+        return has_begun and NO_VERSION < version <= self._stored_version
+
     def start_rebuild(self) -> None:
         """Call in the first entry of the region's own recovery."""
-        self.stored_version = NO_VERSION
+        self._stored_version = NO_VERSION
         self._lines.derive_ledger()
 
     def resend_settings(self) -> None:
@@ -109,7 +115,9 @@ class LineReplication:
                 versions = sorted(self.receipts.values(), reverse=True)
                 # `region_count // 2` is half of the peers, rounded up.
                 if len(versions) >= region_count // 2:
-                    self.stored_version = max(self.stored_version, versions[region_count // 2 - 1])
+                    self._stored_version = max(
+                        self._stored_version, versions[region_count // 2 - 1]
+                    )
         return True
 
     def send_receipts(self) -> None:
@@ -148,7 +156,7 @@ class LineReplication:
             {owner: settings.create_update() for owner, settings in sorted(self.copies.items())},
             dict(sorted(self.receipts.items())),
             dict(sorted(self._due_receipts.items())),
-            self.stored_version,
+            self._stored_version,
             {peer: bytes(prefix) for peer, prefix in sorted(self._prefixes.items()) if prefix},
         )
 
@@ -158,5 +166,5 @@ class LineReplication:
         for owner, update in image.copies.items():
             self.copies[owner].merge_update(update)
         self.receipts, self._due_receipts = image.receipts, image.due_receipts
-        self.stored_version = image.stored_version
+        self._stored_version = image.stored_version
         self._prefixes.update({peer: bytearray(data) for peer, data in image.prefixes.items()})

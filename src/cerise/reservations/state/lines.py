@@ -7,8 +7,10 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
-from cerise.protocol.codes import INTERVAL_MS, NO_DIRECTION
+from cerise.protocol.codes import INTERVAL_MS, NO_DIRECTION, TIMESTAMP_COUNTER_BITS
 from cerise.protocol.control import (
+    AcknowledgeSite,
+    AttestStopped,
     ChangeRecord,
     ChangeResult,
     ConfirmLimits,
@@ -61,7 +63,7 @@ class OwnedLines:
     def __init__(self, region: int, get_recovery_epoch: Callable[[], int]) -> None:
         self._region = region
         self.get_recovery_epoch = get_recovery_epoch
-        self.current_interval = 0
+        self.current_interval = self.log_time_ms = 0
         # From here to `current_interval`, intervals may have passed only by a wrong clock.
         self.first_unfinished_interval = 0
         # By direction, in the order of the ledger's arrays.
@@ -305,6 +307,12 @@ class OwnedLines:
             unconfirmed_epoch, self.settings = self.settings.unconfirmed_epoch, LineSettings()
             self.settings.unconfirmed_epoch, self.is_replicated = unconfirmed_epoch, True
         self.settings.merge_update(report)
+        # The lost log's clock may have been ahead. A declaration must cover no later revocation.
+        timestamp = self.log_time_ms - 1 << TIMESTAMP_COUNTER_BITS
+        for record in list(self.records.values()):
+            is_declaration = isinstance(record.change, AcknowledgeSite | AttestStopped)
+            if is_declaration and record.timestamp > timestamp:
+                self._record_change(record.change, timestamp)
         self.settings.trim_trail(MAX_CHANGE_COUNT)
         self.derive_ledger()
 

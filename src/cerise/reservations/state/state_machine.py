@@ -360,6 +360,7 @@ class StateMachine:
             settings.refusal_retention_seconds,
             settings.retention_seconds,
         )
+        self.lines.log_time_ms = time_ms
         self.lines.first_unfinished_interval = compute_first_unfinished_interval(
             self.register_array
         )
