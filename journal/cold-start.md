@@ -45,7 +45,11 @@ One round trip and three commits after a power loss, beside the confirmation of 
 restart while one is down needs the command. Three clock tests relied on that case, and now use it.
 
 ## Checks
-`tests/reservations/simulation/test_cold_start.py` and `tests/cluster/test_cold_start.py`.
+`tests/reservations/simulation/test_cold_start.py` and `tests/cluster/test_cold_start.py`. Each of nine planted bugs fails at least one test: no cold start, one after
+every unanimous election, half of the peers, no marker, no halt on another hash, no region count from peers, votes that continue, a snapshot without the flag, and a flag that version 5 keeps.
+
+Two bugs first survived. The leader's own comparison of hashes was redundant, because the confirming entry also halts the region, so it was removed.
+The test of region counts had passed only because its setup broke the peer's stream.
 
 ## Limits
 - **Raft alone, the aggregators and an operator** have no outside counter. Take two executions: every machine loses power at time T, or the group commits

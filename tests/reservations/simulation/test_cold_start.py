@@ -8,9 +8,11 @@ from msgspec.structs import replace
 from cerise.errors import UnavailableError
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.control import ListLines, ScanShifts, SetLimit
+from cerise.reservations.leader import peer_channel
 from cerise.reservations.leader.cold_start import has_quorum
 from cerise.reservations.node.control_service import get_status
 from cerise.reservations.node.metrics import describe_replica
+from cerise.reservations.state.batch import ReceiverState
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.test_line_changes import call_leader
 from tests.reservations.support import (
@@ -222,15 +224,17 @@ def test_restart_before_the_activation_needs_no_peer():
     assert request_shift(grid, power_kw=1).statuses == {Status.ACCEPTED}
 
 
-def test_old_manifest_hides_no_region_from_the_quorum():
+@pytest.mark.parametrize(("region_count", "expected_cause"), [(2, ""), (3, "cold_start")])
+def test_old_manifest_hides_no_region_from_the_quorum(monkeypatch, region_count, expected_cause):
+    """A third region, of which only north knows, may store central's later changes."""
     grid = SimulatedGrid(0, lines=CHAIN[:1])
-    # North's log learns of a third region, which may store central's later changes.
-    grid.groups[NORTH].get_leader().application.machine.streams.add_regions(3)
-    grid.check_agreement = lambda _: None
+    monkeypatch.setattr(
+        peer_channel, "ReceiverState", lambda *fields: ReceiverState(*fields[:2], region_count)
+    )
 
     restart_regions(grid, CENTRAL)
 
-    assert get_rejection_cause(grid) == "cold_start"
+    assert get_rejection_cause(grid) == expected_cause
 
 
 @pytest.mark.parametrize("last_count", range(1, 8))

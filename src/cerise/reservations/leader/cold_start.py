@@ -52,7 +52,8 @@ class ColdStart:
         if self._probed_epochs != self._machine.streams.epochs:
             self._is_probing = True
             self._submit(Kind.PROBE_STREAMS, self._record_markers)
-        elif not any(map(PeerChannel.detect_rollback, self._channels.values())):
+        else:
+            # If a peer's hash differs, the entry that ends the cold start also halts the region.
             peers = self._list_confirming_peers()
             # The lost entries, and the manifest on an old disk, may lack regions that were added.
             for peer in peers:
