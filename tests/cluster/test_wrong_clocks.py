@@ -2,7 +2,6 @@
 
 import itertools
 import os
-import shutil
 import time
 from unittest import mock
 
@@ -18,6 +17,7 @@ from cerise.identity.principal import TokenRole
 from cerise.raft.storage.clock_offset import CLOCK_OFFSET_NAME, read_clock_offset_ms
 from tests.cluster.shifts import TWO_REGIONS, create_client, request_shift
 from tests.support.clusters import create_cluster, format_topology, run_cerise, wait_until
+from tests.support.recovery import recover_region
 
 REPLICAS = [f"north-replica-{index}" for index in range(3)]
 DAY_SECONDS = 86_400
@@ -151,24 +151,9 @@ def test_region_is_rebuilt_after_an_operator_confirmed_a_wrong_time(cluster, mon
     assert "--discard-log" in wait_for_action(cluster, "ahead")
     assert not cluster.get_node_status(REPLICAS[0])["ready"]
 
-    cluster.kill_node(*REPLICAS)
-    run_cerise("node", "force-recover", node_path, "--discard-log", "--confirm")
-    for name in REPLICAS[1:]:
-        shutil.rmtree(cluster.get_node_directory(name).data_directory)
-    cluster.start()
+    assert recover_region(cluster.path)["source_node"] is None
     with create_client(cluster.path) as client:
         assert client.get_shift(shift.id, source="north").status == "accepted"
-        run_cerise(
-            "line",
-            "confirm",
-            "north-south",
-            "--cluster",
-            cluster.path,
-            "--from",
-            "north",
-            "--timeout",
-            "30s",
-        )
         assert request_shift(client).status == "accepted"
 
 
