@@ -76,3 +76,13 @@ through the loss, and only reads them back. What remains:
 
 A flexible request can be refused for another region's line from hints alone, and a record does not
 show that. So its refusal is always excused.
+
+## What the first runs under load found
+Chain of three regions, 300 to 500 requests a second, on four cores.
+
+| Finding | Cause |
+| --- | --- |
+| 43 exported rows were gone after three losses | All were cancellations that had overtaken their requests. No peer stored them, so a request that was still under way could be accepted after `cancelled`. They now go to a witness |
+| The same rows came back with the time of the rebuild | They settle nothing, so the checker compares only their status |
+| A restored refusal looked unfounded | It names no line. The checker now asks for a full interval anywhere in its window |
+| Runs passed that should have failed | My mistake: losses within 1 s of each other counted as overlapping, which switched the strict checks off. Only losses that really overlap do now |

@@ -67,6 +67,20 @@ def test_own_cluster_with_delay_and_killed_leader(tmp_path: Path) -> None:
     assert counts["lookup", "accepted"] > 0
 
 
+def test_destroyed_region_is_recovered_and_checked(tmp_path: Path) -> None:
+    topology_path = tmp_path / "topology.toml"
+    topology_path.write_text(format_topology(("north", "south"), has_long_timeouts=False))
+
+    report = run_benchmark(
+        *("--topology", topology_path, "--rate", 200, "--sites", 20, "--duration", 12),
+        *("--fault", "destroy-region", "--recover-from", "backup"),
+    )
+
+    assert report["fault"]["target"].endswith(": backup")
+    assert report["accepted_count"] > 0
+    assert report["longest_gap_ms"] > 500 * report["fault"]["recovery_seconds"] > 0
+
+
 def test_other_checkout_with_a_store_a_flood_and_a_slow_machine(tmp_path: Path) -> None:
     topology_path, marker_path = tmp_path / "topology.toml", tmp_path / "started-nodes"
     settings = "[reservations]\nsnapshot_interval_seconds = 0.5"

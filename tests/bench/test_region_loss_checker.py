@@ -3,7 +3,7 @@
 import pytest
 
 from cerise.bench.load.record import Action, Fault, LineUpdate, get_row_bytes
-from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS, Reason, Status
+from cerise.protocol.codes import NO_DIRECTION, TIMESTAMP_COUNTER_BITS, Reason, Status
 from tests.bench.histories import CENTRAL_TO_SOUTH, NORTH_TO_CENTRAL, create_record, create_request
 from tests.bench.test_recovery_exemptions import (
     CENTRAL,
@@ -75,7 +75,7 @@ def create_reversed_refusal():
 )
 def test_loss_is_excused_only_under_version_5_or_beside_another_one(create_history, check):
     assert check in check_loss(create_history())
-    assert check in check_loss(create_history(), create_loss(), create_loss(SOUTH, 15))
+    assert check in check_loss(create_history(), create_loss(), create_loss(SOUTH, 13.6))
     assert check_loss(create_history(), active_version=5) == {}
     assert check_loss(create_history(), create_loss(), create_loss(SOUTH, 12)) == {}
 
@@ -141,6 +141,20 @@ def test_each_recovery_repeats_an_event_at_most_once(event_count, expected):
     assert check_loss(record) == expected
 
 
+@pytest.mark.parametrize(
+    ("power_kw", "region", "is_excused"),
+    [(500_000, NORTH, True), (1000, NORTH, False), (500_000, CENTRAL, False)],
+)
+def test_restored_refusal_needs_no_line_but_a_cause(power_kw, region, is_excused):
+    refusal = create_refusal(direction=NO_DIRECTION, start=5, power_kw=power_kw, latency_ms=9000)
+    record = create_record(refusal)
+    record.observations.final_lines = record.observations.initial_lines
+
+    violations = check_loss(record, create_loss(region))
+
+    assert violations == ({} if is_excused else {"unfounded_refusal": 1})
+
+
 def create_exported_shift():
     record = create_record(create_request(0), create_request(50, Status.CANCELLED, **CANCEL))
     store_last_responses(record, 1)
@@ -157,6 +171,18 @@ def test_exported_shift_keeps_its_terms_and_times(field):
         record.stored[field] += 1 if field == "power_kw" else MILLISECOND
 
     assert check_loss(record) == ({"export_changed": 1} if field else {})
+
+
+def test_exported_cancellation_without_a_shift_may_change_only_its_time():
+    record = create_record(create_request(0, Status.CANCELLED, response={"power_kw": 0}, **CANCEL))
+    store_last_responses(record, 1)
+    record.stored["ended_timestamp"] = MILLISECOND
+    record.observations.exports = [get_row_bytes(record.stored).tobytes()]
+    record.stored["ended_timestamp"] += MILLISECOND
+    assert check_loss(record) == {}
+
+    record.stored["status"] = Status.REFUSED
+    assert "export_changed" in check_loss(record)
 
 
 def test_exported_shift_may_end_later():

@@ -129,6 +129,11 @@ def wait_until_serving(
             + alliance.list_nodes(Role.GATEWAY, region_index)
         )
         leader = find_leader(alliance, region_index, statuses)
+        # A leader can need the other regions to learn that.
+        if leader is not None and statuses[leader]["rejection_cause"] == "rolled_back":
+            raise UnavailableError(
+                "the region has found that it was rolled back; repeat the command"
+            )
         obstacle = _describe_obstacle(alliance, region_index, statuses, leader)
         if obstacle is None and leader is not None:
             try:

@@ -13,7 +13,7 @@ from cerise.bench.load.record import (
     get_row_bytes,
     select_rows,
 )
-from cerise.config.version_rules import protects_outcomes
+from cerise.config.version_rules import protects_outcomes, takes_epochs_from_manifest
 from cerise.protocol.codes import Kind, Reason, Status
 
 ENDED_STATUSES = (Status.CANCELLING, Status.REVOKED, Status.CANCELLED)
@@ -50,9 +50,11 @@ class ShiftHistory:
         self.responses = responses = responses if is_own.all() else select_rows(responses, is_own)
         self._statuses = responses["status"].copy()
         self.recoveries = [x for x in self.observations.faults if x.kind in REGION_LOSS_KINDS]
+        # Any other recovery may lose only what no peer could store.
         self.lossy_recoveries = [each for each in self.recoveries if self._is_lossy(each)]
-        # These may lose only what no peer could store.
-        self.exact_recoveries = [x for x in self.recoveries if x not in self.lossy_recoveries]
+        # These can start from an empty log.
+        is_in_manifest = takes_epochs_from_manifest(self.observations.active_version)
+        self._manifest_recoveries = self.recoveries if is_in_manifest else []
         # By response, whether it may come from a part of its source's log that was lost.
         self.may_be_lost = np.zeros(len(responses), bool)
         for fault in self.lossy_recoveries:
@@ -119,10 +121,9 @@ class ShiftHistory:
         return self._get_first_times(self.responses, selection)
 
     def count_rebuilds(self) -> Rows:
-        """Return how often an exact recovery of its source may have restored each shift."""
+        """Return how often a recovery of its source may have restored each shift, however old."""
         counts = np.zeros(self.size, np.int64)
-        for fault in self.exact_recoveries:
-            # Such a recovery can start from an empty log.
+        for fault in self._manifest_recoveries:
             counts += (self.shifts["source"] == fault.regions[0]) & (self.reserve_time < fault.end)
         return counts
 
@@ -160,9 +161,7 @@ class ShiftHistory:
     def _is_lossy(self, fault: Fault) -> bool:
         """Whether the peers may lack answers of the lost log."""
         return not protects_outcomes(self.observations.active_version) or any(
-            other.regions != fault.regions
-            and other.start - _MAX_REPLICATION_LAG_SECONDS < fault.end
-            and fault.start - _MAX_REPLICATION_LAG_SECONDS < other.end
+            other.regions != fault.regions and other.start < fault.end and fault.start < other.end
             for other in self.recoveries
         )
 
@@ -174,7 +173,7 @@ class ShiftHistory:
         """
         responses = self.responses
         is_lost = np.zeros(len(responses), bool)
-        for fault in self.exact_recoveries:
+        for fault in self._manifest_recoveries:
             is_lost |= (responses["source"] == fault.regions[0]) & (responses["time"] < fault.end)
         is_lost &= (self._statuses == Status.REFUSED) & (responses["reason"] != Reason.TIMEOUT)
         rows = select_rows(responses, is_lost)
@@ -195,7 +194,7 @@ class ShiftHistory:
         """Return which responses are revocations from just before their source was destroyed."""
         responses = self.responses
         is_lost = np.zeros(len(responses), bool)
-        for fault in self.exact_recoveries:
+        for fault in self._manifest_recoveries:
             is_recent = overlaps_recovery(fault, responses["time"], responses["time"])
             is_lost |= is_recent & (responses["source"] == fault.regions[0])
         if not is_lost.any():

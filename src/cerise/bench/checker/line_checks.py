@@ -23,7 +23,7 @@ from cerise.bench.load.record import (
     concatenate_rows,
     select_rows,
 )
-from cerise.protocol.codes import SITE_INDEX_BITS, Reason, Status
+from cerise.protocol.codes import NO_DIRECTION, SITE_INDEX_BITS, Reason, Status
 
 
 def _get_setting(update: LineUpdate) -> tuple[str, int, int, int]:
@@ -267,6 +267,14 @@ def check_refusals(history: ShiftHistory) -> Iterator[Violation]:
     needed_kw = np.where(shifts["min_power_kw"], shifts["min_power_kw"], shifts["power_kw"])
     is_wrong |= (rows["reason"] == Reason.CAPACITY) & (rows["free_kw"] >= needed_kw)
     is_wrong |= has_free_capacity(rows["limiting_interval"], 1)
+    for fault in history.recoveries:
+        # A restored refusal names no line, so any of its intervals may have been the full one.
+        is_restored = (rows["source"] == fault.regions[0]) & (shifts["time"] < fault.end)
+        is_restored &= (rows["limiting_direction"] == NO_DIRECTION) & (rows["time"] > fault.start)
+        has_free_window = has_free_capacity(
+            shifts["start"], shifts["interval_count"] + shifts["max_delay"]
+        )
+        is_wrong &= ~is_restored | has_free_window
     # A region that rebuilds refuses transit shifts as `line_closed`.
     for fault in history.recoveries:
         directions = [

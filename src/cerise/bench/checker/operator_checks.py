@@ -72,8 +72,10 @@ def check_recovered_shifts(history: ShiftHistory) -> Iterator[Violation]:
     is_changed = (before["route"] != after["route"]).any(axis=1)
     for field in ("site_key", "power_kw", "start", "interval_count"):
         is_changed |= before[field] != after[field]
+    is_changed |= (before["power_kw"] == 0) & (after["status"] != Status.CANCELLED)
     for field in ("decided_timestamp", "ended_timestamp"):
-        times_ms = before[field] >> TIMESTAMP_COUNTER_BITS
+        # A cancellation that found no shift settles nothing, so its time may change.
+        times_ms = (before[field] >> TIMESTAMP_COUNTER_BITS) * (before["power_kw"] > 0)
         is_changed |= (times_ms != 0) & (times_ms != after[field] >> TIMESTAMP_COUNTER_BITS)
     yield from report_shifts("export_changed", before["number"][is_changed])
     numbers = np.array(history.observations.recovery_accepted_numbers, np.int64)

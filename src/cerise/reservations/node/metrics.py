@@ -60,9 +60,7 @@ def describe_replica(replica: Replica) -> dict[str, object]:
     rollback_action = describe_rollback(replica.alliance, machine.region)
     regions = replica.alliance.topology.regions
     is_new_epoch = machine.streams.get_own_epoch() < replica.raft.epoch
-    awaited_mask = (
-        ~(1 << machine.region) if is_new_epoch else machine.get_register("rebuilding_mask")
-    )
+    awaited_mask = ~(1 << machine.region) if is_new_epoch else machine.recovery.awaited_mask
     return {
         **({} if replica.can_store_shifts() else {"action": _SEALING_ACTION}),
         **({"action": rollback_action} if status.rejection_cause == "rolled_back" else {}),
