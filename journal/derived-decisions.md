@@ -43,7 +43,10 @@ The recovery first refused with `region_recovered`. Clients know that reason onl
 
 `tests/reservations/recovery_scenario.py` runs the real kernels under random orders of entries, with replaced groups that keep answering. Of its first 200 seeds, 4 showed a
 replaced group answering `cancelled` for an ID that only its successor knew; such a cancellation now goes to a witness.
-Then 1,300 further seeds with 3,509 recoveries, and 600 with half of them on a shrunken store, showed no violation.
+Further seeds showed nothing, but neither did 400 of them with nine rules removed at once: few losses hit a shift with a transit region or a base. The scenario now aims at those.
+Without the nine rules, 45 of 300 seeds fail, and each rule that stayed has a scripted test that fails too. With them, 1,200 seeds with 3,133 recoveries pass.
+
+One of the nine was redundant, and is deleted: awaiting a peer again if it is lost after its last marker. That marker now follows the decisions.
 
 ## Epochs
 The manifest's epochs enter the log in the configuration, so all replicas drop a replaced peer at the same entry. A peer's frame still proves a new epoch, since it may

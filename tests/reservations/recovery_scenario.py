@@ -29,7 +29,7 @@ from tests.reservations.support import MemoryStorage, create_change
 _LINES = ((0, 1), (1, 2), (0, 2), (1, 3))
 _LIMIT_KW = 1000
 _STEP_COUNT = 400
-_MAX_RECOVERY_COUNT = 4
+_MAX_RECOVERY_COUNT = 6
 
 
 @dataclass
@@ -80,18 +80,18 @@ class RecoveryScenario:
             self.request_shift: 6,
             self.collect_votes: 5,
             self.look_up_shift: 12,
-            self.end_shift: 4,
+            self.end_shift: 6,
             self.time_out_shift: 2,
-            self.change_limit: 1,
+            self.change_limit: 2,
             self.send_chunk: 10,
             self.deliver_chunk: 10,
             self.exchange_chunk: 20,
-            self.exchange_all_chunks: 3,
-            self.run_bulk_work: 8,
+            self.exchange_all_chunks: 6,
+            self.run_bulk_work: 12,
             self.copy_disk: 2,
             self.change_links: 1,
             self.install_manifest: 1,
-            self.recover_region: 0.8,
+            self.recover_region: 0.2,
         }
         scaled = [weight * self.generator.choice((0.3, 1, 1, 3)) for weight in weights.values()]
         for action in self.generator.choices(list(weights), scaled, k=_STEP_COUNT):
@@ -144,9 +144,9 @@ class RecoveryScenario:
         base = generator.choice(bases) if bases and generator.random() < 0.5 else None
         request = self.grid.create_request(
             generator.choice([index for index in range(len(self.disks)) if index != source]),
-            generator.choice((100, 300, 700)),
+            generator.choice((100, 300, _LIMIT_KW)),
             START_INTERVAL,
-            min_power_kw=generator.choice((0, 50)),
+            min_power_kw=generator.choice((0, 50, 50)),
             replaces=base and base.request,
         )
         self.shifts.append(shift := _Shift(request, source, base))
@@ -157,11 +157,26 @@ class RecoveryScenario:
         self.request_shift()
         shift = self.shifts[-1]
         peers = [index for index in range(len(self.disks)) if index != shift.source]
-        for link in [(shift.source, x) for x in peers] + [(x, shift.source) for x in peers]:
-            self.transfer_chunk(*link)
+        for peer in peers:
+            self.transfer_chunk(shift.source, peer)
+        if shift.base is not None and self.generator.random() < 0.2:
+            self.grid.time_ms += 1
+            shift.base.is_stopped = True
+            self.submit(self.grid.regions[shift.source], shift.base, Kind.CANCEL)
+            for link in [
+                (shift.source, peer := self.generator.choice(peers)),
+                (peer, shift.source),
+            ]:
+                self.transfer_chunk(*link)
+            self.submit(self.grid.regions[shift.source], shift.base, Kind.LOOKUP)
+        for peer in peers:
+            self.transfer_chunk(peer, shift.source)
         self.submit(self.grid.regions[shift.source], shift, Kind.LOOKUP)
-        if self.generator.random() < 0.1:
+        has_dependency = len(shift.route) > 1 or shift.base is not None
+        if self.generator.random() < (0.5 if has_dependency else 0.05):
             self.recover_region(shift.source)
+            if len(shift.route) > 1 and self.generator.random() < 0.5:
+                self.set_limit(shift.route[1], 0)
 
     def look_up_shift(self):
         if self.shifts:
@@ -184,10 +199,12 @@ class RecoveryScenario:
             group.time_out(shift.request, responsive_peers=self.list_responsive_peers(group))
 
     def change_limit(self):
-        group = self.grid.regions[self.choose_region()]
+        direction = self.generator.randrange(2 * len(_LINES))
+        self.set_limit(direction, self.generator.choice((0, 200, _LIMIT_KW, _LIMIT_KW)))
+
+    def set_limit(self, direction, limit_kw):
+        group = self.grid.regions[self.grid.alliance.topology.get_direction(direction).source]
         if group.machine.recovery.phase != Phase.REBUILDING:
-            direction = self.generator.choice(list(group.machine.lines.initial_limits_kw))
-            limit_kw = self.generator.choice((0, 300, _LIMIT_KW, _LIMIT_KW))
             change = create_change(SetLimit, direction, limit_kw=limit_kw, curtail=True)
             group.commit(changes=[change])
 

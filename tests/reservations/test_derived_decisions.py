@@ -379,7 +379,8 @@ def test_rebuild_ends_only_once_every_peer_has_its_decisions():
     request = accept_without_commit(grid)
     force_recovery(north, None)
     resend_records(grid, excluded=[south])
-    north.send_to(south)
+    for _ in range(2):
+        north.send_to(south)
     south.run_bulk_work()
     south.send_to(north)
 

@@ -195,10 +195,6 @@ class Recovery:
         machine = self._machine
         if epoch > machine.streams.epochs[peer]:
             machine.streams.epochs[peer] = epoch
-            is_rebuilding = machine.get_register("rebuilding_mask") != 0
-            if is_rebuilding and takes_epochs_from_manifest(machine.entry_version):
-                # The peer may have lost a hold that it has reported.
-                machine.registers["rebuilding_mask"] |= 1 << peer
             self.restart_stream(peer)
 
     def halt(self, peer: int | None = None) -> None:
