@@ -82,3 +82,16 @@ On a cluster of 10 operators with a delay of 3 s, a site that stalled its custom
 
 **Cost.** A custom trainer now has 0.18 s for each site, where 19 sites had 1.2 s each. A slower one is replaced by the default trainer until `upload_delay_seconds` is raised or the capacity lowered.
 With a `noise_multiplier` so large that every site is sampled, there are as many slots as the capacity.
+The training code grew from 1,084 to 1,210 lines. The process supervisor has 230, which is more than the timeout, retry and block paths that it replaced.
+
+## Scores
+`benchmarks/policy_scores.py --models private --hidden-width 64 --seed 0`, on 205 unseen meters, with prices known. One run each:
+
+| | Overrun price, 0.4.0 | Now | Demand charge, 0.4.0 | Now |
+| --- | --- | --- | --- | --- |
+| `private` | 89.19 | 89.22 | 61.90 | 61.84 |
+| `private_tuned` | 89.44 | 89.47 | 63.47 | 63.33 |
+| `newcomer_private` | 88.70 | 88.72 | 60.47 | 60.80 |
+
+I had expected equal figures. But a withheld round no longer draws window positions, so the seeded stream gives other noise from then on. With those draws restored,
+24 rounds at full width with seed 1 gave the same model bytes as 0.4.0. The simulation neither pads nor reads ahead; `test_trainer_timeout.py` checks that those change no update and no rate.
