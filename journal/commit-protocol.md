@@ -54,3 +54,5 @@ it, and each has a test in `tests/reservations/test_rebuilding.py`:
 3. The source may already have counted a vote that the recovered region lost. It could then accept on
    the remaining vote after it had resent the shift as a prepare, and the booking would be missing.
    Resending a prepare therefore clears that region's vote.
+
+Superseded by [protected outcomes](protected-outcomes.md) for timeouts and cancellations, which now await another region.
