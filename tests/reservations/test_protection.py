@@ -411,14 +411,13 @@ def test_cancellation_does_not_wait_for_the_deferred_message_of_another_shift():
 
 def test_release_awaits_the_end_of_the_resend_after_its_stream_is_reset():
     grid = ScriptedGrid()
-    north, central, south = grid.regions
+    north, central, _ = grid.regions
     request, _ = create_timeout(grid)
     force_recovery(central, central.take_snapshot())
-    for _ in range(5):
-        north.submit(grid.create_request(CENTRAL, 1))
+    grid.exchange_messages()
     north.run_bulk_work()
 
-    exchange_chunks(north, central, south)
+    grid.exchange_messages()
     assert get_answer(north, request) is None
 
     finish_rebuild(grid)
@@ -431,6 +430,7 @@ def test_witness_that_was_reset_protects_nothing_with_its_new_positions():
     north, _, south = grid.regions
     north.time_out(request := hold_shift(grid), responsive_peers=[SOUTH])
     force_recovery(south, south.take_snapshot())
+    south.send_to(north)
     for _ in range(5):
         north.submit(grid.create_request(SOUTH, 1))
 

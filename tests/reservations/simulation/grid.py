@@ -156,6 +156,7 @@ class SimulatedGrid:
         digest = (
             machine.register_array.tobytes(),
             machine.streams.outboxes.streams.tobytes(),
+            machine.unprotected.create_image(),
             machine.routing.hints.free_kw[:, (START_INTERVAL + 1) % 1024].tobytes(),
             machine.lines.ledger.cells[:, START_INTERVAL % 1024 :][
                 :, :_CHECKED_INTERVAL_COUNT
@@ -222,6 +223,7 @@ class SimulatedGrid:
                     )
                 )
                 and not any(any(machine.streams.deferred_units) for machine in machines)
+                and all(machine.unprotected.is_empty for machine in machines)
                 and all(
                     first.streams.get_positions(second.region)[1]
                     == second.streams.get_positions(first.region)[2]
