@@ -1,5 +1,7 @@
 # A text column that starts empty renames the sites (partly fixed)
 
+Superseded by [column mappings](column-mappings.md), for what this entry says about headers and open cases.
+
 `empty_text_column_renames_sites`, found by an independent tester (a model). Release 0.3.0 has it too. Two files of one meter gave `depot-7` and `depot-7 energy`.
 
 - **Cause.** A column that is empty in the first 30 rows counted as a second column of readings, which puts the label in each name.

@@ -1,5 +1,7 @@
 # German production, gas and total columns were stored as sites
 
+Superseded by [column mappings](column-mappings.md), for what this entry says about headers and open cases.
+
 `german_columns_stored_as_sites`, found by an independent tester (a model). Release 0.3.0 has it too. Their English equivalents were left out.
 
 - **Cause.** The vocabulary lacked the words and their compounds.

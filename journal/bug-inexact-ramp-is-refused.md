@@ -1,5 +1,7 @@
 # Two unequal daily ramps are refused as a register (given up)
 
+Superseded by [column mappings](column-mappings.md), for what this entry says about headers and open cases.
+
 `inexact_ramp_is_refused`, found by an independent tester (a model). A load that rises from 100 to 560 kWh on two days, with one value 0.1 kWh higher, needs `--allow-rising`. 0.3.0 stored it. The tester found no real load of that shape.
 
 - **Cause.** [The fix for short registers](bug-short-register-is-load.md) accepts such ramps only if the days are equal.

@@ -1,5 +1,7 @@
 # A daily register, hour 25 and a production column were misread
 
+Superseded by [column mappings](column-mappings.md), for what this entry says about headers and open cases.
+
 - Case: `reports/known_import_misreads` (KT43, KT44, KT45), found by an independent tester (a model).
 - Symptom: A register that resets daily was stored as interval energy, a repeated hour numbered 25 as the last hour, and `Tuotanto` as a site.
 - Cause: A reset had to exceed all rises; numbers were assumed to be in time order; any unknown header is the name of a site.

@@ -1,5 +1,7 @@
 # The maximum was stored instead of the mean
 
+Superseded by [column mappings](column-mappings.md), for what this entry says about headers and open cases.
+
 `maximum_stored_instead_of_mean`, found by an independent tester (a model). Release 0.3.0 has it too. `Max Demand (kW)` was preferred to `Avg Power (kW)`.
 
 - **Cause.** `demand` ranked first, and `max` was neutral.

@@ -1,5 +1,7 @@
 # A price column was stored as a load
 
+Superseded by [column mappings](column-mappings.md), for what this entry says about headers and open cases.
+
 `price_column_stored_as_load`, found by an independent tester (a model). Release 0.3.0 has it too. The column `price_per_mwh` became a load of up to 149 MW.
 
 - **Cause.** A trailing `kWh` or `MWh` was always the unit.

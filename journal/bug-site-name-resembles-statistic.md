@@ -1,4 +1,6 @@
-# A site's name can be taken for a statistic, and the reverse (open)
+# A site's name can be taken for a statistic, and the reverse
+
+Superseded by [column mappings](column-mappings.md), for what this entry says about headers and open cases.
 
 `numbered_site_minimum_is_second_site` and `consumption_without_photovoltaics_is_left_out`, found by independent testers (models).
 `Meter 1 Min` and `Depot Max Demand` become second sites, as in 0.3.0. `Max Consumption` beside `Anna Consumption`, and `Verbrauch ohne Photovoltaik`, are listed as left out, unlike in 0.3.0.

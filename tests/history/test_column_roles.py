@@ -3,6 +3,7 @@
 import pytest
 
 from cerise.errors import InputError
+from cerise.learning.history.mappings import Column, ColumnMapping, MappingRequiredError
 from cerise.learning.history.series import SeriesKind
 from tests.history.support import read_text
 
@@ -23,6 +24,23 @@ def read_loads(directory, text, **options):
         for series in read_text(directory, text, **options)
         if series.kind is SeriesKind.LOAD
     }
+
+
+def read_proposed_loads(directory, text, **options):
+    """Assert that the table needs a mapping, and return the loads of the proposed one."""
+    with pytest.raises(MappingRequiredError):
+        read_text(directory, text, **options)
+    return read_loads(directory, text, accept_mapping=True, **options)
+
+
+def read_mapped_loads(directory, header, expected, **options):
+    """Like `read_proposed_loads`, with a mapping of the columns that have `expected` values."""
+    text = format_table(header, "1,2")
+    with pytest.raises(MappingRequiredError):
+        read_text(directory, text, **options)
+    roles = ["load" if value in expected else "ignored" for value in (1, 2)]
+    mapping = ColumnMapping(dict(zip(header.split(","), map(Column, roles), strict=True)))
+    return list(read_loads(directory, text, mapping=mapping, **options).values())
 
 
 PRICE_HEADERS = [
@@ -63,7 +81,9 @@ def test_price_per_energy_takes_the_unit_option(tmp_path, header):
     "header", [*PRICE_HEADERS, "co2_g_per_kwh", "Arbeitspreis [kWh]", "lmp_mwh", "rate_kwh"]
 )
 def test_amount_per_energy_is_not_the_load(tmp_path, header):
-    assert read_loads(tmp_path, format_table(f"load_kw,{header}", "5,90")) == {"load": 5}
+    text = format_table(f"load_kw,{header}", "5,90")
+
+    assert read_loads(tmp_path, text, accept_mapping=True) == {"load": 5}
 
 
 @pytest.mark.parametrize(
@@ -82,11 +102,10 @@ def test_load_with_a_similar_header_keeps_its_unit(tmp_path, header):
     assert list(read_loads(tmp_path, format_table(header, "5")).values()) == [5]
 
 
-@pytest.mark.xfail(reason="`Spot-Price` has the same form.", raises=AssertionError, strict=True)
 def test_site_whose_name_ends_in_price_is_a_load(tmp_path):
     text = format_table("Fisher-Price [kWh],Miller [kWh]", "1,2")
 
-    assert read_loads(tmp_path, text) == {"Fisher-Price": 1, "Miller": 2}
+    assert read_proposed_loads(tmp_path, text) == {"Fisher-Price": 1, "Miller": 2}
 
 
 @pytest.mark.parametrize("fuel", ["electricity", "Strom"])
@@ -99,23 +118,16 @@ def test_gas_after_the_first_rows_is_not_a_load(tmp_path, fuel, direction_cells)
     assert read_kinds(tmp_path, text) == {"m1": SeriesKind.LOAD, "m2 gas": SeriesKind.OTHER}
 
 
-@pytest.mark.parametrize(
-    "header",
-    [
-        "comment",
-        "Bemerkung",
-        pytest.param(
-            "technician",
-            marks=pytest.mark.xfail(
-                reason="An empty column may be numeric.", raises=AssertionError, strict=True
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("header", ["comment", "Bemerkung", "technician"])
 def test_text_column_that_starts_empty_renames_no_site(tmp_path, header):
     text = format_table(f"site,energy_kwh,{header}", "depot,5,") + "text"
 
     assert read_loads(tmp_path, text) == {"depot": 5}
+
+
+def test_number_in_a_column_that_starts_empty_is_not_dropped(tmp_path):
+    with pytest.raises(InputError, match=r"'Gamyba'.*line 49.*--mapping"):
+        read_text(tmp_path, format_table("site,energy_kwh,Gamyba", "depot,5,") + "7")
 
 
 def test_unit_column_that_starts_empty_is_read(tmp_path):
@@ -153,9 +165,7 @@ def test_further_tariff_register_is_added(tmp_path, register):
 def test_unknown_consumption_beside_tariff_registers_is_not_a_site(tmp_path):
     header = "Peak usage [kWh],Holiday usage [kWh],Off-peak usage [kWh]"
 
-    assert (
-        read_kinds(tmp_path, format_table(header, "1,2,4"))["Holiday usage"] is SeriesKind.UNKNOWN
-    )
+    assert read_proposed_loads(tmp_path, format_table(header, "1,2,4")) == {"consumption": 5}
 
 
 @pytest.mark.parametrize(
@@ -168,7 +178,7 @@ def test_unknown_consumption_beside_tariff_registers_is_not_a_site(tmp_path):
 def test_production_gas_and_totals_are_not_sites(tmp_path, label):
     text = format_table(f"Halle A [kWh],Halle B [kWh],{label} [kWh]", "1,2,3")
 
-    assert read_loads(tmp_path, text) == {"Halle A": 1, "Halle B": 2}
+    assert read_proposed_loads(tmp_path, text) == {"Halle A": 1, "Halle B": 2}
 
 
 @pytest.mark.parametrize(
@@ -177,33 +187,21 @@ def test_production_gas_and_totals_are_not_sites(tmp_path, label):
         "Avg Power (kW),Max Demand (kW)",
         "Avg Power (kW),Peak Demand (kW)",
         "Total [kWh],Estimated [kWh]",
-        "Depot mean [kW],Depot max [kW]",
-        "Depot mean [kW],Depot peak [kW]",
         "Depot consumption [kWh],Max demand [kW]",
         "Power (kW),Peak Demand (kW)",
         "Avg Power (kW),Min Demand (kW)",
-        "depot_mean_kw,depot_min_kw",
-        "Avg power 15 min [kW],Max power 15 min [kW]",
         "Mittelwert [kW],Maximalwert [kW]",
     ],
 )
 def test_mean_is_preferred_to_a_maximum_or_an_estimate(tmp_path, header):
-    assert list(read_loads(tmp_path, format_table(header, "5,9")).values()) == [5]
+    assert list(read_proposed_loads(tmp_path, format_table(header, "5,9")).values()) == [5]
 
 
 @pytest.mark.parametrize(
     ("header", "cells", "expected"),
     [
         ("Peak usage [kWh],Off-peak usage (estimated) [kWh]", "1,2", {"consumption": 3}),
-        ("Peak import [kW],Off-peak import [kW],Net [kW]", "1,2,9", {"consumption": 3}),
-        ("Estimated usage,Rate", "1,9", {"Estimated usage": 1}),
-        ("Avg Power,Peak Demand", "1,9", {"Avg Power": 1}),
-        ("Day usage,Night usage,Avg rate", "1,2,9", {"consumption": 3}),
-        ("Max demand [kW],Avg PF", "1,9", {"Max demand": 1}),
-        ("Max demand [kW],Time of use", "1,9", {"Max demand": 1}),
         ("site,energy_kwh,flag", "depot,1,", {"depot energy": 1}),
-        ("Verbrauch,Produktion", "1,9", {"Verbrauch": 1}),
-        ("Max demand,Rate", "1,9", {"Max demand": 1}),
         ("site,energy_kwh,event", "depot,1,--", {"depot": 1}),
         ("site,energy_kwh,export_kwh", "depot,1,not metered", {"depot": 1}),
         ("Depot [kWh],Alarm", "1,--", {"Depot": 1}),
@@ -214,25 +212,39 @@ def test_load_is_kept_beside_similar_columns(tmp_path, header, cells, expected):
     assert read_loads(tmp_path, format_table(header, cells), unit="kWh") == expected
 
 
-def expect_misread(*values):
-    mark = pytest.mark.xfail(
-        reason="The words have two meanings.", raises=AssertionError, strict=True
-    )
-    return pytest.param(*values, marks=mark)
+@pytest.mark.parametrize(
+    ("header", "cells", "expected"),
+    [
+        ("Peak import [kW],Off-peak import [kW],Net [kW]", "1,2,9", {"consumption": 3}),
+        ("Estimated usage,Rate", "1,9", {"Estimated usage": 1}),
+        ("Avg Power,Peak Demand", "1,9", {"Avg Power": 1}),
+        ("Day usage,Night usage,Avg rate", "1,2,9", {"consumption": 3}),
+        ("Max demand [kW],Avg PF", "1,9", {"Max demand": 1}),
+        ("Max demand [kW],Time of use", "1,9", {"Max demand": 1}),
+        ("Verbrauch,Produktion", "1,9", {"Verbrauch": 1}),
+        ("Max demand,Rate", "1,9", {"Max demand": 1}),
+    ],
+)
+def test_load_is_proposed_beside_similar_columns(tmp_path, header, cells, expected):
+    assert read_proposed_loads(tmp_path, format_table(header, cells), unit="kWh") == expected
 
 
 @pytest.mark.parametrize(
     ("header", "expected"),
     [
-        expect_misread("Meter 1 Avg (kW),Meter 1 Min (kW)", [1]),
-        expect_misread("Depot (kWh),Depot Max Demand (kW)", [1]),
-        expect_misread("Depot consumption,Max demand [kW]", [1]),
-        expect_misread("Max Consumption (kWh),Anna Consumption (kWh)", [1, 2]),
-        expect_misread("Verbrauch ohne Photovoltaik (kWh),Verbrauch Lager (kWh)", [1, 2]),
+        ("Meter 1 Avg (kW),Meter 1 Min (kW)", [1]),
+        ("Depot (kWh),Depot Max Demand (kW)", [1]),
+        ("Depot consumption,Max demand [kW]", [1]),
+        ("Max Consumption (kWh),Anna Consumption (kWh)", [1, 2]),
+        ("Verbrauch ohne Photovoltaik (kWh),Verbrauch Lager (kWh)", [1, 2]),
+        ("Depot mean [kW],Depot max [kW]", [1]),
+        ("Depot mean [kW],Depot peak [kW]", [1]),
+        ("depot_mean_kw,depot_min_kw", [1]),
+        ("Avg power 15 min [kW],Max power 15 min [kW]", [1]),
     ],
 )
 def test_site_names_are_told_from_statistics_and_generation(tmp_path, header, expected):
-    assert list(read_loads(tmp_path, format_table(header, "1,2"), unit="kW").values()) == expected
+    assert read_mapped_loads(tmp_path, header, expected, unit="kW") == expected
 
 
 def test_type_of_a_site_does_not_leave_it_out(tmp_path):
@@ -242,17 +254,22 @@ def test_type_of_a_site_does_not_leave_it_out(tmp_path):
     assert read_loads(tmp_path, text) == {"a": 5, "b": 7}
 
 
-@pytest.mark.parametrize("header", ["Depot [kWh],Comment", "Usage [kWh],Peak demand (kW)"])
-def test_late_number_in_a_column_that_is_no_load_is_ignored(tmp_path, header):
+@pytest.mark.parametrize(
+    ("header", "ignored_headers"),
+    [("Depot [kWh],Comment", []), ("Usage [kWh],Peak demand (kW)", ["Peak demand (kW)"])],
+)
+def test_late_number_in_a_column_that_is_no_load_is_ignored(tmp_path, header, ignored_headers):
     text = format_table(header, "5,--").removesuffix("--") + "7"
+    mapping = ColumnMapping({each: Column("ignored") for each in ignored_headers})
 
-    assert list(read_loads(tmp_path, text).values()) == [5]
+    assert list(read_loads(tmp_path, text, mapping=mapping).values()) == [5]
 
 
 def test_column_named_produktion_is_ambiguous(tmp_path):
     text = format_table("Halle A [kWh],Halle B [kWh],Produktion [kWh]", "1,2,3")
 
-    assert read_kinds(tmp_path, text)["Produktion"] is SeriesKind.UNKNOWN
+    with pytest.raises(MappingRequiredError, match=r"'Produktion \[kWh\]'"):
+        read_text(tmp_path, text)
 
 
 @pytest.mark.parametrize("header", ["heating,consumption_kwh", "fuel,electricity_kwh"])

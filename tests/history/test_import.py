@@ -12,6 +12,7 @@ import pytest
 
 from cerise.errors import InputError, StorageError
 from cerise.learning.history.importer import import_files
+from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import CHUNK_SECONDS, AppendResult, HistoryStore
 from tests.history.support import (
@@ -25,6 +26,7 @@ from tests.support.clusters import create_cluster, run_cerise, run_cerise_json
 
 # One hour before a chunk boundary.
 START = 720 * CHUNK_SECONDS - 3600
+ACCEPT = ReadOptions(accept_mapping=True)
 
 
 def create_load(values: list[float], offset_seconds: int = 0, minutes: int = 60) -> Series:
@@ -106,7 +108,7 @@ def test_newer_or_damaged_store_is_refused(store: HistoryStore) -> None:
 
 def test_import_converts_to_kw_and_price_per_mwh(store: HistoryStore, tmp_path: Path) -> None:
     text = format_table("a [Wh],b [MW],c [ct/kWh],d [kvarh]", "500,2,30,1", "250,3,-1,1")
-    report = import_files(store, [write_text(tmp_path, text)], region="north")
+    report = import_files(store, [write_text(tmp_path, text)], ACCEPT, region="north")
     assert report.skipped_names == ["d"]
     assert [describe_series(store.read_series(name)) for name in "abc"] == [
         ("a", "kW", START, 15, [2, 1]),
@@ -165,7 +167,7 @@ def test_consumption_channels_of_a_meter_point_are_one_site(
 @pytest.mark.parametrize(
     ("text", "message"),
     [
-        (format_table("b [kW],c", "1,1", "2,2"), "'c' has no unit; pass --unit"),
+        (format_table("c,d", "1,1", "2,2"), "'c' has no unit; pass --unit"),
         (format_table("b [kWh]", *map(str, range(30))), "cumulative"),
         (format_table("a [EUR/MWh]", "1", "2"), "stored as a load"),
         (format_table("b [EUR/MWh],c [EUR/MWh]", "1,1", "2,2"), "can have one price"),
@@ -178,7 +180,7 @@ def test_one_bad_file_imports_nothing(
 ) -> None:
     good_path = write_text(tmp_path, format_table("a [kW]", "1", "2"), "good.csv")
     with pytest.raises(InputError, match=message):
-        import_files(store, [good_path, write_text(tmp_path, text)], region="north")
+        import_files(store, [good_path, write_text(tmp_path, text)], ACCEPT, region="north")
     assert store.list_series() == []
 
 

@@ -58,7 +58,8 @@ def test_alternating_empty_cells_are_gaps(tmp_path):
     (series,) = read_text(tmp_path, "\n".join(["timestamp;a [kWh]", *rows]))
     assert describe_series(series)[3:] == (15, values)
     with pytest.raises(InputError, match="--interval-minutes"):
-        read_text(tmp_path, "\n".join(["timestamp;a [kWh];b [kWh]", *(f"{row};1" for row in rows)]))
+        lines = ["timestamp;a [kWh];b [kWh]", *(f"{row};1" for row in rows)]
+        read_text(tmp_path, "\n".join(lines), accept_mapping=True)
 
 
 def test_repeated_hour_follows_the_order_of_its_own_day(tmp_path):

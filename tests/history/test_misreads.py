@@ -201,17 +201,12 @@ def test_hour_25_may_be_the_repeated_hour(store):
     assert import_values(store, lines, timezone="America/Los_Angeles") in (None, list(range(25)))
 
 
-@pytest.mark.xfail(
-    reason="A production column in an unknown language is imported as a site.",
-    raises=AssertionError,
-    strict=True,
-)
 def test_unknown_production_header_is_not_a_site(store, tmp_path):
     path = tmp_path / "meter.csv"
     path.write_text("\n".join(create_table("start_utc,Vartojimas,Gamyba", "5,1")))
-    with contextlib.suppress(InputError):
+    with pytest.raises(InputError, match="--accept-mapping"):
         import_files(store, [path], ReadOptions(unit="kWh"))
-    assert len(store.list_series()) <= 1
+    assert store.list_series() == []
 
 
 def test_correction_with_a_shorter_channel_keeps_the_sum(store):
@@ -257,10 +252,8 @@ def test_shorter_replacement_leaves_a_gap(store):
 
 
 def test_known_production_header_is_left_out(store):
-    assert (
-        import_values(store, create_table("start_utc,Kulutus,Tuotanto", "5,1"), unit="kWh")
-        == [5] * 3
-    )
+    lines = create_table("start_utc,Kulutus,Tuotanto", "5,1")
+    assert import_values(store, lines, unit="kWh", accept_mapping=True) == [5] * 3
 
 
 @pytest.mark.parametrize("missing_hours", [(60, 61), range(44, 56), range(30, 100)])

@@ -10,7 +10,11 @@ from click.testing import CliRunner
 
 from cerise.cli import data, policy, token
 from cerise.errors import InputError, StorageError
-from cerise.learning.history.privacy_ids import parse_privacy_id, read_privacy_ids
+from cerise.learning.history.privacy_ids import (
+    find_metering_point_id,
+    parse_privacy_id,
+    read_privacy_ids,
+)
 from tests.learning.operators import EAN, MALO, MPAN, NMI, Operator, create_month
 from tests.support.clusters import create_cluster, format_topology
 
@@ -32,6 +36,25 @@ from tests.support.clusters import create_cluster, format_topology
 )
 def test_every_spelling_of_an_id_has_one_form(text, expected):
     assert parse_privacy_id(text) == expected
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        # BDEW's example, and test values of the libraries Veritas and nmicheck.
+        *("41373559241", "49637777476"),
+        *("NMI:20019857328", "NMI:20019857336", "NMI:71020000017", "QCDWW000102", "VKTS8765108"),
+        "NMI:QAAAVZZZZZ3",
+        # From the manual of the library mpan.
+        *("018011002012345678385", "001112221312345678907"),
+    ],
+)
+def test_published_id_is_valid(text):
+    assert find_metering_point_id(text) == parse_privacy_id(text)
+
+
+def test_malo_never_starts_with_zero():
+    assert find_metering_point_id("01234567895") is None
 
 
 @pytest.mark.parametrize("text", [MALO, MPAN, EAN, f"NMI:{NMI}8"])

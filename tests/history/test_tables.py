@@ -77,7 +77,11 @@ def test_compressed_files_give_the_same_series(tmp_path: Path) -> None:
         ("date,a\n2025-03-14,1\n2025-03-15,2\n", {}, "too coarse"),
         ("start_utc,a\n2025-03-14 00:00,1\n2025-03-14 02:00,2\n", {}, "too coarse.*2 hours"),
         ("start_utc,a\n2025-03-14 00:00,1\n", {}, "--interval-minutes"),
-        ("start_utc,a,a\n2025-03-14 00:00,1,2\n", {}, "2 columns are named 'a'"),
+        (
+            "start_utc,a,a\n2025-03-14 00:00,1,2\n",
+            {"accept_mapping": True},
+            "2 columns are named 'a'",
+        ),
         (CLEAN.replace("a [", "\x1b[2J ["), {}, "printable"),
         ("step,hour,a\n0,24,1.5\n1,1,2.5\n", {}, "column of times"),
         (CLEAN.replace("2025-03-14 12:00", "noon"), {}, "found no header"),
@@ -121,6 +125,23 @@ def test_24_rows_on_a_clock_change_are_refused(tmp_path: Path, date: str, messag
     rows = [f"2024-{date} {hour}:00,{hour}" for hour in range(24)]
     with pytest.raises(InputError, match=f"2024-{date} 2:00.* {message}"):
         read_text(tmp_path, "\n".join(["time,a", *rows]), timezone="Europe/Berlin")
+
+
+@pytest.mark.parametrize("hours", [(0, 1, 1, 2), (0, 1, 2)])
+@pytest.mark.parametrize("names", ["ab", "abc"])
+def test_unknown_name_column_is_named_at_the_repeated_hour(tmp_path: Path, hours, names) -> None:
+    rows = [
+        f"2024-11-03 0{hour}:00,{name},{index}{ord(name)}"
+        for index, hour in enumerate(hours)
+        for name in names
+    ]
+    text = "\n".join(["Date,SettlementPoint,Price", *rows])
+    options = {"timezone": "America/Chicago", "unit": "USD/MWh", "repeated_hour": "first"}
+
+    with pytest.raises(InputError, match="--name-column"):
+        read_text(tmp_path, text, **options)
+    series_list = read_text(tmp_path, text, name_column="SettlementPoint", **options)
+    assert [series.name for series in series_list] == list(names)
 
 
 @pytest.mark.parametrize("header", ["start_utc", "end_utc"])
@@ -189,4 +210,4 @@ def test_file_of_almost_only_gaps_is_refused(tmp_path: Path) -> None:
     header = "start_utc" + "".join(f",s{index}" for index in range(50))
     path = write_text(tmp_path, f"{header}\n2000-01-01 00:00{cells}\n2018-01-01 00:00{cells}\n")
     with pytest.raises(InputError, match="missing intervals per reading"):
-        read_file(path, ReadOptions(interval_minutes=1))
+        read_file(path, ReadOptions(interval_minutes=1, accept_mapping=True))

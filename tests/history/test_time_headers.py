@@ -110,7 +110,7 @@ def read_prices(directory, columns, **options):
     ],
 )
 def test_private_table_is_not_smard(tmp_path, columns):
-    load, price = read_prices(tmp_path, columns, timezone="UTC")
+    load, price = read_prices(tmp_path, columns, timezone="UTC", accept_mapping=True)
     assert (load.kind, price.first_start, price.is_public) == (SeriesKind.LOAD, START, False)
 
 

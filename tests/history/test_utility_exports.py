@@ -42,13 +42,9 @@ def import_path(path: Path, **options) -> dict[str, tuple[int, list[float]]]:
         ("time,Import (kWh),Export (kWh),Energy Produced (kWh)", "{time},{load},1,2"),
         ("Zeit;Netzbezug [kWh];Einspeisung [kWh];Zählerstand [kWh]", "{time};{load};1;9{hour}"),
         ("time,EAN,Duration,Consumption,Cost", "{time},990000000000000017,60,{load},2.5"),
-        ("time,Usage,Units,Cost,Outside", "{time},{load},kWh,($1.39),{hour}"),
         ("time,Usage,Unit", "{time},{load},kWh."),
         ("time,Usage,Cost,Share", "{time},{load},$1.39,{hour}%"),
-        ("time,Usage (kWh),Max Demand (kW),Net (kWh),Reading (kWh)", "{time},{load},9,1,9{hour}"),
-        ("time,depot [kWh],Outdoor temperature", "{time},{load},21"),
         ("time,Peak (kWh),Off-peak (kWh)", "{time},{half},{half}"),
-        ("time,Day (kWh),Night (kWh),Total (kWh)", "{time},{half},{half},{load}"),
         ("time,Electricity 1 (Low Tariff),Electricity 2 (High Tariff)", "{time},{half},{half}"),
         ("time,Rate 1,Rate 2,Export Rate 1", "{time},{half},{half},1"),
         ("time,Import T1 kWh,Import T2 kWh", "{time},{half},{half}"),
@@ -75,6 +71,24 @@ def test_only_the_consumption_is_stored(tmp_path: Path, lines: tuple[str, ...]) 
     assert list(import_path(write_text(tmp_path, format_rows(*lines))).values()) == [(START, LOAD)]
 
 
+@pytest.mark.parametrize(
+    "lines",
+    [
+        ("time,Usage,Units,Cost,Outside", "{time},{load},kWh,($1.39),{hour}"),
+        ("time,Usage (kWh),Max Demand (kW),Net (kWh),Reading (kWh)", "{time},{load},9,1,9{hour}"),
+        ("time,depot [kWh],Outdoor temperature", "{time},{load},21"),
+        ("time,Day (kWh),Night (kWh),Total (kWh)", "{time},{half},{half},{load}"),
+    ],
+    ids=lambda lines: lines[0],
+)
+def test_only_the_consumption_is_proposed(tmp_path: Path, lines: tuple[str, ...]) -> None:
+    path = write_text(tmp_path, format_rows(*lines))
+    with pytest.raises(InputError, match="--accept-mapping"):
+        import_path(path)
+
+    assert list(import_path(path, accept_mapping=True).values()) == [(START, LOAD)]
+
+
 @pytest.mark.parametrize("name_column", [None, "Register"])
 def test_alternating_tariff_registers_are_one_meter(tmp_path: Path, name_column) -> None:
     text = format_rows(
@@ -95,7 +109,7 @@ def test_alternating_tariff_registers_are_one_meter(tmp_path: Path, name_column)
 )
 def test_unclear_columns_need_a_choice(tmp_path: Path, header: str, name: str) -> None:
     path = write_text(tmp_path, format_rows(header, "{time},{load},2,60"))
-    with pytest.raises(InputError, match="--series"):
+    with pytest.raises(InputError, match="--mapping"):
         import_path(path)
 
     assert import_path(path, series_names=(name,)) == {name: (START, LOAD)}
@@ -104,7 +118,7 @@ def test_unclear_columns_need_a_choice(tmp_path: Path, header: str, name: str) -
 def test_total_of_site_columns_is_not_a_site(tmp_path: Path) -> None:
     text = format_rows("time,depot,mill,Total", "{time},{half},{half},{load}")
 
-    assert list(import_path(write_text(tmp_path, text))) == ["depot", "mill"]
+    assert list(import_path(write_text(tmp_path, text), accept_mapping=True)) == ["depot", "mill"]
 
 
 def test_registers_are_told_from_loads() -> None:
@@ -133,7 +147,9 @@ def test_idle_register_beside_a_rising_one_is_refused(tmp_path: Path, series_nam
 def test_constant_load_beside_its_own_register_is_stored(tmp_path: Path) -> None:
     text = format_rows("time,Usage,Reading", "{time},1,70{hour}")
 
-    assert import_path(write_text(tmp_path, text)) == {"Usage": (START, [1, 1, 1])}
+    assert import_path(write_text(tmp_path, text), accept_mapping=True) == {
+        "Usage": (START, [1, 1, 1])
+    }
 
 
 def test_missing_tariff_reading_is_a_gap(tmp_path: Path) -> None:
@@ -153,21 +169,21 @@ def test_gas_in_two_columns_is_no_load(tmp_path: Path) -> None:
 @pytest.mark.parametrize(
     ("header", "expected_names"),
     [
-        ("time,hub,node_id,version", ["hub"]),
+        ("time,hub,id,version", ["hub"]),
         ("time,Spot price,Demand,Temperature", ["Spot price"]),
-        ("time,hub [EUR/MWh],Load [MW],node_id", ["Load", "hub"]),
+        ("time,hub [EUR/MWh],Load [MW],id", ["Load", "hub"]),
         ("time,A1,A2,A3", ["A1", "A2", "A3"]),
     ],
 )
 def test_price_unit_applies_only_to_prices(tmp_path: Path, header: str, expected_names) -> None:
     path = write_text(tmp_path, format_rows(header, "{time},{load},4711,1"))
 
-    assert sorted(import_path(path, unit="EUR/MWh")) == expected_names
+    assert sorted(import_path(path, unit="EUR/MWh", accept_mapping=True)) == expected_names
 
 
 def test_unclear_price_columns_need_a_choice(tmp_path: Path) -> None:
     path = write_text(tmp_path, format_rows("time,lmp,pnode", "{time},{load},4711"))
-    with pytest.raises(InputError, match="--series"):
+    with pytest.raises(InputError, match="--mapping"):
         import_path(path, unit="USD/MWh")
 
     assert import_path(path, unit="USD/MWh", series_names=("lmp",)) == {"lmp": (START, LOAD)}

@@ -10,12 +10,14 @@ import click
 import numpy as np
 
 from cerise.cli.common import format_option, format_table, print_result
+from cerise.cli.data_mapping import add_mapping_options, ask_for_mapping, format_mapping
 from cerise.config.alliance import Role, load_alliance
 from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.config.topology import find_name_index
 from cerise.config.units import format_time
 from cerise.errors import InputError
 from cerise.learning.history.importer import import_files
+from cerise.learning.history.mappings import ColumnMapping, MappingCatalog, MappingRequiredError
 from cerise.learning.history.privacy_ids import parse_privacy_id, read_privacy_ids
 from cerise.learning.history.readers import ReadOptions, stream_file
 from cerise.learning.history.registration import (
@@ -168,42 +170,57 @@ def command() -> None:
 
 @command.command("inspect")
 @click.argument("file", type=_FILE)
+@add_mapping_options
 @add_read_options
 @format_option
 def inspect_file(file: Path, options: ReadOptions) -> None:
-    """Show the series in FILE, in the file's units. Times are interval starts in UTC."""
-    _print_series(
-        [
-            {
-                "name": series.name,
-                "kind": series.kind.value,
-                "unit": series.unit or None,
-                "interval_minutes": series.interval_seconds // 60,
-                "value_count": series.count_values(),
-                "missing_count": len(series.values) - series.count_values(),
-                "first_start": format_time(series.first_start),
-                "last_start": format_time(series.end - series.interval_seconds),
-                "sum": round(float(np.nansum(series.values)), 6),
-            }
-            for series in stream_file(file, options)
-        ]
+    """Show the series in FILE, in the file's units. Times are interval starts in UTC.
+
+    If the file needs a column mapping, the series are those of the proposed one.
+    """
+    catalog = MappingCatalog(is_accepting=True)
+    rows = [
+        {
+            "name": series.name,
+            "kind": series.kind.value,
+            "unit": series.unit or None,
+            "interval_minutes": series.interval_seconds // 60,
+            "value_count": series.count_values(),
+            "missing_count": len(series.values) - series.count_values(),
+            "first_start": format_time(series.first_start),
+            "last_start": format_time(series.end - series.interval_seconds),
+            "sum": round(float(np.nansum(series.values)), 6),
+        }
+        for series in stream_file(file, options, catalog=catalog)
+    ]
+    proposals = [] if options.accept_mapping else catalog.proposals
+    note = (
+        "\nThese series follow a proposed mapping. The first `cerise data import` of such a file "
+        "needs --accept-mapping, or a corrected --mapping FILE.\n"
     )
+    footer = "\n".join([note, *(format_mapping(each, {}) for each in proposals)])
+    _print_series(rows, footer if proposals else "", proposed_mappings=proposals)
 
 
 @command.command("import")
 @click.argument("files", type=_FILE, nargs=-1, required=True)
 @add_store_options
+@add_mapping_options
 @add_read_options
 @click.option("--name", help="Store each file's one series under this name.")
 @click.option("--region", help="The alliance region of the sites, or whose price this is.")
 @click.option("--replace", "replace_values", is_flag=True, help="Overwrite differing values.")
 @click.option(
-    "--register", is_flag=True, help="Let new meters train, with their names as privacy IDs."
+    "--register",
+    is_flag=True,
+    help="Let new meters train, with their names as privacy IDs. Accepts a proposed mapping.",
 )
 @_new_option
 @_allow_duplicates_option
 @click.option(
-    "--allow-rising", is_flag=True, help="Accept energy that looks like a cumulative register."
+    "--allow-rising",
+    is_flag=True,
+    help="Accept energy that looks like a cumulative register, also in later files.",
 )
 @click.option(
     "--public-prices",
@@ -218,7 +235,16 @@ def import_history(
     if arguments["region"] is not None:
         load_alliance(directory.path).topology.get_region_index(arguments["region"])
     store = _open_store(directory)
-    report = import_files(store, files, options, **arguments)
+    accepted: list[tuple[str, ColumnMapping]] = []
+    while True:
+        try:
+            report = import_files(store, files, options, accepted_mappings=accepted, **arguments)
+            break
+        except MappingRequiredError as error:
+            # The store is not locked while the user reads the proposal.
+            if not ask_for_mapping(error, store.list_privacy_ids()):
+                raise
+            accepted.append((error.header_row, error.mapping))
     imported_names = {result.name for result in report.series}
     confidential_names = [
         summary.name
@@ -230,6 +256,11 @@ def import_history(
     if report.skipped_names:
         reason = "incomplete, or neither a site's load nor a price"
         notes.insert(0, f"Not imported ({reason}): {', '.join(report.skipped_names)}")
+    id_by_name = store.list_privacy_ids()
+    notes += [
+        f"Saved for files with the same header row:\n{format_mapping(mapping, id_by_name)}"
+        for mapping in report.saved_mappings
+    ]
     if unconfirmed_names and arguments["register"]:
         notes.append("--register left these out, because each may be a known meter; see --new.")
     _print_series(
@@ -238,6 +269,7 @@ def import_history(
         unconfirmed_names=unconfirmed_names,
         skipped_names=report.skipped_names,
         confidential_price_names=confidential_names,
+        saved_mappings=report.saved_mappings,
     )
 
 

@@ -21,6 +21,8 @@ def read_series(
     paths: Sequence[Path], kind: SeriesKind, options: ReadOptions, until_seconds: int | None = None
 ) -> list[Series]:
     """Return the files' series of `kind`, one per name. A series without a unit counts as one."""
+    # The caller has said what the files hold, and nothing is stored.
+    options = replace(options, accept_mapping=True)
     parts_by_name: dict[str, list[Series]] = defaultdict(list)
     for series in (each for path in paths for each in stream_file(path, options)):
         if series.kind is kind:

@@ -8,11 +8,13 @@ from pathlib import Path
 from cerise.errors import InputError
 from cerise.learning.history.channels import sum_sites
 from cerise.learning.history.formats.buffer import validate_name
+from cerise.learning.history.mappings import ColumnMapping, MappingCatalog
 from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.privacy_ids import find_metering_point_id
 from cerise.learning.history.readers import stream_file
-from cerise.learning.history.registers import RegisterDetector
+from cerise.learning.history.registers import RegisterDetector, may_be_register
 from cerise.learning.history.registration import register_imported_series
+from cerise.learning.history.registry import Registry
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import AppendResult, HistoryStore
 from cerise.learning.history.units import convert_to_rate
@@ -25,6 +27,7 @@ class ImportReport:
 
     series: list[AppendResult]
     skipped_names: list[str]
+    saved_mappings: list[ColumnMapping]
 
 
 def import_files(
@@ -40,15 +43,19 @@ def import_files(
     public_prices: bool = False,
     register: bool = False,
     is_new: bool = False,
+    accepted_mappings: Iterable[tuple[str, ColumnMapping]] = (),
 ) -> ImportReport:
     """Append the loads and prices in `paths` to `store`, or raise and import nothing.
 
     `name` renames the one series in each file. `region` applies to series that name none.
     `public_prices` declares every price a published market price, whatever the file's format.
     A load trains once it is registered: by an identifier in its file, or under its name with
-    `register`. `is_new` also registers a load that may be a known meter.
+    `register`. `is_new` also registers a load that may be a known meter. Both accept the mapping
+    that MappingRequiredError would propose. `accepted_mappings` are saved by their header rows.
     """
-    read_options = replace(options or ReadOptions(), is_correction=replace_values)
+    catalog = MappingCatalog(is_accepting=register or is_new, changed=dict(accepted_mappings))
+    read_options = replace(options or ReadOptions(), is_correction=replace_values, catalog=catalog)
+    declared_ids: dict[str, str] = {}
     skipped_names: list[str] = []
     price_names: dict[str, set[str]] = {}
     public_names: list[str] = []
@@ -63,9 +70,8 @@ def import_files(
             if summary.is_public:
                 public_names.append(summary.name)
         for path in paths:
-            series_list = stream_file(path, read_options, skipped_names)
-            if not allow_rising:
-                series_list = _refuse_registers(series_list, path, read_options)
+            series_list = stream_file(path, read_options, skipped_names, catalog)
+            series_list = _refuse_registers(series_list, path, read_options, name, allow_rising)
             rates = _merge_zone_names(_convert_series(series_list, skipped_names), public_names)
             totals = sum_sites(path, rates, read_options.series_names, skipped_names)
             file_ids: dict[str, str] = {}
@@ -76,10 +82,23 @@ def import_files(
                 yield replace(series, is_public=True) if is_declared_public else series
             for own_name, privacy_id in file_ids.items():
                 stored_name = name or own_name
+                if own_name in catalog.privacy_ids:
+                    declared_ids[stored_name] = catalog.privacy_ids[own_name]
                 identifier_by_name[stored_name] = identifier_by_name.get(stored_name) or privacy_id
 
     with store.edit_history() as transaction:
+        catalog.saved = transaction.load_mappings() | catalog.changed
+        catalog.role_by_name = {
+            summary.name: "load" if summary.kind is SeriesKind.LOAD else "price"
+            for summary in transaction.list_series()
+        }
+        for mapping in catalog.saved.values():
+            # The answer of `allow_rising` ends when its series is removed.
+            mapping.rising_series = [*filter(catalog.role_by_name.get, mapping.rising_series)]
         results = transaction.append_series(read_paths(), replace_values)
+        if read_options.mapping:
+            _check_mapping(read_options.mapping, catalog, declared_ids, transaction.registry)
+        transaction.save_mappings(catalog.changed)
         register_imported_series(
             store,
             transaction,
@@ -87,10 +106,27 @@ def import_files(
             register=register,
             is_new=is_new,
             allow_duplicates=allow_duplicates,
+            declared_ids=declared_ids,
         )
         if not allow_duplicates:
             transaction.check_duplicates()
-    return ImportReport(results, list(dict.fromkeys(skipped_names)))
+    return ImportReport(results, list(dict.fromkeys(skipped_names)), [*catalog.changed.values()])
+
+
+def _check_mapping(
+    mapping: ColumnMapping, catalog: MappingCatalog, ids: dict[str, str], registry: Registry
+) -> None:
+    """Raise InputError if a decision in `mapping` would have no effect."""
+    used_headers = {header for each in catalog.changed.values() for header in each.columns}
+    if headers := mapping.columns.keys() - used_headers:
+        raise InputError(
+            f"the mapping has the column {min(headers)!r}, but no table has that header; "
+            "a publisher's format takes no mapping"
+        )
+    stated_ids = {column.privacy_id for column in mapping.columns.values()}
+    for name in ids:
+        if ids[name] in stated_ids and registry.get_privacy_id(name) not in (None, ids[name]):
+            raise InputError(f"{name!r} has another privacy ID; see `cerise data confirm --id`")
 
 
 def _select_identifiers(totals: Iterable[Series], id_by_name: dict[str, str]) -> Iterator[Series]:
@@ -120,16 +156,26 @@ def _check_one_price(series: Series, region_price_names: set[str]) -> None:
 
 
 def _refuse_registers(
-    series_list: Iterable[Series], path: Path, options: ReadOptions
+    series_list: Iterable[Series],
+    path: Path,
+    options: ReadOptions,
+    name: str | None,
+    is_allowed: bool,
 ) -> Iterator[Series]:
-    detector = RegisterDetector()
+    detector, catalog = RegisterDetector(), options.catalog
     for series in series_list:
-        detector.check_series(series)
+        stored_name = name or series.name
+        if is_allowed:
+            if series.kind is SeriesKind.LOAD and may_be_register(series):
+                catalog.add_rising_series(stored_name)
+        elif stored_name not in catalog.mapping.rising_series:
+            detector.check_series(series)
         yield series
     if detector.has_idle_load and options.series_names:
         # The register that rises may be among the series that `series_names` excludes.
         with contextlib.suppress(InputError):
-            for series in stream_file(path, replace(options, series_names=())):
+            catalog = MappingCatalog(dict(catalog.saved), is_accepting=True)
+            for series in stream_file(path, replace(options, series_names=()), None, catalog):
                 detector.add_other_series(series)
     detector.check_idle_loads()
 

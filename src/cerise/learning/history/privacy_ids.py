@@ -7,13 +7,13 @@ from pathlib import Path
 from typing import NamedTuple
 
 from cerise.errors import InputError
-from cerise.learning.history.options import MAX_NAME_LENGTH
+from cerise.learning.history.series import MAX_NAME_LENGTH
 
 FORWARDED_NAME_PREFIX = "site-"
 _SITE_NUMBER = re.compile(rf"(?:{FORWARDED_NAME_PREFIX})?([0-9]{{1,8}})", re.IGNORECASE)
 _MPAN_WEIGHTS = (3, 5, 7, 13, 17, 19, 23, 29, 31, 37, 41, 43)
-# Two digits tell it from a word.
-_NMI_PATTERN = "(?=.*[0-9].*[0-9])[0-9A-HJ-NP-Z]{10}"
+# Two digits, or the scheme's name, tell it from a word.
+_NMI_PATTERN = "(?:(?<=NMI)|(?<=NMI:)|(?=.*[0-9].*[0-9]))[0-9A-HJ-NP-Z]{10}"
 
 
 def _weigh_digits(digits: str, weights: tuple[int, ...]) -> int:
@@ -35,7 +35,7 @@ class _Scheme(NamedTuple):
 
 # The first match decides, so an NMI of 11 digits needs its scheme's name as a prefix.
 _SCHEMES = (
-    _Scheme("MaLo", "([0-9]{10})([0-9])", lambda body: -_weigh_digits(body, (1, 2) * 5) % 10),
+    _Scheme("MaLo", "([1-9][0-9]{9})([0-9])", lambda body: -_weigh_digits(body, (1, 2) * 5) % 10),
     # The first 8 characters of a full MPAN describe the tariff, and can change.
     _Scheme(
         "MPAN",

@@ -16,9 +16,10 @@ from cerise.learning.history.formats.green_button import read_green_button
 from cerise.learning.history.formats.grid import limit_gaps
 from cerise.learning.history.formats.source import Source, UnusableDocumentError, list_sources
 from cerise.learning.history.formats.xml_elements import read_elements
+from cerise.learning.history.mappings import MappingCatalog, MappingRequiredError
 from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.series import Series
-from cerise.learning.history.units import parse_unit
+from cerise.learning.history.units import normalize_unit
 
 __all__ = ["ReadOptions", "read_file", "stream_file"]
 
@@ -31,15 +32,22 @@ def read_file(path: Path, options: ReadOptions | None = None) -> list[Series]:
 
 
 def stream_file(
-    path: Path, options: ReadOptions | None = None, skipped_names: list[str] | None = None
+    path: Path,
+    options: ReadOptions | None = None,
+    skipped_names: list[str] | None = None,
+    catalog: MappingCatalog | None = None,
 ) -> Iterator[Series]:
     """Yield the series in `path` that have values, in the file's units, one at a time.
 
     A name repeats if its resolution changes or several archive members contain it. Raises
-    InputError, possibly after some series, if the file is invalid, ambiguous or too coarse.
+    InputError, possibly after some series, if the file is invalid, ambiguous or too coarse,
+    and MappingRequiredError if a table's columns need a decision that `catalog` does not have.
     Archive members without interval readings are left out, and appended to `skipped_names`.
     """
-    options = _normalize_options(options or ReadOptions())
+    options = options or ReadOptions()
+    options = replace(
+        options, unit=normalize_unit(options.unit), catalog=catalog or MappingCatalog()
+    )
     found_names = set()
     location = str(path)
     empty_message = f"{path}: the file has no values at a resolution of one hour or finer"
@@ -58,6 +66,9 @@ def stream_file(
                 empty_message = f"{location}: {error}"
                 if skipped_names is not None:
                     skipped_names.append(repr(source.member_name))
+    except MappingRequiredError as error:
+        error.args = (f"{location}: {error}",)
+        raise
     except UnicodeDecodeError:
         raise InputError(f"{location}: the file is not UTF-8 text; save it as CSV UTF-8") from None
     except (InputError, OSError, csv.Error, NotImplementedError) as error:
@@ -74,19 +85,8 @@ def stream_file(
         raise InputError(empty_message)
 
 
-def _normalize_options(options: ReadOptions) -> ReadOptions:
-    if options.unit is None:
-        return options
-    unit = parse_unit(options.unit)
-    if unit is None:
-        raise InputError(
-            f"unit={options.unit!r} is unknown; use W, kW, MW, Wh, kWh, MWh, pu, or a price unit "
-            "such as EUR/MWh or ct/kWh"
-        )
-    return replace(options, unit=unit)
-
-
 def _read_source(source: Source, options: ReadOptions) -> Iterator[Series]:
+    options.catalog.find_mapping((), set())
     if source.is_attachment:
         raise UnusableDocumentError("the file is not a table or a meter data format")
     with source.open_stream() as stream:

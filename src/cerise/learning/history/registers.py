@@ -97,9 +97,9 @@ class RegisterDetector:
         elif is_energy_unit(series.unit):
             if is_cumulative(series.values):
                 raise _describe_register(series.name, "hardly ever falls")
-            values = _get_positive_kw(series)
-            if len(values) > 1 and (np.diff(values) >= 0).all():
-                self._idle_load = max(self._idle_load or (0.0, ""), (values[0], series.name))
+            if _is_idle(series):
+                idle_load = _get_positive_kw(series)[0], series.name
+                self._idle_load = max(self._idle_load or (0.0, ""), idle_load)
 
     def add_other_series(self, series: Series) -> None:
         """Record the typical rise of `series`, if it is a register."""
@@ -113,6 +113,16 @@ class RegisterDetector:
             level_kw, name = self._idle_load
             if level_kw > _MIN_IDLE_LEVEL_RATIO * max(self._register_rates_kw):
                 raise _describe_register(name, "never falls, beside a register that rises")
+
+
+def may_be_register(series: Series) -> bool:
+    """Return whether `series` is energy that RegisterDetector can refuse."""
+    return is_energy_unit(series.unit) and (is_cumulative(series.values) or _is_idle(series))
+
+
+def _is_idle(series: Series) -> bool:
+    values = _get_positive_kw(series)
+    return len(values) > 1 and bool((np.diff(values) >= 0).all())
 
 
 def _get_positive_kw(series: Series) -> Values:

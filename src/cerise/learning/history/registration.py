@@ -58,29 +58,32 @@ def register_imported_series(
     register: bool,
     is_new: bool,
     allow_duplicates: bool,
+    declared_ids: Mapping[str, str],
 ) -> None:
     """Register those imported loads that are certainly new, or whose ID has a budget.
 
     `identifier_by_name` has each load's ID in its file, or "". Only `register` and `is_new`
-    register a load without one. No registered load changes.
+    register a load without one, unless a mapping has it in `declared_ids`. No ID changes.
     """
     registry = transaction.registry
     ids = {
-        name: identifier or choose_default_id(name)
+        name: declared_ids.get(name) or identifier or choose_default_id(name)
         for name, identifier in identifier_by_name.items()
-        if registry.get_privacy_id(name) is None and (identifier or register or is_new)
+        if registry.get_privacy_id(name) is None
+        and (identifier or register or is_new or name in declared_ids)
     }
     if not ids:
         return
     first_rounds = load_first_rounds(store)
     new_ids, lost_entries = _select_new_budgets(registry, ids, first_rounds)
     if is_new or (
-        all(identifier_by_name[name] for name in new_ids)
+        all(identifier_by_name[name] == key for name, key in new_ids.items())
         and registry.has_only_metering_point_ids(lost_entries)
     ):
         doubtful_names: Collection[str] = ()
     else:
-        doubtful_names = _list_doubts(registry, new_ids, lost_entries) if register else new_ids
+        undeclared_names = () if register else new_ids.keys() - declared_ids
+        doubtful_names = {*_list_doubts(registry, new_ids, lost_entries), *undeclared_names}
     if not allow_duplicates:
         _refuse_copies(transaction, _omit_names(new_ids, doubtful_names))
     registry.register_series(_omit_names(ids, doubtful_names), first_rounds)

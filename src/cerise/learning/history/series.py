@@ -8,6 +8,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
+MAX_NAME_LENGTH = 200
 Values = NDArray[np.float64]
 Timestamps = NDArray[np.int64]
 

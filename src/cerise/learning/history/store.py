@@ -3,7 +3,7 @@
 import math
 import sqlite3
 import time
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from contextlib import closing, contextmanager
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -15,6 +15,7 @@ import numpy as np
 from cerise.config.units import format_time
 from cerise.errors import InputError, StorageError
 from cerise.learning.history import duplicates, registry, shapes
+from cerise.learning.history.mappings import ColumnMapping
 from cerise.learning.history.posted_readings import delete_posted_readings, edit_posted_readings
 from cerise.learning.history.registry import FirstRounds, Registry
 from cerise.learning.history.series import Series, SeriesKind, Values
@@ -40,6 +41,7 @@ _SCHEMA = (
     shapes.SCHEMA,
     f"PRAGMA user_version = {FORMAT_VERSION}",
 )
+_MAPPINGS_SCHEMA = "CREATE TABLE IF NOT EXISTS mappings (header_row TEXT PRIMARY KEY, content BLOB)"
 
 
 @dataclass(frozen=True)
@@ -112,6 +114,16 @@ class Transaction:
     def set_trained_by(self, operator_id: str) -> None:
         self._connection.execute("DELETE FROM trained_by")
         self._connection.execute("INSERT INTO trained_by VALUES (?)", (operator_id,))
+
+    def load_mappings(self) -> dict[str, ColumnMapping]:
+        """Return the column mappings by header row, the newest last."""
+        self._connection.execute(_MAPPINGS_SCHEMA)
+        rows = self._connection.execute("SELECT header_row, content FROM mappings ORDER BY rowid")
+        return {key: msgspec.json.decode(content, type=ColumnMapping) for key, content in rows}
+
+    def save_mappings(self, mappings: Mapping[str, ColumnMapping]) -> None:
+        rows = zip(mappings, map(msgspec.json.encode, mappings.values()), strict=True)
+        self._connection.executemany("INSERT OR REPLACE INTO mappings VALUES (?, ?)", rows)
 
     def save_registry(self) -> None:
         if "registry" in vars(self):

@@ -2,6 +2,7 @@
 
 import re
 import unicodedata
+from collections.abc import Iterable
 from dataclasses import replace
 
 from cerise.errors import InputError
@@ -47,17 +48,37 @@ def parse_unit(text: str) -> str | None:
     return f"{currency if factor == 1 else match[1]}/{_SPELLINGS[match[2]]}"
 
 
+def normalize_unit(text: str | None) -> str | None:
+    """Like `parse_unit` for the option `unit`, but raise InputError if it is unknown."""
+    if text is not None and parse_unit(text) is None:
+        raise InputError(
+            f"unit={text!r} is unknown; use W, kW, MW, Wh, kWh, MWh, pu, or a price unit "
+            "such as EUR/MWh or ct/kWh"
+        )
+    return text and parse_unit(text)
+
+
+def replace_currency(unit: str, words: Iterable[str]) -> str:
+    """Return the price `unit`, in the currency that a header's `words` name if that is another."""
+    spelling, energy_unit = unit.split("/")
+    own = _CURRENCIES[spelling.lower()][0]
+    named = [_CURRENCIES[word][0] for word in words if word in _CURRENCIES.keys() - {"c", "ct"}]
+    is_same = not named or own in named or (own == "$" and named[0].endswith("D"))
+    return unit if is_same else f"{named[0]}/{energy_unit}"
+
+
 def split_header(header: str) -> tuple[str, str]:
     """Return the label and the unit of a column header such as `Site 7 [kWh]` or `load_kw`.
 
     The unit is empty if there is none. Unknown text in square brackets is kept as the unit.
     """
-    label, unit = _split_unit(header)
+    label, unit = split_unit(header)
     is_denominator = classify_unit(unit) is SeriesKind.LOAD and _RATIO.search(f"{label} {unit}")
     return (header, "") if is_denominator else (label, unit)
 
 
-def _split_unit(header: str) -> tuple[str, str]:
+def split_unit(header: str) -> tuple[str, str]:
+    """Like `split_header`, but also return a unit that may be the denominator of a price."""
     if match := _BRACKETED_UNIT.fullmatch(header.replace("\uff08", "(").replace("\uff09", ")")):
         unit = parse_unit(match[2]) or (
             match[2] if "[" in header or is_volume_unit(match[2]) else ""
@@ -111,6 +132,6 @@ def convert_to_rate(series: Series) -> Series:
     else:
         raise InputError(
             f"series {series.name!r} has no unit; pass --unit (for example kW, kWh or EUR/MWh), "
-            "or name the columns to import with --series"
+            "or state its unit with --mapping FILE"
         )
     return replace(series, unit=unit, values=series.values * factor)

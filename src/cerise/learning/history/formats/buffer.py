@@ -9,8 +9,8 @@ from typing import NamedTuple, Self
 import numpy as np
 
 from cerise.errors import InputError
-from cerise.learning.history.options import MAX_NAME_LENGTH, MAX_SERIES_COUNT
-from cerise.learning.history.series import SeriesKind, Timestamps, Values
+from cerise.learning.history.options import MAX_SERIES_COUNT
+from cerise.learning.history.series import MAX_NAME_LENGTH, SeriesKind, Timestamps, Values
 
 _WRITE_BUFFER_BYTES = 2**20
 

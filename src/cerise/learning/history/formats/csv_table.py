@@ -12,9 +12,8 @@ import pyarrow.csv
 
 from cerise.errors import InputError
 from cerise.learning.history.formats.arrow_references import track_references
-from cerise.learning.history.formats.layout import infer_layout
+from cerise.learning.history.formats.column_mapping import map_columns
 from cerise.learning.history.formats.numbers import NUMBER_PATTERN
-from cerise.learning.history.formats.publishers import apply_publisher_conventions
 from cerise.learning.history.formats.sections import mask_title
 from cerise.learning.history.formats.source import Source, UnusableDocumentError
 from cerise.learning.history.formats.table import (
@@ -64,7 +63,7 @@ def read_csv(source: Source, first_lines: Sequence[str], options: ReadOptions) -
     if len(header.cells) > MAX_COLUMN_COUNT:
         raise InputError(f"the file has more than {MAX_COLUMN_COUNT} columns; split it")
     column_count = len(header.sample_rows[0])
-    layout = apply_publisher_conventions(infer_layout(header.cells, header.sample_rows, options))
+    layout, options = map_columns(header.cells, header.sample_rows, options)
     layout = replace(layout, titles=header.titles)
     if header.separator == ",":
         layout = replace(layout, default_decimal=layout.default_decimal or "point")
@@ -86,6 +85,9 @@ def _find_header(lines: Sequence[str], separator: str, options: ReadOptions) -> 
     except csv.Error:
         return None
     rows = [(line_number, cells) for line_number, cells in rows if any(cells)]
+    time_headers = {*options.time_columns}
+    for mapping in filter(None, (options.mapping, *options.catalog.saved.values())):
+        time_headers |= {key for key, each in mapping.columns.items() if each.role == "time"}
     for position, (line_number, cells) in enumerate(rows[:MAX_HEADER_LINE_NUMBER]):
         # With a wrong separator each line is one cell, and masking long cells is slow.
         if len(cells) < 2:
@@ -105,7 +107,7 @@ def _find_header(lines: Sequence[str], separator: str, options: ReadOptions) -> 
             continue
         cells = _join_unit_row(rows[position - 1][1] if position else [], cells)
         for index, name in enumerate(cells):
-            name = "time" if name in options.time_columns else name
+            name = "time" if name in time_headers else name
             if all(index < len(row) and is_timestamp(name, row[index]) for row in sample_rows[:2]):
                 if _is_metadata(name, index, sample_rows):
                     break

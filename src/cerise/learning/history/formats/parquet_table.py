@@ -8,9 +8,8 @@ import pyarrow.compute as pc
 import pyarrow.parquet
 
 from cerise.errors import InputError
+from cerise.learning.history.formats.column_mapping import map_columns
 from cerise.learning.history.formats.csv_table import SAMPLE_ROW_COUNT
-from cerise.learning.history.formats.layout import infer_layout
-from cerise.learning.history.formats.publishers import apply_publisher_conventions
 from cerise.learning.history.formats.source import Source
 from cerise.learning.history.formats.table import (
     BATCH_CELL_COUNT,
@@ -48,7 +47,7 @@ def _read_series(file: pa.parquet.ParquetFile, options: ReadOptions) -> Iterator
     cells = [_decode_column(column).cast(pa.string()).to_pylist() for column in sample.columns]
     sample_rows = [[clean_text(cell) for cell in row] for row in zip(*cells, strict=True)]
     headers = [clean_text(name) for name in sample.schema.names]
-    layout = apply_publisher_conventions(infer_layout(headers, sample_rows, options))
+    layout, options = map_columns(headers, sample_rows, options)
     yield from read_table(layout, _read_batches(file, get_used_indices(layout)), options)
 
 

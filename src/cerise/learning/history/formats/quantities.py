@@ -1,21 +1,30 @@
-"""Decides from the words of headers and register names which readings are a site's load.
+"""The closed vocabulary of headers and register names, and the roles that it implies.
 
 A label is *generic* if it has only words of this vocabulary, such as `Energy Import`. Generic
-labels describe quantities of one meter, and any other label may be the name of a site.
+labels describe quantities of one meter. Any other label is free text, and may name a site.
 """
 
 import functools
 import re
-from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
+from cerise.learning.history.formats.numbers import CURRENCY_SIGNS
+from cerise.learning.history.mappings import Column, Role
 from cerise.learning.history.series import SeriesKind
-from cerise.learning.history.units import is_energy_unit, parse_unit
+from cerise.learning.history.units import (
+    classify_unit,
+    is_energy_unit,
+    is_volume_unit,
+    parse_unit,
+    replace_currency,
+    split_header,
+    split_unit,
+)
 
-# A table with more unexplained columns than this has one column for each site.
-_MAX_ATTRIBUTE_COUNT = 8
-_MONEY_WORDS = r"costs?|prices?|charges?|eur|usd|gbp|aud|kosten|preis|prijs|prix|pris|lb?mp|rrp"
+ELECTRICITY = re.compile(r"(?i)electric|strom")
+# Money, a percentage, or an identifier.
+_ATTRIBUTE_CELL = re.compile(rf"[{CURRENCY_SIGNS}%]|^\d{{12,}}$")
 _WORD_PATTERNS = {
     "consumption": r"consum\w*|usage|used?|import\w*|load|demand|delivered|offtake|purchased"
     r"|(strom|energie|netz)?(verbrauch|bezug)|verbruik|afname|levering|consommation|soutirage",
@@ -25,7 +34,8 @@ _WORD_PATTERNS = {
     r"|(pien)?tuotanto|produksjon|produzione|producción|produção|produkcja|výroba|termelés|tootmine"
     r"|opwek\w*|immissione|excedentes?|(strom|energie|solar|pv)produktion|photovoltai[ck]s?"
     r"|(erd)?gas(verbrauch|bezug|menge)?",
-    "attribute": rf"{_MONEY_WORDS}|amount|bill|tax|vat|betrag|nbr|nr"
+    "money": r"costs?|prices?|charges?|eur|usd|gbp|aud|kosten|preis|prijs|prix|pris|lb?mp|rrp",
+    "attribute": r"amount|bill|tax|vat|betrag|nbr|nr"
     r"|ean|mpan|mprn|nmi|pod|cups|id|account|serial|number|code|duration|dauer|length|minutes?"
     r"|seconds|hour|month|year|weekday|temp|temperature?|humidity|voltage|volts|current|amps"
     r"|frequency|factor|multiplier|quality|status|flag|version|co2e?|carbon|emissions?",
@@ -33,14 +43,12 @@ _WORD_PATTERNS = {
     r"|(hoch|nieder)tarif|(dal|normaal|piek)tarief",
     "total": r"total|net|sum|summe|(ins)?gesamt",
     "neutral": r"energy|energie|power|leistung|electric(ity)?|active|real|grid|meter|register"
-    r"|reading|read|value|wert|volume|quantity|menge|interval|period|rate|tariff?|tarief|natural|actual"
-    r"|average|avg|mean|max|maximum|min|minimum|estimated|from|to|in|of|off|on",
+    r"|reading|read|value|wert|volume|quantity|menge|interval|period|natural|actual"
+    r"|average|avg|mean|mittelwert|from|to|in|of|off|on",
+    "extreme": r"max|maximum|min|minimum|maximalwert|minimalwert",
+    "estimate": r"estimated",
+    "rate": r"rate|tariff?|tarief",
 }
-# After a number, `min` is a duration.
-_EXTREME = re.compile(r"\b(max|maximum|(?<!\d )min|minimum|maximalwert|minimalwert)\b")
-_MEAN = re.compile(r"\b(average|avg|mean|mittelwert)\b")
-_POWER = re.compile(r"\b(power|leistung)\b")
-_NON_PRICE_CLASSES = {"attribute", "consumption", "other_quantity"}
 _WORD = re.compile("|".join(f"(?P<{name}>{words})" for name, words in _WORD_PATTERNS.items()))
 # Phrases and codes in a label, with words of the same meaning.
 _PHRASES = {
@@ -80,6 +88,17 @@ class Label(NamedTuple):
         return self.is_generic and bool(self.classes & {"consumption", "other_quantity", "tariff"})
 
 
+class _Rank(NamedTuple):
+    """The reasons for a generic column to be the load, in order of weight."""
+
+    is_mean: bool = False
+    is_energy: bool = False
+    is_consumption: bool = False
+    is_whole: bool = False
+    is_measured: bool = False
+    is_plain: bool = False
+
+
 def split_words(header: str) -> list[str]:
     """Return the lower-case words of `header`, which may be in snake case or camel case."""
     return re.findall(r"[^\W_]+", re.sub(r"(?<=[a-z])(?<!\bk)(?=[A-Z])", " ", header).lower())
@@ -102,101 +121,116 @@ def parse_register(text: str) -> Label:
     return parse_label(next(meanings, text))
 
 
-def classify_prices(columns: Sequence[tuple[str, str]]) -> list[SeriesKind]:
-    """Classify the columns, as (label, unit), given that those without a unit get a price unit."""
-    kinds = [SeriesKind.PRICE if unit or len(columns) == 1 else None for _, unit in columns]
-    names_money = {
-        index: any(re.fullmatch(_MONEY_WORDS, word) for word in split_words(columns[index][0]))
-        for index, kind in enumerate(kinds)
-        if kind is None
-    }
-    for index, is_money in names_money.items():
-        if not is_money and parse_label(columns[index][0]).classes & _NON_PRICE_CLASSES:
-            kinds[index] = SeriesKind.OTHER
-    # Either one column remains, or the table has one column of the same sort for each zone.
-    is_uniform = SeriesKind.OTHER not in kinds and len(set(names_money.values())) == 1
-    is_known = kinds.count(None) == 1 or is_uniform
-    return [kind or (SeriesKind.PRICE if is_known else SeriesKind.UNKNOWN) for kind in kinds]
-
-
-def _find_extremes(columns: Sequence[tuple[str, str]]) -> set[int]:
-    """Return the indexes of the maxima and minima of a load that another column clearly has."""
-    tariff_count = sum("tariff" in parse_label(text).classes for text, _ in columns)
-    has_units = any(unit for _, unit in columns)
-    extreme_names, peak_names, load_names, has_consumption = {}, {}, set(), False
-    for index, (text, unit) in enumerate(columns):
-        label, words = parse_label(text), " ".join(split_words(text))
-        name = _MEAN.sub("", _EXTREME.sub("", label.name)).strip()
-        is_consumption = "consumption" in label.classes
-        if _EXTREME.search(words):
-            extreme_names[index] = name
-        elif "peak" in words.split() and tariff_count == 1 and not is_energy_unit(unit):
-            peak_names[index] = name
-        elif has_units and not unit:
-            continue
-        elif label.classes.isdisjoint({"attribute", "other_quantity"}) and (
-            is_consumption or _POWER.search(words) or (unit and _MEAN.search(words))
-        ):
-            load_names.add(name)
-            has_consumption |= is_consumption
-    indices = {i for i, name in (extreme_names | peak_names).items() if name in load_names}
-    return indices | {i for i, name in extreme_names.items() if has_consumption and not name}
-
-
 def classify_columns(
-    columns: Sequence[tuple[str, str]], has_site_column: bool
-) -> tuple[list[SeriesKind], list[int]]:
-    """Classify the columns, as (label, unit), whose unit is that of a load or is not stated.
+    samples: Sequence[tuple[str, Sequence[str]]],
+    default_unit: str,
+    has_name_column: bool,
+    stored_names: Collection[str],
+) -> tuple[list[Column], list[bool]]:
+    """Propose a meaning for each (header, first cells), and say whether it has another one."""
+    columns = [Column("ignored", *split_header(header)) for header, _ in samples]
+    units = {column.unit for column in columns}
+    for column, (header, cells) in zip(columns, samples, strict=True):
+        name, unit = split_unit(header)
+        # `Fisher-Price [kWh]` has the form of a price per kWh, but its neighbour's unit.
+        is_site = header.endswith(("]", ")")) and unit in units and parse_label(name).name
+        if is_site and header not in stored_names:
+            column.series, column.unit = name, unit
+        column.role = _choose_role(column, cells, default_unit, len(columns) == 1)
+    _ignore_gas(columns)
+    roles = [column.role for column in columns]
+    has_free_text = any(_get_label(each).name for each in columns if each.role != "ignored")
+    value_count = sum(classify_unit(each.unit) is not SeriesKind.OTHER for each in columns)
+    is_ambiguous = _select_loads([each for each in columns if each.role == "load"], has_name_column)
+    is_ambiguous |= roles.count("price") > 1 or (has_free_text and value_count > 1)
+    doubts = []
+    for column, role in zip(columns, roles, strict=True):
+        label = _get_label(column)
+        may_be_site = has_free_text and (label.name or "total" not in label.classes)
+        is_candidate = role != "ignored" and (column.role != "ignored" or bool(may_be_site))
+        doubts.append(_check_label(column, default_unit) or (is_ambiguous and is_candidate))
+    return columns, doubts
 
-    Return their kinds, and the indexes of the columns that are tariff registers of one meter.
-    """
-    kinds = [SeriesKind.OTHER] * len(columns)
-    labels = [parse_label(text) for text, _ in columns]
-    extreme_indices = _find_extremes(columns)
-    generic, named = [], []
-    for index, label in enumerate(labels):
-        if "other_quantity" in label.classes or index in extreme_indices:
-            continue
-        if not label.is_generic:
-            named.append(index)
-        elif "attribute" not in label.classes or columns[index][1]:
-            generic.append(index)
-        elif len(columns) == 1:
-            kinds[index] = SeriesKind.UNKNOWN
 
-    def rank_column(index: int) -> tuple[bool, ...]:
-        classes, unit = labels[index].classes, columns[index][1]
+def _get_label(column: Column) -> Label:
+    return parse_label(column.series or "")
+
+
+def _choose_role(column: Column, cells: Sequence[str], default_unit: str, is_alone: bool) -> Role:
+    """Return what the column's unit and cells, and its label if that is generic, allow it to be."""
+    label, kind = _get_label(column), classify_unit(column.unit)
+    classes = label.classes if label.is_generic else frozenset()
+    is_money = "money" in classes
+    if kind is SeriesKind.UNKNOWN and classify_unit(default_unit) is SeriesKind.PRICE:
+        is_other = classes & {"attribute", "consumption", "other_quantity"}
+        return "ignored" if is_other and not (is_alone or is_money) else "price"
+    if kind is SeriesKind.PRICE or (is_alone and is_money and not column.unit + default_unit):
+        return "price"
+    is_other = classes & {"other_quantity", *(() if column.unit else ("attribute", "money"))}
+    has_attributes = cells and all(map(_ATTRIBUTE_CELL.search, cells))
+    return "ignored" if kind is SeriesKind.OTHER or is_other or has_attributes else "load"
+
+
+def _ignore_gas(columns: Sequence[Column]) -> None:
+    """A gas meter reports each interval as a `Volume` and as `Energy`, and names no commodity."""
+    plain = [
+        column
+        for column in columns
+        if (label := _get_label(column)).is_generic
+        and not ("other_quantity" in label.classes or ELECTRICITY.search(column.series or ""))
+    ]
+    if any(is_volume_unit(column.unit) for column in plain):
+        for column in plain:
+            column.role = "ignored" if column.role == "load" else column.role
+
+
+def _check_label(column: Column, default_unit: str) -> bool:
+    """Return whether a label contradicts its role or `default_unit`. Adopt its currency if so."""
+    text, takes_default = column.series or "", bool(default_unit) and not column.unit
+    classes = parse_label(text).classes
+    if column.role == "price" and takes_default:
+        unit = replace_currency(default_unit, split_words(text) + re.findall("[€£]", text))
+        column.unit = "" if unit == default_unit else unit
+        return bool(column.unit)
+    is_money = takes_default and "money" in classes
+    return column.role == "load" and (is_money or "other_quantity" in classes)
+
+
+def _select_loads(columns: Sequence[Column], has_name_column: bool) -> bool:
+    """Ignore all but the likeliest loads. Return whether that took a ranking."""
+    generic = [column for column in columns if _get_label(column).is_generic]
+    tariff_count = sum("tariff" in _get_label(column).classes for column in generic)
+
+    def rank_column(column: Column) -> _Rank:
+        classes = _get_label(column).classes
         is_whole = "tariff" not in classes
-        is_measured = "estimated" not in split_words(columns[index][0]) or not is_whole
-        is_consumption = "consumption" in classes
-        return is_energy_unit(unit), is_consumption, is_whole, is_measured, "total" not in classes
+        return _Rank(
+            # Without an off-peak register, a peak is a maximum.
+            "extreme" not in classes and classes != {"rate"} and (is_whole or tariff_count > 1),
+            is_energy_unit(column.unit),
+            "consumption" in classes,
+            is_whole,
+            "estimate" not in classes or not is_whole,
+            "total" not in classes,
+        )
 
-    best_rank = max(map(rank_column, generic), default=())
-    best = [index for index in generic if rank_column(index) == best_rank]
-    if len(named) > 1 and len(best) == 1 and labels[best[0]].classes & {"total", "tariff"}:
-        # The sum of the sites' columns, or the day of the month.
-        best = []
-    is_sum = all("tariff" in labels[index].classes for index in best)
-    is_sum = is_sum and len(best) > 1 and len({columns[index][1] for index in best}) == 1
-    for index in best:
-        kinds[index] = SeriesKind.LOAD if is_sum or len(best) == 1 else SeriesKind.UNKNOWN
-    may_be_attributes = 1 < len(named) <= _MAX_ATTRIBUTE_COUNT and (
-        has_site_column or any("attribute" in label.classes for label in labels)
-    )
-    has_stated_load = any(columns[index][1] for index in named)
-    tariff_counts = Counter(labels[i].name for i in named if "tariff" in labels[i].classes)
-    has_tariff = any("tariff" in labels[index].classes for index in best)
-    for index in named:
-        classes, unit = labels[index].classes, columns[index][1]
-        if labels[index].name == "produktion" and "consumption" not in classes and not best:
-            # The word means generation, or a factory's production hall.
-            kinds[index] = SeriesKind.UNKNOWN
-        elif tariff_counts[labels[index].name] > 1:
-            # As separate sites, the registers of one meter would spend several privacy budgets.
-            kinds[index] = SeriesKind.UNKNOWN
-        elif unit:
-            is_known = not best or ("consumption" in classes and not has_tariff)
-            kinds[index] = SeriesKind.LOAD if is_known else SeriesKind.UNKNOWN
-        elif not best and not (has_stated_load and "attribute" in classes):
-            kinds[index] = SeriesKind.UNKNOWN if may_be_attributes else SeriesKind.LOAD
-    return kinds, best if is_sum else []
+    best = max(map(rank_column, generic), default=_Rank())
+    loads = [column for column in generic if rank_column(column) == best]
+    is_sum = len(loads) > 1 and not best.is_whole and len({each.unit for each in loads}) == 1
+    loads = loads if is_sum else loads[:1]
+    sites = _list_sites(columns)
+    if sites and (not best.is_mean or (len(sites) > 1 and not best.is_plain)):
+        loads, is_sum = sites[:1] if has_name_column else sites, False
+    for column in columns:
+        column.role = "ignored"
+    for column in loads:
+        column.role, column.series = "load", "consumption" if is_sum else column.series
+    return len(loads) < len(columns)
+
+
+def _list_sites(columns: Sequence[Column]) -> list[Column]:
+    """Return the columns of free text, without those that lack or repeat a neighbour's unit."""
+    has_unit = any(column.unit for column in columns)
+    sites = [each for each in columns if _get_label(each).name and bool(each.unit) == has_unit]
+    unit_by_label = {column.series: column.unit for column in sites[::-1]}
+    return [column for column in sites if column.unit == unit_by_label[column.series]]

@@ -71,6 +71,7 @@ def read_table(layout: Layout, batches: Iterable[Batch], options: ReadOptions) -
     timestamp_table = _TimestampTable(layout)
     number_parser = NumberParser(options.decimal, layout.default_decimal)
     key_cache: dict[tuple[str, ...], list[SeriesKey]] = {}
+    terms = {column.register for column in layout.value_columns}
     with ReadingBuffer(options.series_names) as buffer:
         for batch in batches:
             _add_batch(buffer, layout, batch, timestamp_table, number_parser, key_cache, options)
@@ -90,7 +91,7 @@ def read_table(layout: Layout, batches: Iterable[Batch], options: ReadOptions) -
                         stated.append(np.stack([times, durations[rows]])[:, ~np.isnan(values)])
                 yield from infer_series(
                     key,
-                    *_join_registers(key.name, registers, options),
+                    *_join_registers(key.name, registers, terms, options),
                     is_interval_end=is_interval_end,
                     stated_intervals=np.hstack(stated) if stated else None,
                     has_own_rows=len(layout.value_columns) == 1,
@@ -181,31 +182,30 @@ def _get_stated_end(layout: Layout, options: ReadOptions) -> bool | None:
     return layout.marker is Marker.END or None
 
 
-def _infer_kind(column: ValueColumn, unit: str) -> SeriesKind:
-    """Return what the table shows `column` to be, if its readings have `unit`."""
-    is_price = classify_unit(unit) is SeriesKind.PRICE
-    return column.inferred_price_kind if is_price else column.inferred_kind
-
-
 def _list_needed(layout: Layout, options: ReadOptions) -> list[ValueColumn]:
     """Return the columns that may be stored. An error in another one does not fail the file."""
     return [
         column
         for column in layout.value_columns
-        if classify_unit(unit := column.unit or options.unit or "") is not SeriesKind.OTHER
+        if classify_unit(column.unit or options.unit or "") is not SeriesKind.OTHER
         and (
-            _infer_kind(column, unit) is not SeriesKind.OTHER
+            not column.is_ignored
             or any(name.endswith(column.label) for name in options.series_names)
         )
     ] or list(layout.value_columns)
 
 
 def _join_registers(
-    name: str, registers: dict[str, tuple[Timestamps, Values]], options: ReadOptions
+    name: str,
+    registers: dict[str, tuple[Timestamps, Values]],
+    terms: set[str],
+    options: ReadOptions,
 ) -> tuple[Timestamps, Values]:
-    """Return a meter's consumption from its registers. Only tariff registers may share a time."""
+    """Return a meter's consumption from its registers. Only tariffs and `terms` are added."""
     if len(registers) == 1:
         return next(iter(registers.values()))
+    if registers.keys() <= terms:
+        return sum_readings(name, registers, options)
     parts = {
         register: readings
         for register, readings in registers.items()
@@ -358,9 +358,9 @@ def _require_no_numbers(layout: Layout, batch: Batch) -> None:
         index = pc.index(pc.match_substring_regex(texts, r"^ *[-+]?\d[\d.,' ]*$"), True).as_py()
         if index >= 0:
             raise InputError(
-                f"column {layout.headers[column_index]!r} starts with text, but has a number on "
-                f"line {batch.line_numbers[index]}; leave its cells without a reading empty, or "
-                "name the other columns with --series"
+                f"column {layout.headers[column_index]!r} starts without readings, but has a "
+                f"number on line {batch.line_numbers[index]}; leave its cells without a reading "
+                "empty, or state its role with --mapping FILE"
             )
 
 
@@ -410,7 +410,7 @@ def _build_key(
         unit_text = cells[layout.unit_index] + layout.unit_suffix
         unit = parse_unit(unit_text) or unit_text
     unit = unit or options.unit or ""
-    inferred_kind = column.inferred_kind
+    inferred_kind = SeriesKind.LOAD
     if any(
         each.is_generic and "other_quantity" in each.classes for each in map(parse_label, parts)
     ):
@@ -429,11 +429,11 @@ def _build_key(
             inferred_kind = SeriesKind.OTHER if is_other else SeriesKind.UNKNOWN
     name = " ".join(filter(None, parts))
     kind = SeriesKind.OTHER if column.is_excluded else classify_unit(unit)
-    is_inferred = name not in options.series_names and inferred_kind is not SeriesKind.LOAD
-    if is_inferred and kind in (SeriesKind.LOAD, SeriesKind.UNKNOWN):
-        kind = inferred_kind
-    elif kind is SeriesKind.PRICE and name not in options.series_names:
-        kind = column.inferred_price_kind
+    if name not in options.series_names:
+        if column.is_ignored:
+            kind = SeriesKind.OTHER
+        elif inferred_kind is not SeriesKind.LOAD and kind in (SeriesKind.LOAD, SeriesKind.UNKNOWN):
+            kind = inferred_kind
     return SeriesKey(
         name,
         kind,

@@ -93,11 +93,16 @@ class ParsedTimestamps:
             if len(rows) == 1 and repeated_hour is not None:
                 result[rows] = earliest if repeated_hour == "first" else self.latest[index]
                 continue
-            if len(rows) != 2:
+            if len(rows) > 2:
+                raise InputError(
+                    f"series {name!r} has {len(rows)} rows for time {self.texts[index]!r}; pass "
+                    "--name-column if a column distinguishes them, or remove the repeated rows"
+                )
+            if len(rows) == 1:
                 raise InputError(
                     f"time {self.texts[index]!r} is ambiguous: it occurs twice in {self.timezone}, "
-                    f"but series {name!r} has {len(rows)} row(s) for it; add the UTC offset to "
-                    "those rows, or pass --repeated-hour first if the file lists that hour once"
+                    f"but series {name!r} has one row for it; add the UTC offset to "
+                    "that row, or pass --repeated-hour first if the file lists that hour once"
                 )
             pairs.append(rows)
         if pairs:
@@ -124,7 +129,8 @@ class ParsedTimestamps:
                 raise InputError(
                     f"time {self.texts[indices[pairs[0, 0]]]!r} is ambiguous: it occurs twice in "
                     f"{self.timezone}, and the rows of series {name!r} are not in time order; add "
-                    "the UTC offset to those rows, or export them in time order"
+                    "the UTC offset to those rows, export them in time order, or pass "
+                    "--name-column if a column distinguishes them"
                 )
         result[:] = times
 

@@ -1,0 +1,46 @@
+# Column mappings: the importer stores no guess
+
+## Problem
+
+Release 0.4.0 chose a table's loads from the words of its headers. Each fix of that misread other tables
+([two broader rules](bug-maximum-stored-instead-of-mean.md)), and four bugs stayed open: `Gamyba` (production) and `Meter 1 Min` became sites,
+`Fisher-Price [kWh]` was left out, and an empty `technician` column renamed `depot` to `depot energy`. A wrong site also spends a privacy budget.
+
+## Decision
+
+A table is imported as it is only if it is a publisher's, has one column of readings, or has only headers of the closed vocabulary that leave one load
+without a ranking. Anything else stores nothing until its mapping is accepted. The mapping is saved in the import's transaction, under the sorted headers.
+
+Free text is proposed as a site, by position and unit alone. Its words have two uses left, and both only make the command ask:
+a single column that mentions generation, gas or money, and a currency that contradicts `--unit`. The ranking of vocabulary headers now only orders the proposal.
+
+| Question | Chosen | Considered only |
+| --- | --- | --- |
+| Format | TOML, which the command prints, so the proposal is the file to correct | CSV: spreadsheets round 18-digit IDs, and it has no room for options |
+| Does `--register` save a plain table's options? | No. `time,kWh` is the header of many suppliers, and one's time zone would apply to the next | Always saving |
+| A changed header row | The saved mapping that shares most free-text series supplies its decisions. New columns, and a sum that lost a term, ask | Exact rows only: one new meter would undo 300 decisions |
+| `data inspect` | Exits with 0, and shows the proposal with its series | Failing: it stores nothing, and is how a proposal is checked |
+| `policy evaluate` | Accepts the proposal, since `--loads` and `--prices` say what the files hold | A mapping option for each file |
+| The question on a terminal | Rolls back, asks, and imports again | Asking inside the import, which holds the write lock that forwarded readings need |
+| An undecidable column | There is no such role, so every proposal can be accepted | Refusing `--accept-mapping`, which would need two flags |
+
+**Less safe:** `--register` accepts a proposal unread. It then stores `Mill (day)` and `Mill (night)` as two sites, which 0.4.0 refused, and `PV roof` beside
+two halls, which 0.4.0 left out. The command prints the mapping that it saved.
+
+## Two ramps
+
+A load that rises through each day and a register that resets at midnight can have identical values (`tests/history/test_ambiguous_ramps.py` builds both).
+No rule on values can separate them, and the register read as a load is many times too large, so the refusal stays. `--allow-rising` is saved for the
+stored series and header row together: by header alone it would admit another meter's real register, and by name alone another export of the same meter.
+`data remove` ends it.
+
+## Check digits
+
+The rules were compared with published implementations, not with the specifications themselves: MaLo with bo4e and BDEW's example as those quote it,
+MPAN with Limejump's `mpan`, NMI with `nmicheck`, and EAN with GS1 Germany's calculator and other GS1 libraries. All four formulas agreed. Two patterns did not: a MaLo never
+starts with 0, and an NMI may have no digit (`QAAAVZZZZZ`). Such an NMI is now valid after `NMI:` and in NEM12 files; bare, it is a word.
+
+## Wrong guesses
+
+- The initial plan expected 200 added and 55 deleted lines. The package grew by about 440: saved mappings must also survive added, dropped and reordered columns.
+- The first version kept the catalog of mappings in the caller's `ReadOptions`, so one accepted read changed later ones. The reader now creates it.
