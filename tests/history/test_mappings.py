@@ -146,6 +146,19 @@ def test_only_a_new_column_needs_a_decision(importer, new_header):
         assert actual == {"Depot": 1, "Mill": 3}
 
 
+@pytest.mark.parametrize("header", [HALLS.upper(), f"{HALLS}\n,kW,kW", f"Report\n\n{HALLS}"])
+def test_other_spelling_of_the_header_row_has_the_same_mapping(importer, header):
+    importer.import_table(HALLS, "1,2", RENAMING)
+
+    assert importer.import_table(header, "3,4", register=True) == {"Depot": 3}
+
+
+def test_series_that_is_named_with_its_unit_continues(importer):
+    importer.add_loads("load_kw")
+
+    assert importer.import_table("start_utc,load_kw\n,kW", "1") == {"load_kw": 1}
+
+
 def test_sum_without_one_of_its_columns_needs_a_decision(importer):
     mapping = RENAMING.replace('"ignored"', '"load", series = "Depot"')
     assert importer.import_table(HALLS, "1,2", mapping) == {"Depot": 3}

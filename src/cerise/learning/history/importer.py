@@ -217,4 +217,7 @@ def _assign_names(
             )
         yield replace(series, name=name or series.name, region=series.region or region or "")
     if not names:
-        raise InputError(f"{path}: no series is a site load or a price; see `cerise data inspect`")
+        raise InputError(
+            f"{path}: no series is a site load or a price; see `cerise data inspect`, "
+            "and correct roles or units with --mapping FILE"
+        )

@@ -26,7 +26,7 @@ def map_columns(
 ) -> tuple[Layout, ReadOptions]:
     """Return the layout of a table that starts with `rows`, and `options` with the saved ones."""
     catalog, stated = options.catalog, options.mapping or ColumnMapping()
-    keys = _list_keys(headers)
+    keys = _list_keys(headers, [*catalog.saved.values(), stated])
     free_keys = {key for key in keys if not parse_label(split_header(key)[0]).is_generic}
     saved = catalog.find_mapping(keys, free_keys)
     defaults = {name: getattr(stated, name) or getattr(saved, name) for name in OPTION_NAMES}
@@ -66,10 +66,14 @@ def map_columns(
     return _apply_columns(layout, columns, options), options
 
 
-def _list_keys(headers: Sequence[str]) -> list[str]:
-    """Return the headers, with a number after each repetition."""
+def _list_keys(headers: Sequence[str], mappings: Sequence[ColumnMapping]) -> list[str]:
+    """Return the headers in the letter case of `mappings`, with a number after each repetition."""
+    own_keys = set(headers)
+    known_keys = dict.fromkeys(key for mapping in mappings for key in mapping.columns)
+    spellings = {key.casefold(): key for key in known_keys if key not in own_keys}
     keys, counts = [], Counter[str]()
-    for header in headers:
+    for text in headers:
+        header = text if text in known_keys else spellings.get(text.casefold(), text)
         counts[header] += 1
         keys.append(header if counts[header] == 1 else f"{header} #{counts[header]}")
     return keys

@@ -26,7 +26,7 @@ from cerise.learning.history.formats.table import (
 from cerise.learning.history.formats.time_columns import is_timestamp
 from cerise.learning.history.options import MAX_COLUMN_COUNT, MAX_LINE_BYTES, ReadOptions
 from cerise.learning.history.series import Series
-from cerise.learning.history.units import parse_unit
+from cerise.learning.history.units import parse_unit, split_header
 
 SEPARATORS = ",;\t|"
 MAX_HEADER_LINE_NUMBER = 50
@@ -105,7 +105,7 @@ def _find_header(lines: Sequence[str], separator: str, options: ReadOptions) -> 
         if any(map(_DECIMAL_FRACTION.fullmatch, cells)):
             # A reading with an invalid time. Whole numbers may be the names of meters.
             continue
-        cells = _join_unit_row(rows[position - 1][1] if position else [], cells)
+        cells = _join_unit_row(rows[position - 1][1] if position else [], cells, options)
         for index, name in enumerate(cells):
             name = "time" if name in time_headers else name
             if all(index < len(row) and is_timestamp(name, row[index]) for row in sample_rows[:2]):
@@ -131,14 +131,21 @@ def _is_metadata(name: str, index: int, rows: list[list[str]]) -> bool:
     return False
 
 
-def _join_unit_row(previous_cells: list[str], cells: list[str]) -> list[str]:
+def _join_unit_row(previous_cells: list[str], cells: list[str], options: ReadOptions) -> list[str]:
     """Return the headers, given that `cells` may be a row of units below a row of names."""
     is_unit_row = not cells[0] or any(parse_unit(cell.strip("[]()")) for cell in cells)
     is_unit_row = is_unit_row and not any(is_timestamp("", cell) for cell in previous_cells)
     if not (is_unit_row and len(previous_cells) == len(cells) and all(previous_cells)):
         return cells
+    # A unit that a name already has is not repeated, unless a stored series is named that way.
+    stored_names = (*options.catalog.role_by_name, *options.series_names)
+    names_with_units = tuple(name for name in previous_cells if split_header(name)[1])
+    is_repeated = any(each.endswith(names_with_units) for each in stored_names)
     return [
-        f"{name} [{unit.strip('[]()')}]" if unit not in ("", "-", name) else name
+        name
+        if unit in ("", "-", name)
+        or (split_header(name)[1] == parse_unit(unit.strip("[]()")) and not is_repeated)
+        else f"{name} [{unit.strip('[]()')}]"
         for name, unit in zip(previous_cells, cells, strict=True)
     ]
 
