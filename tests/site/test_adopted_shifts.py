@@ -101,7 +101,7 @@ async def test_begun_shift_is_replaced_once_its_load_is_home(
 
 @run_in_loop
 async def test_single_run_adopts_a_begun_shift(harness, monkeypatch):
-    monkeypatch.setattr("cerise.site.controller.FAST_APPLY_SECONDS", 60)
+    monkeypatch.setattr("cerise.site.synchronizer.FAST_APPLY_SECONDS", 60)
     monkeypatch.setattr("cerise.site.negotiation.MAX_REQUEST_ROUND_COUNT", 0)
     harness.set_time(301)
     async with harness.run_daemon(jobs=[harness.create_job(0, 600)], adopt_unmarked_shifts=True):
@@ -122,7 +122,7 @@ async def test_single_run_with_a_slow_command_uses_a_begun_shift(
     async def run_slow_command(_path):
         await asyncio.sleep(1)
 
-    monkeypatch.setattr("cerise.site.controller.FAST_APPLY_SECONDS", 0.01)
+    monkeypatch.setattr("cerise.site.synchronizer.FAST_APPLY_SECONDS", 0.01)
     monkeypatch.setattr("cerise.site.negotiation.MAX_REQUEST_ROUND_COUNT", 0)
     harness.set_time(301)
     async with harness.run_daemon(jobs=[harness.create_job(0, 900)], adopt_unmarked_shifts=True):

@@ -1,23 +1,19 @@
 """The site as a library. Times are Unix seconds."""
 
 import asyncio
-import contextlib
 import math
 import re
-from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
-from typing import Any, Self
+from typing import Self
 
 import structlog
 
 from cerise.client import AsyncClient, Shift
-from cerise.concurrency import ChangeSignal
 from cerise.config.alliance import Alliance
 from cerise.errors import AuthorizationError, InputError
 from cerise.identity.principal import TokenRole, read_unverified_principal
 from cerise.protocol.wire import ShiftChange
-from cerise.site.admissions import Admissions
-from cerise.site.apply_command import APPLY_TIMEOUT_SECONDS, FAST_APPLY_SECONDS
 from cerise.site.bookings import Bookings
 from cerise.site.clock import CLOCK_TOLERANCE_SECONDS, Clocks
 from cerise.site.follower import ModelFollower
@@ -28,7 +24,6 @@ from cerise.site.negotiation import Negotiator
 from cerise.site.setpoints import (
     ApplySetpoints,
     Decision,
-    Equipment,
     Setpoint,
     SitePlan,
     record_remote_power,
@@ -37,14 +32,14 @@ from cerise.site.settings import Job, SiteSettings
 from cerise.site.shift_requests import ShiftRequester
 from cerise.site.shift_watch import ShiftWatch
 from cerise.site.state import STATE_FILE_NAME, Booking, Commitment, Progress, load_state, save_state
+from cerise.site.synchronizer import Synchronizer
+from cerise.site.tasks import BackgroundTasks
 from cerise.site.timeline import Timeline
 from cerise.site.view import AllianceView
 from cerise.site.workload import Schedule, Workload, sum_by_name
 
 SHIFT_TIMEOUT_SECONDS = 2.0
 DECISION_LEAD_SECONDS = 15.0
-# Equipment that has failed for this long suspends the site's shifts.
-MAX_FAILURE_SECONDS = 60
 _MAX_INTERVAL_SECONDS = 3600
 _logger = structlog.get_logger(__name__)
 
@@ -70,7 +65,7 @@ class Site:
 
     `apply_setpoints` gets the last two decided intervals whenever either changes, and must return
     only once the equipment follows them: they count as run, and the shifts that they no longer use
-    are released, after it returns. If it raises, it is called again, and after MAX_FAILURE_SECONDS
+    are released, after it returns. If it raises, it is called again, and after a minute
     the site gives up its shifts, except those that a failed call may have started. Raising
     EquipmentUnchangedError rules that out. `on_shift` gets the answer to each request, each adopted
     shift and each revocation. Without `data_directory`, only the shifts survive a restart.
@@ -106,30 +101,34 @@ class Site:
         self._workload = Workload(settings, state)
         self._accounts = self._workload.accounts
         self._bookings = Bookings(settings, state, self.region)
-        self._bookings.is_suspended = self._is_failure_persistent()
         # A former process whose state is lost may have had any interval.
         step = settings.interval_seconds if state.commitments else _MAX_INTERVAL_SECONDS
         state.extend_unknown_until((int(self._get_time()) // step + 2) * step)
         self._timeline = Timeline(settings, state, self._bookings, self.clock)
-        self._equipment = Equipment(
-            apply_setpoints,
-            self._timeline.create_update,
-            self._timeline.record_publication,
-            self._record_application,
-            self._record_failure,
-            unknown_until=state.unknown_until,
-            before_retry=self._verify_used_shifts,
+        self._tasks = BackgroundTasks()
+        client = self._create_client(token)
+        self._synchronizer = synchronizer = Synchronizer(
+            interval_seconds=settings.interval_seconds,
+            state=state,
+            workload=self._workload,
+            bookings=self._bookings,
+            timeline=self._timeline,
+            clock=self.clock,
+            tasks=self._tasks,
+            apply_setpoints=apply_setpoints,
+            create_requester=lambda equipment: ShiftRequester(
+                client,
+                self._bookings,
+                equipment,
+                self.clock,
+                self._log_time,
+                self._save_state,
+                on_shift,
+            ),
+            save_state=self._save_state,
         )
-        self._admissions = Admissions(state, self._workload, self._equipment, self.clock)
-        self._requester = ShiftRequester(
-            self._create_client(token),
-            self._bookings,
-            self._equipment,
-            self.clock,
-            self._log_time,
-            self._save_state,
-            on_shift,
-        )
+        self._equipment, self._admissions = synchronizer.equipment, synchronizer.admissions
+        self._requester, self._planning_lock = synchronizer.requester, synchronizer.planning_lock
         self._negotiator = Negotiator(
             view=view,
             settings=settings,
@@ -143,18 +142,11 @@ class Site:
             requester=self._requester,
         )
         # Notified when the plan or the setpoints may have changed.
-        self.changes = ChangeSignal()
-        # Whether setpoints were applied late or a shift was split, so `revise_setpoints` is due.
-        self.is_behind_plan = False
+        self.changes = synchronizer.changes
         self.watch = ShiftWatch()
         self._is_listing_due = True
         # The steps of the wall clock that the equipment has been told of.
         self._wall_step_count = 0
-        self._schedule: Schedule | None = None
-        self._planning_lock = asyncio.Lock()
-        self._synchronization: asyncio.Task[None] | None = None
-        self._suspension: asyncio.Task[None] | None = None
-        self._tasks: set[asyncio.Task[None]] = set()
 
     async def __aenter__(self) -> Self:
         await self.start()
@@ -166,28 +158,26 @@ class Site:
     async def start(self, timeout_seconds: float = 0) -> None:
         """Start the background tasks, and wait up to `timeout_seconds` for the time and a model."""
         self._connect_client()
-        first_read = self._start_task(self._log_time.read_first_time())
+        first_read = self._tasks.start_task(self._log_time.read_first_time())
         waits: list[Awaitable[object]] = [asyncio.wait([first_read], timeout=timeout_seconds)]
         if self._view.alliance.topology.training.enabled:
-            self._start_task(self.follower.run())
+            self._tasks.start_task(self.follower.run())
             waits.append(self.follower.wait_for_first_poll(timeout_seconds))
         await asyncio.gather(*waits)
         self._adopt_clock_step()
         if self._state.bookings:
-            self._start_task(self._publish_setpoints())
-            self._start_task(self.reconcile_shifts())
+            self._tasks.start_task(self._synchronizer.publish_setpoints())
+            self._tasks.start_task(self.reconcile_shifts())
 
     async def close(self) -> None:
         """Stop the background tasks and close the connections. Accepted shifts stay booked."""
-        tasks, self._tasks = self._tasks, set()
-        for task in tasks:
-            task.cancel()
-        await self._requester.client.close()
-        # A revocation may have started more tasks while the client closed.
-        for task in tasks | self._tasks:
-            task.cancel()
-            with contextlib.suppress(asyncio.CancelledError):
-                await task
+        # A revocation may start more tasks while the client closes.
+        await self._tasks.cancel_tasks(self._requester.client.close)
+
+    @property
+    def is_behind_plan(self) -> bool:
+        """Whether setpoints were applied late or a shift was split, so a revision is due."""
+        return self._synchronizer.is_behind_plan
 
     @property
     def decided_until(self) -> int:
@@ -297,7 +287,7 @@ class Site:
 
     def get_plan(self) -> SitePlan | None:
         """Return the latest plan, if there is one."""
-        if (schedule := self._schedule) is None:
+        if (schedule := self._synchronizer.schedule) is None:
             return None
         planned = [
             each for each in schedule.list_commitments(math.inf) if each.start >= self.decided_until
@@ -308,7 +298,9 @@ class Site:
 
     def can_absorb_delay(self, start: int, delay_seconds: float) -> bool:
         """Return whether the plan has room to make up for a late start of the interval `start`."""
-        return self._schedule is None or self._schedule.can_absorb_delay(start, delay_seconds)
+        return self._synchronizer.schedule is None or self._synchronizer.schedule.can_absorb_delay(
+            start, delay_seconds
+        )
 
     async def decide_interval(self, start: int) -> Decision:
         """Plan 24 hours from `start`, request shifts, and fix the first interval.
@@ -316,7 +308,7 @@ class Site:
         Call it DECISION_LEAD_SECONDS before `start`, which covers a cluster that does not answer.
         """
         step = self.settings.interval_seconds
-        self._raise_task_errors()
+        self._tasks.raise_errors()
         await self._log_time.resolve_disagreement()
         async with self._planning_lock:
             self._adopt_clock_step()
@@ -376,9 +368,9 @@ class Site:
         This covers the rest of the running interval, even if that was never decided.
         """
         step = self.settings.interval_seconds
-        self._raise_task_errors()
+        self._tasks.raise_errors()
         async with self._planning_lock:
-            self._is_listing_due, self.is_behind_plan = True, False
+            self._is_listing_due, self._synchronizer.is_behind_plan = True, False
             self._accounts.settle_energy(start)
             plan_start = self._admissions.take_plan_start(start)
             end = max(self.decided_until, start - start % step + step)
@@ -417,10 +409,7 @@ class Site:
 
     def start_synchronization(self) -> asyncio.Task[None]:
         """Apply the setpoints in the background, and then release the capacity they do not use."""
-        self.changes.notify_waiters()
-        if self._synchronization is None or self._synchronization.done():
-            self._synchronization = self._start_task(self._synchronize_equipment())
-        return self._synchronization
+        return self._synchronizer.start_synchronization()
 
     async def release_shifts(self) -> None:
         """Bring all load home and cancel every shift, as before the site is shut down for good."""
@@ -428,7 +417,7 @@ class Site:
             for booking in self._state.bookings.values():
                 if booking.status != "revoked":
                     booking.status = "abandoned"
-            await self._publish_setpoints()
+            await self._synchronizer.publish_setpoints()
             await self._requester.cancel_abandoned(self._get_time())
 
     def _adopt_clock_step(self) -> None:
@@ -436,7 +425,7 @@ class Site:
         if self.clock.adopt_step():
             _logger.warning("clock_stepped", seconds=int(self._get_time()) - previous_time)
             # Before the first plan, nothing has run by the previous time.
-            if self._schedule is not None:
+            if self._synchronizer.schedule is not None:
                 self._accounts.restart_timeline(previous_time, int(self._get_time()))
             self._equipment.record_clock_step()
             self._admissions.catch_up_start = 0
@@ -470,11 +459,11 @@ class Site:
         """Plan from `start`, and make `retained` and then that plan the setpoints until `end`."""
         is_listing_due = self._is_listing_due or self.watch.has_other_shifts_changed
         if is_listing_due or not self._bookings.is_reconciled:
-            await self._reconcile_bookings(finds_orphans=self._schedule is None)
+            await self._reconcile_bookings(finds_orphans=self._synchronizer.schedule is None)
         else:
             await self._requester.confirm_bookings()
         selection, schedule = await self._negotiator.negotiate_plan(start, [])
-        self._schedule = schedule
+        self._synchronizer.schedule = schedule
         self._accounts.replace_commitments(
             [
                 record_remote_power(each, self._timeline.create_setpoint(each))
@@ -485,7 +474,7 @@ class Site:
         self._admissions.record_plan(schedule)
         self._save_state()
         synchronization = self.start_synchronization()
-        await self._release_unused()
+        await self._synchronizer.release_unused()
         return selection, schedule, synchronization
 
     async def _reconcile_bookings(self, *, finds_orphans: bool) -> None:
@@ -498,88 +487,10 @@ class Site:
             deferred_ids = await self._requester.reconcile_bookings()
             if deferred_ids and not self.is_equipment_failing:
                 # This brings their load home. After a failure, the next listing replaces them.
-                await self._attempt_publication()
+                await self._synchronizer.attempt_publication()
                 await self._requester.replace_unmarked(deferred_ids)
             await self._requester.cancel_abandoned(self._get_time())
             self._connect_client()
-
-    async def _synchronize_equipment(self) -> None:
-        while True:
-            await self._publish_setpoints()
-            async with self._planning_lock:
-                await self._release_unused()
-            if self._equipment.is_current:
-                return
-
-    async def _release_unused(self) -> None:
-        now, decided = self._get_time(), self._state.commitments
-        if self._schedule is not None and self._state.bookings:
-            # A caller in simulated time is ahead of the clock, and has run the earlier intervals.
-            since = max(now, self.decided_until - 2 * self.settings.interval_seconds)
-            end = max(booking.end for booking in self._state.bookings.values())
-            planned = self._schedule.list_commitments(end)
-            timeline = decided + [each for each in planned if each.start >= self.decided_until]
-            remaining = [each for each in timeline if each.end > since]
-            await self._requester.release_unused(remaining, since, now)
-            self.is_behind_plan |= self._bookings.is_request_due
-            self._bookings.is_request_due = False
-        await self._requester.cancel_abandoned(now)
-
-    async def _publish_setpoints(self) -> None:
-        self.changes.notify_waiters()
-        await self._equipment.publish_setpoints()
-
-    async def _attempt_publication(self) -> None:
-        """Publish the setpoints, and wait until the equipment follows them or is failing."""
-        publication = self._start_task(self._publish_setpoints())
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(APPLY_TIMEOUT_SECONDS):
-                while not (publication.done() or self.is_equipment_failing):
-                    await asyncio.wait([publication], timeout=FAST_APPLY_SECONDS)
-
-    async def _verify_used_shifts(self) -> None:
-        """Keep a retry from starting load under a shift that has ended since the decision.
-
-        It takes no `_planning_lock`, whose holder may be waiting for the equipment.
-        """
-        shift_ids = self._timeline.list_used_shift_ids()
-        await asyncio.gather(*map(self._requester.verify_booking, shift_ids))
-
-    def _record_application(self, applied: list[Commitment]) -> None:
-        now = self._get_time()
-        is_late = not self._accounts.is_applied_as_decided(now)
-        self.is_behind_plan |= is_late
-        if self.is_equipment_failing:
-            # These admissions have been reported.
-            self._admissions.provisional.clear()
-        self.is_behind_plan |= self._bookings.is_suspended
-        self._state.failing_since, self._bookings.is_suspended = None, False
-        self._accounts.record_application(applied, now)
-        if self._admissions.provisional:
-            self._admissions.record_application(applied, now, is_late=is_late)
-            self.changes.notify_waiters()
-        self._save_state()
-
-    def _record_failure(self) -> None:
-        if self._state.failing_since is None:
-            self._state.failing_since = int(self._get_time())
-            self._save_state()
-            self.changes.notify_waiters()
-        elif self._is_failure_persistent():
-            # A release during a call keeps that call's shifts, so it is repeated between calls.
-            is_due = not self._bookings.is_suspended or self._bookings.has_accepted_shifts
-            self._bookings.is_suspended = True
-            if is_due and (self._suspension is None or self._suspension.done()):
-                self._suspension = self._start_task(self._suspend_shifts())
-
-    def _is_failure_persistent(self) -> bool:
-        since = self._state.failing_since
-        return since is not None and self._get_time() - since >= MAX_FAILURE_SECONDS
-
-    async def _suspend_shifts(self) -> None:
-        async with self._planning_lock:
-            await self._release_unused()
-        self.changes.notify_waiters()
 
     async def _handle_revocation(self, shift: Shift) -> None:
         booking = self._state.bookings.get(shift.id)
@@ -587,27 +498,29 @@ class Site:
             booking.status = "revoked"
             self._requester.revoke_replaced_booking(shift.id)
             self._on_shift(shift)
-            self._start_task(self._replace_shift(booking))
+            self._tasks.start_task(self._replace_shift(booking))
         # `replace_token` cancels this callback, which must not interrupt the equipment.
-        self._start_task(self._publish_setpoints())
+        self._tasks.start_task(self._synchronizer.publish_setpoints())
         await self._equipment.wait_for_application()
 
     async def _replace_shift(self, revoked: Booking) -> None:
         async with self._planning_lock:
-            if self._schedule is not None:
+            if self._synchronizer.schedule is not None:
                 start = self.decided_until
                 refused = [self._bookings.convert_booking(revoked, start)]
-                _, self._schedule = await self._negotiator.negotiate_plan(start, refused)
+                _, self._synchronizer.schedule = await self._negotiator.negotiate_plan(
+                    start, refused
+                )
         self.start_synchronization()
 
     def _handle_shift_change(self, change: ShiftChange) -> None:
         self.watch.record_change(change)
         if ShiftChange.MARKED_ENDED in change:
-            self._start_task(self.poll_running_shifts())
+            self._tasks.start_task(self.poll_running_shifts())
 
     def _handle_token_refusal(self) -> None:
         self._bookings.is_token_refused = True
-        self._start_task(self._publish_setpoints())
+        self._tasks.start_task(self._synchronizer.publish_setpoints())
 
     def _create_client(self, token: str) -> AsyncClient:
         return AsyncClient(
@@ -635,13 +548,3 @@ class Site:
             save_state(self._state_path, self._state)
         except OSError as error:
             _logger.error("state_not_saved", reason=str(error))
-
-    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
-        task = asyncio.create_task(coroutine)
-        self._tasks.add(task)
-        return task
-
-    def _raise_task_errors(self) -> None:
-        for task in [task for task in self._tasks if task.done()]:
-            self._tasks.remove(task)
-            task.result()
