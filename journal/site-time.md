@@ -29,6 +29,10 @@ Offsets count from the boot clock. A wrong operator and region together now outv
   them, but a depot never needed a gateway before, so its network may not reach one.
 
 A site without shifts opens a connection for each read and closes it. While clocks disagree, it reads every 15 to 60 s.
+With 1,500 simulated sites in one process, the first 25 s had about 5,000 decisions instead of 6,700 to 6,900 (two alternating runs each, on a loaded machine). That includes the new
+connections and the [admission by flow](job-admission.md); their shares were not measured.
+
+On real processes, a depot started 2 hours slow, and its clock then stepped three times. Its time stayed within 0.01 s, and a job of 8 kWh got 7.9.
 
 ## Model freshness
 

@@ -17,6 +17,7 @@ from cerise.identity.keys import load_signing_key
 from cerise.learning.model.compact import encode_compact_model
 from cerise.learning.model.layout import ModelLayout
 from cerise.learning.training.optimizer import create_initial_state
+from cerise.protocol.shifts import encode_reference
 from cerise.rounds.certificates import ModelStatement, create_file_reference
 from cerise.rounds.distribution.server import ModelServer
 from cerise.rounds.schedule import create_schedule
@@ -36,7 +37,13 @@ class AdjustableClocks:
     log_error_seconds: float = 0.0
 
     def patch_log_time(self, monkeypatch) -> None:
-        """Let `passed_seconds` pass in the log time that a site reads from a running region."""
+        """Let `passed_seconds` pass for a running region too, as far as a site can tell.
+
+        The log time that the site reads includes it, and the time in its cancellations does not.
+        """
+
+        def encode_real_time(kind, shift_id, _time_seconds):
+            return encode_reference(kind, shift_id, time.time())
 
         async def read_log_time(client, region):
             seconds = await read_real_time(client, region)
@@ -44,6 +51,7 @@ class AdjustableClocks:
 
         read_real_time = AsyncClient.read_log_time_seconds
         monkeypatch.setattr(AsyncClient, "read_log_time_seconds", read_log_time)
+        monkeypatch.setattr("cerise.client.async_client.encode_reference", encode_real_time)
 
     def create_clocks(self) -> Clocks:
         return Clocks(
