@@ -105,7 +105,7 @@ def create_plan(
         problems = [str(each.copy.problem) for each in candidates if each.node == source_name]
         raise InputError(
             f"{source_name} has no usable copy of the log ({'; '.join(problems) or 'it is empty'})"
-            "; omit --from to use the best copy, or else the other regions' records alone"
+            "; choose another replica, or pass --discard-log to start from an empty log"
         )
     return plan
 

@@ -26,7 +26,7 @@ from cerise.protocol.changes import (
     SiteAttestation,
 )
 from cerise.protocol.codes import INTERVAL_SECONDS
-from cerise.protocol.lines import LineStatus
+from cerise.protocol.lines import LineChangeResult, LineStatus
 
 _Result = TypeVar("_Result")
 _POLL_SECONDS = 0.2
@@ -178,9 +178,14 @@ class ControlRoom:
             self._observations.attestations.append(attestation)
             # With a new `change_id`, a repetition would also await the newest revocations.
             change = SiteAttestation(operator=name, site_index=None)
-            while (status := await self._change_line(client, direction, change)) == "pending":
+            result = await self._change_line(client, direction, change)
+            while result.status == "pending" and not result.shifts:
                 await asyncio.sleep(_POLL_SECONDS)
-            attestation.status, attestation.response_time = status, time.monotonic()
+                result = await self._change_line(client, direction, change)
+            # A result lists shifts once it has freed all others. These were revoked about as
+            # late as the first call, and more of them keep arriving.
+            attestation.status = "applied" if result.shifts else result.status
+            attestation.response_time = time.monotonic()
 
         # The operator whose feed is checked goes first, before its sites have acknowledged.
         indexes = [*self._observations.events_by_operator, *range(len(self._topology.operators))]
@@ -215,9 +220,11 @@ class ControlRoom:
         )
         return next(line for line in listing.lines if line.line == name)
 
-    async def _change_line(self, client: AsyncClient, direction: int, change: LineChange) -> str:
+    async def _change_line(
+        self, client: AsyncClient, direction: int, change: LineChange
+    ) -> LineChangeResult:
         names, change = self._get_names(direction), replace(change, reason="Fault benchmark")
-        return (await retry_call(lambda: client.change_line(*names, change))).status
+        return await retry_call(lambda: client.change_line(*names, change))
 
     async def _apply_as_owner(self, update: LineUpdate, poll_count: int = _POLL_COUNT) -> None:
         async with self._connect_owner(update.direction) as client, self._locks[update.direction]:
@@ -243,7 +250,8 @@ class ControlRoom:
         }
         update.sent_time, update.recovered_values = time.monotonic(), []
         self._observations.line_updates.append(update)
-        update.status = await self._change_line(client, update.direction, changes[update.kind])
+        result = await self._change_line(client, update.direction, changes[update.kind])
+        update.status = result.status
         if update.status == "applied":
             update.in_force_time = time.monotonic()
         await self._poll_update(client, update, poll_count)

@@ -84,13 +84,16 @@ class RecoveryService:
 
     async def log_actions(self) -> None:
         """Until cancelled, log what the status asks of an administrator."""
-        logged_action = None
+        previous_action = logged_action = None
         while True:
             await asyncio.sleep(_ACTION_POLL_SECONDS)
             action = self._context.get_role_status().get("action")
-            if action and action != logged_action:
-                self._context.logger.warning("action_required", action=action)
-            logged_action = action
+            # An ordinary start shows an action for a moment.
+            if action == previous_action != logged_action:
+                logged_action = action
+                if action:
+                    self._context.logger.warning("action_required", action=action)
+            previous_action = action
 
     async def restart_if_replaced(self) -> None:
         """Call it when Raft has stopped, as it does on a message of a later epoch."""
