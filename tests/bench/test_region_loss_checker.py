@@ -214,3 +214,31 @@ def test_each_direction_settles_its_shifts(first_interval, totals_mwh, is_right)
     )
 
     assert count_violations(record) == ({} if is_right else {"settlement_total": 1})
+
+
+@pytest.mark.parametrize(
+    ("rejection_ms", "faults", "active_version", "is_excused"),
+    [
+        (4000, [Fault("kill-region", 2, 3, regions=(NORTH,))], 6, True),
+        (4000, [Fault("power-loss", 2, 3)], 6, True),
+        (4000, [], 6, True),
+        (4000, [Fault("kill-region", 2, 3, regions=(NORTH,))], 5, False),
+        (4000, [Fault("kill-region", 2, 3, regions=(SOUTH,))], 6, False),
+        (4000, [Fault("kill-region", 8, 9, regions=(NORTH,))], 6, False),
+        (2000, [Fault("kill-region", 2, 3, regions=(NORTH,))], 6, False),
+        (7000, [Fault("kill-region", 2, 3, regions=(NORTH,))], 6, False),
+    ],
+)
+def test_cold_start_rejects_only_at_the_end_of_an_outage(
+    rejection_ms, faults, active_version, is_excused
+):
+    """North accepts a shift every 0.1 s, except from 2 to 5 s."""
+    times_ms = [*range(0, 2000, 100), *range(5000, 9000, 100)]
+    record = create_record(
+        *(create_request(time_ms, power_kw=1) for time_ms in times_ms),
+        create_request(rejection_ms, Status.REJECTED, reason=Reason.REBUILDING),
+        faults=faults,
+        active_version=active_version,
+    )
+
+    assert count_violations(record) == ({} if is_excused else {"answer_status": 1})

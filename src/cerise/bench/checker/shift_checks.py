@@ -14,11 +14,15 @@ from cerise.bench.checker.history import (
 )
 from cerise.bench.checker.violations import Violation, report_shifts
 from cerise.bench.load.record import NO_GATEWAY, ROUTE_PADDING, Origin, Rows, select_rows
+from cerise.config.version_rules import confirms_cold_start
 from cerise.protocol.codes import InvalidField, Kind, Reason, Status
 
 _TEMPORARY_REASONS = (
     *(Reason.OVERLOADED, Reason.NO_LEADER, Reason.CLOCK_AHEAD, Reason.NOT_FOUND, NO_GATEWAY),
 )
+_MIN_RESTART_SECONDS = 0.3
+# A busy generator can read one site's rejection after another's later acceptance.
+_MAX_DELIVERY_SECONDS = 1.0
 
 
 def check_responses(history: ShiftHistory) -> Iterator[Violation]:
@@ -50,7 +54,31 @@ def check_responses(history: ShiftHistory) -> Iterator[Violation]:
             & (requests["source"][indexes] == fault.regions[0])
             & overlaps_recovery(fault, requests["time"][indexes], responses["time"])
         )
-    yield from report_shifts("answer_status", responses["number"][~is_expected])
+    rows = select_rows(responses, ~is_expected)
+    is_cold = (rows["status"] == Status.REJECTED) & (rows["reason"] == Reason.REBUILDING)
+    is_cold &= _may_follow_restart(history, rows)
+    yield from report_shifts("answer_status", rows["number"][~is_cold])
+
+
+def _may_follow_restart(history: ShiftHistory, rows: Rows) -> Rows:
+    """Return which responses may come from a cold start, which ends an outage of their source.
+
+    A record without faults may lack the timeline of outside ones.
+    """
+    observations, may_follow = history.observations, np.zeros(len(rows), bool)
+    if not confirms_cold_start(observations.active_version):
+        return may_follow
+    sources = history.record.requests["source"].take(rows["request"], mode="clip")
+    for region in np.unique(sources).tolist():
+        starts = [x.start for x in observations.faults if region in (x.regions or (region,))]
+        first_start = min(starts, default=np.inf) if observations.faults else -np.inf
+        times = history.accept_time[history.shifts["source"] == region]
+        times = np.sort([observations.start, *times[np.isfinite(times)], np.inf])
+        for index in np.flatnonzero(np.diff(times) > _MIN_RESTART_SECONDS):
+            start = max(times[index] + _MIN_RESTART_SECONDS, first_start)
+            end = times[index + 1] + _MAX_DELIVERY_SECONDS
+            may_follow |= (sources == region) & (start < rows["time"]) & (rows["time"] < end)
+    return may_follow
 
 
 def check_grants(history: ShiftHistory) -> Iterator[Violation]:
