@@ -27,6 +27,11 @@ a single column that mentions generation, gas or money, and a currency that cont
 **Less safe:** `--register` accepts a proposal unread. It then stores `Mill (day)` and `Mill (night)` as two sites, which 0.4.0 refused, and `PV roof` beside
 two halls, which 0.4.0 left out. The command prints the mapping that it saved.
 
+## Comparison with 0.4.0
+
+Of 500 random tables with 1 to 4 of 20 headers, 0.4.0 imported 329. On the store that it wrote, the next file gave the same series for 232 and asked for a mapping for 97;
+none gave other series. On an empty store 199 asked, and 6 differed, each by the fix of the empty text column.
+
 ## Two ramps
 
 A load that rises through each day and a register that resets at midnight can have identical values (`tests/history/test_ambiguous_ramps.py` builds both).
@@ -42,5 +47,5 @@ starts with 0, and an NMI may have no digit (`QAAAVZZZZZ`). Such an NMI is now v
 
 ## Wrong guesses
 
-- The initial plan expected 200 added and 55 deleted lines. The package grew by about 440: saved mappings must also survive added, dropped and reordered columns.
+- The initial plan expected 200 added and 55 deleted lines. The package grew by about 480: saved mappings must also survive added, dropped and reordered columns.
 - The first version kept the catalog of mappings in the caller's `ReadOptions`, so one accepted read changed later ones. The reader now creates it.

@@ -1,7 +1,8 @@
 """Combines a table's inferred roles with its mapping, and refuses to guess the rest."""
 
+import itertools
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import replace
 
 from cerise.errors import InputError
@@ -29,33 +30,20 @@ def map_columns(
     keys = _list_keys(headers, [*catalog.saved.values(), stated])
     free_keys = {key for key in keys if not parse_label(split_header(key)[0]).is_generic}
     saved = catalog.find_mapping(keys, free_keys)
-    defaults = {name: getattr(stated, name) or getattr(saved, name) for name in OPTION_NAMES}
-    values = {name: getattr(options, name) or value for name, value in defaults.items()}
-    values["unit"] = normalize_unit(values["unit"])
-    options = replace(options, **values)
+    options = _complete_options(options, stated, saved)
     known = saved.select_columns(keys) | stated.columns
     decided = {index: known[key] for index, key in enumerate(keys) if key in known}
     layout = infer_layout(headers, rows, options, {i: each.role for i, each in decided.items()})
     if (published := apply_publisher_conventions(layout)) is not layout:
         return published, options
-    columns = {index: Column(role) for index, role in enumerate(layout.roles)}
     proposals, open_indices = _propose_columns(layout, rows, options)
-    for index, column in proposals.items():
-        choice = decided.get(index, column)
-        series = column.series if choice.series is None else choice.series
-        columns[index] = Column(choice.role, series, choice.unit or column.unit, choice.privacy_id)
+    columns = _merge_columns(layout, proposals, decided)
     if saved.columns:
-        # Beside decided columns, a new one may not have its usual meaning.
-        open_indices |= {
-            index
-            for index, column in columns.items()
-            if column != Column("ignored") and column.series not in catalog.role_by_name
-        }
-        open_indices |= {i for i, key in enumerate(keys) if key in saved.columns}
+        open_indices |= _list_changed_columns(keys, columns, saved, catalog.role_by_name)
     mapping = ColumnMapping(
         {key: columns[i] for i, key in enumerate(keys) if i not in layout.doubtful_indices},
         rising_series=list(dict.fromkeys(catalog.mapping.rising_series + stated.rising_series)),
-        **values,
+        **{name: getattr(options, name) for name in OPTION_NAMES},
     )
     open_keys = [keys[index] for index in sorted(open_indices - decided.keys())]
     is_required = bool(open_keys) and not options.series_names
@@ -64,6 +52,37 @@ def map_columns(
     catalog.proposals += [mapping] * is_required
     catalog.use_mapping(mapping, is_required or options.accept_mapping or bool(options.mapping))
     return _apply_columns(layout, columns, options), options
+
+
+def _complete_options(options: ReadOptions, *mappings: ColumnMapping) -> ReadOptions:
+    for mapping, name in itertools.product(mappings, OPTION_NAMES):
+        if getattr(options, name) is None:
+            options = replace(options, **{name: getattr(mapping, name)})
+    return replace(options, unit=normalize_unit(options.unit))
+
+
+def _merge_columns(
+    layout: Layout, proposals: Mapping[int, Column], decided: Mapping[int, Column]
+) -> dict[int, Column]:
+    """Return every column. A decision takes the series and unit that it omits from the proposal."""
+    columns = {index: Column(role) for index, role in enumerate(layout.roles)}
+    for index, column in proposals.items():
+        choice = decided.get(index, column)
+        series = column.series if choice.series is None else choice.series
+        columns[index] = Column(choice.role, series, choice.unit or column.unit, choice.privacy_id)
+    return columns
+
+
+def _list_changed_columns(
+    keys: Sequence[str], columns: Mapping[int, Column], saved: ColumnMapping, names: Collection[str]
+) -> set[int]:
+    """Beside a saved mapping, every column needs a decision but new text and stored `names`."""
+    return {
+        index
+        for index, column in columns.items()
+        if keys[index] in saved.columns
+        or not (column == Column("ignored") or column.series in names)
+    }
 
 
 def _list_keys(headers: Sequence[str], mappings: Sequence[ColumnMapping]) -> list[str]:
@@ -86,31 +105,44 @@ def _propose_columns(
     indices = [column.index for column in layout.value_columns]
     row_units = [] if layout.unit_index is None else list_cells(rows, layout.unit_index)
     names = {name for index in layout.name_indices for name in list_cells(rows, index)}
-    stored = options.catalog.role_by_name
     columns, doubts = classify_columns(
         [(layout.headers[index], list_cells(rows, index)) for index in indices],
         parse_unit((*row_units, options.unit or "")[0]) or "",
         bool(names),
-        stored,
+        options.catalog.role_by_name,
     )
-    labels = {column.series for column in columns if column.role != "ignored"}
-    known_names, is_ambiguous, open_indices = {*stored, *options.series_names}, any(doubts), set()
-    has_bare_name = not known_names.isdisjoint(names)
-    for index, column, is_doubtful in zip(indices, columns, doubts, strict=True):
-        own_names = {f"{name} {column.series}" for name in names} or {str(column.series)}
-        role = next((stored[name] for name in own_names if name in stored), None)
-        is_stored = classify_unit(column.unit or options.unit or "") == role
-        if role and is_stored and is_ambiguous and column.series not in labels:
-            column.role = role
-        if is_doubtful and role != column.role:
-            open_indices.add(index)
-        if names and column.role != "ignored" and len(labels) == 1 and column.series in labels:
-            # A stored series keeps its name, however many columns its first rows fill.
-            is_bare = len(columns) == 1
-            if has_bare_name == known_names.isdisjoint(own_names):
-                is_bare = has_bare_name
-            column.series = "" if is_bare else column.series
-    return dict(zip(indices, columns, strict=True)), open_indices
+    labels = {str(column.series) for column in columns if column.role != "ignored"}
+    if any(doubts):
+        doubts = [
+            not _adopt_stored_role(column, names, labels, options) and is_doubtful
+            for column, is_doubtful in zip(columns, doubts, strict=True)
+        ]
+    if names and len(labels) == 1 and _has_bare_names(names, min(labels), len(columns), options):
+        for column in columns:
+            if column.role != "ignored" and column.series in labels:
+                column.series = ""
+    return dict(zip(indices, columns, strict=True)), set(itertools.compress(indices, doubts))
+
+
+def _adopt_stored_role(
+    column: Column, names: set[str], labels: set[str], options: ReadOptions
+) -> bool:
+    """Return whether `column` names a stored series. `labels` are the proposed series."""
+    stored = options.catalog.role_by_name
+    own_names = [f"{name} {column.series}" for name in names] or [str(column.series)]
+    role = next(filter(None, map(stored.get, own_names)), None)
+    has_unit = classify_unit(column.unit or options.unit or "") == role
+    if role and has_unit and column.series not in labels:
+        column.role = role
+    return role == column.role
+
+
+def _has_bare_names(names: set[str], label: str, column_count: int, options: ReadOptions) -> bool:
+    """Return whether the rows' `names` suffice without `label`. A stored series keeps its name."""
+    known_names = {*options.catalog.role_by_name, *options.series_names}
+    is_bare = not known_names.isdisjoint(names)
+    is_labelled = any(f"{name} {label}" in known_names for name in names)
+    return column_count == 1 if is_bare == is_labelled else is_bare
 
 
 def _apply_columns(layout: Layout, columns: Mapping[int, Column], options: ReadOptions) -> Layout:

@@ -138,6 +138,13 @@ def classify_columns(
             column.series, column.unit = name, unit
         column.role = _choose_role(column, cells, default_unit, len(columns) == 1)
     _ignore_gas(columns)
+    return columns, _settle_roles(columns, default_unit, has_name_column)
+
+
+def _settle_roles(
+    columns: Sequence[Column], default_unit: str, has_name_column: bool
+) -> list[bool]:
+    """Choose among the possible loads, and return which columns need a decision."""
     roles = [column.role for column in columns]
     has_free_text = any(_get_label(each).name for each in columns if each.role != "ignored")
     value_count = sum(classify_unit(each.unit) is not SeriesKind.OTHER for each in columns)
@@ -149,7 +156,7 @@ def classify_columns(
         may_be_site = has_free_text and (label.name or "total" not in label.classes)
         is_candidate = role != "ignored" and (column.role != "ignored" or bool(may_be_site))
         doubts.append(_check_label(column, default_unit) or (is_ambiguous and is_candidate))
-    return columns, doubts
+    return doubts
 
 
 def _get_label(column: Column) -> Label:
