@@ -29,6 +29,18 @@ A manifest of 0.1.0 to 0.3.0 names version 4, under which no node starts any mor
 The command still asks every node, and refuses while one of an earlier release answers. The authority's other commands accept
 an old manifest, so that expired certificates can be renewed first. Stopped nodes cannot gossip, so each machine installs the revision.
 
+## Checks on real processes
+`cerise bench shifts --servers PREVIOUS --fault rolling-upgrade --upgrade-to . --flexible` from 0.4.0, with three regions on 4 cores of a busy machine.
+One run each, so the late counts say little. None had a violation or an unresolved request.
+
+| Requests a second | Nodes | Version 6 active after | Requests | Late |
+| --- | --- | --- | --- | --- |
+| 4,000 | 15 | 46 s of 100 | 400,000 | 671, in three periods of at most 0.2 s |
+| 300, with rounds | 30 | 141 s of 170 | 51,000 | 113 |
+
+Two further paths ran once by hand. A region that 0.4.0 had recovered by force kept its epoch, limit and unconfirmed line through the upgrade, and
+through a later recovery from empty disks. A backup of 0.3.0 was recovered under version 6 with every booking and a later limit, and with its lines unconfirmed.
+
 ## What went wrong
 - The repair scan for routeless rows lost its version condition, which is right, since its directives enter version 5 entries. Seven
   tests failed, because they use the real leader code to build a version 4 state. They now turn the scan off for that part.

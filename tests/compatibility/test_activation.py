@@ -144,8 +144,7 @@ def test_active_version_is_never_lowered(tmp_path):
 
 
 def test_node_starts_once_an_offline_activation_has_reached_the_minimum(tmp_path):
-    with mock.patch("cerise.cluster.provisioning.MAX_CLUSTER_VERSION", MIN_CLUSTER_VERSION - 1):
-        cluster = create_cluster(tmp_path)
+    cluster = create_cluster(tmp_path, active_version=MIN_CLUSTER_VERSION - 1)
     directory = cluster.get_node_directory("north-replica-0")
     command = ("member", "activate", "--cluster", tmp_path)
     with pytest.raises(InputError, match=f"at least {MIN_CLUSTER_VERSION}.*activate --offline"):
