@@ -44,7 +44,7 @@ The recovery first refused with `region_recovered`. Clients know that reason onl
 `tests/reservations/recovery_scenario.py` runs the real kernels under random orders of entries, with replaced groups that keep answering. Of its first 200 seeds, 4 showed a
 replaced group answering `cancelled` for an ID that only its successor knew; such a cancellation now goes to a witness.
 Further seeds showed nothing, but neither did 400 of them with nine rules removed at once: few losses hit a shift with a transit region or a base. The scenario now aims at those.
-Without the nine rules, 45 of 300 seeds fail, and each rule that stayed has a scripted test that fails too. With them, 1,200 seeds with 3,133 recoveries pass.
+Without the nine rules, 45 of 300 seeds fail, and each rule that stayed has a scripted test that fails too. With them, 3,200 seeds with 8,312 recoveries pass.
 
 One of the nine was redundant, and is deleted: awaiting a peer again if it is lost after its last marker. That marker now follows the decisions.
 
@@ -57,6 +57,8 @@ A recovery whose epoch is not in its leader's manifest, or that starts from a di
 ## No wait for the commit record
 A survivor is still truncated to its last recorded commit, but every answer after that is derivable or in a peer. So an acceptance takes three commits, not four.
 Beside a dead follower and one with writes of 30 and 40 ms, 26 and 0 of 40 simulated acceptances were timely with the wait, and at least 36 are without it.
+
+The wait ends only once no hold of version 5 is undecided. Ending it at the activation let a survivor's recovery revoke an answered acceptance of such a hold, in the simulator.
 
 The entry that records a commit within 10 ms stays. It delays no answer, and lets a survivor keep the refusals that no peer stores.
 

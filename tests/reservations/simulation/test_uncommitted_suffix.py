@@ -1,6 +1,7 @@
 """A forced recovery applies no entry that the surviving disk does not show as committed."""
 
 import pytest
+from msgspec.structs import replace
 
 from cerise.protocol.codes import Kind, Status
 from cerise.protocol.control import ListShifts, SetLimit
@@ -190,10 +191,15 @@ def test_limit_survives_a_recovery_just_after_its_response(grid):
     assert change.change_id in grid.get_machine(NORTH).lines.records
 
 
-def test_undelivered_acceptance_survives_a_recovery_just_after_its_response(grid):
+@pytest.mark.parametrize("is_activated", [False, True])
+def test_undelivered_acceptance_survives_a_recovery_just_after_its_response(grid, is_activated):
     leader, survivor = stop_other_follower(grid)
     shift = request_running_shift(grid)
     wait_until_prepare_is_sent(grid)
+    if is_activated:
+        # Between the hold and its vote. A recovery cannot derive the acceptance of such a hold.
+        grid.alliance = replace(grid.alliance, active_version=6, revision=2)
+        leader.application.update_alliance(grid.alliance)
     leader.application.leader.send_stream_messages = lambda: None
     grid.simulation.run_until(lambda: shift.is_running)
     leader.crash()

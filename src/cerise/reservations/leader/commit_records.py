@@ -10,15 +10,25 @@ from collections.abc import Callable
 from cerise.config.version_rules import protects_outcomes
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.state.batch import Batch
+from cerise.reservations.state.state_machine import StateMachine
+
+
+def _has_underivable_results(machine: StateMachine) -> bool:
+    """Return whether version 5 is active, or has left a hold, which has no time."""
+    if not protects_outcomes(machine.log_version):
+        return True
+    return not machine.select_pending_shifts()["acceptance_offset_ms"].all()
 
 
 class CommitRecords:
     """Belongs to one term."""
 
-    def __init__(self, raft: RaftMember, log_version: int) -> None:
+    def __init__(self, raft: RaftMember, machine: StateMachine) -> None:
         self._raft = raft
+        self._machine = machine
+        self._is_needed = _has_underivable_results(machine)
         # A recorded commit index of at least this covers every operation applied so far.
-        self._required_index = 0 if protects_outcomes(log_version) else raft.state.commit_index
+        self._required_index = raft.state.commit_index if self._is_needed else 0
         self._proposed_index = self._recorded_index = 0
         self._callbacks: deque[tuple[int, Callable[[bool], None]]] = deque()
         self._is_closed = False
@@ -54,8 +64,9 @@ class CommitRecords:
     def handle_batch(self, batch: Batch, has_operations: bool) -> None:
         """Call after applying `batch`, and before delivering its results."""
         self._recorded_index = batch.commit_index
-        if has_operations and not protects_outcomes(batch.format_version):
+        if has_operations and self._is_needed:
             self._required_index = self._raft.state.commit_index
+        self._is_needed = self._is_needed and _has_underivable_results(self._machine)
         while self._callbacks and self._callbacks[0][0] <= self._recorded_index:
             self._callbacks.popleft()[1](True)
 

@@ -133,7 +133,7 @@ class RegionLeader:
         self._message_deadline_seconds = math.inf
         # If no other entry has recorded the commit of the last operations by this time, one is due.
         self._commit_record_deadline_seconds = math.inf
-        self.commit_records = CommitRecords(raft, machine.log_version)
+        self.commit_records = CommitRecords(raft, machine)
         # The latest ID time that a rolled-back log can have admitted, once this leader knows of it.
         self._lost_id_ceiling_ms = math.inf
         # No line export whose pages this leader serves has started later.
