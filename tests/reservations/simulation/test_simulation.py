@@ -204,8 +204,9 @@ def copy_first_disk(grid, region):
     return region, survivor, survivor.copy_disk()
 
 
-def test_lost_limit_is_not_exceeded_before_or_after_the_confirmation():
-    grid = SimulatedGrid(0)
+@pytest.mark.parametrize("version", [5, 6])
+def test_lost_limit_is_not_exceeded_before_or_after_the_confirmation(version):
+    grid = SimulatedGrid(0, active_version=version)
     backup = copy_first_disk(grid, CENTRAL)
     grid.control_room.set_limit(CENTRAL_TO_SOUTH, 100_000)
     grid.settle()
@@ -219,7 +220,9 @@ def test_lost_limit_is_not_exceeded_before_or_after_the_confirmation():
     large, small = (grid.request_shift(NORTH, SOUTH, power_kw) for power_kw in (300_000, 100_000))
     grid.check_final_state()
 
-    assert get_outcome(early) == (Status.REFUSED, Reason.LINE_UNCONFIRMED)
+    # From version 6, the other regions return the limit, so the line reopens by itself.
+    expected_reason = Reason.LINE_UNCONFIRMED if version == 5 else Reason.CAPACITY
+    assert get_outcome(early) == (Status.REFUSED, expected_reason)
     assert get_outcome(large) == (Status.REFUSED, Reason.CAPACITY)
     assert small.last_status == Status.ACCEPTED
 
@@ -359,9 +362,10 @@ def test_followers_route_on_the_logged_reachability_only(monkeypatch):
         request_shift_to_cut_off_region()
 
 
-def test_booking_against_unconfirmed_limits_is_caught(monkeypatch):
+@pytest.mark.parametrize("version", [5, 6])
+def test_booking_against_unconfirmed_limits_is_caught(monkeypatch, version):
     monkeypatch.setattr("cerise.reservations.state.lines.UNCONFIRMED_BIT", 0)
     monkeypatch.setattr(OwnedLines, "restore_settings", lambda _lines, _report: None)
 
     with pytest.raises(AssertionError, match="overloaded"):
-        test_lost_limit_is_not_exceeded_before_or_after_the_confirmation()
+        test_lost_limit_is_not_exceeded_before_or_after_the_confirmation(version)
