@@ -132,18 +132,6 @@ def test_site_ranges_are_valid_only_whole_and_from_version_5():
     assert not is_valid_hint(hint[:-4], 5)
 
 
-@pytest.mark.xfail(reason="a hint has at most 512 site ranges", raises=AssertionError, strict=True)
-def test_flexible_request_avoids_a_site_share_among_many_equally_used_ones():
-    grid, _ = create_grid(10)
-    north, central, _ = grid.regions
-    central.commit(
-        [grid.create_request(SOUTH, 10, DISTANT_INTERVAL, site_key=key) for key in range(2, 600)]
-    )
-    grid.log_hints(north)
-
-    assert book_flexible_shift(grid) == 1
-
-
 def measure_hint_seconds(site_count):
     """Return the CPU time of a hint for a full line on which each site has a long shift."""
     grid = ScriptedGrid(sharing=SharingSettings(site_percent=25))

@@ -38,6 +38,16 @@ def confirms_cold_start(version: int) -> bool:
     return version >= 6
 
 
+def remembers_quota_refusals(version: int) -> bool:
+    """A source avoids the starts that a `quota` vote excludes, and may answer `contended`."""
+    return version >= 6
+
+
+def records_overlaps(version: int) -> bool:
+    """A replaced shift records the part of its booking that its replacement shares."""
+    return version >= 6
+
+
 def names_only_proven_faults(version: int) -> bool:
     """A fault search names an operator only if no other was in every failed sum."""
     return version >= 6

@@ -9,6 +9,7 @@ from cerise.config.version_rules import (
     keeps_finished_shifts,
     protects_outcomes,
     records_release_times,
+    remembers_quota_refusals,
     verifies_peer_messages,
 )
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
@@ -49,11 +50,12 @@ from cerise.reservations.kernels.outcomes import (
     accept_shift,
     count_release,
     curtail_shift,
-    note_line_refusal,
+    note_no_vote,
     refuse_hold,
     refuse_shift,
 )
 from cerise.reservations.kernels.prefetching import prefetch_lookups
+from cerise.reservations.kernels.quota_refusals import encode_excluded_starts
 from cerise.reservations.kernels.replacement import (
     is_replaceable,
     load_base,
@@ -190,10 +192,12 @@ def _apply_prepare(state: State, source: int, prepare: Record) -> None:
         if base_index >= 0:
             pair_shifts(state, state.table.rows[base_index], shift)
         set_booking(state, shift, Status.PENDING.value, 0, check_result.granted_kw)
+    reason, limiting_interval, free_kw, granted_kw = check_result
     if not is_flexible(terms):
-        check_result = CheckResult(
-            check_result.reason, check_result.limiting_interval, check_result.free_kw, 0
-        )
+        granted_kw = 0
+    elif reason == Reason.QUOTA and remembers_quota_refusals(version):
+        granted_kw = encode_excluded_starts(state, direction, prepare, terms, base_index)
+    check_result = CheckResult(reason, limiting_interval, free_kw, granted_kw)
     send_reply(state, source, prepare, Kind.VOTE.value, check_result)
 
 
@@ -344,7 +348,7 @@ def _apply_reply(state: State, participant: int, message: Record) -> None:
         shift.awaited_mask &= ~(1 << hop)
         if reply.reason != Reason.NONE:
             set_limiting_line(shift, direction, reply.limiting_interval, reply.free_kw)
-            refuse_shift(state, shift, note_line_refusal(state, shift, reply.reason + 0))
+            refuse_shift(state, shift, note_no_vote(state, shift, reply))
             return
         power_kw = apply_grant(shift, shift.power_kw, reply.granted_kw)
         if power_kw != shift.power_kw:

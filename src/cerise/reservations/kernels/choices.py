@@ -14,6 +14,7 @@ from cerise.reservations.kernels.capacity import CheckResult, check_capacity
 from cerise.reservations.kernels.hints import subtract_hold
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.memory import Record
+from cerise.reservations.kernels.quota_refusals import has_unrefused_start
 from cerise.reservations.kernels.shifts import (
     HINTED_START_FLAG,
     count_hops,
@@ -26,6 +27,7 @@ from cerise.reservations.kernels.windows import (
     clear_cache,
     find_route_power,
     find_start,
+    find_unrefused_power,
 )
 
 _PREFIX_START_COUNTS = (1, 32)
@@ -36,12 +38,14 @@ _UNDETERMINED_START = -1
 class _Search(IntEnum):
     """The routes that a search considers, and what limits them."""
 
-    # Reachable routes, by their first line and the hints.
+    # Reachable routes, by their first line, the hints and the remembered `quota` votes.
     HINTED = 0
-    # The shortest reachable route to each destination, by its first line.
-    SHORTEST = 1
+    # The shortest reachable route to each destination, by its first line and those votes.
+    UNREFUSED = 1
+    # The same routes, by their first line.
+    SHORTEST = 2
     # All routes, by the confirmed bookings of their first line.
-    UNBOOKED = 2
+    UNBOOKED = 3
 
 
 class _Choice(NamedTuple):
@@ -107,8 +111,9 @@ def choose_grant(state: State, shift: Record, base_index: int) -> tuple[int, int
     choice = _search_hinted_choices(state, windows)
     expected_kw = choice.power_kw
     flags = HINTED_START_FLAG if expected_kw > 0 and start_count > 1 else 0
-    if choice.power_kw == 0:
-        choice = _search_choices(state, windows, _Search.SHORTEST.value)
+    for search in (_Search.UNREFUSED.value, _Search.SHORTEST.value):
+        if choice.power_kw == 0:
+            choice = _search_choices(state, windows, search)
     if choice.power_kw == 0:
         return _explain_refusal(state, windows), 0
     shift.power_kw = _try_choice(state, shift, base_index, choice).granted_kw
@@ -145,6 +150,16 @@ def has_other_choice(state: State, shift: Record, full_direction: int) -> bool:
             if route[0] != NO_DIRECTION and not has_direction(route, full_direction):
                 return True
     return bool(shift.latest_start_interval > shift.earliest_start_interval)
+
+
+@compile_cold_subroutine
+def has_unrefused_choice(state: State, shift: Record) -> bool:
+    """Return whether a flexible shift has a route and start that no `quota` vote has excluded."""
+    for rank in range(_count_destinations(state, shift)):
+        for route in state.routing.routes[shift.destinations[rank]]:
+            if route[0] != NO_DIRECTION and has_unrefused_start(state, shift, route):
+                return True
+    return False
 
 
 @compile_subroutine
@@ -207,6 +222,8 @@ def _search_choices(state: State, windows: Windows, search: int) -> _Choice:
             required_kw = max(shift.min_power_kw, best.power_kw + (destination != best.destination))
             lines = route[: count_hops(route) if search == _Search.HINTED else 1]
             offered_kw = find_route_power(state, windows, lines, measure, required_kw)
+            if offered_kw > 0 and search <= _Search.UNREFUSED.value:
+                offered_kw = find_unrefused_power(state, windows, route, required_kw)
             if offered_kw > 0:
                 power_kw = min(offered_kw, shift.power_kw)
                 start = _choose_start(state, windows, lines, power_kw)
@@ -216,7 +233,7 @@ def _search_choices(state: State, windows: Windows, search: int) -> _Choice:
                 best.power_kw == shift.power_kw
                 and best.start_interval == shift.earliest_start_interval
             )
-            if search == _Search.SHORTEST or is_unbeatable:
+            if search == _Search.UNREFUSED or search == _Search.SHORTEST or is_unbeatable:
                 break
         # A prefix cannot show that the first destination never has the full power.
         if best.power_kw == shift.power_kw or _is_prefix(windows):

@@ -187,6 +187,12 @@ QUEUE_HEADER_DTYPE = np.dtype(
     ]
 )
 
+# The half-open range of starts that a `quota` vote has excluded (`quota_refusals.py`).
+QUOTA_REFUSAL_DTYPE = np.dtype(
+    [("key", "<u8"), ("timestamp", "<i8"), ("start_interval", "<u4"), ("end_interval", "<u4")]
+)
+QUOTA_REFUSALS_SHAPE = (512, 8)
+
 BACKOFF_DTYPE = np.dtype([("level", "<i8"), ("collision_time_ms", "<i8")])
 OUTPUT_COUNTS_DTYPE = np.dtype([("revocation_count", "<i8"), ("hold_count", "<i8")])
 
@@ -249,6 +255,7 @@ class Routing(NamedTuple):
     # The hints that the log has carried, less what flexible shifts have taken since.
     hints: Hints
     backoffs: Records  # [direction]
+    quota_refusals: Records  # [bucket, index]
     search: SearchCache
 
 

@@ -9,11 +9,12 @@ from cerise.config.version_rules import (
     lowers_backoff,
     protects_outcomes,
     records_release_times,
+    remembers_quota_refusals,
 )
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.reservations.kernels.backoff import record_collision, record_success
-from cerise.reservations.kernels.choices import has_other_choice
+from cerise.reservations.kernels.choices import has_other_choice, has_unrefused_choice
 from cerise.reservations.kernels.effects import (
     announce_revocation,
     respond_to_waiter,
@@ -29,6 +30,7 @@ from cerise.reservations.kernels.protection import (
     await_participant_receipts,
     confirm_outcome,
 )
+from cerise.reservations.kernels.quota_refusals import record_quota_refusal
 from cerise.reservations.kernels.releases import finish_hold, start_hold
 from cerise.reservations.kernels.replacement import load_base
 from cerise.reservations.kernels.shifts import (
@@ -156,6 +158,20 @@ def note_line_refusal(state: State, shift: Record, reason: int) -> int:
     ):
         return Reason.CONTENDED.value
     return reason
+
+
+@compile_subroutine
+def note_no_vote(state: State, shift: Record, vote: Record) -> int:
+    """Like `note_line_refusal`. QUOTA becomes CONTENDED while other choices remain to be tried."""
+    if (
+        vote.reason == Reason.QUOTA
+        and is_flexible(shift)
+        and remembers_quota_refusals(state.registers[0].entry_version)
+        and record_quota_refusal(state, shift, np.int64(vote.granted_kw))
+        and has_unrefused_choice(state, shift)
+    ):
+        return Reason.CONTENDED.value
+    return note_line_refusal(state, shift, vote.reason + 0)
 
 
 @compile_subroutine

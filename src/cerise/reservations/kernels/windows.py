@@ -19,6 +19,7 @@ from cerise.reservations.kernels.capacity import (
 from cerise.reservations.kernels.hints import get_hint_rows
 from cerise.reservations.kernels.layout import RING_LENGTH, RING_MASK, State
 from cerise.reservations.kernels.memory import Record, fill_slice, find_maximum
+from cerise.reservations.kernels.quota_refusals import clear_refused_starts
 from cerise.reservations.kernels.shifts import get_operator_index
 from cerise.reservations.kernels.site_hints import find_site_ranges
 
@@ -70,7 +71,19 @@ def find_route_power(
         other_kw = search.line_kw[measure, route[hop]]
         for index in range(count):
             route_kw[index] = min(route_kw[index], other_kw[index])
-    max_kw = find_maximum(route_kw[: windows.start_count])
+    return _find_max_power(state, windows, required_kw)
+
+
+@compile_subroutine
+def find_unrefused_power(state: State, windows: Windows, route: Any, required_kw: Any) -> Any:
+    """Repeat the last `find_route_power` without the starts that a quota on `route` has refused."""
+    clear_refused_starts(state, windows.shift, route, state.routing.search.route_kw)
+    return _find_max_power(state, windows, required_kw)
+
+
+@compile_subroutine
+def _find_max_power(state: State, windows: Windows, required_kw: Any) -> Any:
+    max_kw = find_maximum(state.routing.search.route_kw[: windows.start_count])
     return np.int64(max_kw) if max_kw >= required_kw else 0
 
 

@@ -67,6 +67,7 @@ class Image(msgspec.Struct, frozen=True, array_like=True):
     lines: LineImage | None = None
     unprotected: QueueImage = QueueImage()
     cold_region_count: int = 0
+    quota_refusals: bytes = b""
 
 
 def create_image(machine: StateMachine) -> Image:
@@ -95,6 +96,7 @@ def create_image(machine: StateMachine) -> Image:
         lines=machine.line_replication.create_image() if has_line_image else None,
         refused_limits=lines.refused_limits.list_refusals(),
         remote_site_ranges=dump_site_ranges(machine.routing.hints),
+        quota_refusals=machine.routing.quota_refusals.tobytes().rstrip(b"\0"),
         cold_region_count=machine.recovery.cold_region_count,
         recovered_acceptances=machine.recovery.accepted_shifts.tobytes(),
     )
@@ -146,6 +148,8 @@ def restore_machine(
         view_bytes(lines.ledger.cells.reshape(-1))[:] = image.cells
         view_bytes(machine.routing.hints.free_kw.reshape(-1))[:] = image.remote_free_kw
         view_bytes(machine.routing.backoffs)[:] = image.backoffs
+        refusals = view_bytes(machine.routing.quota_refusals.reshape(-1))
+        refusals[: len(image.quota_refusals)] = image.quota_refusals
         load_allowances(machine.routing.hints, image.remote_allowances)
         for direction, ranges in image.remote_site_ranges.items():
             load_site_ranges(machine.routing.hints, direction, ranges)

@@ -43,6 +43,8 @@ from cerise.reservations.kernels.layout import (
     BACKOFF_DTYPE,
     OUTPUT_COUNTS_DTYPE,
     PAST_INTERVAL_COUNT,
+    QUOTA_REFUSAL_DTYPE,
+    QUOTA_REFUSALS_SHAPE,
     REGISTERS_DTYPE,
     RING_LENGTH,
     Outputs,
@@ -121,7 +123,8 @@ def _create_routing(configuration: Configuration) -> Routing:
         np.zeros(RING_LENGTH, np.int32),
     )
     backoffs = np.zeros(len(importers), BACKOFF_DTYPE)
-    return Routing(importers, routes, create_hints(direction_count), backoffs, search)
+    refusals = np.zeros(QUOTA_REFUSALS_SHAPE, QUOTA_REFUSAL_DTYPE)
+    return Routing(importers, routes, create_hints(direction_count), backoffs, refusals, search)
 
 
 class StateMachine:

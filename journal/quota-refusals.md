@@ -1,0 +1,24 @@
+# A flexible request and a quota that its hint omits
+
+**Problem.** A hint has at most 512 ranges of site shares, and none for a site that holds nothing. With 599 sites that each used 10 kW of a transit line,
+the source chose a start that the site's share excluded, and answered `quota` although the next start was free. A client that heeds `quota` gave up.
+
+| Option | Result |
+| --- | --- |
+| Plan again under a new attempt number | Only considered. Holds and recoveries would need attempts, and the answer a second round trip |
+| Answer `contended` whenever the request has another choice | Only considered. The retry makes the same choice, so it never ends |
+| Add the vote's allowance to the source's hint | Only considered. The next hint, 100 ms later, replaces it, and one vote tells of one interval out of up to 577 |
+| The owner puts refused sites first in its hint | Only considered. They compete for the same 512 ranges, and a site without a row needs ranges too |
+| **The vote names the excluded starts, and the source remembers them** | Built |
+
+The prepare already carries the earliest and latest start, and a no vote has an unused `granted_kw`. So the owner counts the excluded starts on both sides of
+the chosen one, and one vote settles a line. The source keeps 4,096 such ranges for 60 s, by site, line, duration, minimum power and replaced shift.
+
+**Retries end.** `contended` needs a vote that the source did not know when it chose, and a choice that no vote excludes. Each such answer therefore
+removes at least one choice. With none left, the source asks for the first choice again, and passes on `quota`. That also notices a share that has been freed.
+
+- A first design answered `contended` only if the hints had promised the choice. But a hold is subtracted from the hints until the next one arrives, so an
+  immediate retry can find no hinted choice. The fallback search therefore avoids the remembered starts too.
+- The cost: a request with a second route gets one `contended` before `quota`, even if the hints show both quotas. A site that frees its share and repeats
+  the same request within 60 s may start later than it could.
+- A client that waits more than 60 s between retries, or whose entry was evicted, starts again from `contended`.
