@@ -1,5 +1,7 @@
 # A restarted region accepted a revoked token
 
+Superseded by [gateway leases](gateway-leases.md), for gateways.
+
 `restarted_region_accepts_revoked_token`, found by an independent tester (a model). A ready gateway applied a limit with it for 13 s.
 
 - **Cause.** The first pull asked only the node's own region, which was equally outdated.

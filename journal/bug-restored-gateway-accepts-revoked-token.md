@@ -1,5 +1,7 @@
 # A restored gateway accepted a revoked token
 
+Superseded by [gateway leases](gateway-leases.md), for gateways.
+
 Case `restored_gateway_accepts_revoked_token`, found by an independent tester (a model).
 
 - **Symptom:** Restored from an older backup, a gateway let a revoked token change a line.

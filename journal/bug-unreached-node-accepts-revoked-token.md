@@ -1,5 +1,7 @@
 # A node that a revocation has not reached accepts the token
 
+Superseded by [gateway leases](gateway-leases.md), for gateways.
+
 KT37, found by a review of the journal and documents (a model). It is given up.
 
 - **Cause.** Nodes verify tokens locally, and learn of revocations from the command or a peer.

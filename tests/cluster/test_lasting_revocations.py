@@ -131,12 +131,23 @@ def test_higher_revision_of_an_outdated_authority_is_refused(grid, authority):
 
 def test_gateway_asks_other_regions_before_it_serves(grid, authority):
     start_node(grid, "south-gateway-0")
-    run_cerise("token", "revoke", "--cluster", authority, get_token_path(authority))
+    # Only that gateway gets it.
+    run_cerise("token", "revoke", "--cluster", authority, get_token_path(authority), exit_code=4)
 
     start_node(grid, GATEWAY)
 
     log = grid.get_node_directory(GATEWAY).log_path.read_text()
     assert "alliance_changed" in log[: log.index("node_started")]
+
+
+def test_outdated_directory_confirms_no_revocation(grid, authority, tmp_path):
+    replace_node(grid.path, "south-gateway-0", tmp_path / "new")
+    publish_directory(grid.path)
+    start_node(grid, GATEWAY)
+    arguments = ("token", "revoke", "--cluster", authority, get_token_path(authority))
+
+    assert "outdated" in run_cerise(*arguments, exit_code=2).stderr
+    assert is_revoked(grid.get_node_directory(GATEWAY).path, get_token_path(authority).read_text())
 
 
 def test_replacement_spreads_from_the_new_node(grid, authority):
@@ -186,7 +197,7 @@ def test_revocation_by_id_succeeds_only_for_the_issuer(grid):
     revoke = ("token", "revoke", "--id", issued["id"], "--cluster")
 
     assert "op1" in run_cerise(*revoke, grid.path, "--operator", "op0", exit_code=2).stderr
-    start_node(grid, GATEWAY)
+    grid.start()
     operator_path = grid.get_node_directory("operator-op0").path
     assert "ONLY IF" in run_cerise(*revoke, operator_path, exit_code=2).stderr
     run_cerise(*revoke, grid.path, "--operator", "op1")
@@ -223,18 +234,19 @@ def test_revocation_that_a_full_node_drops_is_an_error(grid, authority):
         publish_directory(authority, entry)
 
 
-@pytest.mark.xfail(
-    reason="without a reachable node, the site's generation comes from the restored file",
-    raises=AssertionError,
-    strict=True,
-)
-def test_restored_directory_issues_a_valid_site_token_offline(grid, authority):
+def test_restored_directory_warns_offline_and_grants_nothing(grid, authority):
     options = ("--operator", "op0", "--site", 7)
+    issue = ("token", "issue", "--cluster", authority, *options)
+    earlier_token = run_cerise(*issue).stdout
     run_cerise("token", "revoke", "--cluster", grid.path, *options)
 
-    token = run_cerise("token", "issue", "--cluster", authority, *options).stdout
+    offline = run_cerise(*issue)
+    start_node(grid, GATEWAY)
+    online = run_cerise(*issue)
 
-    assert not is_revoked(grid.path, token)
+    assert "may already be revoked" in offline.stderr
+    assert is_revoked(grid.path, earlier_token) and is_revoked(grid.path, offline.stdout)
+    assert "revoked" not in online.stderr and not is_revoked(grid.path, online.stdout)
 
 
 def test_revocation_by_id_ignores_the_case_of_the_operator_name(grid):

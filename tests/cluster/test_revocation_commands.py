@@ -232,18 +232,3 @@ def test_lock_file_does_not_invalidate_a_backup(grid, tmp_path):
 
     with lock_node_directory(NodeDirectory(tmp_path / "backup")):
         assert verify_backup(tmp_path / "backup") == index
-
-
-@pytest.mark.xfail(reason="no peer can report the revocation", raises=AssertionError, strict=True)
-def test_gateway_without_a_peer_does_not_serve_a_revoked_token(grid, tmp_path):
-    copy = NodeDirectory(shutil.copytree(grid.get_node_directory(GATEWAY).path, tmp_path / "copy"))
-    token = get_token_path(grid.path).read_text()
-    revoke_default_token(grid.path)
-
-    async def start_gateway():
-        context = NodeContext(copy)
-        with mock.patch("cerise.runtime.gossip.Listener"):
-            await GossipService(context, NodeMonitor(context).check_files).pull_before_serving()
-        return context.alliance
-
-    assert is_revoked(asyncio.run(start_gateway()), token)

@@ -47,6 +47,9 @@ class _Replicas:
     has_leader = True
     clock = types.SimpleNamespace(get_time_seconds=time.time)
 
+    def check_lease(self) -> bool:
+        return True
+
     async def call_leader(self, call: control.ControlCall) -> bytes:
         msgspec.msgpack.encode(call)
         raise UnavailableError("no replica runs")

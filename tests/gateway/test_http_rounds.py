@@ -6,6 +6,7 @@ import urllib.request
 from pathlib import Path
 
 from cerise.cluster.local import LocalCluster
+from cerise.config.alliance import Role
 from cerise.gateway.services import format_gateway_url
 from cerise.identity.tokens import TokenRole
 from tests.gateway.support import TIMEOUT_SECONDS, call_api
@@ -17,15 +18,19 @@ def test_downloaded_model_passes_verification(tmp_path: Path) -> None:
     with run_training_cluster(tmp_path / "cluster") as cluster, contextlib.ExitStack() as stack:
         # A TrainingCluster can start only aggregators and operators.
         supervisor = LocalCluster(cluster.path)
-        # Without replicas the gateway never becomes ready, but it serves rounds.
-        supervisor.start_node("north-gateway-0", wait=False)
-        stack.callback(supervisor.stop_node, "north-gateway-0")
+        # The gateway's lease needs most replicas of its own region and of another.
+        replicas = [cluster.alliance.list_nodes(Role.REPLICA, index) for index in range(2)]
+        names = [node.name for nodes in replicas for node in nodes[: len(nodes) // 2 + 1]]
+        for name in ("north-gateway-0", *names):
+            supervisor.start_node(name, wait=False)
+            stack.callback(supervisor.stop_node, name)
         version = cluster.run_round().round_number
         token = issue_test_token(cluster, TokenRole.OPERATOR)
 
         def list_rounds() -> object:
             with contextlib.suppress(ConnectionRefusedError):
-                return call_api(cluster, token, "GET", "/v1/rounds")[1]
+                status, document = call_api(cluster, token, "GET", "/v1/rounds")
+                return status != 503 and document
             return None
 
         assert wait_until(list_rounds)["latest_model_round"] == version

@@ -1,5 +1,6 @@
 """The gateway lists the revocations of its latest leader, whole or not at all."""
 
+import math
 from unittest import mock
 
 import msgspec
@@ -21,6 +22,7 @@ class Gateway:
     def __init__(self, path):
         cluster = create_cluster(path)
         context = NodeContext(cluster.get_node_directory("north-gateway-0"))
+        context.lease_expiry_seconds = math.inf
         with mock.patch("cerise.gateway.replicas.Link"):
             self.services = GatewayServices(context, lambda: None, lambda: None)
         self.services.codec = mock.Mock(decode_responses=lambda records: [0] * bool(records))

@@ -1,3 +1,4 @@
+import base64
 import time
 from pathlib import Path
 
@@ -15,7 +16,7 @@ from cerise.identity.credentials import find_signing_key_path, load_default_toke
 from cerise.identity.keys import load_signing_key
 from cerise.identity.principal import read_unverified_principal
 from cerise.identity.revocations import merge_revocations, sign_revocation
-from cerise.identity.tokens import TokenRole, TokenVerifier, issue_token
+from cerise.identity.tokens import TokenRole, TokenVerifier, issue_token, sign_token
 from tests.support.clusters import issue_test_token, run_cerise, run_cerise_json
 
 
@@ -46,6 +47,25 @@ def test_site_index_cannot_overflow_into_another_operator(stopped_cluster: Local
 
     with pytest.raises(AuthorizationError, match="malformed"):
         TokenVerifier(stopped_cluster.alliance).verify(token)
+
+
+@pytest.mark.parametrize("fraction", [0, 0.5])
+def test_token_is_refused_before_its_nbf_claim(stopped_cluster: LocalCluster, fraction) -> None:
+    key, now = load_operator_key(stopped_cluster, 0), int(time.time())
+    claims = msgspec.json.decode(
+        base64.urlsafe_b64decode(issue_test_token(stopped_cluster).split(".")[1] + "==")
+    )
+    assert "nbf" not in claims
+    token = jwt.encode(claims | {"nbf": now + 60 + fraction}, jwt.Key.load(key, "EdDSA"), "EdDSA")
+    verifier = TokenVerifier(stopped_cluster.alliance, lambda: now)
+    # A renewal signs the claims again.
+    successor = sign_token(key, verifier.verify_signature(token))
+
+    for each in (token, token, successor):
+        with pytest.raises(AuthorizationError, match="not valid before"):
+            verifier.verify(each)
+    now += 61
+    assert verifier.verify(token) == verifier.verify(successor)
 
 
 def test_operator_cannot_sign_for_another(stopped_cluster: LocalCluster) -> None:

@@ -15,6 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cerise.cli.common import LocalPath, cluster_option, format_option, format_table, print_result
 from cerise.cluster.fetching import fetch_revocations
 from cerise.cluster.publishing import publish_directory
+from cerise.cluster.revoking import confirm_revocation
 from cerise.config.alliance import Alliance, Revocation, Role, load_alliance
 from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.config.units import format_time, parse_duration_seconds
@@ -88,7 +89,9 @@ def _load_current_alliance(path: Path) -> Alliance:
     alliance, has_source = fetch_revocations(path)
     if not has_source:
         click.echo(
-            f"Warning: no node was reached, so only the revocations in {path} are known.", err=True
+            f"Warning: no node was reached, so only the revocations in {path} are known. A token "
+            "may already be revoked, even a new site token; repeat this once a node is reachable.",
+            err=True,
         )
     return alliance
 
@@ -387,7 +390,8 @@ def revoke_token(
 ) -> None:
     """Revoke the token in TOKEN_FILE (- for standard input), also on open connections.
 
-    Its successors are revoked too, and it can no longer be renewed.
+    Its successors are revoked too, and it can no longer be renewed. The command needs most
+    replicas of every region, and waits 30 s for a gateway that it cannot reach.
     """
     if [token_file, token_id, site_index].count(None) != 2:
         raise InputError("pass either TOKEN_FILE or --id or --site")
@@ -427,6 +431,9 @@ def revoke_token(
         )
     publication = publish_directory(cluster_directory, revocation)
     publication.check_stored("repeat the command once a node is reachable")
+    confirm_revocation(
+        cluster_directory, revocation, publication, lambda text: click.echo(text, err=True)
+    )
     if not is_issuer_known:
         raise InputError(
             f"{cluster_directory} has no record of token {token_id}, so it is revoked ONLY IF "

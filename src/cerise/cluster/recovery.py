@@ -69,6 +69,10 @@ def _confirm_log(context: NodeContext) -> bool:
             )
         was_pending = True
         time.sleep(_POLL_SECONDS)
+    # The gateways' leases need the followers too.
+    for member in _list_members(context):
+        with contextlib.suppress(UnavailableError):
+            asyncio.run(_call_member(context, member, None, CONFIRM_LOG_METHOD))
     return was_pending
 
 

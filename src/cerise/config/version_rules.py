@@ -58,6 +58,11 @@ def converts_block_unit(version: int) -> bool:
     return version >= 6
 
 
+def requires_gateway_lease(version: int) -> bool:
+    """A gateway serves only while most of its replicas confirm its token revocations."""
+    return version >= 6
+
+
 # Versions 3 to 5. These are false only while a stored entry of an earlier version is replayed.
 
 

@@ -21,6 +21,7 @@ NodeState = Literal[
     "cut off from its replicas",
     "cut off from its leader",
     "cut off from a follower",
+    "without a lease",
 ]
 
 _TIMEOUT_SECONDS = 1.0

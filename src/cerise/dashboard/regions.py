@@ -82,6 +82,9 @@ def _classify_gateway(
         return "cut off from its replicas"
     if any(each.is_leader for each in missed):
         return "cut off from its leader"
+    # Where most replicas are down, they are the fault.
+    if not report.has_lease and 2 * sum(map(bool, statuses)) > len(statuses):
+        return "without a lease"
     return "cut off from a follower" if missed else "up"
 
 
@@ -139,7 +142,7 @@ class RegionReader:
         """Ask a gateway that reaches the leader, if one does."""
         for report in reports:
             pairs = zip(report.replicas, statuses, strict=True)
-            if any(own and each and each.is_leader for own, each in pairs):
+            if report.has_lease and any(own and each and each.is_leader for own, each in pairs):
                 channel = self._get_channel(self.alliance.get_node(report.gateway_name))
                 lines = await _call_gateway(channel, _LIST_LINES, LineReport)
                 return list(describe_lines(self._tracker.alliance.topology, lines)) if lines else []

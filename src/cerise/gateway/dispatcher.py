@@ -164,6 +164,15 @@ class Dispatcher:
                 if self._send is not None:
                     self._send(self._leader_frame[: count * FORWARDED_SIZE])
 
+    def expire_requests(self, now: float) -> None:
+        """Answer every request as at its deadline, so that no later leader gets it."""
+        timeout_seconds = float(self._states["timeout_seconds"][0])
+        self._states["timeout_seconds"] = 0.0
+        output_count, _, self._tick_time = responses.handle_tick(self._states, now, False)
+        self._states["timeout_seconds"] = timeout_seconds
+        if output_count:
+            self._deliver_outputs(output_count)
+
     def _copy_window(self) -> None:
         window = self.window
         _WINDOW_FIELDS.pack_into(

@@ -84,8 +84,19 @@ class ReplicaGroup:
         """The epoch of the latest leader, or -1."""
         return self._leader_term[0]
 
+    def check_lease(self) -> bool:
+        """Return whether the gateway has a lease. Without one, it has no leader or revocations."""
+        if self._context.has_lease:
+            return True
+        if self._revocation_source is not None:
+            self._revocation_source = None
+            self._revocations.clear_revocations()
+            self._set_leader(None)
+        return False
+
     def check_leader(self, now: float) -> None:
-        """Stop sending to a leader that is silent or not reading."""
+        """Stop sending without a lease, or to a leader that is silent or not reading."""
+        self.check_lease()
         leader = self._leader
         if leader is None:
             return
@@ -176,6 +187,8 @@ class ReplicaGroup:
         # A leader sends its revocations once, after its first announcement on a connection.
         is_first = self._announced_terms.get(connection) != term
         self._announced_terms[connection] = term
+        if not self.check_lease():
+            return
         # Without a leader a lower term is accepted too, since a restore from backups lowers it.
         if term >= self._leader_term or self._leader is None:
             if is_first:
@@ -193,7 +206,7 @@ class ReplicaGroup:
                 )
 
     def _handle_revocations(self, connection: Connection, kind: int, payload: bytes) -> None:
-        if connection is not self._revocation_source:
+        if not self.check_lease() or connection is not self._revocation_source:
             return
         if kind == FrameKind.REVOCATIONS:
             self._revocations.apply_revocations(payload)

@@ -89,6 +89,7 @@ class Gateway:
             lambda: {
                 "site_connection_count": services.site_connection_count,
                 "epoch": services.replicas.epoch,
+                "has_lease": context.has_lease,
             }
         )
 
@@ -142,6 +143,10 @@ class Gateway:
         """Check every token now, because `cerise token revoke` reports success after this call."""
         for connection in list(self._connections):
             connection.check_token()
+        # The command does not wait for a gateway without a lease, so a request that waits here
+        # may have been sent after its token was revoked.
+        if not self._services.replicas.check_lease():
+            self._services.dispatcher.expire_requests(time.monotonic())
 
     def _set_flush_interval(self, alliance: Alliance) -> None:
         gateway_count = alliance.topology.regions[self._services.region_index].gateway_count
@@ -155,6 +160,8 @@ class Gateway:
         dispatcher = self._services.dispatcher
         if not dispatcher.queued_count:
             return
+        # After a pause of the process, a read can precede the timers.
+        self._services.replicas.check_lease()
         if self._tick_time == math.inf:
             self._request_tick()
         interval_seconds = self._flush_interval_seconds
@@ -206,6 +213,7 @@ class Gateway:
         unauthenticated_count = sum(len(server.accept_times) for server in self._servers)
         for name, description, value in (
             ("has_leader", "1 while the region's leader is known.", services.replicas.has_leader),
+            ("has_lease", "1 while it may accept tokens.", services.context.has_lease),
             ("site_connections", "Binary connections of sites.", services.site_connection_count),
             ("unauthenticated_connections", "Connections without a token.", unauthenticated_count),
             ("in_flight_requests", "Admitted and unanswered requests.", dispatcher.in_flight_count),

@@ -14,7 +14,7 @@ from cerise.gateway.dispatcher import Dispatcher
 from cerise.gateway.replicas import ReplicaGroup
 from cerise.gateway.revocations import RevocationRegistry
 from cerise.identity.principal import Principal, TokenRole
-from cerise.identity.tokens import ExpiredTokenError, TokenVerifier
+from cerise.identity.tokens import TokenTimeError, TokenVerifier
 from cerise.protocol.control import Change, ControlCall, GetStatus, LineReport, ListLines, SetLimit
 from cerise.protocol.health import RegionHealth
 from cerise.protocol.shifts import ShiftCodec
@@ -75,16 +75,27 @@ class GatewayServices:
         """Return the principal of `token`, or raise AuthorizationError or UnavailableError."""
         try:
             return self.verifier.verify(token.decode("latin-1").strip())
-        except ExpiredTokenError:
+        except TokenTimeError:
             if self.replicas.clock.is_known:
                 raise
             raise UnavailableError(
-                "the token has expired by this gateway's clock, which no replica has confirmed; "
-                "retry later"
+                "the token has expired or is not valid yet by this gateway's clock, which no "
+                "replica has confirmed; retry later"
             ) from None
+
+    def require_lease(self) -> None:
+        """Raise UnavailableError if the gateway may lack the revocation of a token."""
+        if not self.replicas.check_lease():
+            raise UnavailableError(
+                f"{self.context.node.name} has no lease: most replicas of region "
+                f"{self.region_name} have not confirmed its list of revoked tokens; use another "
+                "gateway, or retry later"
+            )
 
     async def execute_call(self, principal: Principal, call: ControlCall) -> bytes:
         """Authorize `call` and return its result in MessagePack."""
+        if not isinstance(call, GetStatus):
+            self.require_lease()
         callers = self._callers[
             principal.operator_index, principal.role, isinstance(call, GetStatus)
         ]
@@ -148,4 +159,5 @@ class GatewayServices:
             statistics.shed_count,
             statistics.latency_counts,
             statistics.get_reason_counts(),
+            self.replicas.check_lease(),
         )

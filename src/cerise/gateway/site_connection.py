@@ -101,6 +101,7 @@ class SiteConnection:
 
     def _process_data(self) -> None:
         data, self._unparsed = self._unparsed, b""
+        self._services.replicas.check_lease()
         try:
             payloads_by_size = self._handle_frames(data)
         except FrameError as error:

@@ -54,6 +54,10 @@ class Principal(msgspec.Struct, frozen=True, kw_only=True):
     # That of the site's latest revocation when the token was issued. A higher one revokes it.
     site_generation: int = 0
     renewal: RenewalTerms | None = None
+    # Only tokens that an operator signs with other software have it.
+    start_seconds: Annotated[float, msgspec.Meta(ge=0, lt=2**37)] = msgspec.field(
+        name="nbf", default=0.0
+    )
 
     def controls_direction(self, topology: Topology, direction: int) -> bool:
         """Return whether the bearer may change line direction `direction`."""

@@ -86,7 +86,7 @@ def compute_secret_digest(renewal_secret: str) -> bytes:
 def sign_token(signing_key: Ed25519PrivateKey, principal: Principal) -> str:
     """Return the token with the claims `principal`."""
     claims = msgspec.to_builtins(principal)
-    for name in ("site_generation", "renewal"):
+    for name in ("site_generation", "renewal", "nbf"):
         if not claims[name]:
             del claims[name]
     token = jwt.encode(claims, jwt.Key.load(signing_key, _ALGORITHM), _ALGORITHM)
@@ -95,8 +95,8 @@ def sign_token(signing_key: Ed25519PrivateKey, principal: Principal) -> str:
     return token
 
 
-class ExpiredTokenError(AuthorizationError):
-    """By the verifier's clock, the token has expired."""
+class TokenTimeError(AuthorizationError):
+    """By the verifier's clock, the token has expired or is not valid yet."""
 
 
 class TokenVerifier:
@@ -137,8 +137,14 @@ class TokenVerifier:
 
     def check_principal(self, principal: Principal) -> None:
         """Raise AuthorizationError if a principal that `verify` returned is no longer valid."""
-        if (self._get_time_seconds or time.time)() >= principal.expiry_seconds:
-            raise ExpiredTokenError(
+        now = (self._get_time_seconds or time.time)()
+        if now < principal.start_seconds:
+            raise TokenTimeError(
+                f"the token is not valid before {format_time(int(principal.start_seconds))}; "
+                "wait, or get another with `cerise token issue`"
+            )
+        if now >= principal.expiry_seconds:
+            raise TokenTimeError(
                 f"the token expired at {format_time(principal.expiry_seconds)}; "
                 "get a new one with `cerise token issue`"
             )

@@ -24,6 +24,8 @@ class RegionHealth(msgspec.Struct, frozen=True):
     latency_counts: list[int]
     # Refused reservations and rejected requests by the name of their reason, shed ones included.
     reason_counts: dict[str, int] = {}
+    # Without a lease from most of its replicas, the gateway serves nothing but this report.
+    has_lease: bool = True
 
 
 class DiskReport(msgspec.Struct, frozen=True):

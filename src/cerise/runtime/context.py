@@ -28,6 +28,7 @@ from cerise.files import sync_directory
 from cerise.identity.authority import verify_first_manifest
 from cerise.identity.keys import load_signing_key
 from cerise.identity.tls import NodeTls, get_node_identity
+from cerise.runtime.boot_clock import get_boot_seconds
 from cerise.transport import Connection, Router
 from cerise.transport.addresses import ALL_ADDRESSES, is_ip_address
 
@@ -66,6 +67,8 @@ class NodeContext:
         self.certificate_expiry_seconds = math.inf
         # False while the data directory's file system is nearly full. Refreshed twice a second.
         self.has_free_disk = True
+        # By `get_boot_seconds`. `runtime.lease` sets it, on gateways and replicas.
+        self.lease_expiry_seconds = -math.inf
         # The calls of the manifest port.
         self.manifest_router = Router()
         self._alliance_callbacks: list[Callable[[Alliance], None]] = []
@@ -85,6 +88,11 @@ class NodeContext:
         if not is_ip_address(self.node.host):
             return ALL_ADDRESSES
         return "::" if ":" in self.node.host else "0.0.0.0"
+
+    @property
+    def has_lease(self) -> bool:
+        """Whether the node may assume that it has lost or missed no confirmed token revocation."""
+        return get_boot_seconds() < self.lease_expiry_seconds
 
     @property
     def is_new_group(self) -> bool:

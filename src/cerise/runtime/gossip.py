@@ -9,6 +9,7 @@ import asyncio
 import contextlib
 import hashlib
 import random
+import secrets
 import ssl
 import time
 from collections.abc import Callable
@@ -25,6 +26,7 @@ from cerise.config.alliance import (
     load_alliance,
 )
 from cerise.config.cluster_version import check_active_version
+from cerise.config.version_rules import requires_gateway_lease
 from cerise.errors import AuthorizationError, CeriseError, UnavailableError
 from cerise.identity.authority import verify_manifest
 from cerise.identity.manifests import check_successor, install_manifest, restore_manifest
@@ -65,6 +67,10 @@ class Update(msgspec.Struct, frozen=True):
     revision: int | None = None
     # Likewise, whether the sender has `min_free_disk_mib` free.
     has_free_disk: bool = True
+    # Likewise, whether the sender holds a lease, which none does before leases are required.
+    has_lease: bool = False
+    # Likewise, a random number that changes when the sender restarts.
+    start_id: int = 0
 
 
 def summarize_alliance(alliance: Alliance) -> Summary:
@@ -153,6 +159,7 @@ class GossipService:
     def __init__(self, context: NodeContext, reload_files: Callable[[], None]) -> None:
         self._context = context
         self._reload_files = reload_files
+        self._start_id = secrets.randbits(63)
         # One installation at a time bounds the threads that peers can occupy.
         self._install_lock = asyncio.Lock()
         # The peers that this node must still ask, because any one may be the only one that has a
@@ -195,6 +202,13 @@ class GossipService:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_FIRST_PULL_TIMEOUT_SECONDS):
                     await self._pull_from_unreached_peers()
+
+    async def pull_revocations(self, peer: Node) -> Update:
+        """Return the reply of `peer` once its valid entries are in force, if only in memory."""
+        update = await pull_update(self._context.alliance, peer, self._context.tls.peer_client)
+        with contextlib.suppress(CeriseError):
+            await self._install(update)
+        return update
 
     async def _pull_from_unreached_peers(self) -> None:
         await asyncio.gather(*map(self._pull_from_peer, self._list_unreached_peers()))
@@ -241,6 +255,8 @@ class GossipService:
             time.time(),
             alliance.revision,
             self._context.has_free_disk,
+            self._context.has_lease and requires_gateway_lease(alliance.active_version),
+            self._start_id,
         )
         return msgspec.msgpack.encode(update)
 

@@ -18,6 +18,7 @@ from cerise.errors import CeriseError
 from cerise.runtime.admin import start_admin_server
 from cerise.runtime.context import NodeContext
 from cerise.runtime.gossip import GossipService
+from cerise.runtime.lease import create_lease
 from cerise.runtime.lock import claim_data_directory, lock_node_directory, record_listen_address
 from cerise.runtime.logs import configure_logging
 from cerise.runtime.monitor import NodeMonitor
@@ -103,12 +104,15 @@ async def _serve(
     admin_server = await start_admin_server(context)
     gossip = GossipService(context, monitor.check_files)
     await gossip.pull_before_serving()
+    lease = create_lease(context, gossip.pull_revocations)
     # Without this, each full collection traverses every imported module and pauses the loop.
     gc.collect()
     gc.freeze()
     context.logger.info("node_started", role=context.node.role, pid=os.getpid())
     role_task = asyncio.ensure_future(run_role(context))
     tasks = [role_task, asyncio.create_task(monitor.run()), asyncio.create_task(gossip.run())]
+    if lease is not None:
+        tasks.append(asyncio.create_task(lease.run()))
     freeze_task = asyncio.create_task(_freeze_when_ready(context))
     try:
         finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)

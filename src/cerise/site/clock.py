@@ -9,17 +9,14 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Literal
 
+from cerise.runtime.boot_clock import get_boot_seconds
+
 # The error that a correct clock may have. Two clocks agree within it.
 CLOCK_TOLERANCE_SECONDS = 10.0
 # An operator answers every 30 s, so an older reading may predate a correction of its clock.
 MAX_READING_AGE_SECONDS = 120.0
 
 Source = Literal["wall", "operator", "region"]
-
-
-def get_boot_seconds() -> float:
-    """Return a clock that cannot be set and, unlike `time.monotonic`, counts suspended time."""
-    return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
 @dataclass(frozen=True)

@@ -29,8 +29,12 @@ def create_application(
         "version": str(API_VERSION),
         "description": "Each gateway serves the shifts and lines that leave its own region.",
     }
+
+    def authenticate_token(token: bytes) -> Principal:
+        principal = services.authenticate_token(token)
+        services.require_lease()
+        return principal
+
     return HttpApplication(
-        create_routes(endpoints, info),
-        services.authenticate_token,
-        identify_caller=identify_caller,
+        create_routes(endpoints, info), authenticate_token, identify_caller=identify_caller
     )

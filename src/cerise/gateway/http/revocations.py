@@ -108,7 +108,6 @@ class RevocationEndpoints:
             while await signal.wait_until(lambda: pages, _KEEPALIVE_SECONDS) or (
                 services.replicas.has_leader
             ):
-                services.verifier.check_principal(principal)
                 shifts = services.codec.decode_responses(pages.pop() if pages else b"")
                 events = b"".join(b"data: %b\n\n" % msgspec.json.encode(each) for each in shifts)
                 yield events or KEEPALIVE_EVENT

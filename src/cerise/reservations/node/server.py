@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import math
 import sys
 import time
 from collections.abc import Callable
@@ -310,6 +311,8 @@ class ReplicaServer:
 
     async def _confirm_log(self, connection: Connection, _request: bytes) -> bytes:
         self._check_member(connection)
+        # The administrator vouches for this disk, and so for its token revocations.
+        self._context.lease_expiry_seconds = math.inf
         if (leader := self._replica.leader) is None:
             raise UnavailableError("this member is not the leader")
         if is_pending := leader.is_log_unconfirmed():

@@ -52,6 +52,7 @@ class _Exchange(Generic[PrincipalT]):
 
     __slots__ = (
         "accepts_chunks",
+        "authenticated_headers",
         "body_size",
         "is_concurrent",
         "item",
@@ -74,6 +75,8 @@ class _Exchange(Generic[PrincipalT]):
         self.keeps_alive = keeps_alive
         self.omits_body = method == b"HEAD"
         self.accepts_chunks = version == "1.1"
+        # Those of a request whose token must stay valid while its response is streamed.
+        self.authenticated_headers: dict[bytes, bytes] | None = None
         # None until the handler responds, and while a task sends the response.
         self.result: Response | LazyResponse | None = None
 
@@ -90,7 +93,8 @@ class HttpApplication(Generic[PrincipalT]):
     """A set of routes. Pass `create_connection` to TlsServer as `create_handler`.
 
     `authenticate` gets the bearer token of every request to a route that is not public, and raises
-    AuthorizationError if it is invalid. Without `keeps_alive`, a connection gets one response.
+    AuthorizationError if it is invalid. It runs again during a StreamingResponse, which any error
+    aborts. Without `keeps_alive`, a connection gets one response.
     With `identify_caller`, principals with different results get equal shares of a busy server.
     """
 
@@ -391,6 +395,7 @@ class HttpConnection(Generic[PrincipalT]):
         if isinstance(result, Response):
             self._set_result(exchange, result)
         elif result is not None:
+            exchange.authenticated_headers = None if route.is_public else request.headers
             self._task = asyncio.create_task(self._await_response(exchange, result))
             # A task that is cancelled before its first step never starts the coroutine.
             self._task.add_done_callback(lambda _task: result.close())
@@ -449,7 +454,7 @@ class HttpConnection(Generic[PrincipalT]):
                 self._task = None
                 self._finish_exchange()
             else:
-                self._task, exchange.result = None, response
+                self._task, exchange.result, exchange.authenticated_headers = None, response, None
             self._send_responses()
         except CeriseError:
             self._stream.abort()
@@ -476,6 +481,8 @@ class HttpConnection(Generic[PrincipalT]):
             return
         async for chunk in response.chunks:
             for offset in range(0, len(chunk), _WRITE_BYTES):
+                if exchange.authenticated_headers is not None:
+                    self._authenticate(exchange.authenticated_headers)
                 part = bytes(chunk[offset : offset + _WRITE_BYTES])
                 self._stream.write(b"%x\r\n%b\r\n" % (len(part), part) if is_chunked else part)
                 await self._stream.drain()

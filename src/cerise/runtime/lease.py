@@ -1,0 +1,146 @@
+"""Keeps a node's lease: its proof that it has every token revocation that a command has confirmed.
+
+`cerise token revoke` stores an entry on a majority of each region's replicas, and outwaits the
+lease of each gateway that it cannot reach. journal/gateway-leases.md has the argument.
+"""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Awaitable, Callable, Collection, Iterable
+
+from cerise.config.alliance import Alliance, Node, Role
+from cerise.config.version_rules import requires_gateway_lease
+from cerise.errors import CeriseError
+from cerise.runtime.boot_clock import get_boot_seconds
+from cerise.runtime.context import NodeContext
+from cerise.runtime.gossip import Update
+
+LEASE_SECONDS = 30.0
+_RENEWAL_SECONDS = 10.0
+_RETRY_SECONDS = 0.25
+_MAX_RETRY_SECONDS = 1.0
+
+# Returns the peer's reply once its valid revocations are in force on this node.
+PullRevocations = Callable[[Node], Awaitable[Update]]
+
+
+def has_majority(alliance: Alliance, region_index: int, names: Collection[str]) -> bool:
+    """Return whether `names` include most of the region's replicas."""
+    replicas = alliance.list_nodes(Role.REPLICA, region_index)
+    return 2 * sum(node.name in names for node in replicas) > len(replicas)
+
+
+class _Puller:
+    """Pulls from each peer in its own task, so that a silent one delays no other."""
+
+    def __init__(
+        self, pull: PullRevocations, handle_reply: Callable[[Node, Update, float], None]
+    ) -> None:
+        """`handle_reply` also gets the boot time at which the pull began."""
+        self._pull = pull
+        self._handle_reply = handle_reply
+        self._pending_names: set[str] = set()
+
+    def start_pulls(self, group: asyncio.TaskGroup, peers: Iterable[Node]) -> None:
+        for peer in peers:
+            if peer.key_fingerprint and peer.name not in self._pending_names:
+                self._pending_names.add(peer.name)
+                group.create_task(self._pull_from_peer(peer))
+
+    async def _pull_from_peer(self, peer: Node) -> None:
+        start_seconds = get_boot_seconds()
+        with contextlib.suppress(CeriseError):
+            self._handle_reply(peer, await self._pull(peer), start_seconds)
+        self._pending_names.remove(peer.name)
+
+
+class GatewayLease:
+    """Ends LEASE_SECONDS after the gateway last began to pull from most of its replicas."""
+
+    def __init__(self, context: NodeContext, pull: PullRevocations) -> None:
+        self._context = context
+        self._puller = _Puller(pull, self._record_pull)
+        self._pull_times: dict[str, float] = {}
+        if not requires_gateway_lease(context.alliance.active_version):
+            context.lease_expiry_seconds = math.inf
+            context.on_alliance_change(self._start_at_activation)
+
+    async def run(self) -> None:
+        """Renew the lease until cancelled."""
+        context, had_lease = self._context, self._context.has_lease
+        async with asyncio.TaskGroup() as group:
+            while True:
+                if requires_gateway_lease(context.alliance.active_version):
+                    due_time = get_boot_seconds() - _RENEWAL_SECONDS
+                    times = self._list_pull_times().items()
+                    self._puller.start_pulls(group, (node for node, at in times if at <= due_time))
+                await asyncio.sleep(_RETRY_SECONDS)
+                if had_lease != context.has_lease:
+                    had_lease = not had_lease
+                    log = context.logger.info if had_lease else context.logger.warning
+                    log("lease_acquired" if had_lease else "lease_expired")
+
+    def _list_pull_times(self) -> dict[Node, float]:
+        replicas = self._context.alliance.list_nodes(Role.REPLICA, self._context.node.region_index)
+        return {node: self._pull_times.get(node.name, -math.inf) for node in replicas}
+
+    def _record_pull(self, replica: Node, reply: Update, start_seconds: float) -> None:
+        if reply.has_lease:
+            self._pull_times[replica.name] = start_seconds
+            times = sorted(self._list_pull_times().values(), reverse=True)
+            expiry_seconds = times[len(times) // 2] + LEASE_SECONDS
+            context = self._context
+            context.lease_expiry_seconds = max(context.lease_expiry_seconds, expiry_seconds)
+
+    def _start_at_activation(self, alliance: Alliance) -> None:
+        """Grant a first lease, which no confirmed revocation precedes, so that service goes on."""
+        context = self._context
+        if context.lease_expiry_seconds == math.inf and requires_gateway_lease(
+            alliance.active_version
+        ):
+            context.lease_expiry_seconds = get_boot_seconds() + LEASE_SECONDS
+
+
+class ReplicaLease:
+    """Begins once the replica has caught up, because its disk may be old, and never ends."""
+
+    def __init__(self, context: NodeContext, pull: PullRevocations) -> None:
+        self._context = context
+        self._puller = _Puller(pull, self._record_pull)
+        self._source_names: set[str] = set()
+
+    async def run(self) -> None:
+        """Catch up, and then wait until cancelled."""
+        context, retry_seconds = self._context, _RETRY_SECONDS
+        async with asyncio.TaskGroup() as group:
+            while not context.has_lease:
+                peers = [
+                    *context.alliance.list_nodes(Role.GATEWAY, context.node.region_index),
+                    *context.alliance.list_nodes(Role.REPLICA),
+                ]
+                excluded_names = {context.node.name, *self._source_names}
+                self._puller.start_pulls(
+                    group, (peer for peer in peers if peer.name not in excluded_names)
+                )
+                await asyncio.sleep(retry_seconds)
+                retry_seconds = min(1.2 * retry_seconds, _MAX_RETRY_SECONDS)
+        context.logger.info("lease_acquired")
+        await asyncio.Future()
+
+    def _record_pull(self, peer: Node, reply: Update, _start_seconds: float) -> None:
+        context = self._context
+        # The other nodes of this region may have been restored together with this one.
+        if reply.has_lease or peer.region_index != context.node.region_index:
+            self._source_names.add(peer.name)
+            if peer.role is Role.GATEWAY or has_majority(
+                context.alliance, peer.region_index, self._source_names
+            ):
+                context.lease_expiry_seconds = math.inf
+
+
+def create_lease(context: NodeContext, pull: PullRevocations) -> GatewayLease | ReplicaLease | None:
+    """Return the lease that the node's role needs."""
+    if context.node.role is Role.GATEWAY:
+        return GatewayLease(context, pull)
+    return ReplicaLease(context, pull) if context.node.role is Role.REPLICA else None
