@@ -24,6 +24,7 @@ from cerise.gateway.http.rounds import RoundEndpoints
 from cerise.gateway.senders import Sender
 from cerise.gateway.services import GatewayServices
 from cerise.gateway.site_connection import SiteConnection
+from cerise.gateway.watchers import ShiftWatchers
 from cerise.identity.tokens import TokenRole
 from cerise.protocol import control, wire
 from cerise.protocol.codes import Kind, Status
@@ -45,6 +46,7 @@ class _Replicas:
     """Accepts no call, after encoding it as the real group does."""
 
     has_leader = True
+    watchers = ShiftWatchers()
     clock = types.SimpleNamespace(get_time_seconds=time.time)
 
     def check_lease(self) -> bool:

@@ -49,7 +49,8 @@ def test_running_dashboard_refuses_a_revoked_token(idle_cluster: LocalCluster) -
 
     async def run() -> None:
         async with Dashboard(idle_cluster.path) as dashboard:
-            assert b" 200 " in await fetch_status_line(dashboard)
+            # The token passes, and no gateway runs.
+            assert b" 503 " in await fetch_status_line(dashboard)
             revoke_token(idle_cluster, token, idle_cluster.path)
             assert b" 401 " in await fetch_status_line(dashboard)
 
