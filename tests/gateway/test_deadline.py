@@ -73,7 +73,8 @@ def measure_requests(client, power_kw, probe_path):
     ],
 )
 def test_each_refusal_arrives_within_the_deadline(tmp_path, power_kw, fault_name, expected_reasons):
-    topology = format_topology(("north", "south"), has_long_timeouts=False)
+    # East is the witness of the timeouts.
+    topology = format_topology(("north", "south", "east"), has_long_timeouts=False)
     with run_cluster(tmp_path / "grid", topology) as cluster, create_client(cluster) as client:
         request = create_request(allocate_start(), 1, "north", "south")
         assert client.request_shift(request).status == "accepted"
@@ -85,3 +86,28 @@ def test_each_refusal_arrives_within_the_deadline(tmp_path, power_kw, fault_name
     assert {shift.status for shift, _ in results} == {"refused"}
     assert {shift.reason for shift, _ in results} <= expected_reasons
     assert max(latency_ms for _, latency_ms in results) <= DEFAULT_DEADLINE_MS
+
+
+def test_source_without_a_reachable_region_refuses_all_but_its_holds_in_flight(tmp_path):
+    topology = format_topology(("north", "south"), has_long_timeouts=False)
+    with (
+        run_cluster(tmp_path / "grid", topology) as cluster,
+        create_client(cluster, timeout_seconds=5) as client,
+    ):
+        request = create_request(allocate_start(), 1, "north", "south")
+        assert client.request_shift(request).status == "accepted"
+        for name in SOUTH_REPLICAS:
+            cluster.pause_node(name)
+
+        results = measure_requests(client, 1, tmp_path / "probe")
+
+        for name in SOUTH_REPLICAS:
+            cluster.resume_node(name)
+        held_ids = [shift.id for shift, _ in results if shift.status == "unknown"]
+        held_reasons = {client.get_shift(shift_id, "north").reason for shift_id in held_ids}
+
+    refusals = [(shift, latency_ms) for shift, latency_ms in results if shift.id not in held_ids]
+    assert held_reasons == {"timeout"}
+    assert len(held_ids) <= DEFAULT_DEADLINE_MS / 1000 / REQUEST_INTERVAL_SECONDS
+    assert {shift.reason for shift, _ in refusals} == {"region_unreachable"}
+    assert max(latency_ms for _, latency_ms in refusals) <= DEFAULT_DEADLINE_MS
