@@ -19,8 +19,9 @@ Only the last was built.
 | One queue in strict order | A first hop that is changing its leader would delay the answers on every other route |
 | A queue beside the rows, with a hash index by key | Chosen. Rows change as before. The leader filters its responses with one kernel call, and only while a release is queued |
 
-The withheld responses are not replicated, because gateways repeat their requests to a new leader. A record has 160 bytes. The queue has no bound:
-an isolated region keeps one record for each cancellation, in memory and in its snapshots, and each receipt scans them all.
+The withheld responses are not replicated, because gateways repeat their requests to a new leader. A record has 160 bytes. With 300,000 of them, as in
+an isolated region, a receipt's scan took 8 ms, the copy for a snapshot 50 ms, and the slowest entry 144 ms, which would depose the leader. So the leader rejects
+releases while 65,536 wait. Revocations cannot be rejected, and add a record each.
 
 ## What the plan missed
 - **Paired shifts.** A shift and its replacement count as the larger of the two, so the release of one holds only its excess. If the other is then

@@ -122,6 +122,25 @@ def test_cancellation_for_a_cut_off_first_hop_is_answered_within_the_deadline(si
     grid.check_final_state()
 
 
+def test_isolated_source_bounds_its_unprotected_releases(monkeypatch):
+    monkeypatch.setattr("cerise.reservations.leader.protection._MAX_RELEASE_COUNT", 2)
+    grid = SimulatedGrid(0)
+    shifts = [grid.request_shift(NORTH, CENTRAL, 1) for _ in range(4)]
+    grid.simulation.run_for(0.3)
+    isolate_region(grid, NORTH)
+    for shift in shifts:
+        grid.submit(shift, Kind.CANCEL)
+        grid.simulation.run_for(0.1)
+    later = grid.request_shift(NORTH, CENTRAL, 1)
+    grid.simulation.run_for(0.05)
+
+    assert (get_held_kw(grid), shifts[-1].last_status) == (2, Status.REJECTED)
+    assert get_outcome(later) == (Status.REFUSED, Reason.REGION_UNREACHABLE)
+    grid.simulation.network.heal()
+    grid.check_final_state()
+    assert {shift.last_status for shift in shifts} == {Status.CANCELLED}
+
+
 def test_witness_that_is_cut_off_too_is_replaced():
     grid = SimulatedGrid(0, lines=STAR)
     shift = book_shift(grid)

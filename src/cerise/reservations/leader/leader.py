@@ -250,9 +250,10 @@ class RegionLeader:
             payload = self._reject_earlier_ids(gateway_index, payload)
         if wall_time_ms := self._raft.clock.get_later_wall_time_ms(now):
             payload = add_cancellation_times(payload, wall_time_ms)
+        payload, releases = self._protection.split_excess(payload)
         payload, excess = self._intake.split_excess(payload, now)
-        if excess:
-            self._reject_requests(gateway_index, excess, Reason.OVERLOADED)
+        if releases or excess:
+            self._reject_requests(gateway_index, releases + excess, Reason.OVERLOADED)
         if not self._has_storage():
             # A lookup stores no shift, and a site needs it to resolve an `unknown` answer.
             requests = view_records(payload, REQUEST_DTYPE)

@@ -10,7 +10,15 @@ import numpy as np
 
 from cerise.config.version_rules import protects_outcomes
 from cerise.protocol.codes import Kind
-from cerise.protocol.records import RESPONSE_DTYPE, Records, join_records, view_bytes, view_records
+from cerise.protocol.overload import split_urgent_records
+from cerise.protocol.records import (
+    REQUEST_DTYPE,
+    RESPONSE_DTYPE,
+    Records,
+    join_records,
+    view_bytes,
+    view_records,
+)
 from cerise.reservations.kernels.protection import find_stalled_releases, mark_withheld_responses
 from cerise.reservations.leader.bulk_work import create_directives
 from cerise.reservations.leader.intake import split_by_gateway
@@ -19,6 +27,8 @@ from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.state.batch import Chunk, Directive
 from cerise.reservations.state.state_machine import StateMachine
 
+# Bounds the snapshots and scans of an isolated region's queue, at 10 MiB.
+_MAX_RELEASE_COUNT = 2**16
 _MAX_STALLED_COUNT = 2048
 _NO_RESPONSES = np.empty(0, RESPONSE_DTYPE)
 
@@ -77,6 +87,16 @@ class Protection:
         """Return an empty chunk of each peer whose awaited positions no other chunk has."""
         channels = filter(self.is_receipt_awaited, self._channels.values())
         return [chunk for channel in channels if (chunk := channel.take_empty_chunk()) is not None]
+
+    def split_excess(self, payload: bytes) -> tuple[bytes, bytes]:
+        """Return the requests that may enter the log, and the releases that the queue cannot take.
+
+        Those would free no capacity either, until a peer has protected them.
+        """
+        if self._machine.unprotected.release_count < _MAX_RELEASE_COUNT:
+            return payload, b""
+        releases, others = split_urgent_records(payload, REQUEST_DTYPE.itemsize)
+        return others, releases
 
     def withhold_responses(self, responses: Records) -> Records:
         """Keep those of `responses` that show an unprotected release, and return the others."""
