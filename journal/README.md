@@ -32,6 +32,10 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Export and settlement](settlement-export.md)
 - [Shift identity and storage](shift-identity.md)
 - [State machine speed](state-machine-speed.md)
+- [Confirming a region's log after a cold start](cold-start.md)
+- [Deriving a lost decision](derived-decisions.md)
+- [Line settings that survive their region](line-settings.md)
+- [A flexible request and a quota that its hint omits](quota-refusals.md)
 
 ## The request path's speed
 
@@ -59,6 +63,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [The gateway's request path in kernels](gateway-kernels.md)
 - [Overload](overload.md)
 - [A rolling restart without late answers](rolling-restart.md)
+- [Gateway leases](gateway-leases.md)
 
 ## Replication
 
@@ -73,6 +78,8 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Recovery from old, empty and damaged disks](raft-recovery.md)
 - [Restarting a member while another is down](second-restart.md)
 - [Transferring a large snapshot](snapshot-transfer.md)
+- [A read that fails at a start](failed-reads.md)
+- [Further sources of time for a region](time-sources.md)
 
 ## Training and privacy
 
@@ -89,6 +96,10 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Moving ciphertexts and models](round-transfers.md)
 - [A schedule that keeps the model learning](training-schedule.md)
 - [What an operator releases, and who sets the step](update-release.md)
+- [Retiring the block unit](block-unit.md)
+- [Declared privacy IDs](privacy-ids.md)
+- [What a round can prove about an operator or an aggregator](round-attribution.md)
+- [Training time that does not depend on the sample](sample-independent-training.md)
 
 ## Sites and the policy
 
@@ -101,6 +112,11 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [When a site may use a model](site-freshness.md)
 - [Readings from a site to its operator](site-readings.md)
 - [Sites: partial grants, alternatives and replacements](site-requests.md)
+- [Column mappings: the importer stores no guess](column-mappings.md)
+- [Which jobs are admitted](job-admission.md)
+- [A revocation rewrote past setpoints](site-past-setpoints.md)
+- [Telling a site that another program changed its shifts](site-shift-events.md)
+- [A site's time from two of three clocks](site-time.md)
 
 ## Operations and checks
 
@@ -121,6 +137,9 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [The load-shift benchmark and its checker](shift-benchmark.md)
 - [The time of `make test` on two cores](test-time.md)
 - [Token renewal](token-renewal.md)
+- [What the dashboard calls healthy](dashboard-health.md)
+- [Recovering a region with one command](region-recovery-command.md)
+- [Retiring cluster version 4](retiring-version-4.md)
 
 ## Bugs
 
@@ -552,3 +571,4 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [With exactly 10 holders, a wrong public-key share stopped training for an epoch](bug-wrong-key-share-with-ten-holders.md)
 - [A site under 8 days old used a degraded model unchecked](bug-young-site-uses-degraded-model.md)
 - [Zero readings gave a renumbered meter a second budget](bug-zero-readings-grant-second-budget.md)
+- [A token's `nbf` claim was ignored](bug-token-start-is-ignored.md)
