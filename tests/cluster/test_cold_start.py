@@ -5,10 +5,9 @@ import shutil
 
 import pytest
 
-from cerise.cluster.recovery import _call_member
+from cerise.cluster.recovery import ConfirmLog, _call_member
 from cerise.config.alliance import Role
 from cerise.errors import AuthorizationError
-from cerise.protocol.replica_wire import CONFIRM_LOG_METHOD
 from cerise.runtime.context import NodeContext
 from tests.support.clusters import run_cerise, run_cerise_json, run_cluster, wait_until
 
@@ -53,7 +52,7 @@ def test_restarted_region_awaits_its_peers_or_an_administrator(tmp_path):
         request_shift(cluster, exit_code=4)
         outsider = NodeContext(cluster.get_node_directory("central-replica-0"))
         with pytest.raises(AuthorizationError):
-            asyncio.run(_call_member(outsider, leader, None, CONFIRM_LOG_METHOD))
+            asyncio.run(_call_member(outsider, leader, ConfirmLog()))
 
         assert run_cerise_json("node", "resume", directories[0].path) == {"resumed": True}
         request_shift(cluster, exit_code=0)

@@ -34,6 +34,10 @@ _LEADER_TIMEOUT_SECONDS = 5.0
 _POLL_SECONDS = 0.05
 
 
+class ConfirmLog(msgspec.Struct, frozen=True):
+    """The call of CONFIRM_LOG_METHOD, which a replica serves instead of its Raft member."""
+
+
 def confirm_group_time(directory: NodeDirectory, time_seconds: float) -> None:
     """Tell the leader of the node's group that the clocks that show `time_seconds` are right."""
     _call_leader(NodeContext(directory), ConfirmTime(int(1000 * time_seconds)))
@@ -61,7 +65,7 @@ def _confirm_log(context: NodeContext) -> bool:
     if not (is_region and confirms_cold_start(context.alliance.active_version)):
         return False
     deadline, was_pending = time.monotonic() + _LEADER_TIMEOUT_SECONDS, False
-    while _call_leader(context, None, CONFIRM_LOG_METHOD):
+    while _call_leader(context, ConfirmLog()):
         if time.monotonic() > deadline:
             raise UnavailableError(
                 f"the region of {context.node.name} commits no entry; follow the action in "
@@ -72,13 +76,11 @@ def _confirm_log(context: NodeContext) -> bool:
     # The gateways' leases need the followers too.
     for member in _list_members(context):
         with contextlib.suppress(UnavailableError):
-            asyncio.run(_call_member(context, member, None, CONFIRM_LOG_METHOD))
+            asyncio.run(_call_member(context, member, ConfirmLog()))
     return was_pending
 
 
-def _call_leader(
-    context: NodeContext, call: AdministratorCall | None, method: int = ADMINISTRATOR_CALL_METHOD
-) -> bool:
+def _call_leader(context: NodeContext, call: AdministratorCall | ConfirmLog) -> bool:
     deadline = time.monotonic() + _LEADER_TIMEOUT_SECONDS
     cause_by_name = {}
     is_last_pass = False
@@ -87,7 +89,7 @@ def _call_leader(
         is_last_pass = time.monotonic() >= deadline
         for member in _list_members(context):
             try:
-                return asyncio.run(_call_member(context, member, call, method))
+                return asyncio.run(_call_member(context, member, call))
             except UnavailableError as error:
                 cause_by_name[member.name] = f"{member.name}: {error}"
         time.sleep(_POLL_SECONDS)
@@ -137,11 +139,9 @@ def _list_members(context: NodeContext) -> list[Node]:
 
 
 async def _call_member(
-    context: NodeContext,
-    member: Node,
-    call: AdministratorCall | None,
-    method: int = ADMINISTRATOR_CALL_METHOD,
+    context: NodeContext, member: Node, call: AdministratorCall | ConfirmLog
 ) -> bool:
+    method = CONFIRM_LOG_METHOD if isinstance(call, ConfirmLog) else ADMINISTRATOR_CALL_METHOD
     identity = get_node_identity(context.alliance, member)
     connection = await open_connection(
         *context.get_address(member), identity, context.tls.peer_client
