@@ -86,3 +86,6 @@ Chain of three regions, 300 to 500 requests a second, on four cores.
 | The same rows came back with the time of the rebuild | They settle nothing, so the checker compares only their status |
 | A restored refusal looked unfounded | It names no line. The checker now asks for a full interval anywhere in its window |
 | Runs passed that should have failed | My mistake: losses within 1 s of each other counted as overlapping, which switched the strict checks off. Only losses that really overlap do now |
+| Three line changes were lost although the control room had them in force | The region was cut off, and had answered `pending`. The control room took "no interval is pending" for `applied`. It now also reads the change's own record |
+| An attestation stayed `pending` for 120 s | By design it lists revocations that are too close to its first call, and the benchmark's slow sites keep producing them. The benchmark stops at such a list |
+| 12,326 `rebuilding` rejections without a recovery | The cold start after every replica was killed. They are excused only at the end of a gap in the region's acceptances |

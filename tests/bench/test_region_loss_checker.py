@@ -134,6 +134,19 @@ def test_only_a_recent_pending_change_may_be_lost(status, sent_time, is_excused)
     assert violations == ({} if is_excused else {"limit_change_lost": 1})
 
 
+@pytest.mark.parametrize(("isolation_end", "is_excused"), [(11, True), (9, False)])
+def test_pending_change_of_a_region_that_stayed_cut_off_may_be_lost(isolation_end, is_excused):
+    update = LineUpdate("limit", NORTH_TO_CENTRAL, 9, 1, 350_000, sent_time=5, status="pending")
+    update.recovered_values = [400_000]
+    isolation = Fault("isolate-region", 4, isolation_end, regions=(NORTH,))
+
+    violations = check_loss(
+        create_record(create_request(0), line_updates=[update]), isolation, create_loss()
+    )
+
+    assert violations == ({} if is_excused else {"limit_change_lost": 1})
+
+
 @pytest.mark.parametrize(("event_count", "expected"), [(2, {}), (3, {"event_feed": 1})])
 def test_each_recovery_repeats_an_event_at_most_once(event_count, expected):
     record = create_record(create_request(0), events_by_operator={0: [(0, True)] * event_count})

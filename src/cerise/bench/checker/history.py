@@ -120,6 +120,15 @@ class ShiftHistory:
         selection = is_any(self._statuses, *statuses) & is_included
         return self._get_first_times(self.responses, selection)
 
+    def may_be_unstored(self, fault: Fault, times: Rows | float) -> Rows:
+        """Return at which `times` the region of `fault` may have sent what never reached a peer.
+
+        That includes the time of any other fault that lasted until the loss.
+        """
+        faults = self.observations.faults
+        start = min(x.start for x in faults if x.start <= fault.start <= x.end)
+        return np.asarray((times > start - _MAX_REPLICATION_LAG_SECONDS) & (times < fault.end))
+
     def count_rebuilds(self) -> Rows:
         """Return how often a recovery of its source may have restored each shift, however old."""
         counts = np.zeros(self.size, np.int64)
@@ -195,7 +204,7 @@ class ShiftHistory:
         responses = self.responses
         is_lost = np.zeros(len(responses), bool)
         for fault in self._manifest_recoveries:
-            is_recent = overlaps_recovery(fault, responses["time"], responses["time"])
+            is_recent = self.may_be_unstored(fault, responses["time"])
             is_lost |= is_recent & (responses["source"] == fault.regions[0])
         if not is_lost.any():
             return is_lost

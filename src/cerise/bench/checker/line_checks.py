@@ -219,7 +219,7 @@ def check_line_updates(history: ShiftHistory) -> Iterator[Violation]:
         values = values_by_setting.get(setting, {_get_initial_value(observations, update)})
         region = observations.topology.get_direction(update.direction).source
         may_be_lost = (update.status, update.in_force_time) == ("pending", None) and any(
-            fault.regions[0] == region and overlaps_recovery(fault, *np.full(2, update.sent_time))
+            fault.regions[0] == region and history.may_be_unstored(fault, update.sent_time)
             for fault in history.recoveries
         )
         if update.status != "refused":

@@ -283,7 +283,11 @@ class ControlRoom:
             # A recovery may have lost the change.
             if update.observed_value != update.value:
                 return
-            if not any(interval.pending for interval in line.intervals):
+            # Its record also stays pending until other regions store it.
+            records = [each for each in line.changes if each.action != "attest"][-1:]
+            if not any(each.pending for each in line.intervals) and not any(
+                each.pending for each in records
+            ):
                 update.in_force_time = now
                 return
             await asyncio.sleep(_POLL_SECONDS)
