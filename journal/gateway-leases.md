@@ -34,11 +34,12 @@ and so may a replica that catches up from it. Rule 3's last check excludes that 
 
 ## What is easy to miss
 
-- **A paused gateway reads before its timers run.** So the lease is compared with the clock once for each group of reads, and in each HTTP
-  authentication. The request kernels are unchanged.
+- **A paused gateway reads before its timers run.** So the lease is compared with the clock once for each group of reads, and for each HTTP
+  request. The request kernels are unchanged.
 - **Requests wait for a leader.** One that was sent after the command succeeded would be forwarded with the next lease. So a gateway without
   a lease answers all waiting requests when it adopts a revocation, which always precedes the renewal.
 - **Downloads were authenticated once.** The HTTP server now authenticates before each 64 KiB of any streamed response, also on operators' nodes.
+- **Disks are health too.** The first version answered 503 on every path, and the dashboard's test of low disks failed. It also closed each HTTP connection.
 - **The command's manifest can be old,** and lack a gateway or the activation. It fails if a node's newer manifest differs in either.
 - **Activation.** Before it, a gateway pulls nothing and needs no lease. It then grants itself the first 30 s. Replicas catch up under either
   version, since a pull is all that they need, so the activation causes no burst of handshakes.
@@ -50,7 +51,8 @@ and so may a replica that catches up from it. Rule 3's last check excludes that 
 - A gateway that has not learned of the activation needs no lease. It gets the manifest from any node that it reaches.
 - A gateway with 2,000 other entries of the operator drops a new one. The command reports that only if it reaches the gateway.
 - Operators' nodes have no lease: a partition must not cost sites their models. A successor that one issues has the revoked ID and generation.
-- A client does not check the lease, so one with an old manifest still sends its token to a replaced gateway.
+- A client does not check the lease, so one with an old manifest still sends its token to a replaced gateway. That check was only considered. It conflicts
+  with health, which needs the token exactly when there is no lease, and a client whose manifest has none of the current replicas' keys must still connect.
 
 ## Tests
 

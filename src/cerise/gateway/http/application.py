@@ -1,12 +1,13 @@
 """Assembles the endpoints."""
 
-from cerise.gateway.http.disks import DiskEndpoints
+from cerise.gateway.http.disks import DISKS_PATH, DiskEndpoints
 from cerise.gateway.http.lines import LineEndpoints
 from cerise.gateway.http.revocations import RevocationEndpoints
 from cerise.gateway.http.rounds import RoundEndpoints
 from cerise.gateway.http.shifts import ShiftEndpoints
 from cerise.gateway.services import GatewayServices, identify_caller
 from cerise.identity.principal import Principal
+from cerise.transport.http.messages import Route
 from cerise.transport.http.openapi import create_routes
 from cerise.transport.http.server import HttpApplication
 
@@ -16,7 +17,7 @@ API_VERSION = 2
 def create_application(
     services: GatewayServices, rounds: RoundEndpoints
 ) -> HttpApplication[Principal]:
-    """Return the API. Only /openapi.json needs no token."""
+    """Return the API. Only /openapi.json needs no token, and only disk health no lease."""
     endpoints = [
         *ShiftEndpoints(services).list_endpoints(),
         *RevocationEndpoints(services).list_endpoints(),
@@ -30,11 +31,13 @@ def create_application(
         "description": "Each gateway serves the shifts and lines that leave its own region.",
     }
 
-    def authenticate_token(token: bytes) -> Principal:
-        principal = services.authenticate_token(token)
-        services.require_lease()
-        return principal
+    def check_route(route: Route[Principal]) -> None:
+        if route.path != DISKS_PATH:
+            services.require_lease()
 
     return HttpApplication(
-        create_routes(endpoints, info), authenticate_token, identify_caller=identify_caller
+        create_routes(endpoints, info),
+        services.authenticate_token,
+        identify_caller=identify_caller,
+        check_route=check_route,
     )

@@ -15,6 +15,7 @@ from cerise.runtime.context import NodeContext
 from cerise.runtime.gossip import pull_update
 from cerise.transport.http.messages import Response
 
+DISKS_PATH = "/v1/disks"
 # Bounds the handshakes that share the event loop with shift requests.
 _REFRESH_SECONDS = 5.0
 _NODE_TIMEOUT_SECONDS = 3.0
@@ -32,7 +33,7 @@ class DiskEndpoints:
         self._next_refresh_time = -math.inf
 
     def list_endpoints(self) -> list[Endpoint]:
-        return [Endpoint("GET", "/v1/disks", self.list_low_disks, DiskReport)]
+        return [Endpoint("GET", DISKS_PATH, self.list_low_disks, DiskReport)]
 
     async def list_low_disks(self, request: ApiRequest) -> Response:
         """Name the aggregators and operators that are low on disk."""

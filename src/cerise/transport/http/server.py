@@ -52,13 +52,13 @@ class _Exchange(Generic[PrincipalT]):
 
     __slots__ = (
         "accepts_chunks",
-        "authenticated_headers",
         "body_size",
         "is_concurrent",
         "item",
         "keeps_alive",
         "omits_body",
         "result",
+        "streamed_item",
     )
 
     def __init__(
@@ -75,8 +75,8 @@ class _Exchange(Generic[PrincipalT]):
         self.keeps_alive = keeps_alive
         self.omits_body = method == b"HEAD"
         self.accepts_chunks = version == "1.1"
-        # Those of a request whose token must stay valid while its response is streamed.
-        self.authenticated_headers: dict[bytes, bytes] | None = None
+        # The request, while its handler may stream a response.
+        self.streamed_item: tuple[Route[PrincipalT], Request[PrincipalT]] | None = None
         # None until the handler responds, and while a task sends the response.
         self.result: Response | LazyResponse | None = None
 
@@ -93,8 +93,9 @@ class HttpApplication(Generic[PrincipalT]):
     """A set of routes. Pass `create_connection` to TlsServer as `create_handler`.
 
     `authenticate` gets the bearer token of every request to a route that is not public, and raises
-    AuthorizationError if it is invalid. It runs again during a StreamingResponse, which any error
-    aborts. Without `keeps_alive`, a connection gets one response.
+    AuthorizationError if it is invalid. `check_route` may then refuse the request too. Both run
+    again during a StreamingResponse, which their errors abort.
+    Without `keeps_alive`, a connection gets one response.
     With `identify_caller`, principals with different results get equal shares of a busy server.
     """
 
@@ -105,7 +106,9 @@ class HttpApplication(Generic[PrincipalT]):
         *,
         keeps_alive: bool = True,
         identify_caller: Callable[[PrincipalT], Hashable] = lambda _principal: None,
+        check_route: Callable[[Route[PrincipalT]], None] = lambda _route: None,
     ) -> None:
+        self.check_route = check_route
         self.authenticate = authenticate
         self.keeps_alive = keeps_alive
         self.identify_caller = identify_caller
@@ -310,6 +313,12 @@ class HttpConnection(Generic[PrincipalT]):
             self._stream.mark_authenticated()
         return principal
 
+    def _check_access(self, route: Route[PrincipalT], request: Request[PrincipalT]) -> None:
+        if not route.is_public:
+            # The token may have been revoked or may have expired since the head arrived.
+            self._authenticate(request.headers)
+            self._application.check_route(route)
+
     def _create_size_error(self) -> CeriseError:
         if self._current is None:
             return HttpError(431, f"the request line and headers exceed {MAX_HEAD_BYTES} bytes")
@@ -383,9 +392,7 @@ class HttpConnection(Generic[PrincipalT]):
             if not isinstance(item, tuple):
                 raise cast(CeriseError, item)
             route, request = item
-            if not route.is_public:
-                # The token may have been revoked or may have expired since the head arrived.
-                self._authenticate(request.headers)
+            self._check_access(route, request)
             if request.query_string and not route.accepts_query:
                 raise HttpError(400, f"invalid query string: {route.path} has no parameters")
             request.respond = functools.partial(self._set_result, exchange)
@@ -395,7 +402,7 @@ class HttpConnection(Generic[PrincipalT]):
         if isinstance(result, Response):
             self._set_result(exchange, result)
         elif result is not None:
-            exchange.authenticated_headers = None if route.is_public else request.headers
+            exchange.streamed_item = route, request
             self._task = asyncio.create_task(self._await_response(exchange, result))
             # A task that is cancelled before its first step never starts the coroutine.
             self._task.add_done_callback(lambda _task: result.close())
@@ -454,7 +461,7 @@ class HttpConnection(Generic[PrincipalT]):
                 self._task = None
                 self._finish_exchange()
             else:
-                self._task, exchange.result, exchange.authenticated_headers = None, response, None
+                self._task, exchange.result, exchange.streamed_item = None, response, None
             self._send_responses()
         except CeriseError:
             self._stream.abort()
@@ -481,8 +488,8 @@ class HttpConnection(Generic[PrincipalT]):
             return
         async for chunk in response.chunks:
             for offset in range(0, len(chunk), _WRITE_BYTES):
-                if exchange.authenticated_headers is not None:
-                    self._authenticate(exchange.authenticated_headers)
+                if exchange.streamed_item is not None:
+                    self._check_access(*exchange.streamed_item)
                 part = bytes(chunk[offset : offset + _WRITE_BYTES])
                 self._stream.write(b"%x\r\n%b\r\n" % (len(part), part) if is_chunked else part)
                 await self._stream.drain()
