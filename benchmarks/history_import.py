@@ -81,9 +81,9 @@ def measure_import(directory: Path, layout: str, site_count: int) -> None:
     store_option = ("--directory", node_directory)
     subprocess.check_output([*command, "data", "capacity", str(site_count), *store_option])
     start_seconds = time.monotonic()
+    options = ("--accept-mapping", "--register", "--unit", "kWh")
     process = subprocess.Popen(
-        [*command, "data", "import", *store_option, "--register", "--unit", "kWh", path],
-        stdout=subprocess.DEVNULL,
+        [*command, "data", "import", *store_option, *options, path], stdout=subprocess.DEVNULL
     )
     _, exit_status, usage = os.wait4(process.pid, 0)
     seconds = time.monotonic() - start_seconds

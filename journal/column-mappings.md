@@ -11,21 +11,18 @@ Release 0.4.0 chose a table's loads from the words of its headers. Each fix of t
 A table is imported as it is only if it is a publisher's, has one column of readings, or has only headers of the closed vocabulary that leave one load
 without a ranking. Anything else stores nothing until its mapping is accepted. The mapping is saved in the import's transaction, under the sorted headers.
 
-Free text is proposed as a site, by position and unit alone. Its words have two uses left, and both only make the command ask:
-a single column that mentions generation, gas or money, and a currency that contradicts `--unit`. The ranking of vocabulary headers now only orders the proposal.
+Free text is proposed as a site. Its words only make the command ask, as for a single column that mentions generation, gas or money, or order the proposal.
+Columns with the same free text, such as `Mill (day)`, `Mill (night)` and `Mill max`, are ranked as one meter's, like the headers of the vocabulary.
 
 | Question | Chosen | Considered only |
 | --- | --- | --- |
 | Format | TOML, which the command prints, so the proposal is the file to correct | CSV: spreadsheets round 18-digit IDs, and it has no room for options |
-| Does `--register` save a plain table's options? | No. `time,kWh` is the header of many suppliers, and one's time zone would apply to the next | Always saving |
+| Are a plain table's options saved? | Only with `--accept-mapping`. `time,kWh` is the header of many suppliers, and one's time zone would apply to the next | Always saving |
 | A changed header row | The saved mapping that shares most free-text series supplies its decisions. New columns, and a sum that lost a term, ask | Exact rows only: one new meter would undo 300 decisions |
 | `data inspect` | Exits with 0, and shows the proposal with its series | Failing: it stores nothing, and is how a proposal is checked |
 | `policy evaluate` | Accepts the proposal, since `--loads` and `--prices` say what the files hold | A mapping option for each file |
 | The question on a terminal | Rolls back, asks, and imports again | Asking inside the import, which holds the write lock that forwarded readings need |
-| An undecidable column | There is no such role, so every proposal can be accepted | Refusing `--accept-mapping`, which would need two flags |
-
-**Less safe:** `--register` accepts a proposal unread. It then stores `Mill (day)` and `Mill (night)` as two sites, which 0.4.0 refused, and `PV roof` beside
-two halls, which 0.4.0 left out. The command prints the mapping that it saved.
+| An undecidable column | There is no such role, so every proposal can be accepted | Refusing `--accept-mapping` |
 
 ## Comparison with 0.4.0
 
@@ -48,4 +45,9 @@ starts with 0, and an NMI may have no digit (`QAAAVZZZZZ`). Such an NMI is now v
 ## Wrong guesses
 
 - The initial plan expected 200 added and 55 deleted lines. The package grew by about 480: saved mappings must also survive added, dropped and reordered columns.
+- The initial plan let `--register` accept a proposal, to save a flag. The manual's first command has that option, so `Gamyba` again became a site with a
+  budget, unread, and a spent budget cannot be returned. Accepting only proposals without doubtful words would not help, since that word is unknown.
+- Proposing by position and unit alone gave `Mill (day)` and `Mill (night)` two budgets, `PV roof` one, and `node_id` a price. 0.4.0 had none of these faults.
+- Of 68 header rows in the style of utilities and exchanges, `Price,Volume` stored the traded volume as a load without asking, as in 0.4.0. Five plain
+  exports asked because of a column such as `Voltage (V)` or `Estimated Cost Inc. Tax (p)`, which has no unit of a load and so could never be stored.
 - The first version kept the catalog of mappings in the caller's `ReadOptions`, so one accepted read changed later ones. The reader now creates it.

@@ -76,6 +76,7 @@ def importer(tmp_path):
         "a [kW],Cost",
         "load [kW],spot [EUR/MWh]",
         "Usage [kWh],Demand [kW]",
+        "Price [EUR/MWh],Volume [MWh]",
         "Price [EUR/MWh],Rate [EUR/MWh]",
         "PV roof [kW],Comment",
         "Spot price,Comment",
@@ -93,21 +94,63 @@ def test_ambiguous_table_needs_a_mapping(importer, headers):
         ("Day [kW],Night [kW]", {"consumption": 3}),
         ("load [kW],price [EUR/MWh]", {"load": 1, "price": 2}),
         ("a [kW],Outside [°C]", {"a": 1}),
+        ("Consumption (kWh),Estimated Cost Inc. Tax (p)", {"Consumption": 1}),
+        ("Power (kW),Voltage (V)", {"Power": 1}),
     ],
 )
 def test_plain_table_needs_none(importer, headers, expected):
     assert importer.import_table(f"start_utc,{headers}", "1,2") == expected
 
 
-@pytest.mark.parametrize("flag", ["accept_mapping", "register"])
-def test_accepted_mapping_keeps_the_options(importer, flag):
+def test_registration_accepts_no_unread_proposal(importer):
+    importer.expect_proposal("start_utc,Vartojimas [kW],Gamyba [kW]", "5,1", register=True)
+
+    assert importer.store.list_privacy_ids() == {}
+
+
+@pytest.mark.parametrize(
+    ("headers", "expected"),
+    [
+        ("Mill (day),Mill (night),Depot,Yard", {"Mill": 3, "Depot": 4, "Yard": 8}),
+        ("Hall 1 HT,Hall 1 NT,Hall 2 HT,Hall 2 NT", {"Hall 1": 3, "Hall 2": 12}),
+        ("Mill day,Mill night,Mill total,Depot", {"Mill total": 4, "Depot": 8}),
+        ("Hall A,Hall B,PV roof,Total", {"Hall A": 1, "Hall B": 2}),
+        ("Mill import,Mill export,Yard import,Yard export", {"Mill import": 1, "Yard import": 4}),
+        ("Mill avg,Mill max,Yard min,Yard avg", {"Mill avg": 1, "Yard avg": 8}),
+    ],
+)
+def test_proposal_has_one_load_for_each_site(importer, headers, expected):
+    table, options = (f"start_utc,{headers}", "1,2,4,8"), {"unit": "kW", "register": True}
+    importer.expect_proposal(*table, **options)
+
+    assert importer.import_table(*table, **options, accept_mapping=True) == expected
+    assert importer.store.list_privacy_ids().keys() == expected.keys()
+    assert importer.import_table(*table) == expected
+
+
+def test_traded_volume_is_not_proposed_as_a_load(importer):
+    header = "start_utc,Price [EUR/MWh],Volume [MWh]"
+
+    assert importer.import_table(header, "1,2", accept_mapping=True) == {"Price": 1}
+
+
+def test_registers_that_are_stored_series_stay_separate(importer):
+    importer.add_loads("Mill day", "Mill night")
+
+    actual = importer.import_table("start_utc,Mill day [kW],Mill night [kW]", "1,2")
+
+    assert actual == {"Mill day": 1, "Mill night": 2}
+
+
+@pytest.mark.parametrize("register", [False, True])
+def test_accepted_mapping_keeps_the_options(importer, register):
     options = {"unit": "MW", "timezone": "+02:00", "timestamps": "end"}
-    importer.import_table("time,a,b", "1,2", **options, **{flag: True})
+    importer.import_table("time,a,b", "1,2", **options, accept_mapping=True, register=register)
 
     assert importer.import_table("time,b,a", "3,4") == {"b": 3000, "a": 4000}
     assert importer.store.read_series("a").end == parse_time("2025-07-15T02:00+02:00")
     assert importer.import_table("time,a,b", "5,6", unit="kW") == {"a": 5, "b": 6}
-    assert importer.store.list_unconfirmed_names() == (set() if flag == "register" else {"a", "b"})
+    assert importer.store.list_unconfirmed_names() == (set() if register else {"a", "b"})
 
 
 def test_options_of_a_plain_table_are_saved_only_on_request(importer):

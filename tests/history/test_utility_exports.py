@@ -169,9 +169,9 @@ def test_gas_in_two_columns_is_no_load(tmp_path: Path) -> None:
 @pytest.mark.parametrize(
     ("header", "expected_names"),
     [
-        ("time,hub,id,version", ["hub"]),
+        ("time,hub,node_id,version", ["hub"]),
         ("time,Spot price,Demand,Temperature", ["Spot price"]),
-        ("time,hub [EUR/MWh],Load [MW],id", ["Load", "hub"]),
+        ("time,hub [EUR/MWh],Load [MW],node_id", ["Load", "hub"]),
         ("time,A1,A2,A3", ["A1", "A2", "A3"]),
     ],
 )

@@ -213,7 +213,7 @@ def inspect_file(file: Path, options: ReadOptions) -> None:
 @click.option(
     "--register",
     is_flag=True,
-    help="Let new meters train, with their names as privacy IDs. Accepts a proposed mapping.",
+    help="Let new meters train, with their names as privacy IDs.",
 )
 @_new_option
 @_allow_duplicates_option

@@ -50,10 +50,10 @@ def import_files(
     `name` renames the one series in each file. `region` applies to series that name none.
     `public_prices` declares every price a published market price, whatever the file's format.
     A load trains once it is registered: by an identifier in its file, or under its name with
-    `register`. `is_new` also registers a load that may be a known meter. Both accept the mapping
-    that MappingRequiredError would propose. `accepted_mappings` are saved by their header rows.
+    `register`. `is_new` also registers a load that may be a known meter. `accepted_mappings`,
+    which MappingRequiredError has proposed, are saved by their header rows.
     """
-    catalog = MappingCatalog(is_accepting=register or is_new, changed=dict(accepted_mappings))
+    catalog = MappingCatalog(changed=dict(accepted_mappings))
     read_options = replace(options or ReadOptions(), is_correction=replace_values, catalog=catalog)
     declared_ids: dict[str, str] = {}
     skipped_names: list[str] = []

@@ -109,7 +109,7 @@ def _propose_columns(
         [(layout.headers[index], list_cells(rows, index)) for index in indices],
         parse_unit((*row_units, options.unit or "")[0]) or "",
         bool(names),
-        options.catalog.role_by_name,
+        {*options.catalog.role_by_name, *options.series_names},
     )
     labels = {str(column.series) for column in columns if column.role != "ignored"}
     if any(doubts):

@@ -6,6 +6,7 @@ labels describe quantities of one meter. Any other label is free text, and may n
 
 import functools
 import re
+from collections import defaultdict
 from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
@@ -43,8 +44,9 @@ _WORD_PATTERNS = {
     r"|(hoch|nieder)tarif|(dal|normaal|piek)tarief",
     "total": r"total|net|sum|summe|(ins)?gesamt",
     "neutral": r"energy|energie|power|leistung|electric(ity)?|active|real|grid|meter|register"
-    r"|reading|read|value|wert|volume|quantity|menge|interval|period|natural|actual"
+    r"|reading|read|value|wert|interval|period|natural|actual"
     r"|average|avg|mean|mittelwert|from|to|in|of|off|on",
+    "volume": r"volume|quantity|menge",
     "extreme": r"max|maximum|min|minimum|maximalwert|minimalwert",
     "estimate": r"estimated",
     "rate": r"rate|tariff?|tarief",
@@ -125,7 +127,7 @@ def classify_columns(
     samples: Sequence[tuple[str, Sequence[str]]],
     default_unit: str,
     has_name_column: bool,
-    stored_names: Collection[str],
+    known_names: Collection[str],
 ) -> tuple[list[Column], list[bool]]:
     """Propose a meaning for each (header, first cells), and say whether it has another one."""
     columns = [Column("ignored", *split_header(header)) for header, _ in samples]
@@ -134,11 +136,22 @@ def classify_columns(
         name, unit = split_unit(header)
         # `Fisher-Price [kWh]` has the form of a price per kWh, but its neighbour's unit.
         is_site = header.endswith(("]", ")")) and unit in units and parse_label(name).name
-        if is_site and header not in stored_names:
+        if is_site and header not in known_names:
             column.series, column.unit = name, unit
         column.role = _choose_role(column, cells, default_unit, len(columns) == 1)
     _ignore_gas(columns)
-    return columns, _settle_roles(columns, default_unit, has_name_column)
+    if not default_unit:
+        _ignore_attributes(columns)
+    labels = [str(column.series) for column in columns]
+    doubts = _settle_roles(columns, default_unit, has_name_column)
+    # A site's register that is a series of its own is not added to the others.
+    pairs = [
+        (x, label) for x, label in zip(columns, labels, strict=True) if parse_label(label).name
+    ]
+    unsummed_names = {column.series for column, label in pairs if label in known_names}
+    for column, label in pairs:
+        column.series = label if column.series in unsummed_names else column.series
+    return columns, doubts
 
 
 def _settle_roles(
@@ -148,6 +161,7 @@ def _settle_roles(
     roles = [column.role for column in columns]
     has_free_text = any(_get_label(each).name for each in columns if each.role != "ignored")
     value_count = sum(classify_unit(each.unit) is not SeriesKind.OTHER for each in columns)
+    has_volume = _select_prices(columns)
     is_ambiguous = _select_loads([each for each in columns if each.role == "load"], has_name_column)
     is_ambiguous |= roles.count("price") > 1 or (has_free_text and value_count > 1)
     doubts = []
@@ -155,7 +169,8 @@ def _settle_roles(
         label = _get_label(column)
         may_be_site = has_free_text and (label.name or "total" not in label.classes)
         is_candidate = role != "ignored" and (column.role != "ignored" or bool(may_be_site))
-        doubts.append(_check_label(column, default_unit) or (is_ambiguous and is_candidate))
+        is_open = (is_ambiguous and is_candidate) or (has_volume and "volume" in label.classes)
+        doubts.append(_check_label(column, default_unit) or is_open)
     return doubts
 
 
@@ -191,6 +206,29 @@ def _ignore_gas(columns: Sequence[Column]) -> None:
             column.role = "ignored" if column.role == "load" else column.role
 
 
+def _ignore_attributes(columns: Sequence[Column]) -> None:
+    """Beside a load with a generic label and a unit, free text without a unit is no load."""
+    loads = [each for each in columns if each.role == "load"]
+    best, _, _ = _rank_columns([x for x in loads if x.unit and _get_label(x).is_generic])
+    for column in loads if best.is_mean and best.is_plain else ():
+        column.role = "load" if column.unit or _get_label(column).is_generic else "ignored"
+
+
+def _select_prices(columns: Sequence[Column]) -> bool:
+    """Ignore attributes such as `node_id`. Return whether a column may be the traded volume."""
+    prices = [each for each in columns if each.role == "price"]
+    attributes = [each for each in prices if _is_attribute(each)]
+    volumes = [x for x in columns if x.role == "load" and _get_label(x).classes == {"volume"}]
+    for column in attributes + volumes if len(attributes) < len(prices) else ():
+        column.role = "ignored"
+    return bool(prices and volumes)
+
+
+def _is_attribute(column: Column) -> bool:
+    classes = _get_label(column).classes
+    return not column.unit and "attribute" in classes and "money" not in classes
+
+
 def _check_label(column: Column, default_unit: str) -> bool:
     """Return whether a label contradicts its role or `default_unit`. Adopt its currency if so."""
     text, takes_default = column.series or "", bool(default_unit) and not column.unit
@@ -205,8 +243,22 @@ def _check_label(column: Column, default_unit: str) -> bool:
 
 def _select_loads(columns: Sequence[Column], has_name_column: bool) -> bool:
     """Ignore all but the likeliest loads. Return whether that took a ranking."""
-    generic = [column for column in columns if _get_label(column).is_generic]
-    tariff_count = sum("tariff" in _get_label(column).classes for column in generic)
+    best, loads, is_sum = _rank_columns([each for each in columns if _get_label(each).is_generic])
+    meters = [("consumption", loads)] if is_sum else [(str(x.series), [x]) for x in loads[:1]]
+    sites = _list_sites(columns)
+    if sites and (not best.is_mean or (len(sites) > 1 and not best.is_plain)):
+        meters = sites[:1] if has_name_column else sites
+    for column in columns:
+        column.role = "ignored"
+    for series, terms in meters:
+        for column in terms:
+            column.role, column.series = "load", series
+    return sum(len(terms) for _, terms in meters) < len(columns)
+
+
+def _rank_columns(columns: Sequence[Column]) -> tuple[_Rank, list[Column], bool]:
+    """Return the best rank among one meter's `columns`, those of it, and whether they add up."""
+    tariff_count = sum("tariff" in _get_label(column).classes for column in columns)
 
     def rank_column(column: Column) -> _Rank:
         classes = _get_label(column).classes
@@ -221,23 +273,33 @@ def _select_loads(columns: Sequence[Column], has_name_column: bool) -> bool:
             "total" not in classes,
         )
 
-    best = max(map(rank_column, generic), default=_Rank())
-    loads = [column for column in generic if rank_column(column) == best]
-    is_sum = len(loads) > 1 and not best.is_whole and len({each.unit for each in loads}) == 1
-    loads = loads if is_sum else loads[:1]
-    sites = _list_sites(columns)
-    if sites and (not best.is_mean or (len(sites) > 1 and not best.is_plain)):
-        loads, is_sum = sites[:1] if has_name_column else sites, False
-    for column in columns:
-        column.role = "ignored"
-    for column in loads:
-        column.role, column.series = "load", "consumption" if is_sum else column.series
-    return len(loads) < len(columns)
+    best = max(map(rank_column, columns), default=_Rank())
+    loads = [column for column in columns if rank_column(column) == best]
+    return best, loads, len(loads) > 1 and not best.is_whole and len({x.unit for x in loads}) == 1
 
 
-def _list_sites(columns: Sequence[Column]) -> list[Column]:
-    """Return the columns of free text, without those that lack or repeat a neighbour's unit."""
+def _list_sites(columns: Sequence[Column]) -> list[tuple[str, list[Column]]]:
+    """Return the series and columns of each site, whose labels have the same free text.
+
+    A column is none if, unlike its neighbours, it lacks a unit or names generation or an attribute.
+    """
     has_unit = any(column.unit for column in columns)
-    sites = [each for each in columns if _get_label(each).name and bool(each.unit) == has_unit]
-    unit_by_label = {column.series: column.unit for column in sites[::-1]}
-    return [column for column in sites if column.unit == unit_by_label[column.series]]
+    candidates = [
+        column
+        for column in columns
+        if not ("other_quantity" in _get_label(column).classes or _is_attribute(column))
+    ]
+    columns_by_name: dict[str, list[Column]] = defaultdict(list)
+    for column in candidates or columns:
+        if (name := _get_label(column).name) and bool(column.unit) == has_unit:
+            columns_by_name[name].append(column)
+    sites = []
+    for name, group in columns_by_name.items():
+        _, loads, is_sum = _rank_columns(group)
+        if is_sum:
+            words = re.findall(r"[^\W_]+", str(loads[0].series))
+            sites.append((" ".join(x for x in words if x.lower() in name.split()) or name, loads))
+        else:
+            unit_by_label = {each.series: each.unit for each in loads[::-1]}
+            sites += [(str(x.series), [x]) for x in loads if x.unit == unit_by_label[x.series]]
+    return sites
