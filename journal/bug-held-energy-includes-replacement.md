@@ -1,5 +1,7 @@
 # `held_mwh` includes power that a replacement also counts (given up)
 
+Superseded by [the overlap column](replacement-overlap.md).
+
 KR50, recorded by a developer (a model). Until a replaced shift is acknowledged, its full power counts as `held_mwh` and the replacement's as `energy_mwh`. The line holds only the larger, so the sum of the two columns overstates its use.
 
 - **Cause.** Each total is computed from one row, and a replaced shift's row has neither the power nor the window of its replacement.

@@ -46,7 +46,7 @@ def test_summary_with_any_bounds_equals_the_sum_of_the_rows(
             "rows"
         ]
         minutes = start_minutes - end_minutes
-        assert list(total.values())[3:] == [2, 1.5 * minutes, minutes, 0, 0]
+        assert list(total.values())[3:] == [2, 1.5 * minutes, minutes, 0, 0, 0]
 
     (total,) = run_cerise_json(*export, "--summary")["rows"]
     expected_mwh = sum(row["energy_mwh"] for row in run_cerise_json(*export)["rows"])

@@ -128,6 +128,10 @@ def test_owners_attest_a_replacement_that_its_site_never_acknowledges(
         end = start + timedelta(minutes=minute_count)
         (row,) = run_cerise_json(*summary, "--end", end.isoformat())["rows"]
         assert (row["replaced_mwh"], row["held_mwh"]) == (expected_mwh, expected_mwh)
+        # The replacement has 1 kW of the old shift's 100 MW.
+        assert row["overlap_mwh"] == pytest.approx(expected_mwh / 100_000)
+        rows = run_cerise_json(*summary[:4], *summary[5:], "--end", end.isoformat())["rows"]
+        assert [each["overlap_mwh"] for each in rows] == pytest.approx([row["overlap_mwh"], 0])
 
     attestation = SiteAttestation(operator="op1", site_index=13)
     for role, index in (
@@ -262,8 +266,8 @@ def test_export_says_who_reserved_a_line_and_how_much_energy(
         (local.id, "op1", "central-south", "60000"),
     ]
     assert [list(row.values()) for row in summary] == [
-        ["op0", "north", "south", 2, 10.0, 4.0, 0.0, 0.0],
-        ["op1", "central", "south", 1, 6.0, 0.0, 0.0, 0.0],
+        ["op0", "north", "south", 2, 10.0, 4.0, 0.0, 0.0, 0.0],
+        ["op1", "central", "south", 1, 6.0, 0.0, 0.0, 0.0, 0.0],
     ]
     table = pyarrow.parquet.read_table(tmp_path / "a.parquet").to_pylist()
     assert sorted((row["status"], row["energy_mwh"]) for row in table) == [

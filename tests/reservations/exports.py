@@ -8,18 +8,20 @@ import numpy as np
 from cerise.client.export import ExportQuery
 from cerise.protocol.codes import (
     INTERVAL_MS,
+    NO_DIRECTION,
     SITE_INDEX_BITS,
     TIMESTAMP_COUNTER_BITS,
     Reason,
     Status,
 )
 from cerise.protocol.control import ReadEvents, ReadTotals, ShiftFilter
-from cerise.protocol.records import SHIFT_DTYPE
+from cerise.protocol.records import OVERLAP_DTYPE, SHIFT_DTYPE
+from cerise.reservations.kernels.overlaps import encode_overlaps
 from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
 from cerise.reservations.kernels.source_times import encode_release_times, move_times_to_timestamps
 from cerise.reservations.queries.jobs import create_job
 from cerise.reservations.records import convert_to_public
-from cerise.reservations.store.kernels.totals import ESTIMATE_FLAG
+from cerise.reservations.store.kernels.totals import ESTIMATE_FLAG, OVERLAP_REASON
 from cerise.reservations.store.totals import resolve_imports
 
 
@@ -55,6 +57,10 @@ def _list_release_times(rows):
     return np.frombuffer(encode_release_times(rows), "<i8").tolist() or [0] * len(rows)
 
 
+def _list_overlaps(rows):
+    return np.frombuffer(encode_overlaps(rows), OVERLAP_DTYPE).tolist() or [(0, 0, 0)] * len(rows)
+
+
 def read_release_times(machine):
     """Return `ShiftPage.released_ms` of the accepted and revoked shifts, by `id_low`."""
     return {
@@ -63,6 +69,40 @@ def read_release_times(machine):
         for row, released_ms in zip(rows, _list_release_times(rows), strict=True)
         if released_ms and row["decided_timestamp"]
     }
+
+
+def read_overlaps(machine):
+    """Return the (power_kw, start_interval, interval_count) of each overlap, by `id_low`."""
+    return {
+        int(row["id_low"]): overlap
+        for rows in machine.store.create_view(machine.select_retained()).iterate_pages()
+        for row, overlap in zip(rows, _list_overlaps(rows), strict=True)
+        if any(overlap) and row["status"] == Status.REVOKED
+    }
+
+
+def check_overlaps(machine):
+    """Compare each overlap with the one that the rows of the shift and its replacement give."""
+    pages = machine.store.create_view(machine.select_retained()).iterate_pages()
+    rows = {
+        int(row["id_low"]): row
+        for page in pages
+        for row in page[_mark_shifts_on_route(machine, page)]
+        if row["decided_timestamp"] and row["status"] != Status.REFUSED
+    }
+    expected = {}
+    for row in rows.values():
+        base = rows.get(int(row["replaced_id_low"]))
+        if base is not None and set(base["route"]) <= {*row["route"], NO_DIRECTION}:
+            windows = [each[["start_interval", "interval_count"]].item() for each in (row, base)]
+            common = set.intersection(
+                *(set(range(start, start + count)) for start, count in windows)
+            )
+            if common and base["reason"] == Reason.REPLACED:
+                power_kw = min(row["power_kw"], base["power_kw"])
+                expected[int(base["id_low"])] = (power_kw, min(common), len(common))
+    actual = {id_low: each for id_low, each in read_overlaps(machine).items() if id_low in rows}
+    assert actual == expected, f"the overlaps of region {machine.region} differ from its shifts"
 
 
 def read_attestations(machine, direction=None):
@@ -106,7 +146,9 @@ def check_totals(machine):
     for rows in machine.store.create_view(Selection(status_mask=~REFUSED_MASK)).iterate_pages():
         move_times_to_timestamps(rows)
         rows = rows[(rows["decided_timestamp"] != 0) & _mark_shifts_on_route(machine, rows)]
-        for row, released_ms in zip(rows, _list_release_times(rows), strict=True):
+        columns = rows, _list_release_times(rows), _list_overlaps(rows)
+        for row, released_ms, overlap in zip(*columns, strict=True):
+            overlap_kw, overlap_start, overlap_count = overlap
             decided_ms = int(row["decided_timestamp"]) >> TIMESTAMP_COUNTER_BITS
             ended_ms = int(row["ended_timestamp"]) >> TIMESTAMP_COUNTER_BITS or 2**62
             first, power_kw = int(row["start_interval"]), int(row["power_kw"])
@@ -117,12 +159,16 @@ def check_totals(machine):
                 key = row["site_key"] >> SITE_INDEX_BITS, bytes(row["route"]), interval
                 if released_ms:
                     held_ms = max(min(end_ms, released_ms) - max(start_ms, ended_ms), 0)
-                    expected[*key, row["reason"]].update(
-                        shift_count=0,
-                        start_count=0,
-                        energy_kw_ms=power_kw * held_ms,
-                        cancelled_kw_ms=power_kw * unused_ms,
-                    )
+                    kw_by_reason = {row["reason"]: power_kw}
+                    if overlap_start <= interval < overlap_start + overlap_count:
+                        kw_by_reason[OVERLAP_REASON] = overlap_kw
+                    for reason, held_kw in kw_by_reason.items():
+                        expected[*key, reason].update(
+                            shift_count=0,
+                            start_count=0,
+                            energy_kw_ms=held_kw * held_ms,
+                            cancelled_kw_ms=held_kw * unused_ms,
+                        )
                 expected[*key, Reason.NONE].update(
                     shift_count=1,
                     start_count=interval == first,

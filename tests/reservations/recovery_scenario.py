@@ -21,7 +21,7 @@ from cerise.reservations.leader.protection import split_responses
 from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.recovery.phases import Phase
 from cerise.reservations.state.batch import create_configuration
-from tests.reservations.exports import check_totals, read_export
+from tests.reservations.exports import check_overlaps, check_totals, read_export
 from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import MemoryStorage, create_change
@@ -316,6 +316,7 @@ class RecoveryScenario:
         for region, export in zip(self.grid.regions, exports, strict=True):
             assert region.machine.recovery.phase == Phase.SERVING
             check_totals(region.machine)
+            check_overlaps(region.machine)
             for id_low, row in export.items():
                 assert row == exports[row.source].get(id_low), "the exports of two regions differ"
         directions = self.grid.alliance.topology.list_directions()

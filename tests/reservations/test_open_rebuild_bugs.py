@@ -1,5 +1,7 @@
 """Open bugs: records that a rebuild cannot get from the other regions."""
 
+import pytest
+
 from cerise.protocol.codes import Kind
 from tests.reservations.exports import read_totals
 from tests.reservations.recovery import (
@@ -9,7 +11,6 @@ from tests.reservations.recovery import (
 )
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.support import CENTRAL_TO_SOUTH
-from tests.reservations.test_known_line_issues import mark_known_issue
 from tests.reservations.test_settlement import advance_days, book_running_shift
 from tests.reservations.test_several_recoveries import is_rebuilding
 
@@ -47,7 +48,11 @@ def test_participant_counts_an_ending_whose_resend_arrives_after_retention():
         recover_without_loss(grid, north)
 
 
-@mark_known_issue("KR31: any region may have a shift on the recovered region's lines")
+@pytest.mark.xfail(
+    reason="KR31: any region may have a shift on the recovered region's lines",
+    raises=AssertionError,
+    strict=True,
+)
 def test_rebuild_ends_while_one_region_is_unreachable():
     grid = ScriptedGrid()
     north, _, south = grid.regions

@@ -25,7 +25,7 @@ from cerise.protocol.codes import (
 from cerise.protocol.control import KW_MS_PER_MWH, NOT_RELEASED_MS, ShiftFilter, ShiftPage
 from cerise.protocol.events import get_start_positions
 from cerise.protocol.lines import get_operator_name
-from cerise.protocol.records import SHIFT_DTYPE, TERMS_DTYPE, Records
+from cerise.protocol.records import OVERLAP_DTYPE, SHIFT_DTYPE, TERMS_DTYPE, Records
 from cerise.protocol.shifts import ShiftCodec, get_unix_seconds
 from cerise.protocol.terms import list_destinations
 
@@ -58,6 +58,7 @@ SHIFT_SCHEMA = pa.schema(
         "destinations": _NAME,
         "released_at": pa.timestamp("ms", "UTC"),
         "held_mwh": pa.float64(),
+        "overlap_mwh": pa.float64(),
     },
     metadata={"cerise_export_version": "1"},
 )
@@ -114,11 +115,11 @@ class ExportQuery:
         is_selected, energy_mwh = self._measure_rows(rows, _read_line_release_times(page))
         terms = np.frombuffer(page.terms, TERMS_DTYPE).compress(is_selected) if page.terms else None
         rows, released_ms = rows.compress(is_selected), _read_release_times(page)[is_selected]
-        releases = released_ms, self._measure_held(rows, released_ms)
+        releases = released_ms, *self._measure_held(rows, released_ms, page, is_selected)
         return create_shift_table(codec, rows, energy_mwh[is_selected], terms, releases)
 
     def measure_page(self, page: ShiftPage) -> tuple[Records, list[NDArray[np.float64]]]:
-        """Return the selected rows, and their reserved, cancelled, replaced and held MWh."""
+        """Return the selected rows, and their MWh in the order of a summary's columns."""
         rows = np.frombuffer(page.rows, SHIFT_DTYPE)
         is_selected, energy_mwh = self._measure_rows(rows, _read_line_release_times(page))
         rows, released_ms = rows.compress(is_selected), _read_release_times(page)[is_selected]
@@ -130,14 +131,27 @@ class ExportQuery:
             energy_mwh[is_selected],
             unused_mwh * is_cancelled,
             unused_mwh * is_replaced,
-            self._measure_held(rows, released_ms),
+            *self._measure_held(rows, released_ms, page, is_selected),
         ]
 
-    def _measure_held(self, rows: Records, released_ms: NDArray[np.int64]) -> NDArray[np.float64]:
+    def _measure_held(
+        self,
+        rows: Records,
+        released_ms: NDArray[np.int64],
+        page: ShiftPage,
+        is_selected: NDArray[np.bool_],
+    ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """Return the held MWh of `rows`, the selected ones of `page`, and the overlap in them."""
         start_ms, end_ms, window_end_ms = _get_spans_ms(rows)
-        return self._measure_energy(
-            rows, np.maximum(start_ms, end_ms), np.minimum(released_ms, window_end_ms)
-        )
+        start_ms, end_ms = np.maximum(start_ms, end_ms), np.minimum(released_ms, window_end_ms)
+        overlap_mwh = np.zeros(len(rows))
+        if page.overlaps:
+            overlaps = np.frombuffer(page.overlaps, OVERLAP_DTYPE).compress(is_selected)
+            first_ms, last_ms = _get_windows_ms(overlaps)
+            overlap_mwh = self._measure_energy(
+                overlaps, np.maximum(start_ms, first_ms), np.minimum(end_ms, last_ms)
+            )
+        return self._measure_energy(rows, start_ms, end_ms), overlap_mwh
 
     def _measure_rows(
         self, rows: Records, released_ms: NDArray[np.int64] | int = 0
@@ -178,11 +192,15 @@ def _read_line_release_times(page: ShiftPage) -> NDArray[np.int64]:
     return np.where(attested_ms > 0, attested_ms, released_ms)
 
 
+def _get_windows_ms(rows: Records) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    start_ms = rows["start_interval"].astype(np.int64) * INTERVAL_MS
+    return start_ms, start_ms + rows["interval_count"].astype(np.int64) * INTERVAL_MS
+
+
 def _get_spans_ms(rows: Records) -> tuple[NDArray[np.int64], ...]:
     """Return when each shift's reservation starts and ends, and when its window ends."""
     ended_ms = _get_times_ms(rows["ended_timestamp"])
-    window_start_ms = rows["start_interval"].astype(np.int64) * INTERVAL_MS
-    window_end_ms = window_start_ms + rows["interval_count"].astype(np.int64) * INTERVAL_MS
+    window_start_ms, window_end_ms = _get_windows_ms(rows)
     start_ms = np.maximum(window_start_ms, _get_times_ms(rows["decided_timestamp"]))
     end_ms = np.minimum(window_end_ms, np.where(ended_ms > 0, ended_ms, _NEVER_MS))
     return start_ms, end_ms, window_end_ms
@@ -264,9 +282,9 @@ def create_shift_table(
     rows: Records,
     energy_mwh: NDArray[np.float64],
     terms: Records | None = None,
-    releases: tuple[NDArray[np.int64], NDArray[np.float64]] | None = None,
+    releases: tuple[NDArray[np.int64], NDArray[np.float64], NDArray[np.float64]] | None = None,
 ) -> pa.Table:
-    """Return `rows` with SHIFT_SCHEMA. `releases` has each row's release time and held MWh."""
+    """Return `rows` with SHIFT_SCHEMA. `releases` has the release times, held and overlap MWh."""
     region_names = list_region_names(codec.topology)
     start_seconds = rows["start_interval"].astype(np.int64) * INTERVAL_SECONDS
     times_ms = [_get_times_ms(rows[name]) for name in ("decided_timestamp", "ended_timestamp")]
@@ -287,9 +305,10 @@ def create_shift_table(
     ]
     if terms is not None:
         columns += _create_terms_columns(codec.topology, terms)
-    released_ms, held_mwh = releases or (np.zeros(len(rows), np.int64), np.zeros(len(rows)))
+    zeros = np.zeros(len(rows))
+    released_ms, *energies_mwh = releases or (zeros.astype(np.int64), zeros, zeros)
     is_null = (released_ms == 0) | (released_ms == NOT_RELEASED_MS)
-    last_columns = [pa.array(released_ms, pa.timestamp("ms", "UTC"), mask=is_null), held_mwh]
+    last_columns = [pa.array(released_ms, pa.timestamp("ms", "UTC"), mask=is_null), *energies_mwh]
     null_types = SHIFT_SCHEMA.types[len(columns) : -len(last_columns)]
     columns += [*(pa.nulls(len(rows), each) for each in null_types), *last_columns]
     return pa.Table.from_arrays(columns, schema=SHIFT_SCHEMA)

@@ -28,9 +28,11 @@ SUMMARY_SCHEMA = pa.schema(
         "cancelled_mwh": pa.float64(),
         "replaced_mwh": pa.float64(),
         "held_mwh": pa.float64(),
+        "overlap_mwh": pa.float64(),
     },
     metadata=SHIFT_SCHEMA.metadata,
 )
+_ENERGY_NAMES = [name for name in SUMMARY_SCHEMA.names if name.endswith("_mwh")]
 
 
 class EnergySummary:
@@ -61,12 +63,10 @@ class EnergySummary:
         totals = await read_totals(outer)
         for total in totals:
             key = (total.operator_index, total.source, total.destination)
-            self._parts[key].append((total.shift_count, 0, 0, 0, 0))
+            self._parts[key].append((total.shift_count, *[0] * len(_ENERGY_NAMES)))
         for total in totals if inner == outer else await read_totals(inner):
             key = (total.operator_index, total.source, total.destination)
-            self._parts[key].append(
-                (0, total.energy_mwh, total.cancelled_mwh, total.replaced_mwh, total.held_mwh)
-            )
+            self._parts[key].append((0, *(getattr(total, name) for name in _ENERGY_NAMES)))
         cut_intervals = {
             outer.start_interval if outer.start_interval != inner.start_interval else None,
             inner.end_interval if outer.end_interval != inner.end_interval else None,

@@ -273,6 +273,8 @@ class RouteTotal(msgspec.Struct, frozen=True):
     replaced_mwh: float = 0.0
     # Between a revocation or replacement and the release of the shift's last line.
     held_mwh: float = 0.0
+    # The part of `held_mwh` that replacements have reserved too.
+    overlap_mwh: float = 0.0
 
 
 class TotalsPage(msgspec.Struct, frozen=True):
@@ -295,6 +297,8 @@ class ShiftPage(msgspec.Struct, frozen=True):
     released_ms: bytes = b""
     # In the same form, when the owner of the filter's line direction attested the shift.
     attested_ms: bytes = b""
+    # An OVERLAP_DTYPE record for each row, or none if no row has an overlap.
+    overlaps: bytes = b""
 
 
 class EventPage(msgspec.Struct, frozen=True):

@@ -87,6 +87,10 @@ RESPONSE_DTYPE = np.dtype(_RESPONSE_FIELDS)
 SHIFT_DTYPE = np.dtype([*_RESPONSE_FIELDS, *TIMESTAMP_FIELDS])
 # 36 bytes: what a flexible request asked for. All fields are 0 for a plain request.
 TERMS_DTYPE = np.dtype(TERMS_FIELDS)
+# 12 bytes: the part of a replaced shift's booking that its replacement also has, or zeros.
+OVERLAP_DTYPE = np.dtype(
+    [("power_kw", "<u4"), ("start_interval", "<u4"), ("interval_count", "<u4")]
+)
 
 
 _BYTE_DTYPE = np.dtype(np.uint8)

@@ -6,7 +6,12 @@ from typing import Any
 import numpy as np
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
-from cerise.protocol.codes import MAX_DESTINATION_COUNT, NO_DIRECTION, Status
+from cerise.protocol.codes import (
+    HORIZON_INTERVAL_COUNT,
+    MAX_DESTINATION_COUNT,
+    NO_DIRECTION,
+    Status,
+)
 from cerise.protocol.records import (
     BOOKING_FIELDS,
     KEY_FIELDS,
@@ -72,6 +77,13 @@ _REVOKED_FIELD_ALIASES = {
 REVOKED_ROW_DTYPE = ROW_DTYPE[list(_REVOKED_FIELD_ALIASES.values())]
 REVOKED_ROW_DTYPE.names = tuple(_REVOKED_FIELD_ALIASES)
 NO_RELEASE_OFFSET = 2**32 - 1
+# From entry version 6, a replaced row may have an overlap (`kernels/overlaps.py`). Its window is
+# `index of the first interval * OVERLAP_WINDOW_RADIX + interval count`. That displaces the
+# `curtailment_offset_ms`, which is never below OVERLAP_WINDOW_LIMIT.
+OVERLAP_ROW_DTYPE = ROW_DTYPE[["tag", "limiting_interval"]]
+OVERLAP_ROW_DTYPE.names = ("overlap_kw", "overlap_window")
+OVERLAP_WINDOW_RADIX = HORIZON_INTERVAL_COUNT + 2
+OVERLAP_WINDOW_LIMIT = OVERLAP_WINDOW_RADIX**2
 # From entry version 5, nothing reads `counts_for_site`. A release that has awaited protection has
 # NO_WITNESS_CODE in it, or FIRST_WITNESS_CODE plus the index of its witness.
 WITNESSED_ROW_DTYPE = ROW_DTYPE[["counts_for_site"]]
@@ -127,7 +139,7 @@ TERMS_MESSAGE_DTYPE = np.dtype(
         # This and `release_offset_ms` are those of REVOKED_ROW_DTYPE, or 0.
         ("attested_mask", "<u2"),
         ("kind", "u1"),
-        # INHERITED_OUTCOME_FLAG and REPEATED_OUTCOME_FLAG.
+        # INHERITED_OUTCOME_FLAG, REPEATED_OUTCOME_FLAG and OVERLAP_FLAG.
         ("outcome_flags", "u1"),
         ("release_offset_ms", "<u4"),
         ("earliest_start_interval", "<u4"),
@@ -139,6 +151,8 @@ TERMS_MESSAGE_DTYPE = np.dtype(
 INHERITED_OUTCOME_FLAG = 1
 # The receiver may already have counted the shift's ending in its totals.
 REPEATED_OUTCOME_FLAG = 2
+# The higher flags and the two start intervals are those of `pack_overlap`.
+OVERLAP_FLAG = 4
 # TOTAL: one settlement total (`store/kernels/totals.py`).
 TOTAL_MESSAGE_DTYPE = np.dtype(
     [

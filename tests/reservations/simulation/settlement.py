@@ -4,7 +4,12 @@ import itertools
 
 from cerise.protocol.codes import Reason, Status
 from cerise.reservations.records import join_rows
-from tests.reservations.exports import read_attestations, read_export, read_release_times
+from tests.reservations.exports import (
+    read_attestations,
+    read_export,
+    read_overlaps,
+    read_release_times,
+)
 
 
 class SettlementChecker:
@@ -44,11 +49,14 @@ class SettlementChecker:
             actual = exports[expected.source][id_low]
             assert actual == expected._replace(status=status), "the export has another ending"
         release_times = list(map(read_release_times, machines))
-        for export, times_ms in zip(exports, release_times, strict=True):
+        overlaps = list(map(read_overlaps, machines))
+        for export, times_ms, own_overlaps in zip(exports, release_times, overlaps, strict=True):
             for id_low, row in export.items():
                 assert row == exports[row.source].get(id_low), "the exports of two regions differ"
                 expected_ms = release_times[row.source].get(id_low)
                 assert times_ms.get(id_low) == expected_ms, "two regions settle other held times"
+                overlap = overlaps[row.source].get(id_low)
+                assert own_overlaps.get(id_low) == overlap, "two regions settle other overlaps"
 
 
 def check_acceptances(shifts_by_id, machines):

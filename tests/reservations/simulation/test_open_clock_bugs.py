@@ -9,7 +9,6 @@ from tests.reservations.simulation.test_wrong_clocks import (
     book_shift,
 )
 from tests.reservations.support import NORTH
-from tests.reservations.test_known_line_issues import mark_known_issue
 
 
 @pytest.fixture
@@ -17,7 +16,7 @@ def grid():
     return SimulatedGrid(0)
 
 
-@mark_known_issue("KR15: log time never decreases")
+@pytest.mark.xfail(reason="KR15: log time never decreases", raises=AssertionError, strict=True)
 def test_region_that_was_ahead_serves_after_its_clocks_are_corrected(grid):
     adopt_wrong_time(grid, NORTH, 2 * HOUR_MS)
     set_clocks(grid.simulation.nodes, 0)

@@ -21,6 +21,7 @@ from cerise.reservations.kernels.memory import (
     mix_word,
     prefetch_record,
 )
+from cerise.reservations.kernels.overlaps import has_overlap, pack_overlap
 from cerise.reservations.kernels.shifts import (
     count_hops,
     get_attested_mask,
@@ -140,7 +141,7 @@ def _send_flagged_shift(state: State, peer: int, shift: Record, kind: int, flags
     attested_mask = get_attested_mask(shift)
     has_release_state = attested_mask != 0 or (has_release_offset(shift) and not is_holding(shift))
     has_terms = is_flexible(shift) and kind != Kind.COMMIT and kind != Kind.ABORT
-    if has_release_state or has_terms or outcome_flags != 0:
+    if has_release_state or has_terms or outcome_flags != 0 or has_overlap(shift):
         message = start_message(state, peer)
         clear_record(message)
         message.kind = Kind.TERMS.value
@@ -148,6 +149,8 @@ def _send_flagged_shift(state: State, peer: int, shift: Record, kind: int, flags
         terms = _view_as_terms(message)
         copy_terms(terms, shift)
         terms.outcome_flags = outcome_flags
+        if has_overlap(shift):
+            pack_overlap(terms, shift)
         if has_release_state:
             terms.attested_mask = attested_mask
             terms.release_offset_ms = view_as_revoked(shift).release_offset_ms
@@ -197,6 +200,8 @@ def copy_to_response(response: Record, shift: Record) -> None:
     response.reserved = response.validation_error = 0
     if shift.status == Status.REVOKED:
         response.free_kw = 0
+        if has_overlap(shift):
+            response.limiting_interval = 0
     response.revision = min(shift.revision, MAX_PUBLIC_REVISION)
 
 

@@ -1,8 +1,8 @@
 """Merges another region's record of a shift into this region's.
 
 The merged shift is accepted, with its grant, if either side is. It has the later acceptance, the
-earlier ending and the earlier release, and the attestations of both. The order of merges therefore
-does not matter.
+earlier ending and the earlier release, and the attestations and overlap of both. The order of
+merges therefore does not matter.
 """
 
 from typing import Any, NamedTuple
@@ -18,6 +18,12 @@ from cerise.reservations.kernels.holds import get_hold_offset, get_reported_acce
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import set_booking, set_status, take_timestamp
 from cerise.reservations.kernels.memory import Record, get_address
+from cerise.reservations.kernels.overlaps import (
+    get_overlap,
+    set_overlap,
+    unpack_overlap,
+    unpack_starts,
+)
 from cerise.reservations.kernels.releases import (
     get_attested_flag,
     set_release_offset,
@@ -44,7 +50,7 @@ from cerise.reservations.kernels.source_times import (
 )
 from cerise.reservations.kernels.table import StoreCall, call_store, find_live_row, insert_row
 from cerise.reservations.kernels.terms import copy_terms
-from cerise.reservations.records import NO_RELEASE_OFFSET
+from cerise.reservations.records import NO_RELEASE_OFFSET, OVERLAP_FLAG
 
 
 class Outcome(NamedTuple):
@@ -58,6 +64,14 @@ class Outcome(NamedTuple):
     attested_mask: Any
     # NO_RELEASE_OFFSET while the shift holds a line.
     release_offset_ms: Any
+    # That of the ending (`overlaps.py`), or 0.
+    overlap: Any
+
+
+@compile_subroutine
+def create_ending(ending_offset: Any, reason: Any, overlap: Any) -> Outcome:
+    """Return the outcome of a revocation that is not acknowledged."""
+    return Outcome(0, np.int64(ending_offset), reason, 0, False, 0, NO_RELEASE_OFFSET, overlap)
 
 
 @compile_subroutine
@@ -76,6 +90,7 @@ def read_outcome(state: State, peer: int, message: Record) -> Outcome:
         is_released,
         terms.attested_mask + 0,
         terms.release_offset_ms + 0 or default_offset,
+        unpack_overlap(terms),
     )
 
 
@@ -84,7 +99,10 @@ def copy_route_and_terms(state: State, shift: Record, peer: int, message: Record
     """Complete a shift that was initialized from the message of `peer`."""
     for hop in range(MAX_ROUTE_LENGTH):
         shift.route[hop] = message.route[hop]
-    copy_terms(shift, state.outboxes.received_terms[peer])
+    terms = state.outboxes.received_terms[peer]
+    copy_terms(shift, terms)
+    if terms.outcome_flags & OVERLAP_FLAG:
+        unpack_starts(shift, terms, unpack_window(view_as_outcome(message))[0])
 
 
 @compile_cold_subroutine
@@ -199,17 +217,23 @@ def merge_outcome(state: State, shift: Record, outcome: Outcome) -> bool:
         release_offset = min(release_offset, outcome.release_offset_ms)
     adds_release_time = has_release_offset(shift) and release_offset != known_release_offset
     adds_release |= adds_release_time or attested_mask != known_mask
-    if shift.status == Status.REFUSED or not (adds_acceptance or adds_ending or adds_release):
+    is_same_ending = ending_offset == known_ending_offset and reason == shift.reason
+    adds_overlap = is_same_ending and outcome.overlap != 0 and get_overlap(shift) == 0
+    overlap = outcome.overlap if adds_ending or adds_overlap else get_overlap(shift)
+    has_changed = adds_acceptance or adds_ending or adds_release or adds_overlap
+    if shift.status == Status.REFUSED or not has_changed:
         return False
 
-    # The totals replace a counted ending and its release together.
+    # The totals replace a counted ending, its overlap and its release together.
     replaces_release = adds_release_time and known_release_offset != NO_RELEASE_OFFSET
+    replaces_release |= adds_overlap
     if replaces_acceptance:
         call_store(state.table, StoreCall.RECORD_SUPERSEDED_ACCEPTANCE.value, get_address(shift))
     elif replaces_release or (adds_ending and known_ending_offset != 0):
         call_store(state.table, StoreCall.RECORD_SUPERSEDED_ROW.value, get_address(shift))
     status, flags, power_kw = shift.status + 0, shift.flags & REVOKING_FLAGS, shift.power_kw + 0
     known_ended_timestamp = shift.ended_timestamp
+    set_overlap(shift, 0)
     if adds_acceptance:
         power_kw = trim_power(shift, granted_kw)
         shift.acceptance_offset_ms = acceptance_offset
@@ -227,6 +251,7 @@ def merge_outcome(state: State, shift: Record, outcome: Outcome) -> bool:
             shift.limiting_direction, shift.limiting_interval = NO_DIRECTION, 0
         shift.ending_offset_ms = ending_offset if adds_ending else known_ending_offset
         shift.ended_timestamp = take_timestamp(state)
+    set_overlap(shift, overlap)
     if status != Status.REVOKED and has_release_offset(shift):
         view_as_revoked(shift).release_offset_ms = 0
     if attested_mask != 0:

@@ -25,6 +25,7 @@ from cerise.reservations.kernels.holds import is_derivable
 from cerise.reservations.kernels.layout import Key, State
 from cerise.reservations.kernels.ledger import load_paired_shift, set_booking, set_status
 from cerise.reservations.kernels.memory import Record
+from cerise.reservations.kernels.overlaps import measure_row_overlap, set_overlap
 from cerise.reservations.kernels.protection import (
     add_outcome,
     await_participant_receipts,
@@ -94,6 +95,7 @@ def _end_replaced_shift(state: State, replacement: Record) -> None:
         base = state.table.rows[base_index]
         if replacement.acceptance_offset_ms != 0:
             base.ending_offset_ms = get_replacement_offset(replacement)
+        set_overlap(base, measure_row_overlap(state, base, replacement))
         revoke_shift(state, base, Reason.REPLACED.value)
 
 

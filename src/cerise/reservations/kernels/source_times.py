@@ -24,7 +24,7 @@ from cerise.reservations.kernels.shifts import (
     view_as_revoked,
     was_accepted,
 )
-from cerise.reservations.records import NO_RELEASE_OFFSET, REVOKED_ROW_DTYPE
+from cerise.reservations.records import NO_RELEASE_OFFSET, OVERLAP_WINDOW_LIMIT, REVOKED_ROW_DTYPE
 
 _OFFSET_BIAS_MS = 2**31
 # A packed window has 10 bits of interval count, and 14 bits of start relative to the ID's interval.
@@ -102,7 +102,7 @@ def mark_curtailed_shifts(rows: Records, timestamp: int) -> Records:
     """Return which contiguous CURTAILING `rows` a participant had curtailed by `timestamp`."""
     offsets = rows.view(REVOKED_ROW_DTYPE)["curtailment_offset_ms"].astype(np.int64)
     times_ms = (rows["id_high"] >> 16).astype(np.int64) + offsets - _OFFSET_BIAS_MS
-    has_offset = (rows["limiting_direction"] == NO_DIRECTION) & (offsets != 0)
+    has_offset = (rows["limiting_direction"] == NO_DIRECTION) & (offsets >= OVERLAP_WINDOW_LIMIT)
     return np.asarray(has_offset & (times_ms <= timestamp >> TIMESTAMP_COUNTER_BITS))
 
 
@@ -155,12 +155,18 @@ def _get_window_origin(shift: Record) -> Any:
 
 
 @compile_subroutine
-def attach_times(outcome: Record, shift: Record) -> None:
-    """Put the shift's offsets and window into an outcome message."""
-    start = np.int64(shift.start_interval) - _get_window_origin(shift)
+def attach_window(outcome: Record, shift: Record) -> None:
+    """Put the shift's window into an outcome message that has its key."""
+    start = np.int64(shift.start_interval) - _get_window_origin(outcome)
     window = start << _COUNT_BITS | np.int64(shift.interval_count)
     outcome.packed_window_high = window >> 16
     outcome.packed_window_low = window & 0xFFFF
+
+
+@compile_subroutine
+def attach_times(outcome: Record, shift: Record) -> None:
+    """Put the shift's offsets and window into an outcome message."""
+    attach_window(outcome, shift)
     outcome.acceptance_offset_ms = get_acceptance_offset(shift)
     outcome.ending_offset_ms = get_ending_offset(shift)
 

@@ -22,6 +22,7 @@ from cerise.protocol.codes import (
 )
 from cerise.protocol.records import SHIFT_DTYPE, Records, view_bytes
 from cerise.reservations.kernels.attestation import convert_records_to_revocations
+from cerise.reservations.kernels.overlaps import encode_overlaps
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
 from cerise.reservations.kernels.source_times import encode_release_times, move_times_to_timestamps
 from cerise.reservations.queries.events import read_events
@@ -168,6 +169,7 @@ def _read_shift_page(
         encode_terms(rows),
         encode_release_times(rows),
         b"" if direction == ANY else _encode_attestation_times(rows, records, direction),
+        encode_overlaps(rows),
     )
 
 

@@ -8,7 +8,7 @@ import numpy as np
 from cerise.protocol.codes import NO_DIRECTION, Reason
 from cerise.protocol.control import KW_MS_PER_MWH, RouteTotal, TotalsPage
 from cerise.protocol.records import Records
-from cerise.reservations.store.kernels.totals import ESTIMATE_FLAG, ESTIMATE_SHIFT
+from cerise.reservations.store.kernels.totals import ESTIMATE_FLAG, ESTIMATE_SHIFT, OVERLAP_REASON
 from cerise.reservations.store.totals import TotalsView, add_totals, resolve_imports, view_values
 
 _MAX_RANGE_COUNT = 8
@@ -62,10 +62,12 @@ def _sum_intervals(totals: Records, first_interval: int) -> list[RouteTotal]:
         directions = tuple(each for each in low["route"].tolist() if each != NO_DIRECTION)
         energy_mwh, cancelled_mwh = energy_kw_ms / KW_MS_PER_MWH, cancelled_kw_ms / KW_MS_PER_MWH
         if low["reason"] == Reason.NONE:
-            energies_mwh = energy_mwh, cancelled_mwh, 0.0, 0.0
+            energies_mwh = energy_mwh, cancelled_mwh, 0.0, 0.0, 0.0
+        elif low["reason"] == OVERLAP_REASON:
+            energies_mwh = 0.0, 0.0, 0.0, 0.0, energy_mwh
         else:
             replaced_mwh = cancelled_mwh if low["reason"] == Reason.REPLACED else 0.0
-            energies_mwh = 0.0, 0.0, replaced_mwh, energy_mwh
+            energies_mwh = 0.0, 0.0, replaced_mwh, energy_mwh, 0.0
         sums.append(
             RouteTotal(operator_index, source, destination, directions, count, *energies_mwh)
         )

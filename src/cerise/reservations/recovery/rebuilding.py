@@ -12,6 +12,7 @@ from cerise.config.version_rules import (
     counts_reported_releases,
     keeps_forgotten_outcomes,
     reconciles_bookings,
+    records_overlaps,
     records_release_times,
     restores_refusals,
     verifies_peer_messages,
@@ -51,6 +52,7 @@ from cerise.reservations.kernels.memory import (
 from cerise.reservations.kernels.merging import (
     Outcome,
     adopt_booking,
+    create_ending,
     has_other_booking,
     insert_lost_shift,
     is_same_hold,
@@ -64,6 +66,7 @@ from cerise.reservations.kernels.outcomes import (
     refuse_shift,
     revoke_shift,
 )
+from cerise.reservations.kernels.overlaps import measure_overlap, measure_row_overlap
 from cerise.reservations.kernels.replacement import load_base
 from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
@@ -77,11 +80,13 @@ from cerise.reservations.kernels.shifts import (
     was_accepted,
 )
 from cerise.reservations.kernels.source_times import (
+    attach_window,
     convert_to_offset,
     get_acceptance_offset,
     get_ending_offset,
     get_release_offset,
     get_replacement_offset,
+    unpack_window,
 )
 from cerise.reservations.kernels.table import (
     StoreCall,
@@ -96,7 +101,7 @@ from cerise.reservations.legacy.unverified_endings import (
     verify_ending,
     withdraw_ending,
 )
-from cerise.reservations.records import ATTESTATION_STATUS, NO_RELEASE_OFFSET, TOTAL_MESSAGE_DTYPE
+from cerise.reservations.records import ATTESTATION_STATUS, TOTAL_MESSAGE_DTYPE
 
 _view_as_total = create_record_cast(TOTAL_MESSAGE_DTYPE)
 
@@ -137,7 +142,7 @@ def request_booking(state: State, key: Record) -> None:
         return
     shift = state.table.rows[row_index]
     shift_key = Key(shift.id_high, shift.id_low, shift.site_key)
-    _broadcast_ending(state, shift_key, Reason.NONE.value, get_release_offset(shift))
+    _broadcast_ending(state, shift, shift_key, Reason.NONE.value, get_release_offset(shift))
     is_old = get_id_time_ms(shift) // INTERVAL_MS < state.registers[0].retention_floor_interval
     if is_old and shift.status == Status.CANCELLING:
         # The peers may have forgotten it.
@@ -335,7 +340,7 @@ def apply_deferred_revocation(state: State, shift: Record) -> None:
 
 @compile_cold_subroutine
 def end_replaced_shift(state: State, base: Record, ending_offset: Any) -> None:
-    outcome = Outcome(0, ending_offset, Reason.REPLACED.value, 0, False, 0, NO_RELEASE_OFFSET)
+    outcome = create_ending(ending_offset, Reason.REPLACED.value, 0)
     _merge_at_source(state, base, outcome, has_waiter(base))
 
 
@@ -401,7 +406,8 @@ def restore_replacement(state: State, replacement: Record) -> None:
         if is_replaced and get_ending_offset(base) < ending_offset:
             # No shift is replaced twice, so the earlier replacement never committed.
             withdraw_ending(state, base)
-        outcome = Outcome(0, ending_offset, Reason.REPLACED.value, 0, False, 0, NO_RELEASE_OFFSET)
+        overlap = measure_row_overlap(state, base, replacement)
+        outcome = create_ending(ending_offset, Reason.REPLACED.value, overlap)
         _merge_at_source(state, base, outcome, had_waiter)
     else:
         _broadcast_replacement(state, replacement)
@@ -411,11 +417,16 @@ def restore_replacement(state: State, replacement: Record) -> None:
 def _broadcast_replacement(state: State, replacement: Record) -> None:
     """Have every region that stores the base of `replacement` end it and report it."""
     key = Key(replacement.replaced_id_high, replacement.replaced_id_low, replacement.site_key)
-    _broadcast_ending(state, key, Reason.REPLACED.value, get_replacement_offset(replacement))
+    ending_offset = get_replacement_offset(replacement)
+    _broadcast_ending(state, replacement, key, Reason.REPLACED.value, ending_offset)
 
 
 @compile_cold_subroutine
-def _broadcast_ending(state: State, key: Key, reason: int, ending_offset: Any) -> None:
+def _broadcast_ending(
+    state: State, shift: Record, key: Key, reason: int, ending_offset: Any
+) -> None:
+    """End the shift of `key`. If `shift` is its accepted replacement, attach that one's booking."""
+    has_booking = reason == Reason.REPLACED and was_accepted(shift)
     for peer in range(len(state.outboxes.streams)):
         if peer != state.registers[0].region:
             message = start_message(state, peer)
@@ -426,6 +437,11 @@ def _broadcast_ending(state: State, key: Key, reason: int, ending_offset: Any) -
             message.kind = Kind.REPLACED.value
             message.reason = reason
             view_as_outcome(message).ending_offset_ms = ending_offset
+            if has_booking and records_overlaps(state.registers[0].entry_version):
+                message.power_kw = shift.power_kw
+                attach_window(view_as_outcome(message), shift)
+                for hop in range(len(shift.route)):
+                    message.route[hop] = shift.route[hop]
             finish_message(state, peer, message)
 
 
@@ -435,7 +451,15 @@ def apply_replaced(state: State, source: int, message: Record) -> None:
     row_index, outcome = load_row(state, message, source), read_outcome(state, source, message)
     if row_index < 0:
         return
-    if merge_outcome(state, state.table.rows[row_index], outcome) or outcome.is_released:
+    shift = state.table.rows[row_index]
+    if message.power_kw != 0:
+        start, end = unpack_window(view_as_outcome(message))
+        overlap = measure_overlap(state, shift, message, start, end)
+        ending = create_ending(outcome.ending_offset_ms, Reason.REPLACED.value, overlap)
+        has_changed = merge_outcome(state, shift, ending)
+    else:
+        has_changed = merge_outcome(state, shift, outcome)
+    if has_changed or outcome.is_released:
         resend_as_participant(state, source, message)
 
 
@@ -447,7 +471,7 @@ def revoke_refused_shift(state: State, source: int, shift: Record) -> None:
     its forced recovery has applied.
     """
     reason = Reason.REGION_RECOVERED.value
-    outcome = Outcome(0, get_acceptance_offset(shift), reason, 0, False, 0, NO_RELEASE_OFFSET)
+    outcome = create_ending(get_acceptance_offset(shift), reason, 0)
     merge_outcome(state, shift, outcome)
     resend_as_participant(state, source, shift)
 

@@ -19,6 +19,7 @@ from cerise.jit import compile_cold_subroutine, compile_kernel, compile_subrouti
 from cerise.protocol.codes import INTERVAL_MS, SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Status
 from cerise.protocol.records import Records
 from cerise.reservations.kernels.memory import Record, mix_word
+from cerise.reservations.kernels.overlaps import has_overlap
 from cerise.reservations.kernels.scanning import (
     GATHER_DISTANCE,
     prefetch_row,
@@ -169,7 +170,7 @@ def gather_rows(rows: Records, order: Words, keys: Words, digest_seed: int) -> R
         output[index] = rows[row_indexes[index]]
         row = output[index]
         # The request that awaited the row has long been repeated, so no gateway is answered.
-        row.tag, row.gateway_index = 0, 255
+        row.tag, row.gateway_index = row.tag * has_overlap(row), 255
         keys[index] = compute_digest(digest_seed, row) << _INDEX_BITS | index
     return output
 

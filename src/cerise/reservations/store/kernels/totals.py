@@ -5,7 +5,8 @@ energy from its own time on. Each is counted once, by the timestamp that this re
 totals of consecutive ranges of timestamps add up.
 
 Revoked shifts also have a total for each reason. There the revocation adds the energy from its time
-on, and the release of the last line subtracts it again.
+on, and the release of the last line subtracts it again. The total with OVERLAP_REASON does the same
+for the overlaps of replaced shifts.
 
 No line limit bounds cancelled or replaced energy, so it can wrap around. An estimate in larger
 units tells how often it has. That is a further total, with ESTIMATE_FLAG in its reason.
@@ -28,6 +29,7 @@ from cerise.reservations.kernels.memory import (
     prefetch,
     prefetch_record,
 )
+from cerise.reservations.kernels.overlaps import get_overlap_booking, has_overlap
 from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, Selection
 from cerise.reservations.kernels.shifts import (
     get_end_interval,
@@ -71,14 +73,15 @@ TOTAL_DTYPE = np.dtype(
 TOTAL_COLUMNS = create_columns(
     TOTAL_DTYPE[[name for name in TOTAL_DTYPE.names or () if name != "reason"]], {}
 )
+OVERLAP_REASON = 0x40
 ESTIMATE_FLAG = 0x80
 # An estimate omits these low bits of each power. For 2**32 shifts, its error is below 2**63 kW ms.
 ESTIMATE_SHIFT = 12
-# For each of a row's three totals: the start, the end, and two intervals for each of its events.
-_MAX_STEPS_PER_ROW = 16
+# For each of a row's four totals: the start, the end, and two intervals for each of its events.
+_MAX_STEPS_PER_ROW = 22
 _BLOCK_ROW_COUNT = 32
 # Half of the slots hold the steps of a block.
-_MIN_SLOT_COUNT = 1024
+_MIN_SLOT_COUNT = 2048
 _EMPTY_INTERVAL = -1
 
 
@@ -156,16 +159,20 @@ def _add_values(target: Record, total: Record, sign: int) -> None:
 
 @compile_subroutine
 def _add_event(
-    block: _Block, first_index: int, row: Record, time_ms: Any, change: tuple[Any, Any, Any]
+    block: _Block,
+    first_index: int,
+    window: tuple[Any, Any],
+    time_ms: Any,
+    change: tuple[Any, Any, Any],
 ) -> None:
     """From `time_ms` on, add `change`: (power in kW, cancelled power in kW, shift count)."""
     power_kw, cancelled_kw, shift_count = change
     interval, elapsed_ms = divmod(time_ms, INTERVAL_MS)
     for step_interval, duration_ms, count in (
-        (np.int64(row.start_interval), 0, 1),
+        (window[0], 0, 1),
         (interval, INTERVAL_MS - elapsed_ms, 0),
         (interval + 1, elapsed_ms, 0),
-        (get_end_interval(row), -INTERVAL_MS, -1),
+        (window[1], -INTERVAL_MS, -1),
     ):
         if duration_ms != 0 or count != 0:
             step = _find_step(block, first_index, step_interval)
@@ -188,29 +195,42 @@ def _add_row(block: _Block, row: Record, accepted: tuple[int, int], ended: tuple
     key.source, key.destination, key.reason = row.source, row.destination, Reason.NONE.value
     for hop in range(MAX_ROUTE_LENGTH):
         key.route[hop] = row.route[hop]
-    power_kw, end_ms = np.int64(row.power_kw), get_end_interval(row) * INTERVAL_MS
-    start_ms = np.int64(row.start_interval) * INTERVAL_MS
+    power_kw, window = np.int64(row.power_kw), (np.int64(row.start_interval), get_end_interval(row))
+    start_ms, end_ms = window[0] * INTERVAL_MS, window[1] * INTERVAL_MS
     time_ms = min(max(start_ms, get_acceptance_ms(row)), end_ms)
     if _is_in_range(row.decided_timestamp, accepted):
-        _add_event(block, first_index, row, time_ms, (power_kw, 0, 1))
+        _add_event(block, first_index, window, time_ms, (power_kw, 0, 1))
     if row.ended_timestamp == 0:
         return
     time_ms = min(max(time_ms, get_ending_ms(row)), end_ms)
     if _is_in_range(row.ended_timestamp, ended):
         cancelled_kw = 0 if row.status == Status.REVOKED else power_kw
-        _add_event(block, first_index, row, time_ms, (-power_kw, cancelled_kw, 0))
+        _add_event(block, first_index, window, time_ms, (-power_kw, cancelled_kw, 0))
         is_replaced = has_release_offset(row) and row.reason == Reason.REPLACED
         estimate = power_kw >> ESTIMATE_SHIFT
         if estimate > 0 and (is_replaced or cancelled_kw > 0):
             key.reason = ESTIMATE_FLAG | (Reason.REPLACED.value if is_replaced else 0)
-            _add_event(block, block.counts[0], row, time_ms, (0, estimate, 0))
+            _add_event(block, block.counts[0], window, time_ms, (0, estimate, 0))
     if has_release_offset(row):
-        key.reason, first_index = row.reason, block.counts[0]
-        if _is_in_range(row.ended_timestamp, ended):
-            _add_event(block, first_index, row, time_ms, (power_kw, power_kw, 0))
-        if _is_in_range(get_released_timestamp(row), ended):
-            time_ms = min(max(time_ms, get_release_ms(row)), end_ms)
-            _add_event(block, first_index, row, time_ms, (-power_kw, 0, 0))
+        key.reason = row.reason
+        _add_hold(block, row, (window[0], window[1], power_kw), time_ms, ended)
+        if has_overlap(row):
+            key.reason = OVERLAP_REASON
+            _add_hold(block, row, get_overlap_booking(row), time_ms, ended)
+
+
+@compile_subroutine
+def _add_hold(
+    block: _Block, row: Record, booking: tuple[Any, Any, Any], time_ms: Any, ended: tuple[int, int]
+) -> None:
+    """Count `booking`, (start, end, power in kW), from `time_ms` until the row's release."""
+    first_index, window, power_kw = block.counts[0], booking[:2], booking[2]
+    time_ms = min(max(time_ms, window[0] * INTERVAL_MS), window[1] * INTERVAL_MS)
+    if _is_in_range(row.ended_timestamp, ended):
+        _add_event(block, first_index, window, time_ms, (power_kw, power_kw, 0))
+    if _is_in_range(get_released_timestamp(row), ended):
+        time_ms = min(max(time_ms, get_release_ms(row)), window[1] * INTERVAL_MS)
+        _add_event(block, first_index, window, time_ms, (-power_kw, 0, 0))
 
 
 @compile_subroutine
