@@ -45,10 +45,25 @@ no unregistered one. The same read therefore handles an old store, a restored ba
 after an operator went back. A one-time migration with a new format version (considered) would lock 0.4.0 out.
 
 Two things remain under 0.4.0 after a return: it also trains a merged series that has an entry of its own, and it
-compares new forwarded sites as before. A forwarded name with under 30 days had not been compared yet, and the
-migration registers it.
+compares new forwarded sites as before. A forwarded name with under 30 days has not been compared yet, and may be a
+renumbered site, so the migration leaves it unregistered unless it was confirmed.
 
 `tests/compatibility/test_privacy_upgrade.py` runs 0.4.0's own code before and after this release's.
+
+## Second budgets that an audit found
+Each of these gave a meter a new ledger entry although nobody had passed `--new`. Each has a test that failed.
+
+| Sequence | Cause and fix |
+| --- | --- |
+| Wipe the disk, register another name, start the operator | The command saw no ledger. A round now applies the same guard when the ledger has keys that the registry never had |
+| Remove a meter, and issue a token with another ID | `token issue` always declared its sites new. It now leaves doubtful ones unregistered |
+| Assign a MaLo, remove the meter before the next round, import the MaLo | The old entry counted as a closed metering point, whose ID had no entry yet. It now counts only once that ID has one |
+| Change the ID of a site that has no readings | The guard assumed that the budget moves, but the old ID was dropped. It is now dropped before the guard |
+| Repeat that site's registration | It lost its former IDs. An unchanged ID now changes nothing |
+| Renumber a site less than 30 days before the upgrade | See the migration above |
+
+Refusing registration while the ledger is marked as outdated (considered) misses an empty disk, which equals a new operator's.
+`test_no_sequence_of_commands_and_lost_files_exceeds_a_budget` runs random sequences; it found the first row in 1 of 30 seeds.
 
 ## Without a ledger
 An operator whose ledger was lost everywhere used to send only noise for ever. Daily rounds belong to every first

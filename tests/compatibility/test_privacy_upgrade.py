@@ -145,6 +145,22 @@ def test_operator_goes_back_and_upgrades_again(run_release, tmp_path, has_round)
     assert get_first_rounds(operator) == expected
 
 
+def test_renumbered_site_that_the_release_has_not_compared_yet_is_unregistered(
+    run_release, tmp_path
+):
+    run_release(
+        'add({"site-1": 0}, is_forwarded=True); run(1, 2); '
+        'add({"site-2": 0, "site-3": 1}, 1, 240, is_forwarded=True); '
+        'store.confirm_meters(["site-3"]); run(3)'
+    )
+    operator = Operator(tmp_path / "data")
+    assert operator.store.list_unconfirmed_names() == {"site-2"}
+
+    operator.forward(create_month("site-2", 1), create_month("site-3", 1, meter=1))
+
+    assert operator.run_round(9) | operator.run_round(10) == {"site-1", "site-3"}
+
+
 def test_migration_raises_the_capacity_to_fit(run_release, tmp_path):
     run_release('add({f"site-{n}": n for n in range(1100)}, 0, 2, is_forwarded=True); run(1)')
     operator = Operator(tmp_path / "data")

@@ -243,6 +243,34 @@ def test_token_registers_its_site_and_does_not_carry_the_id(administrator):
     assert MALO not in claims
 
 
+@pytest.mark.parametrize(("name", "expected"), [("depot", None), (MALO, MPAN)])
+def test_token_grants_no_budget_to_a_site_that_may_be_a_removed_meter(
+    administrator, name, expected
+):
+    administrator.import_meters({name: 0}, "--register")
+    administrator.operator.list_eligible()
+    administrator.run("remove", name)
+    path, output_path = administrator.write_ids(f"1,{MPAN}"), administrator.path / "token"
+
+    options = ("--output", output_path, "--privacy-ids", path)
+    output = administrator.run("issue", "--site", 1, *options, group=token)
+
+    assert output_path.exists() and ("cerise data confirm" in output) == (expected is None)
+    administrator.operator.forward(create_month("site-1", 1))
+    assert administrator.list_ids() == {"site-1": expected}
+
+
+def test_identifier_is_not_trusted_if_its_meter_was_removed_before_it_got_the_entry(administrator):
+    administrator.import_meters({"depot": 0}, "--register")
+    administrator.operator.list_eligible()
+    administrator.run("confirm", "depot", "--id", MALO)
+    administrator.run("remove", "depot")
+
+    administrator.import_meters({MALO: 0}, month=1)
+
+    assert administrator.list_ids() == {MALO: None}
+
+
 def test_invalid_id_issues_no_token(administrator):
     path, output_path = administrator.write_ids("1,41373559240"), administrator.path / "token"
 

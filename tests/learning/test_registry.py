@@ -1,7 +1,9 @@
 """No ordinary operation gives one meter a second budget."""
 
+import contextlib
 import shutil
 from dataclasses import replace
+from random import Random
 
 import numpy as np
 import pytest
@@ -260,3 +262,88 @@ def test_without_a_ledger_a_lifetime_budget_is_not_spent(tmp_path):
     operator.confirmation.is_current = False
 
     assert [operator.run_round(number) for number in (0, 288, 576)] == [set()] * 3
+
+
+@pytest.mark.parametrize("lose_meter", [wipe_history, remove_meter])
+@pytest.mark.parametrize("is_new", [False, True])
+def test_registration_without_the_ledger_grants_no_second_budget(operator, lose_meter, is_new):
+    path = get_ledger_path(operator.directory)
+    ledger = path.read_bytes()
+    path.unlink()
+    lose_meter(operator)
+    operator.forward(create_month("harbour", 1))
+    operator.confirm("harbour", is_new=is_new)
+
+    path.write_bytes(ledger)
+
+    assert get_first_rounds(operator) == ({"harbour": 6} if is_new else {})
+    assert operator.store.list_unconfirmed_names() == (set() if is_new else {"harbour"})
+
+
+def test_removal_unregisters_no_meter_that_waits_for_its_readings(operator):
+    operator.confirm("site-1")
+    remove_meter(operator)
+    operator.confirm("site-2", is_new=True)
+    operator.run_round()
+
+    operator.forward(create_month("site-1", meter=1), create_month("site-2", meter=2))
+
+    assert operator.list_eligible() == {"site-1", "site-2"}
+
+
+def test_id_of_a_site_without_readings_changes_only_with_a_declaration(operator):
+    remove_meter(operator)
+    operator.confirm("site-1", privacy_id="depot-7")
+
+    with pytest.raises(InputError, match="pass --new"):
+        operator.confirm("site-1", privacy_id=MALO)
+
+
+def test_repeated_registration_of_a_site_without_readings_keeps_its_former_id(operator):
+    operator.confirm("depot-7", "site-1", privacy_id=MALO)
+    remove_meter(operator)
+
+    operator.confirm("site-1", privacy_id=MALO, is_new=True)
+
+    operator.forward(create_month("site-1", 1))
+    assert get_first_rounds(operator) == {MALO: 4}
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_no_sequence_of_commands_and_lost_files_exceeds_a_budget(tmp_path, seed):
+    """One meter has all names and IDs, but only one ID at a time. Nothing declares it new."""
+    operator, generator = Operator(tmp_path, create_schedule(backlog_round_count=4)), Random(seed)
+    ledger_path, history_path = get_ledger_path(tmp_path), operator.store.path.parent
+    names, eligible_rounds = ["depot-7", "harbour", "site-1"], []
+
+    for month in range(60):
+        # The aggregators return a lost ledger before the next round.
+        ledger = ledger_path.read_bytes() if ledger_path.exists() else None
+        if generator.random() < 0.3:
+            ledger_path.unlink(missing_ok=True)
+        for _ in range(generator.randrange(4)):
+            name, other_name = generator.sample(names, 2)
+            with operator.store.read_history() as transaction:
+                registered = [
+                    key for site in transaction.registry.sites for key in site.series_names
+                ]
+            with contextlib.suppress(InputError):
+                match generator.choice(["forward", "confirm"] * 3 + ["rename", "remove", "wipe"]):
+                    case "forward":
+                        operator.forward(create_month(name, month))
+                    case "confirm":
+                        privacy_id = generator.choice([*names, MALO])
+                        operator.confirm(name, *registered, privacy_id=privacy_id)
+                    case "rename" if name in registered or not registered:
+                        operator.rename(name, other_name)
+                    case "remove":
+                        operator.store.remove_series([name])
+                    case "wipe":
+                        shutil.rmtree(history_path, ignore_errors=True)
+        if ledger is not None:
+            ledger_path.write_bytes(ledger)
+        eligible_rounds += [operator.round_number + 1] * len(operator.run_round())
+
+    initial_rounds = [number for number in eligible_rounds if number != 36]
+    assert len(set(eligible_rounds)) == len(eligible_rounds)
+    assert not initial_rounds or initial_rounds[-1] - initial_rounds[0] < 4

@@ -1,12 +1,13 @@
 """The privacy IDs of the sites that `cerise token issue` creates. No token carries one."""
 
+import contextlib
 from collections.abc import Sequence
 from pathlib import Path
 
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError, StorageError
 from cerise.learning.history.privacy_ids import FORWARDED_NAME_PREFIX, read_privacy_ids
-from cerise.learning.history.registration import confirm_series
+from cerise.learning.history.registration import DoubtfulMeterError, confirm_series
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 
 
@@ -26,8 +27,9 @@ def register_forwarding_sites(
     if ids_path is not None:
         id_by_name = read_privacy_ids(ids_path)
         id_by_name = {name: id_by_name[name] for name in names if name in id_by_name}
-        # No reading may keep a site from its token.
-        confirm_series(store, id_by_name, is_new=True, allow_duplicates=True)
+        # No reading and no removed meter may keep a site from its token.
+        with contextlib.suppress(DoubtfulMeterError):
+            confirm_series(store, id_by_name, allow_duplicates=True)
     try:
         with store.read_history() as transaction:
             names = [name for name in names if transaction.registry.get_privacy_id(name) is None]

@@ -5,12 +5,16 @@ from collections.abc import Collection, Mapping, Sequence
 
 from cerise.errors import InputError
 from cerise.learning.history.duplicates import Copy
-from cerise.learning.history.privacy_ids import find_metering_point_id
+from cerise.learning.history.privacy_ids import find_metering_point_id, is_metering_point_id
 from cerise.learning.history.registry import FirstRounds, Registry
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import HistoryStore, Transaction
 from cerise.learning.privacy.eligibility import MAX_SITE_COUNT, compute_site_id
 from cerise.learning.privacy.ledger import load_ledger
+
+
+class DoubtfulMeterError(InputError):
+    """A series that would get a new budget may be a known meter."""
 
 
 def load_first_rounds(store: HistoryStore) -> FirstRounds:
@@ -37,16 +41,17 @@ def confirm_series(
             name: privacy_id or registry.get_privacy_id(name) or choose_default_id(name)
             for name, privacy_id in id_by_name.items()
         }
-        new_ids, lost_entries = _select_new_budgets(registry, ids, first_rounds)
-        if not is_new and (doubts := _list_doubts(registry, new_ids, lost_entries)):
+        registry.release_reserved_names(ids)
+        new_ids, doubts = _select_new_budgets(registry, ids, first_rounds)
+        if doubts and not is_new and not _are_certainly_new(registry, new_ids, first_rounds):
             name, doubt = min(doubts.items())
-            raise InputError(
+            raise DoubtfulMeterError(
                 f"{name!r} may be a known meter, because {doubt}; if it is, pass that meter's "
                 "--id or run `cerise data rename OLD NEW`; otherwise pass --new"
             )
         if not allow_duplicates:
             _refuse_copies(transaction, new_ids)
-        registry.register_series(ids, first_rounds)
+        registry.register_series(ids, first_rounds, is_new)
         return ids
 
 
@@ -75,18 +80,18 @@ def register_imported_series(
     if not ids:
         return
     first_rounds = load_first_rounds(store)
-    new_ids, lost_entries = _select_new_budgets(registry, ids, first_rounds)
+    new_ids, doubts = _select_new_budgets(registry, ids, first_rounds)
     if is_new or (
         all(identifier_by_name[name] == key for name, key in new_ids.items())
-        and registry.has_only_metering_point_ids(lost_entries)
+        and _are_certainly_new(registry, new_ids, first_rounds)
     ):
         doubtful_names: Collection[str] = ()
     else:
         undeclared_names = () if register else new_ids.keys() - declared_ids
-        doubtful_names = {*_list_doubts(registry, new_ids, lost_entries), *undeclared_names}
+        doubtful_names = {*doubts, *undeclared_names}
     if not allow_duplicates:
         _refuse_copies(transaction, _omit_names(new_ids, doubtful_names))
-    registry.register_series(_omit_names(ids, doubtful_names), first_rounds)
+    registry.register_series(_omit_names(ids, doubtful_names), first_rounds, is_new)
 
 
 def store_generated_history(store: HistoryStore, series_list: Sequence[Series]) -> None:
@@ -124,8 +129,8 @@ def _omit_names(id_by_name: Mapping[str, str], names: Collection[str]) -> dict[s
 
 def _select_new_budgets(
     registry: Registry, id_by_name: Mapping[str, str], first_rounds: FirstRounds
-) -> tuple[dict[str, str], set[str]]:
-    """Return the assignments that start a budget, and the ledger keys that stay without series."""
+) -> tuple[dict[str, str], dict[str, str]]:
+    """Return the assignments that start a budget, and why each may be another ID's meter."""
     unassigned_entries = registry.select_unassigned_entries(first_rounds)
     known_ids = {
         privacy_id
@@ -135,22 +140,23 @@ def _select_new_budgets(
         or compute_site_id(name) in unassigned_entries
     }
     new_ids = {name: key for name, key in id_by_name.items() if key not in known_ids}
-    return new_ids, unassigned_entries - set(map(compute_site_id, (*id_by_name, *known_ids)))
-
-
-def _list_doubts(
-    registry: Registry, id_by_name: Mapping[str, str], lost_entries: set[str]
-) -> dict[str, str]:
-    """Return, by name, why an ID without a budget may be another ID's meter."""
-    if count := len(lost_entries):
-        return dict.fromkeys(id_by_name, f"the ledger has {count} privacy IDs without a series")
-    known_ids = (key for site in registry.sites for key in site.ledger_names)
-    id_by_spelling, doubts = {_normalize_id(key): key for key in known_ids}, {}
-    for name, privacy_id in id_by_name.items():
+    if count := len(unassigned_entries - set(map(compute_site_id, (*id_by_name, *known_ids)))):
+        doubt = f"the ledger has {count} privacy IDs without a series"
+        return new_ids, dict.fromkeys(new_ids, doubt)
+    registered_ids = (key for site in registry.sites for key in site.ledger_names)
+    id_by_spelling, doubts = {_normalize_id(key): key for key in registered_ids}, {}
+    for name, privacy_id in new_ids.items():
         other_id = id_by_spelling.setdefault(_normalize_id(privacy_id), privacy_id)
         if other_id != privacy_id:
             doubts[name] = f"its privacy ID differs from {other_id!r} only in case or punctuation"
-    return doubts
+    return new_ids, doubts
+
+
+def _are_certainly_new(
+    registry: Registry, id_by_name: Mapping[str, str], first_rounds: FirstRounds
+) -> bool:
+    has_scheme = all(map(is_metering_point_id, id_by_name.values()))
+    return has_scheme and registry.has_only_metering_point_ids(first_rounds)
 
 
 def _normalize_id(privacy_id: str) -> str:

@@ -26,6 +26,10 @@ SCHEMA = (
     "CREATE TABLE IF NOT EXISTS indistinct (name TEXT PRIMARY KEY)",
     "CREATE TABLE IF NOT EXISTS ledger_names (name TEXT PRIMARY KEY, ledger_name TEXT NOT NULL)",
 )
+# Release 0.4.0 admits a forwarded site only after a comparison at 30 days, or a confirmation.
+_UNREVIEWED_NAMES = """SELECT name FROM series WHERE name GLOB 'site-[0-9]*' AND kind = 'load'
+    AND ("end" + 3599) / 3600 - first_start / 3600 < 720 AND name NOT IN confirmed
+    AND EXISTS (SELECT * FROM trained_by)"""
 
 FirstRounds = Mapping[str, int]
 """The ledger's entries, by `compute_site_id`."""
@@ -38,13 +42,20 @@ class Site(msgspec.Struct):
     # Every ID that it has had. They share the earliest entry, which the first one has.
     ledger_names: list[str]
     series_names: list[str] = []
+    # Whether it keeps a new budget if the ledger turns out to have entries of unknown meters.
+    is_declared_new: bool = True
 
 
 class _Content(msgspec.Struct):
     sites: list[Site] = []
     site_capacity: int = DEFAULT_SITE_CAPACITY
-    # The ledger keys of removed metering-point IDs.
-    closed_site_ids: set[str] = set()
+    # By the ledger key of each ID of a removed site: the key of its metering-point ID, or "".
+    removed_keys: dict[str, str] = {}
+
+
+def exclude_unreviewed_names(connection: sqlite3.Connection) -> None:
+    """Call this before loads grow, or a `Registry` would adopt these once they have 30 days."""
+    connection.execute(f"INSERT OR IGNORE INTO unconfirmed {_UNREVIEWED_NAMES}")
 
 
 class Registry:
@@ -59,7 +70,8 @@ class Registry:
         # This migrates an older store, and adopts what 0.4.0 did after an operator went back.
         for name, ledger_name in connection.execute(
             "SELECT name, coalesce(ledger_name, name) FROM series LEFT JOIN ledger_names USING "
-            "(name) WHERE kind = 'load' AND name NOT IN unconfirmed AND name NOT IN disjoint"
+            "(name) WHERE kind = 'load' AND name NOT IN unconfirmed AND name NOT IN disjoint "
+            f"AND name NOT IN ({_UNREVIEWED_NAMES})"
         ):
             site = self._site_by_name.get(name)
             self._link_name(name, ledger_name)
@@ -106,20 +118,57 @@ class Registry:
         """Return the ledger keys of no registered ID or series."""
         return first_rounds.keys() - map(compute_site_id, (*self._site_by_id, *self._site_by_name))
 
-    def has_only_metering_point_ids(self, unassigned_entries: set[str]) -> bool:
+    def list_doubtful_sites(self, first_rounds: FirstRounds, is_foreign: bool) -> list[Site]:
+        """Return the sites without an entry that may have spent a budget under another.
+
+        A command that ran on an old or empty disk could not see the ledger's entries.
+        `is_foreign` says that another operator has trained on this history.
+        """
+        unknown_keys = self.select_unassigned_entries(first_rounds) - {*self._content.removed_keys}
+        return [
+            site
+            for site in self.sites
+            if (is_foreign or (unknown_keys and not site.is_declared_new))
+            and first_rounds.keys().isdisjoint(
+                map(compute_site_id, self.list_ledger_names(site, first_rounds))
+            )
+        ]
+
+    def has_only_metering_point_ids(self, first_rounds: FirstRounds) -> bool:
         """Return whether a metering-point ID without a budget is certainly another meter."""
-        return unassigned_entries <= self._content.closed_site_ids and all(
+        removed_keys = map(
+            self._content.removed_keys.get, self.select_unassigned_entries(first_rounds)
+        )
+        return all(key in first_rounds for key in removed_keys) and all(
             is_metering_point_id(site.privacy_id) for site in self.sites
         )
 
-    def register_series(self, id_by_name: Mapping[str, str], first_rounds: FirstRounds) -> None:
-        """Assign the IDs. Readings that were registered before take their budget along."""
-        stored_names, previous_id_count = set(self._list_loads()), len(self._site_by_id)
-        self.remove_series(id_by_name.keys() - stored_names)
+    def release_reserved_names(self, id_by_name: Mapping[str, str]) -> None:
+        """Unregister the names without readings that get another site's ID, or a new one."""
+        self.remove_series(
+            [
+                name
+                for name in id_by_name.keys() - self._list_loads()
+                if self._site_by_name.get(name) is not self._site_by_id.get(id_by_name[name])
+            ]
+        )
+
+    def register_series(
+        self, id_by_name: Mapping[str, str], first_rounds: FirstRounds, is_new: bool = True
+    ) -> None:
+        """Assign the IDs. A name that is already registered takes its budget along."""
+        previous_id_count = len(self._site_by_id)
+        if not is_new:
+            # This command cannot tell its meters from a removed one whose entry it does not see.
+            items = self._content.removed_keys.items()
+            self._content.removed_keys = {key: each for key, each in items if key in first_rounds}
         for name, privacy_id in id_by_name.items():
+            is_added = name not in self._site_by_name and privacy_id not in self._site_by_id
             self._link_name(name, privacy_id)
-            self._site_by_id[privacy_id].privacy_id = privacy_id
-            self._sort_ledger_names(self._site_by_name[name], first_rounds)
+            site = self._site_by_name[name]
+            site.privacy_id = privacy_id
+            site.is_declared_new = is_new or (site.is_declared_new and not is_added)
+            self._sort_ledger_names(site, first_rounds)
         if (count := len(self.sites)) > max(self.site_capacity, self._site_count):
             raise InputError(
                 f"{count} privacy IDs exceed site_capacity={self.site_capacity}; raise it, to at "
@@ -152,10 +201,11 @@ class Registry:
             site = self._site_by_name.pop(name)
             site.series_names.remove(name)
             if not site.series_names:
-                for key in site.ledger_names:
-                    del self._site_by_id[key]
-                if is_metering_point_id(site.privacy_id):
-                    self._content.closed_site_ids.update(map(compute_site_id, site.ledger_names))
+                is_metering_point = is_metering_point_id(site.privacy_id)
+                key = compute_site_id(site.privacy_id) if is_metering_point else ""
+                for privacy_id in site.ledger_names:
+                    del self._site_by_id[privacy_id]
+                    self._content.removed_keys[compute_site_id(privacy_id)] = key
 
     def save(self) -> None:
         """Store the registry. Call it after any change of it, or of the set of loads."""

@@ -92,6 +92,7 @@ class Transaction:
     ) -> list[AppendResult]:
         """Like `HistoryStore.append_series`, but compare no series with another."""
         results = []
+        registry.exclude_unreviewed_names(self._connection)
         for series in map(Series.trim_missing, series_list):
             if len(series.values):
                 if series.kind is SeriesKind.LOAD and not _find_summary(

@@ -12,6 +12,7 @@ from cerise.config.cluster_version import MAX_CLUSTER_VERSION
 from cerise.config.version_rules import converts_block_unit
 from cerise.errors import InputError
 from cerise.files import write_file_atomically
+from cerise.learning.history.registry import FirstRounds
 from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.learning.privacy import conversion
@@ -147,7 +148,7 @@ class SiteAccounts:
             )
         if is_open and is_current:
             schedule = conversion.convert_schedule(schedule, round_number)
-            self._adopt_history(schedule)
+            self._adopt_history(schedule.first_round_by_site)
         fleet = load_fleet(self._store, schedule)
         if is_open and is_current:
             schedule = self._charge_ledger(schedule, round_number, fleet)
@@ -216,16 +217,16 @@ class SiteAccounts:
         keys = (compute_site_id(site.privacy_id) for site in fleet.sites if site.has_start_history)
         return replace(schedule, first_round_by_site=dict.fromkeys(keys, first_round))
 
-    def _adopt_history(self, schedule: PrivacySchedule) -> None:
-        """Unregister the sites of another operator's history whose entries were not copied too."""
-        first_rounds = schedule.first_round_by_site
+    def _adopt_history(self, first_rounds: FirstRounds) -> None:
+        """Unregister the sites that may have spent a budget under an entry that they lack."""
         with self._store.read_history() as transaction:
             trained_by = transaction.get_trained_by()
-        if trained_by == self._operator_id or (trained_by is None and not first_rounds):
-            return
-        with self._store.edit_history() as transaction:
-            transaction.set_trained_by(self._operator_id)
-            registry, stored_names = transaction.registry, transaction.list_names()
-            for site in registry.sites if trained_by is not None else ():
-                if not any(compute_site_id(key) in first_rounds for key in site.ledger_names):
-                    registry.remove_series(stored_names.intersection(site.series_names))
+            is_foreign = trained_by not in (None, self._operator_id)
+            is_first_use = trained_by is None and bool(first_rounds)
+            has_doubt = transaction.registry.list_doubtful_sites(first_rounds, is_foreign)
+        # Nearly every round changes nothing, and must not wait for a long import.
+        if is_foreign or is_first_use or has_doubt:
+            with self._store.edit_history() as transaction:
+                transaction.set_trained_by(self._operator_id)
+                for site in transaction.registry.list_doubtful_sites(first_rounds, is_foreign):
+                    transaction.registry.remove_series(site.series_names)
