@@ -468,5 +468,6 @@ def _describe_limit(reason: int, line: str, interval: int, free_kw: int) -> str:
         )
     description = f"line {line} has {format_power(free_kw)} free at {moment}"
     if reason == Reason.CONTENDED:
-        return f"{description} because of undecided requests; a new request may fit"
+        cause = "undecided requests were in the way, or not every option was tried"
+        return f"{description}; {cause}, so a new request may fit"
     return description
