@@ -73,3 +73,7 @@ held and the other does not, so no rule can restore it. Storing it in a third re
 Both executions do show that two regions lost entries at once: the second recovery cannot end before the first region reports, and that report says that it was rebuilding.
 So the lines take no shift until their owners confirm them, and a later recovery does not reopen them.
 The test is `tests/reservations/test_derived_decisions.py::test_shift_that_every_region_of_its_route_lost_keeps_its_capacity`.
+
+A review found an exception, in the simulator. If one of the two is not recovered but rolled back to a copy, and no third region has a later message from it, it looks like
+a region that lost power. The other's recovery is then exact, and every line reopens. Letting a restarted region report only after a confirmation without the recovered
+one was considered. With three regions, every recovery after a common power loss would then need `cerise node resume` in both others. The manual says to recover both.

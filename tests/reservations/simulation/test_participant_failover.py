@@ -97,6 +97,18 @@ def test_participant_without_a_majority_is_refused_in_time():
     assert max_seconds < 0.185
 
 
+@pytest.mark.parametrize(("version", "max_answer_seconds"), [(5, 0.185), (6, 0.185 + 0.15)])
+def test_sudden_rise_of_the_round_trip_times_out_only_the_first_shifts(version, max_answer_seconds):
+    """From version 6, those timeouts take one more round trip."""
+    grid = SimulatedGrid(0, active_version=version)
+    grid.simulation.network.remote_latency_seconds = 0.075
+
+    statuses, max_seconds = request_around_fault(grid, lambda: None)
+
+    assert statuses == {Status.ACCEPTED}
+    assert 0.15 < max_seconds < max_answer_seconds
+
+
 def test_votes_that_keep_arriving_may_use_the_deadline():
     grid = SimulatedGrid(0)
     grid.simulation.network.remote_latency_seconds = 0.075
