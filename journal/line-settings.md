@@ -45,6 +45,11 @@ Only the chosen ones were built. The others were considered.
   repetitions of a finished attestation whose caller had timed out. The leader now remembers those, and searches once.
 - **A quota that is `pending` was shown to competitors** in my first version, because listings give everyone the pending changes.
 
+## A repetition of a dropped change
+Dropping records first had a price: a repetition of a dropped ID was a new change. In a test, a limit of 1 kW went back to 9 kW. A recovered region has only 500 recent
+records for certain, which is 40 minutes of a republished profile. So the trail and its copies keep an 8-byte digest of the last 131,072 dropped IDs of each direction,
+at most 1 MiB, and such a repetition is invalid. Answering `applied` was only considered: the digest cannot tell whether the change is the same.
+
 ## Changes from the future
 A change never covers the intervals before its own. If the region's clock is ahead, shifts still run in such an interval.
 The former rule allowed 30 s of error, and so said `applied` up to 30 s early. Now neither rule has a tolerance: a peer sends its

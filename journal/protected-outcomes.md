@@ -37,9 +37,12 @@ releases while 65,536 wait. Revocations cannot be rejected, and add a record eac
   both showed a late copy of the request being accepted after `cancelled`. It now goes to a witness. Likewise a region that voted no applied a cancellation
   without storing anything.
 - **Exports.** A recovery that accepts a replacement moves the ending of its base, in any window. So an export also awaits its sites' replacements.
-
-An attestation frees its line without waiting. A witness would have to hold an unreleased row until the site acknowledges, and an owner must be able to
-attest while the destination is cut off. The load has stopped, so the loss of the revocation overloads nothing, but the shift is then booked again.
+- **Attestations.** At first one freed its line without waiting, because the load has stopped and an owner should be able to attest while the destination
+  is cut off. A review showed the cost in the simulator: central attested 300 MW, voted yes on 300 MW in transit, and lost its disks. The recovery booked the stopped
+  shift again, and revoked the transit shift. Now the leader omits its own unprotected revocations, and answers `pending`. A witness for them was only considered: it
+  would have to keep an unreleased row until the site acknowledges.
+- **Backdated acceptances.** An export 5 ms after a period's end lacked a shift that was held in the period and accepted after it. An export now starts once the
+  source's present holds are decided, if they have begun or replace a shift.
 
 ## Refusing a partition in time
 The latest answer in ms, among 70 shifts around the start of a partition of their destination. Simulator, three seeds, one-way and two-way:

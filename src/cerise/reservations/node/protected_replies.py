@@ -7,7 +7,7 @@ from cerise.errors import CeriseError, UnavailableError
 from cerise.protocol import control
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.queries.jobs import Query, create_selection
-from cerise.reservations.queries.protection import create_protection_check
+from cerise.reservations.queries.protection import create_decision_check, create_protection_check
 from cerise.reservations.queries.scheduler import Caller, Job, Reply, Result
 from cerise.reservations.state.state_machine import StateMachine
 
@@ -17,6 +17,7 @@ _UNPROTECTED_MESSAGE = (
     "no other region has stored a refusal, cancellation or revocation that the result shows; "
     "repeat the call once the other regions are reachable"
 )
+_UNDECIDED_MESSAGE = "a shift of the exported period awaits its votes; repeat the export"
 
 
 def wait_for_protection(
@@ -47,14 +48,14 @@ def add_protected_query(
 ) -> None:
     """Run a listing or export, and reply once the outcomes in it are protected.
 
-    The event feed ends before the first unprotected outcome instead.
+    The event feed ends before the first unprotected outcome instead. An export starts once the
+    region's present holds are decided.
     """
 
     def create_checked_job() -> Job:
         job = create_job()
         if not isinstance(call, control.ReadEvents):
             selection = create_selection(machine.region, call.filter)
-            is_export = not isinstance(call, control.ListShifts)
             checks.append(
                 create_protection_check(machine, selection, includes_revocations=is_export)
             )
@@ -69,5 +70,16 @@ def add_protected_query(
         else:
             reply(result)
 
+    def start_query(is_decided: bool) -> None:
+        if is_decided:
+            leader.queries.add_query(caller, create_checked_job, handle_result)
+        else:
+            reply(UnavailableError(_UNDECIDED_MESSAGE))
+
     checks: list[Callable[[], bool]] = []
-    leader.queries.add_query(caller, create_checked_job, handle_result)
+    is_export = not isinstance(call, control.ListShifts | control.ReadEvents)
+    if is_export and not call.cursor:
+        is_decided = create_decision_check(machine, create_selection(machine.region, call.filter))
+        wait_for_protection(leader, is_decided, _MAX_QUERY_TICK_COUNT, start_query)
+    else:
+        start_query(is_decided=True)

@@ -44,7 +44,8 @@ class _Unacknowledged(msgspec.Struct):
 
     shift_count: int
     rows: Records
-    # Those that this region has curtailed and their source has yet to revoke.
+    # Those that this region has curtailed and their source has yet to revoke, and the region's
+    # own revocations that no other region has.
     unrevoked_count: int
     # Whether a source may have revoked another shift, in a message that this region lacks.
     is_outdated: bool
@@ -227,13 +228,15 @@ def _create_search(
     # A repetition does not speak for later revocations, unless their curtailment came before.
     last_timestamp = record.timestamp if record else machine.get_register("timestamp")
     selection, region = select_open_shifts(machine, change.direction), machine.region
-    tested_flags = Flag.UNACKNOWLEDGED
+    tested_flags, unprotected_ids = Flag.UNACKNOWLEDGED, np.empty(0, np.uint64)
     if isinstance(change, control.AcknowledgeSite):
         # A preview finds the lines that the shifts hold, whose owners get an audit entry.
         source = ANY if change.preview else machine.region
         selection = selection._replace(site_key=change.site_key, source=source)
     else:
         tested_flags |= Flag.ATTESTED
+        # A recovery would book such a shift again, beside those that have taken its capacity.
+        unprotected_ids = machine.unprotected.list_outcomes()["id_low"]
         selection = selection._replace(operator_index=change.operator_index)
         if change.site_index is not None:
             site_key = change.operator_index << SITE_INDEX_BITS | change.site_index
@@ -259,10 +262,12 @@ def _create_search(
             flags = page["flags"] & (tested_flags | Flag.CURTAILING).value
             unrevoked = page.compress(flags == Flag.CURTAILING.value)
             shift_count += len(rows) + len(unrevoked)
-            unrevoked_count += len(unrevoked)
+            is_unprotected = (rows["source"] == region) & np.isin(rows["id_low"], unprotected_ids)
+            rows = rows.compress(~is_unprotected)
+            unrevoked_count += len(unrevoked) + int(is_unprotected.sum())
             if record is None:
                 # The attestation follows the request to revoke them in their source's stream.
-                rows = join_rows([rows, unrevoked])
+                rows = join_rows([rows, unrevoked.compress(unrevoked["source"] != region)])
             if len(found_rows) <= _MAX_DIRECTIVE_KEY_COUNT:
                 is_selected = source_mask >> rows["source"].astype(np.int64) & 1 == 1
                 found_rows = join_rows([found_rows, rows.compress(is_selected)])

@@ -2,12 +2,14 @@
 
 from collections.abc import Callable
 
-from cerise.config.version_rules import protects_outcomes
+from cerise.config.version_rules import accepts_at_hold_time, protects_outcomes
 from cerise.protocol.codes import Status
 from cerise.reservations.kernels.protection import find_first_outcome
 from cerise.reservations.kernels.scanning import ANY, Selection
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.view import select_rows
+
+_KEY_FIELDS = ["id_high", "id_low", "site_key"]
 
 
 def find_last_protected_event(machine: StateMachine, selection: Selection) -> int:
@@ -47,6 +49,31 @@ def create_protection_check(
     return is_protected
 
 
+def create_decision_check(machine: StateMachine, selection: Selection) -> Callable[[], bool]:
+    """Return a check for whether the holds that could change the past of `selection` are decided.
+
+    An acceptance is dated to its hold, and so is the ending of the shift that it replaces.
+    """
+    begun = selection._replace(
+        source=machine.region,
+        status_mask=1 << Status.PENDING,
+        after_timestamp=ANY,
+        end_interval=min(selection.end_interval, machine.get_register("current_interval") + 2),
+    )
+
+    def list_keys() -> set[tuple[int, ...]]:
+        keys = _list_pending_replacements(machine, selection)
+        return keys | set(select_rows(machine.store.live_rows, begun)[_KEY_FIELDS].tolist())
+
+    def is_decided() -> bool:
+        if awaited_keys:
+            awaited_keys.intersection_update(list_keys())
+        return not awaited_keys
+
+    awaited_keys = list_keys() if accepts_at_hold_time(machine.log_version) else set()
+    return is_decided
+
+
 def _list_pending_replacements(machine: StateMachine, selection: Selection) -> set[tuple[int, ...]]:
     if not protects_outcomes(machine.log_version):
         return set()
@@ -58,4 +85,4 @@ def _list_pending_replacements(machine: StateMachine, selection: Selection) -> s
     )
     rows = select_rows(machine.store.live_rows, of_sites)
     replacements = rows.compress(rows["replaced_id_high"] != 0)
-    return set(replacements[["id_high", "id_low", "site_key"]].tolist())
+    return set(replacements[_KEY_FIELDS].tolist())

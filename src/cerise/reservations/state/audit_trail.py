@@ -1,9 +1,12 @@
 """The recorded changes of one region's lines. They decide only whether a change is a repetition."""
 
-from collections import Counter
+import hashlib
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from itertools import takewhile
 from operator import attrgetter
+
+import numpy as np
 
 from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,
@@ -20,6 +23,10 @@ from cerise.protocol.control import (
     SetQuota,
 )
 from cerise.reservations.state.step_function import UNBOUNDED_INTERVAL, Version
+
+# For each direction: a week of a 48-hour profile in quarter hours, republished every 15 minutes.
+MAX_DROPPED_ID_COUNT = 2**17
+_DIGEST_DTYPE = np.dtype("<u8")
 
 
 class VersionedRecord(ChangeRecord, frozen=True, kw_only=True, omit_defaults=True):
@@ -55,6 +62,10 @@ def _get_group(change: LineChange) -> object:
     return "attestations" if isinstance(change, AttestStopped) else "changes", change.direction
 
 
+def _compute_digest(change: LineChange) -> bytes:
+    return hashlib.blake2b(change.change_id.encode(), digest_size=_DIGEST_DTYPE.itemsize).digest()
+
+
 class AuditTrail:
     """`records` is keyed by `change_id`, in the order of the versions."""
 
@@ -63,7 +74,20 @@ class AuditTrail:
         # The attestations that this replica, as the leader, has found to have no shift left to
         # free. It decides no entry, and saves their repetitions a search.
         self.completed_ids: set[str] = set()
+        # By direction, the digests of the IDs that `trim_groups` has removed, oldest first.
+        self.dropped_digests: dict[int, bytes] = {}
         self._counts: Counter[object] = Counter()
+
+    def is_dropped(self, change: LineChange) -> bool:
+        """Return whether a change with this ID was removed to make room for later ones."""
+        return _compute_digest(change) in self.dropped_digests.get(change.direction, b"")
+
+    def add_dropped_digests(self, digests_by_direction: dict[int, bytes]) -> None:
+        for direction, digests in digests_by_direction.items():
+            known = np.frombuffer(self.dropped_digests.get(direction, b""), _DIGEST_DTYPE)
+            added = np.frombuffer(digests, _DIGEST_DTYPE, len(digests) // _DIGEST_DTYPE.itemsize)
+            merged = np.concatenate([known, added[~np.isin(added, known)]])
+            self.dropped_digests[direction] = merged[-MAX_DROPPED_ID_COUNT:].tobytes()
 
     def count_records(self, change: LineChange) -> int:
         """Return the size of the group of `change`."""
@@ -102,11 +126,14 @@ class AuditTrail:
         }
         for record in self.records.values():
             groups.get(_get_group(record.change), []).append(record)
+        digests: dict[int, bytes] = defaultdict(bytes)
         for records in groups.values():
             candidates = records[: len(records) - (max_count + 1) // 2]
             candidates.sort(key=lambda record: record.change.change_id in effective_ids)
             for record in candidates[: len(records) - max_count + max_count // 10]:
                 self._remove_record(record)
+                digests[record.change.direction] += _compute_digest(record.change)
+        self.add_dropped_digests(digests)
 
     def drop_ineffective_records(self, floor_interval: int) -> None:
         """Forget the changes that decide no interval from `floor_interval` on."""

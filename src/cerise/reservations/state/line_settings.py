@@ -42,6 +42,8 @@ class LineUpdate(msgspec.Struct, frozen=True, array_like=True):
     functions: list[tuple[int, int, list[Step]]] = []
     records: list[VersionedRecord] = []
     unconfirmed_epoch: Count = 0
+    # See `AuditTrail.dropped_digests`.
+    dropped_digests: dict[int, bytes] = {}
 
 
 def convert_to_update(record: VersionedRecord) -> LineUpdate:
@@ -100,6 +102,7 @@ class LineSettings:
                 self._functions[direction, subject].write_step(step)
                 self.version = max(self.version, step.version)
         self.trail.add_records(update.records)
+        self.trail.add_dropped_digests(update.dropped_digests)
 
     def create_update(self, max_record_count: int | None = None) -> LineUpdate:
         """Return a copy of all settings, with at most `max_record_count` records in each group."""
@@ -107,14 +110,15 @@ class LineSettings:
         if max_record_count is not None and trail.exceeds_count(max_record_count):
             trail = AuditTrail()
             trail.add_records(self.trail.records.values())
+            trail.add_dropped_digests(self.trail.dropped_digests)
             trail.trim_groups(max_record_count, self._list_effective_ids())
         functions = [
             (*key, function.steps.copy())
             for key, function in sorted(self._functions.items())
             if function.steps
         ]
-        records = list(trail.records.values())
-        return LineUpdate(self.version, functions, records, self.unconfirmed_epoch)
+        records, digests = list(trail.records.values()), dict(sorted(trail.dropped_digests.items()))
+        return LineUpdate(self.version, functions, records, self.unconfirmed_epoch, digests)
 
     def trim_trail(self, max_record_count: int) -> None:
         """Keep at most `max_record_count` records in each group."""

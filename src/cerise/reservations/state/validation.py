@@ -130,6 +130,11 @@ def check_change(change: LineChange, lines: OwnedLines) -> None:
         if known.change != change and not change.preview:
             raise InputError(f"change_id={change.change_id!r} names another change; use a new ID")
         return
+    if lines.settings.trail.is_dropped(change):
+        raise InputError(
+            f"change_id={change.change_id!r} was committed before, and has left the audit trail; "
+            "see `cerise line show`, and use a new ID to apply the change again"
+        )
     record_count = lines.settings.trail.count_records(change)
     if isinstance(change, AcknowledgeSite):
         check_range("site_key", change.site_key, 0, (MAX_OPERATOR_COUNT << SITE_INDEX_BITS) - 1)
