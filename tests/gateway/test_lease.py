@@ -7,8 +7,10 @@ from unittest import mock
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from cerise.client import AsyncClient
+from cerise.config.alliance import Revocation
 from cerise.errors import UnavailableError
 from cerise.gateway.authorization import get_site_key
 from cerise.gateway.server import Gateway
@@ -21,14 +23,14 @@ from cerise.runtime.context import NodeContext
 from tests.gateway.support import RawSite, encode_record
 from tests.gateway.test_revocations import create_records
 from tests.support.clusters import create_cluster, format_topology, issue_test_token
-from tests.support.event_loop import run_in_loop
+from tests.support.event_loop import run_in_loop, wait_until_true
 
 
 class ServingGateway:
     """A gateway in this process, with a lease and a mock leader. No timer checks its lease."""
 
-    def __init__(self, path):
-        self.cluster = create_cluster(path, format_topology(has_long_timeouts=False))
+    def __init__(self, path, has_long_timeouts):
+        self.cluster = create_cluster(path, format_topology(has_long_timeouts=has_long_timeouts))
         self.token = issue_test_token(self.cluster)
         self.context = NodeContext(self.cluster.get_node_directory("north-gateway-0"))
         self.context.lease_expiry_seconds = math.inf
@@ -61,8 +63,8 @@ class ServingGateway:
 
 
 @contextlib.asynccontextmanager
-async def serve_gateway(path):
-    serving = ServingGateway(path)
+async def serve_gateway(path, has_long_timeouts=False):
+    serving = ServingGateway(path, has_long_timeouts)
     try:
         yield serving
     finally:
@@ -129,9 +131,11 @@ async def test_only_health_is_served(tmp_path):
 @run_in_loop
 async def test_event_stream_sends_nothing_more(tmp_path):
     async with serve_gateway(tmp_path) as serving:
+        serving.gateway._services.codec.decode_responses = lambda records: [0] * bool(records)
         reader, writer = await serving.send_request("/v1/revocations/stream")
         with contextlib.closing(writer):
-            assert b" 200 " in await reader.readline()
+            serving.revoke_shift()
+            await reader.readuntil(b"data:")
             serving.revoke_shift()
             serving.end_lease()
 
@@ -141,3 +145,22 @@ async def test_event_stream_sends_nothing_more(tmp_path):
                     remainder += line
 
     assert b"data:" not in remainder
+
+
+@run_in_loop
+async def test_request_of_a_revoked_token_does_not_wait_for_the_next_lease(tmp_path):
+    async with serve_gateway(tmp_path, has_long_timeouts=True) as serving:
+        context, dispatcher = serving.context, serving.gateway._services.dispatcher
+        with await asyncio.to_thread(RawSite, serving.cluster, serving.token) as site:
+            serving.end_lease()
+            site.send_frame(SiteFrame.REQUESTS, encode_record())
+            await wait_until_true(lambda: dispatcher.in_flight_count)
+            entry = Revocation(0, read_unverified_principal(serving.token).token_id, 2**36, b"")
+
+            context.adopt_alliance(replace(context.alliance, revoked_tokens=(entry,)))
+            context.lease_expiry_seconds = math.inf
+            leader = serving.announce_leader(mock.Mock())
+
+            assert (await asyncio.to_thread(site.read_failure))["code"] == "unauthorized"
+        assert serving.replicas.has_leader
+        leader.send.assert_not_called()
