@@ -1,5 +1,7 @@
 # Confirming a region's log after a cold start
 
+Superseded in part by [region-loss-simulation.md](region-loss-simulation.md): every peer must confirm, earlier holds await that, and line changes stay `pending`.
+
 ## Problem
 All disks of a region can be put back to earlier copies, for example snapshots of its virtual machines. They look intact, so the group
 elects a leader, and [nothing inside it can tell](bug-rolled-back-group-looks-intact.md). Peers revealed the loss only once one that had a lost

@@ -150,7 +150,7 @@ def confirm_time(directory: NodeDirectory, current_time: str) -> None:
 def resume_after_power_loss(directory: NodeDirectory) -> None:
     """Let the group of the running node in DIRECTORY serve on the strength of its own disks.
 
-    After a restart, a group waits for all its members, and a region also for most other regions.
+    After a restart, a group waits for all its members, and a region also for every other region.
     Nothing is deleted. Run it only if the absent members are stopped, not merely cut off, and no
     running member's disk was rolled back to a copy, such as a snapshot of its machine.
     """

@@ -39,7 +39,9 @@ class Kind(IntEnum):
     REQUEST_BOOKING = 23
     # From version 6: send an unprotected release to another witness.
     REPLACE_WITNESS = 24
-    # From version 6, after a cold start: append LINE_CHANGED to every stream; end the cold start.
+    # From version 6, after a cold start: decide an earlier hold; append LINE_CHANGED to every
+    # stream; end the cold start.
+    DECIDE_HOLD = 29
     PROBE_STREAMS = 30
     CONFIRM_LOG = 31
     # From a shift's source region to a participant.

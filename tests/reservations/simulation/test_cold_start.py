@@ -1,6 +1,4 @@
-"""A region whose replicas have all restarted books nothing until most peers confirm its log."""
-
-import itertools
+"""A region whose replicas have all restarted books nothing until every peer confirms its log."""
 
 import pytest
 from msgspec.structs import replace
@@ -9,10 +7,10 @@ from cerise.errors import UnavailableError
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.control import ListLines, ScanShifts, SetLimit
 from cerise.reservations.leader import peer_channel
-from cerise.reservations.leader.cold_start import has_quorum
 from cerise.reservations.node.control_service import get_status
 from cerise.reservations.node.metrics import describe_replica
 from cerise.reservations.state.batch import ReceiverState
+from tests.reservations.exports import read_export
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.test_line_changes import call_leader
 from tests.reservations.support import (
@@ -107,6 +105,82 @@ def test_rolled_back_transit_region_grants_no_line():
     assert (response["status"], response["reason"]) == (Status.REFUSED, Reason.REGION_UNREACHABLE)
 
 
+def lose_transit_vote(grid):
+    """Roll central back to before its vote for a shift to south, which only north has received."""
+    disks = copy_disks(grid)
+    assert request_shift(grid, NORTH).statuses == {Status.ACCEPTED}
+    cut_off_central(grid, NORTH)
+    roll_back_central(grid, disks)
+
+
+def test_vote_that_only_one_of_four_peers_has_keeps_its_capacity():
+    grid = SimulatedGrid(0, lines=STAR)
+    lose_transit_vote(grid)
+
+    shift = request_shift(grid)
+
+    assert (shift.last_status, get_rejection_cause(grid)) == (Status.REJECTED, "cold_start")
+
+
+def test_limit_below_a_lost_vote_is_not_applied():
+    grid = SimulatedGrid(0)
+    lose_transit_vote(grid)
+
+    result = call_leader(grid, create_change(SetLimit, CENTRAL_TO_SOUTH, limit_kw=0, curtail=True))
+
+    assert result.status == "pending"
+
+
+def hold_shift(grid, **options):
+    """Return a shift that south holds, and central's disks. Central sends nothing afterwards."""
+    shift = grid.request_shift(CENTRAL, SOUTH, 300_000, **options)
+    grid.simulation.run_for(0.01)
+    peer_names = grid.groups[NORTH].node_names + grid.groups[SOUTH].node_names
+    grid.simulation.network.partition(grid.groups[CENTRAL].node_names, peer_names, one_way=True)
+    return shift, copy_disks(grid)
+
+
+@pytest.mark.parametrize("is_curtailed", [False, True])
+@pytest.mark.parametrize("has_base", [False, True])
+def test_acceptance_whose_rollback_no_peer_can_show_is_derived(has_base, is_curtailed):
+    grid = SimulatedGrid(0)
+    grid.acknowledges_revocations = False
+    base = request_shift(grid) if has_base else None
+    shift, disks = hold_shift(grid, replaces=base and base.request)
+    shift.base = base
+    grid.simulation.run_for(0.1)
+    assert shift.statuses == {Status.ACCEPTED}
+    roll_back_central(grid, disks)
+    if is_curtailed:
+        call_leader(grid, create_change(SetLimit, CENTRAL_TO_SOUTH, limit_kw=0, curtail=True))
+        grid.simulation.run_for(0.5)
+
+    grid.simulation.network.heal()
+    grid.simulation.run_for(1)
+
+    export = read_export(grid.get_machine(CENTRAL))
+    row = export[shift.request["id_low"].item()]
+    assert row.status == (Status.REVOKED if is_curtailed else Status.ACCEPTED)
+    assert export == read_export(grid.get_machine(SOUTH))
+    if has_base:
+        base_row = export[base.request["id_low"].item()]
+        assert (base_row.reason, base_row.ended_ms) == (Reason.REPLACED, row.decided_ms)
+
+
+def test_administrator_who_ends_a_cold_start_times_out_the_holds_without_a_vote():
+    grid = SimulatedGrid(0)
+    cut_off_central(grid, SOUTH)
+    shift = grid.request_shift(CENTRAL, SOUTH, 300_000)
+    grid.simulation.run_for(0.01)
+    restart_regions(grid, CENTRAL)
+    assert not shift.statuses
+
+    grid.groups[CENTRAL].get_leader().application.leader.cold_start.confirm_log()
+    grid.simulation.run_for(0.5)
+
+    assert shift.first_response[["status", "reason"]].item() == (Status.REFUSED, Reason.TIMEOUT)
+
+
 def test_region_whose_disks_were_rolled_back_serves_no_old_state():
     grid = SimulatedGrid(0)
     disks = copy_disks(grid)
@@ -154,8 +228,8 @@ def test_restarted_regions_serve_without_a_command(lines, restarts_every_region)
     grid.check_final_state()
 
 
-@pytest.mark.parametrize(("peers", "expected_cause"), [([WEST], ""), ([EAST, WEST], "cold_start")])
-def test_most_peers_are_needed_and_suffice(peers, expected_cause):
+@pytest.mark.parametrize(("peers", "expected_cause"), [([], ""), ([WEST], "cold_start")])
+def test_every_peer_is_needed(peers, expected_cause):
     grid = SimulatedGrid(0, lines=STAR)
     cut_off_central(grid, *peers)
 
@@ -235,16 +309,3 @@ def test_old_manifest_hides_no_region_from_the_quorum(monkeypatch, region_count,
     restart_regions(grid, CENTRAL)
 
     assert get_rejection_cause(grid) == expected_cause
-
-
-@pytest.mark.parametrize("last_count", range(1, 8))
-def test_quorum_includes_a_peer_of_every_applied_change(last_count):
-    """Region 0 has restarted from a log with `first_count` regions."""
-    for first_count, size in itertools.product(range(1, last_count + 1), range(last_count)):
-        counts = range(first_count, last_count + 1)
-        for peers in itertools.combinations(range(1, last_count), size):
-            can_miss_change = any(
-                count > 1 and len(set(range(1, count)) - set(peers)) >= count // 2
-                for count in counts
-            )
-            assert has_quorum(peers, counts) != can_miss_change

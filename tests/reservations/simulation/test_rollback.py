@@ -108,8 +108,9 @@ def test_rollback_that_only_a_hash_reveals_halts_the_region(grid, change_count):
     roll_back_north(grid, disks)
 
     # North's stream to central regains the position that central has.
+    expected_status = "applied" if grid.alliance.active_version == 5 else "pending"
     for _ in range(change_count):
-        set_limit(grid, NORTH_TO_CENTRAL, 400_000)
+        set_limit(grid, NORTH_TO_CENTRAL, 400_000, expected_status)
 
     check_lost_limit_is_not_exceeded(grid)
 

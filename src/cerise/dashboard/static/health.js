@@ -6,7 +6,7 @@ import { assessResponses } from "./responses.js";
 
 const REJECTION_CAUSES = {
   clock: "its clocks disagree",
-  cold_start: "it has restarted, and awaits most other regions (see cerise node status)",
+  cold_start: "it has restarted, and awaits the other regions (see cerise node status)",
   disk_full: "its leader's disk is nearly full",
   overloaded: "its leader is overloaded",
   rebuilding: "it is rebuilding its bookings",

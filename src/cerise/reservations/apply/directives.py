@@ -25,6 +25,7 @@ from cerise.reservations.kernels.outcomes import (
 )
 from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
+    awaits_confirmation,
     get_end_interval,
     is_holding,
     is_unacknowledged,
@@ -33,6 +34,7 @@ from cerise.reservations.kernels.shifts import (
 from cerise.reservations.kernels.source_times import convert_to_offset
 from cerise.reservations.kernels.table import load_row
 from cerise.reservations.kernels.witnesses import replace_witness
+from cerise.reservations.recovery.decisions import decide_confirmed_hold
 from cerise.reservations.recovery.markers import finish_resend
 from cerise.reservations.recovery.rebuilding import (
     request_booking,
@@ -61,6 +63,8 @@ def apply_directives(state: State, kind: int, region: int, keys: Records) -> Non
             request_booking(state, key)
         elif kind == Kind.REPLACE_WITNESS:
             replace_witness(state, key)
+        elif kind == Kind.DECIDE_HOLD:
+            decide_confirmed_hold(state, key)
         elif kind == Kind.FINISH_RESEND:
             finish_resend(state, region)
 
@@ -73,7 +77,7 @@ def _time_out(state: State, key: Record) -> None:
         return
     shift = state.table.rows[row_index]
     unfinished_interval = compute_first_unfinished_interval(state.registers)
-    if is_refusable(shift):
+    if is_refusable(shift) and not awaits_confirmation(shift):
         refuse_hold(state, shift, Reason.TIMEOUT.value)
     elif is_unacknowledged(shift) and get_end_interval(shift) <= unfinished_interval:
         complete_revocation(state, shift)

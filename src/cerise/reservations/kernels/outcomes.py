@@ -38,6 +38,7 @@ from cerise.reservations.kernels.shifts import (
     CURTAILING_FLAG,
     HINTED_START_FLAG,
     REVOKING_FLAGS,
+    awaits_confirmation,
     count_hops,
     is_flexible,
     is_in_doubt,
@@ -242,10 +243,10 @@ def curtail_shift(state: State, shift: Record, direction: int, interval: int) ->
     """End a shift, in any status, that an over-booked line's owner has selected."""
     if shift.status == Status.PENDING or shift.status == Status.ACCEPTED:
         set_limiting_line(shift, direction, interval, 0)
-        if is_refusable(shift):
-            refuse_hold(state, shift, note_line_refusal(state, shift, Reason.CAPACITY.value))
-        elif is_derivable(state, shift):
-            # A revocation now would lose an acceptance (`apply_deferred_revocation`).
+        if awaits_confirmation(shift) or is_derivable(state, shift):
+            # An ending now would lose an acceptance (`apply_deferred_revocation`).
             set_status(state, shift, Status.PENDING.value, shift.flags | CURTAILING_FLAG)
+        elif is_refusable(shift):
+            refuse_hold(state, shift, note_line_refusal(state, shift, Reason.CAPACITY.value))
         else:
             revoke_shift(state, shift, Reason.CURTAILED.value)

@@ -23,6 +23,8 @@ CURTAILING_FLAG = int(Flag.CURTAILING)
 HINTED_START_FLAG = int(Flag.HINTED_START)
 ATTESTED_FLAG = int(Flag.ATTESTED)
 REVOKING_FLAGS = UNACKNOWLEDGED_FLAG | CURTAILING_FLAG
+# In a PENDING shift's `awaited_mask`, after the bits of its participants.
+CONFIRMATION_BIT = 1 << MAX_ROUTE_LENGTH
 
 view_as_revoked = create_record_cast(REVOKED_ROW_DTYPE)
 view_as_witnessed = create_record_cast(WITNESSED_ROW_DTYPE)
@@ -136,6 +138,12 @@ def get_last_timestamp(shift: Record) -> Any:
 def is_in_doubt(shift: Record) -> Any:
     """Return whether the source's PENDING shift awaits no vote, but the end of a rebuild."""
     return shift.status == Status.PENDING and shift.awaited_mask == 0
+
+
+@compile_subroutine
+def awaits_confirmation(shift: Record) -> Any:
+    """Return whether the source's PENDING shift is decided only at the end of a cold start."""
+    return shift.status == Status.PENDING and shift.awaited_mask & CONFIRMATION_BIT != 0
 
 
 @compile_subroutine

@@ -1,28 +1,24 @@
 """Confirms a region's log after an election that had to trust the disks of restarted members.
 
 Those disks may all be old copies. So the leader appends a marker to each stream. A peer that
-acknowledges it with the same running hash has received nothing that this log lacks. Half of the
-peers store a line change before it is `applied`, so more than half include one that would object.
+acknowledges it with the same running hash has received nothing that this log lacks. Every peer
+is needed, because a hold or a vote may have reached only one.
 """
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Mapping
 
 import numpy as np
 
 from cerise.protocol.codes import Kind
+from cerise.protocol.records import Records
+from cerise.reservations.kernels.shifts import CONFIRMATION_BIT
 from cerise.reservations.leader.bulk_work import create_directives
 from cerise.reservations.leader.inbox import Inbox
 from cerise.reservations.leader.peer_channel import PeerChannel
 from cerise.reservations.records import KEY_DTYPE
+from cerise.reservations.recovery.phases import Phase
 from cerise.reservations.state.batch import Directive
 from cerise.reservations.state.state_machine import StateMachine
-
-
-def has_quorum(peers: Collection[int], region_counts: range) -> bool:
-    """Return whether `peers` are most of a region's peers in an alliance of each of those sizes."""
-    return all(
-        count == 1 or 2 * sum(peer < count for peer in peers) > count - 1 for count in region_counts
-    )
 
 
 class ColdStart:
@@ -53,21 +49,35 @@ class ColdStart:
             self._is_probing = True
             self._submit(Kind.PROBE_STREAMS, self._record_markers)
         else:
-            # If a peer's hash differs, the entry that ends the cold start also halts the region.
+            # If a peer's hash differs, the next entry halts the region before any directive.
             peers = self._list_confirming_peers()
+            region_count = max(region_count, len(self._probed_epochs))
             # The lost entries, and the manifest on an old disk, may lack regions that were added.
             for peer in peers:
                 if state := self._inboxes[peer].receiver_state:
                     region_count = max(region_count, state.region_count)
-            first_count = self._machine.recovery.cold_region_count
-            if has_quorum(peers, range(first_count, max(first_count, region_count) + 1)):
+            awaits_votes = (self._select_holds()["awaited_mask"] != CONFIRMATION_BIT).any()
+            if len(peers) >= region_count - 1 and not awaits_votes:
                 self.confirm_log()
 
     def confirm_log(self) -> None:
-        """End the cold start with the next entry."""
+        """Decide the holds from before the cold start, and then end it."""
         if not self._is_confirming:
             self._is_confirming = True
+            self._decide_holds(is_committed=True)
+
+    def _decide_holds(self, is_committed: bool) -> None:
+        machine = self._machine
+        if not is_committed or machine.recovery.phase != Phase.COLD_START:
+            return
+        if directives := create_directives(Kind.DECIDE_HOLD, machine.region, self._select_holds()):
+            self._submit_directive(directives[0], self._decide_holds)
+        else:
             self._submit(Kind.CONFIRM_LOG, lambda _is_committed: None)
+
+    def _select_holds(self) -> Records:
+        rows = self._machine.select_pending_shifts()
+        return rows.compress(rows["awaited_mask"] & CONFIRMATION_BIT != 0)
 
     def _submit(self, kind: Kind, callback: Callable[[bool], None]) -> None:
         (directive,) = create_directives(kind, self._machine.region, np.zeros(1, KEY_DTYPE))

@@ -32,7 +32,7 @@ from cerise.reservations.state.validation import check_regions_restored
 
 _REBUILD_CAUSE = "the region is rebuilding its bookings from the other regions"
 COLD_START_ACTION = (
-    "the region has restarted, and waits for most other regions to confirm its log; start or "
+    "the region has restarted, and waits for every other region to confirm its log; start or "
     "reconnect them or, if no replica's disk was rolled back to a copy, run "
     "`cerise node resume NODE`"
 )
@@ -170,6 +170,8 @@ def _serve_call(
             _check_caller_time(leader.get_time_ms(), change)
             reply = partial(_reply_in_caller_time, machine, change, reply)
             change = replace(change, caller_time_ms=0)
+        if leader.is_log_unconfirmed() and not change.preview:
+            reply = partial(_reply_before_confirmation, reply)
         check_not_invalid(machine, leader, change)
         try:
             change = prepare_change(machine, leader, change)
@@ -205,6 +207,13 @@ def _reply_in_caller_time(
         first_interval = max(change.start_interval or 0, change.caller_time_ms // INTERVAL_MS)
         if first_interval < get_interval(record.timestamp):
             result = replace(result, status="pending")
+    reply(result)
+
+
+def _reply_before_confirmation(reply: Reply, result: Result) -> None:
+    """A log that may be an old copy can lack running shifts, so no change is in force yet."""
+    if isinstance(result, control.ChangeResult) and result.status == "applied":
+        result = replace(result, status="pending")
     reply(result)
 
 

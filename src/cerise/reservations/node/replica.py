@@ -129,7 +129,7 @@ class Replica:
             self._end_leadership()
         for entry in entries:
             if entry.is_cold_start:
-                self.machine.begin_cold_start()
+                self.machine.recovery.begin_cold_start()
             if entry.payload:
                 batch = decode_batch(entry.payload)
                 self._snapshotter.reserve_rows(self.applied_index, batch.count_operations())

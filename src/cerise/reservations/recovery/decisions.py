@@ -4,6 +4,9 @@ The lost log accepted a shift only with every vote, and answered no other outcom
 contradict before a peer had it. So an exact rebuild accepts a shift that every participant holds,
 and refuses the others. Any other rebuild revokes the shift, which keeps its capacity until its site
 acknowledges, since the site may have been told `accepted`.
+
+The end of a cold start decides the earlier holds in the same way. If the disks are old copies whose
+loss no peer can show, the lost log may still have accepted any of those that have every vote.
 """
 
 from typing import Any
@@ -19,10 +22,17 @@ from cerise.reservations.kernels.holds import is_derivable, is_held_by_all
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.ledger import set_status
 from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.outcomes import commit_shift, refuse_shift, revoke_shift
+from cerise.reservations.kernels.outcomes import (
+    commit_shift,
+    refuse_hold,
+    refuse_shift,
+    revoke_shift,
+)
 from cerise.reservations.kernels.replacement import load_base
 from cerise.reservations.kernels.shifts import (
+    CONFIRMATION_BIT,
     CURTAILING_FLAG,
+    awaits_confirmation,
     is_below_floors,
     is_holding,
     is_in_doubt,
@@ -75,18 +85,40 @@ def _decide_shift(state: State, key: Record, shift: Record) -> None:
         # The end of the rebuild adopts the reported floors, and forgets the shift.
         return
     elif is_derivable(state, shift) and is_held_by_all(shift) and _may_replace_base(state, shift):
-        commit_shift(state, shift, shift.flags & CURTAILING_FLAG)
-        if replaced_offset != 0:
-            end_replaced_shift(state, shift, replaced_offset)
-        apply_deferred_revocation(state, shift)
-        if is_replacement(shift):
-            restore_replacement(state, shift)
+        _derive_acceptance(state, shift)
     elif replaced_offset != 0:
         end_replaced_shift(state, shift, replaced_offset)
     elif is_derivable(state, shift):
         refuse_shift(state, shift, Reason.TIMEOUT.value)
     else:
         revoke_shift(state, shift, Reason.REGION_RECOVERED.value)
+
+
+@compile_cold_subroutine
+def decide_confirmed_hold(state: State, key: Record) -> None:
+    """Decide a shift that has awaited the end of a cold start, however late its votes were."""
+    row_index = find_live_row(state.table, key, state.registers[0].region)
+    if row_index < 0 or not awaits_confirmation(state.table.rows[row_index]):
+        return
+    shift = state.table.rows[row_index]
+    if shift.awaited_mask != CONFIRMATION_BIT:
+        refuse_hold(state, shift, Reason.TIMEOUT.value)
+    elif _may_replace_base(state, shift):
+        shift.awaited_mask = 0
+        _derive_acceptance(state, shift)
+    else:
+        refuse_hold(state, shift, Reason.REPLACED_SHIFT_REVOKED.value)
+
+
+@compile_cold_subroutine
+def _derive_acceptance(state: State, shift: Record) -> None:
+    replaced_offset = shift.ending_offset_ms + 0
+    commit_shift(state, shift, shift.flags & CURTAILING_FLAG)
+    if replaced_offset != 0:
+        end_replaced_shift(state, shift, replaced_offset)
+    apply_deferred_revocation(state, shift)
+    if is_replacement(shift):
+        restore_replacement(state, shift)
 
 
 @compile_subroutine

@@ -2,7 +2,7 @@
 
     From                    Event                                             To
     any                     an election had to trust restarted members        COLD_START
-    COLD_START              most peers, or an administrator, confirm the log  the earlier phase
+    COLD_START              every peer, or an administrator, confirms the log the earlier phase
     any                     a peer has seen more than this log holds          HALTED
     any                     an entry has a new epoch of this region           REBUILDING
     REBUILDING              every peer has sent RESEND_FINISHED               SERVING
@@ -35,6 +35,7 @@ from cerise.protocol.codes import Kind, Status
 from cerise.protocol.records import Records, copy_prefixes
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.protection import void_sequences
+from cerise.reservations.kernels.shifts import CONFIRMATION_BIT
 from cerise.reservations.legacy.unverified_endings import send_unverified_endings
 from cerise.reservations.records import BOOKING_DTYPE
 from cerise.reservations.recovery.decisions import decide_shifts_in_doubt, sort_latest_holds_first
@@ -111,7 +112,7 @@ class Recovery:
         self._machine = machine
         # The shifts in doubt that the latest rebuild accepted. Their sites may not have run them.
         self.accepted_shifts: Records = np.empty(0, BOOKING_DTYPE)
-        # During a cold start, how many regions the log knew at its beginning. Otherwise 0.
+        # During a cold start, how many regions the log knew when it began. Otherwise 0.
         self.cold_region_count = 0
         # The state before the messages of the current entry.
         self._was_rebuilding = self._was_restoring = self._was_exact = False
@@ -142,9 +143,21 @@ class Recovery:
         rebuilding_mask = self._machine.get_register("rebuilding_mask")
         return rebuilding_mask & self._machine.get_register("unreported_mask") or rebuilding_mask
 
+    def begin_cold_start(self) -> None:
+        """Apply an entry with `is_cold_start`. An empty log has no regions, so it is exempt."""
+        machine = self._machine
+        self.cold_region_count = len(machine.streams.epochs)
+        if confirms_cold_start(machine.entry_version):
+            # Lost entries may have decided these shifts, and have told their sites.
+            rows = machine.store.live_rows
+            is_own = (rows["source"] == machine.region) & (rows["status"] == Status.PENDING)
+            rows["awaited_mask"][is_own & (rows["awaited_mask"] != 0)] |= CONFIRMATION_BIT
+
     def permits_directive(self, kind: int) -> bool:
         """Return False for a directive that would end a shift by incomplete records."""
         machine = self._machine
+        if kind == Kind.DECIDE_HOLD:
+            return self.phase == Phase.COLD_START
         return not (
             kind in _ENDING_DIRECTIVE_KINDS
             and machine.get_register("rebuilding_mask") != 0

@@ -67,7 +67,7 @@ def replay_entry(machine: StateMachine, entry: Entry) -> list[FrozenState]:
     """Apply `entry` without writing a file. Return the state that was frozen for it, if any."""
     states = []
     if entry.is_cold_start:
-        machine.begin_cold_start()
+        machine.recovery.begin_cold_start()
     if entry.payload:
         batch = decode_batch(entry.payload)
         if (count := batch.count_operations()) > machine.store.free_row_count:

@@ -247,11 +247,6 @@ class StateMachine:
             self._set_register("site_share_percent", configuration.sharing.site_percent)
             self.refresh_arrays()
 
-    def begin_cold_start(self) -> None:
-        """Apply an entry with `is_cold_start`. An empty log has no regions, so it is exempt."""
-        recovery = self.recovery
-        recovery.cold_region_count = recovery.cold_region_count or len(self.configuration.routes)
-
     def apply_batch(self, batch: Batch, time_ms: int) -> list[ChangeResult]:
         """Apply `batch`, for which the live table has room. Return the results of its changes."""
         self._apply_header(batch, time_ms)
