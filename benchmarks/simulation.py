@@ -27,6 +27,7 @@ MODULE_BY_SCENARIO = {
     "flexible": "tests.reservations.simulation.scenario",
     "early-answers": "tests.reservations.simulation.early_response_scenario",
     "lost-votes": "tests.reservations.simulation.early_response_scenario",
+    "region-loss": "tests.reservations.simulation.region_loss.scenario",
     "rounds": "tests.rounds.simulated_log",
     "operators": "tests.rounds.simulation.scenario",
 }
@@ -59,7 +60,7 @@ def main() -> None:
     totals = Counter(seeds=len(seeds), failed_seeds=0)
     run_scenario_seed = functools.partial(run_seed, arguments.scenario)
     with ProcessPoolExecutor(arguments.processes) as executor:
-        chunk_size = 1 if arguments.scenario == "operators" else 20
+        chunk_size = 1 if arguments.scenario in ("operators", "region-loss") else 20
         for counts in executor.map(run_scenario_seed, seeds, chunksize=chunk_size):
             totals.update(counts)
     print(json.dumps({**totals, "seconds": round(time.monotonic() - start_time)}))

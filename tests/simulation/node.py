@@ -57,6 +57,8 @@ class SimulatedNode:
         self.application: Any = None
         self.is_running = False
         self.is_paused = False
+        # A destroyed machine never starts again.
+        self.is_destroyed = False
         self.clock_offset_ms = 0
         self.suspended_seconds = 0.0
         self.time_service = TimeServiceStatus()
@@ -148,7 +150,7 @@ class SimulatedNode:
 
     def start(self) -> None:
         """Start the process from its disk, unless it is running."""
-        if self.is_running:
+        if self.is_running or self.is_destroyed:
             return
         group = self.group
         self.is_running = True

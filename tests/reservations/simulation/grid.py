@@ -153,15 +153,7 @@ class SimulatedGrid:
     def check_agreement(self, replica):
         """Compare the replica's state with that of the first replica to apply the same entry."""
         machine = replica.machine
-        digest = (
-            machine.register_array.tobytes(),
-            machine.streams.outboxes.streams.tobytes(),
-            machine.unprotected.create_image(),
-            machine.routing.hints.free_kw[:, (START_INTERVAL + 1) % 1024].tobytes(),
-            machine.lines.ledger.cells[:, START_INTERVAL % 1024 :][
-                :, :_CHECKED_INTERVAL_COUNT
-            ].tobytes(),
-        )
+        digest = compute_digest(machine)
         key = machine.region, replica.raft.epoch, replica.applied_index
         assert self._digests.setdefault(key, digest) == digest, f"replicas diverge at {key}"
         assert not machine.streams.halted_regions, "a stream has halted"
@@ -255,17 +247,9 @@ class SimulatedGrid:
             self.submit(shift, Kind.LOOKUP)
         self.settle()
         self.history.check_final_responses()
-        topology = self.alliance.topology
-        for region, group in enumerate(self.groups):
-            expected_ids, expected_kw = set(), Counter()
-            for id_low, shift in self.history.shifts.items():
-                directions = [topology.get_direction(direction) for direction in shift.route]
-                is_on_route = any(region in (item.source, item.destination) for item in directions)
-                if shift.last_status == Status.ACCEPTED and is_on_route:
-                    expected_ids.add(id_low)
-                    expected_kw.update(shift.load_kw)
+        for group in self.groups:
             for node in group.nodes:
-                _check_replica(node.application.machine, expected_ids, expected_kw)
+                check_replica(node.application.machine, self.history.shifts, self.alliance.topology)
         check_replacements(self.history.shifts.values(), self.list_newest_machines())
         self._settlement.check_exports(self.list_newest_machines())
         # Version 5 can lose a decision of a recovered source, which `SettlementChecker` covers.
@@ -276,6 +260,18 @@ class SimulatedGrid:
         )
         if self.attesting_room is not None:
             check_attestations(self.history.shifts, self.list_newest_machines())
+
+
+def compute_digest(machine):
+    """Return the state that every replica must have after the same entry."""
+    cells = machine.lines.ledger.cells[:, START_INTERVAL % 1024 :]
+    return (
+        machine.register_array.tobytes(),
+        machine.streams.outboxes.streams.tobytes(),
+        machine.unprotected.create_image(),
+        machine.routing.hints.free_kw[:, (START_INTERVAL + 1) % 1024].tobytes(),
+        cells[:, :_CHECKED_INTERVAL_COUNT].tobytes(),
+    )
 
 
 def _read_records(node):
@@ -307,7 +303,15 @@ def _has_corrupt_file(node):
     return bool(storage.corrupt_names)
 
 
-def _check_replica(machine, expected_ids, expected_kw):
+def check_replica(machine, shifts_by_id, topology):
+    """Check the replica's rows, ledger and totals against the last answer for each shift."""
+    expected_ids, expected_kw = set(), Counter()
+    for id_low, shift in shifts_by_id.items():
+        directions = [topology.get_direction(direction) for direction in shift.route]
+        is_on_route = any(machine.region in (item.source, item.destination) for item in directions)
+        if shift.last_status == Status.ACCEPTED and is_on_route:
+            expected_ids.add(id_low)
+            expected_kw.update(shift.load_kw)
     check_totals(machine)
     rows = join_rows(list(machine.store.create_view(machine.select_retained()).iterate_pages()))
     actual_ids = set(rows["id_low"][rows["status"] == Status.ACCEPTED].tolist())

@@ -1,0 +1,327 @@
+"""Checks the clients' record of a run without overlapping losses against the final answers.
+
+Besides that record it knows only when each fault was injected. A loss may undo:
+
+- an operation without an answer, and a line change that was not `applied`;
+- a refusal that no peer stores, which may be decided again if its site repeats the request;
+- a revocation that was neither acknowledged nor exported.
+
+Reads of a group that is already lost may be outdated, but what they show must hold.
+"""
+
+import itertools
+import math
+from collections import Counter, defaultdict
+from typing import NamedTuple
+
+import numpy as np
+
+from cerise.protocol import control
+from cerise.protocol.codes import (
+    INTERVAL_MS,
+    NO_DIRECTION,
+    SITE_INDEX_BITS,
+    TIMESTAMP_COUNTER_BITS,
+    Reason,
+    Status,
+)
+from cerise.protocol.records import SHIFT_DTYPE
+from tests.reservations.simulation.region_loss.record import CANCELLATIONS, CLOSURE, LIMIT
+from tests.reservations.simulation.region_loss.sites import OPERATOR_COUNT
+from tests.simulation.node import START_WALL_TIME_MS
+
+# The deadline, and one slow read of a sealed row.
+_MAX_LATENCY_SECONDS = 0.33
+
+
+class Row(NamedTuple):
+    """An exported shift that was accepted."""
+
+    # (decided_ms, grant, route)
+    acceptance: tuple
+    # (ended_ms, whether it was cancelled, reason), or None.
+    ending: tuple | None
+    released_ms: int | None
+
+
+def read_rows(export):
+    """Return the accepted shifts of a ScanShifts by `id_low`."""
+    rows = {}
+    for page in export.pages:
+        records = np.frombuffer(page.rows, SHIFT_DTYPE)
+        release_times = np.frombuffer(page.released_ms, "<i8").tolist() or itertools.repeat(0)
+        for record, released_ms in zip(records, release_times, strict=False):
+            timestamps = record[["decided_timestamp", "ended_timestamp"]].item()
+            decided_ms, ended_ms = (each >> TIMESTAMP_COUNTER_BITS for each in timestamps)
+            grant = record[["power_kw", "start_interval", "destination"]].item()
+            route = tuple(each for each in record["route"].tolist() if each != NO_DIRECTION)
+            ending = ended_ms, record["status"] in CANCELLATIONS, Reason(record["reason"])
+            if decided_ms and route:
+                rows[record["id_low"].item()] = Row(
+                    (decided_ms, grant, route),
+                    ending if ended_ms else None,
+                    released_ms if 0 < released_ms < control.NOT_RELEASED_MS else None,
+                )
+    return rows
+
+
+def _add_totals(export):
+    """Return the sums of a ReadTotals, as a Counter by (operator, route, field)."""
+    sums = Counter()
+    for total in itertools.chain.from_iterable(page.totals for page in export.pages):
+        for name in ("shift_count", "energy_mwh", "cancelled_mwh", "replaced_mwh", "held_mwh"):
+            sums[total.operator_index, total.directions, name] += getattr(total, name)
+    return Counter({key: round(value, 9) for key, value in sums.items()})
+
+
+def _convert_to_ms(seconds):
+    return START_WALL_TIME_MS + 1000 * seconds
+
+
+class Checker:
+    def __init__(self, record, fault_log):
+        self._record, self._faults, self._counts = record, fault_log, record.counts
+
+    def check_latencies(self, regions):
+        """A region that reaches any one peer answers, without waiting for a partition to end."""
+        for shift, group, sent_seconds, finished_seconds in self._record.attempts:
+            period, source = (sent_seconds - 0.1, sent_seconds + _MAX_LATENCY_SECONDS), shift.source
+            if finished_seconds <= period[1] or self._faults.is_lost(group, period[1]):
+                continue
+            # A participant that changes its leader gets more time.
+            if any(self._faults.has_outage(region, *period) for region in regions):
+                continue
+            for peer in (each for each in regions if each != source):
+                links = (source, peer), (peer, source)
+                assert any(self._faults.has_outage(link, *period) for link in links), (
+                    f"no answer beside a reachable peer: shift {shift.id_low}, {sent_seconds:.3f} s"
+                )
+
+    def check_answers(self):
+        """Call once every shift has had a final lookup."""
+        for shift in self._record.shifts.values():
+            answers = [x for x in shift.answers if x.status != Status.REJECTED or _is_missing(x)]
+            for earlier, later in itertools.combinations(answers, 2):
+                is_ordered = earlier.received_seconds <= later.sent_seconds
+                if is_ordered and not self._faults.is_lost(later.group, later.received_seconds):
+                    problem = self._compare_answers(shift, earlier, later)
+                    assert not problem, f"{problem}: shift {shift.id_low}, {earlier}, then {later}"
+            for answer in answers:
+                problem = self._find_unfounded_answer(shift, answer)
+                assert not problem, f"{problem}: shift {shift.id_low}, {answer}"
+            self._count_losses(shift, answers)
+
+    def _compare_answers(self, shift, earlier, later):
+        """Return how `later` contradicts `earlier`, or None."""
+        may_be_lost = self._faults.is_lost(earlier.group) and earlier.group is not later.group
+        if earlier.status == Status.REFUSED:
+            # A participant stores no timeout if it has voted no, or a loss took the prepare.
+            is_stored = earlier.reason == Reason.TIMEOUT and len(earlier.route) == 1
+            is_stored = is_stored and shift.reserving_groups == {earlier.group}
+            is_stored = is_stored and not self._faults.has_outage(earlier.grant[2])
+            self._counts["restored_timeouts"] += is_stored and may_be_lost
+            if (is_stored or not may_be_lost) and (later.status, later.reason) != (
+                earlier.status,
+                earlier.reason,
+            ):
+                return "a refusal is lost"
+            is_repeated = bool(shift.reserving_groups - {earlier.group})
+            if later.status in (Status.ACCEPTED, Status.REVOKED) and not is_repeated:
+                return "a refusal is reversed"
+        elif earlier.is_release:
+            is_same_kind = (earlier.status in CANCELLATIONS) == (later.status in CANCELLATIONS)
+            if not (later.is_release and is_same_kind and earlier.reason == later.reason):
+                return "a release is lost"
+            if (earlier.status, later.status) == (Status.CANCELLED, Status.CANCELLING):
+                return "a cancellation is under way again"
+        elif not _is_missing(earlier):
+            if _is_missing(later) or later.status in (Status.REFUSED, Status.FORGOTTEN):
+                return "an acceptance is lost"
+            if (earlier.grant, earlier.route) != (later.grant, later.route):
+                return "a grant has changed"
+            is_kept = not may_be_lost or earlier.reason == Reason.REPLACED
+            if later.status in CANCELLATIONS and shift.source in self._faults.rolled_back_regions:
+                # An old copy can curtail a shift whose earlier cancellation the recovery restores.
+                is_kept &= earlier.received_seconds < shift.cancellation_seconds
+            # A derived replacement ends its base before a curtailment did.
+            is_same_ending = later.reason in (earlier.reason, Reason.REPLACED)
+            if earlier.status == Status.REVOKED and is_kept and not is_same_ending:
+                return "a revocation is lost"
+        return None
+
+    def _find_unfounded_answer(self, shift, answer):
+        """Return why no request or line change explains `answer`, or None."""
+        if answer.status in CANCELLATIONS and answer.received_seconds < shift.cancellation_seconds:
+            return "cancelled without a request"
+        if answer.reason in (Reason.REGION_RECOVERED, Reason.LINE_UNCONFIRMED):
+            return "the recovery was not exact"
+        period = shift.start_seconds, answer.received_seconds
+        if answer.reason == Reason.CURTAILED and not any(
+            self._was_lowered(direction, *period) for direction in answer.route
+        ):
+            return "curtailed without a lower limit"
+        if answer.status == Status.ACCEPTED and shift.base is None:
+            subjects = LIMIT, CLOSURE, shift.site_key >> SITE_INDEX_BITS
+            for key in itertools.product(answer.route, subjects):
+                if answer.grant[0] > max(self._record.list_possible_values(key, *period)):
+                    return f"accepted against the applied setting {key}"
+        return None
+
+    def _was_lowered(self, direction, start_seconds, end_seconds):
+        values = self._record.list_possible_values((direction, LIMIT), start_seconds, end_seconds)
+        return any(earlier > later for earlier, later in itertools.combinations(values, 2))
+
+    def _count_losses(self, shift, answers):
+        statuses, last = {answer.status for answer in answers}, answers[-1]
+        self._counts["lost_refusals"] += Status.REFUSED in statuses - {last.status}
+        self._counts["lost_revocations"] += Status.REVOKED in statuses - {last.status}
+        if (first := shift.find_answer(Status.ACCEPTED)) is not None:
+            self._counts["acceptances"] += 1
+            self._counts["replacements"] += shift.base is not None
+            self._counts["partial_grants"] += first.grant[0] < shift.request["power_kw"].item()
+            is_outdated = self._faults.is_lost(first.group, first.sent_seconds)
+            self._counts["acceptances_by_replaced_groups"] += is_outdated
+        if (first := shift.find_answer(Status.REFUSED)) is not None:
+            self._counts[f"refusals_{first.reason.name.lower()}"] += 1
+        self._counts[f"{last.status.name.lower()}_shifts"] += 1
+
+    def check_exports(self, final_exports):
+        """`final_exports` have the rows of each region and line, and every total that was read."""
+        scans = [x for x in final_exports if isinstance(x.call, control.ScanShifts)]
+        final_rows = {}
+        for export in scans:
+            final_rows |= read_rows(export) if export.call.filter.direction is None else {}
+        self._check_final_rows(final_rows)
+        for export in scans:
+            if (direction := export.call.filter.direction) is not None:
+                expected = {k: x for k, x in final_rows.items() if direction in x.acceptance[2]}
+                assert read_rows(export) == expected, f"line {direction} exports other rows"
+        final_totals = {(x.region, x.call): x for x in final_exports if x not in scans}
+        for export in final_totals.values():
+            self._check_final_totals(export, final_rows)
+        for export in self._record.exports:
+            if isinstance(export.call, control.ScanShifts):
+                self._check_rows(export, final_rows)
+            elif not any(self._faults.is_lost(x, export.received_seconds) for x in export.groups):
+                self._check_totals(export, final_totals[export.region, export.call])
+
+    def _check_final_rows(self, final_rows):
+        replaced_ids = []
+        for id_low, shift in self._record.shifts.items():
+            row, last = final_rows.get(id_low), shift.answers[-1]
+            first = shift.find_answer(Status.ACCEPTED) or shift.find_answer(Status.REVOKED)
+            if row is None:
+                assert first is None, f"the export lacks shift {id_low}, {first}"
+                continue
+            decided_ms, grant, route = row.acceptance
+            assert (grant, route) == (last.grant, last.route), f"{row} is not {last}"
+            assert (row.ending is None) == (last.status == Status.ACCEPTED), f"{row} is not {last}"
+            end_ms = _convert_to_ms(first.received_seconds) if first else math.inf
+            assert decided_ms <= end_ms, f"shift {id_low} is settled from after its answer"
+            if shift.base is not None:
+                replaced_ids.append(shift.base.id_low)
+                ending = final_rows[shift.base.id_low].ending
+                assert ending == (decided_ms, False, Reason.REPLACED), (
+                    f"the base of shift {id_low}, {row}, ends with {ending}"
+                )
+        expected = [k for k, x in final_rows.items() if x.ending and x.ending[2] == Reason.REPLACED]
+        assert sorted(replaced_ids) == sorted(expected), "a base has no or two replacements"
+
+    def _check_rows(self, export, final_rows):
+        for id_low, row in read_rows(export).items():
+            final = final_rows.get(id_low, Row((), None, None))
+            is_kept = all(value in (None, kept) for value, kept in zip(row, final, strict=True))
+            assert is_kept, f"an exported row has changed: shift {id_low}, {row}, then {final}"
+            self._counts["exported_rows"] += 1
+
+    def _check_totals(self, export, final_export):
+        """The totals of a period that had ended must stay. In any other, shifts are only added."""
+        actual, final = _add_totals(export), _add_totals(final_export)
+        end_ms = export.call.filter.end_interval * INTERVAL_MS
+        if export.start_time_ms >= end_ms:
+            self._counts["settled_totals"] += bool(actual)
+            assert actual == final, (
+                f"a settled total has changed: {export[:4]} lost {dict(actual - final)} and gained "
+                f"{dict(final - actual)}"
+            )
+        lost_keys = [key for key in actual - final if key[2] == "shift_count"]
+        assert not lost_keys, f"a total has lost shifts: {export[:4]}, {lost_keys}"
+
+    def _check_final_totals(self, export, final_rows):
+        shift_filter, expected = export.call.filter, Counter()
+        for id_low, row in final_rows.items():
+            shift = self._record.shifts[id_low]
+            decided_ms, (power_kw, start, _), route = row.acceptance
+            end = min(start + shift.request["interval_count"].item(), shift_filter.end_interval)
+            is_own = shift_filter.direction is None and shift.source == export.region
+            if (is_own or shift_filter.direction in route) and start < end:
+                end_ms = min(end * INTERVAL_MS, row.ending[0] if row.ending else math.inf)
+                energy_kw_ms = power_kw * max(end_ms - max(start * INTERVAL_MS, decided_ms), 0)
+                key = shift.site_key >> SITE_INDEX_BITS, route
+                expected[*key, "shift_count"] += 1
+                expected[*key, "energy_mwh"] += energy_kw_ms / control.KW_MS_PER_MWH
+        actual = _add_totals(export)
+        for key in (x for x in actual | expected if x[2] in ("shift_count", "energy_mwh")):
+            assert math.isclose(actual[key], expected[key], abs_tol=1e-8), (
+                f"the totals of {export[:2]} differ from the rows at {key}"
+            )
+
+    def check_settings(self, reports):
+        """Check each DirectionReport against the line changes."""
+        changes_by_direction = defaultdict(list)
+        for change in itertools.chain(self._record.declarations, *self._record.changes.values()):
+            changes_by_direction[change.call.direction].append(change)
+        for report in reports:
+            direction = report.direction
+            assert not report.unconfirmed, f"line {direction} awaits its owner's confirmation"
+            values = {LIMIT: report.limit_kw[-1], CLOSURE: 0 if report.closed[-1] else math.inf}
+            for operator in range(OPERATOR_COUNT):
+                values[operator] = report.quota_kw_by_operator.get(operator, math.inf)
+            for subject, value in values.items():
+                expected = self._record.list_possible_values((direction, subject), math.inf)
+                assert value in expected, f"an applied setting is lost: {direction}, {subject}"
+            trail = report.changes + report.acknowledgements + report.attestations
+            recorded_ids = {record.change.change_id for record in trail}
+            for change in changes_by_direction[direction]:
+                if change.call.change_id not in recorded_ids:
+                    assert change.applied_seconds == math.inf, (
+                        f"an applied change is lost: {change}"
+                    )
+                    self._counts["absent_unapplied_changes"] += 1
+
+    def check_declarations(self, reports, early_exports):
+        """Check the reports and rows from before the silent sites acknowledge."""
+        rows = {id_low: row for each in early_exports for id_low, row in read_rows(each).items()}
+        for report, change in itertools.product(reports, self._record.declarations):
+            call = change.call
+            if call.direction != report.direction or change.applied_seconds == math.inf:
+                continue
+            site_key = getattr(call, "site_key", None) or (
+                call.operator_index << SITE_INDEX_BITS | call.site_index
+            )
+            shifts = [x for x in self._record.shifts.values() if x.site_key == site_key]
+            endings = [rows[shift.id_low].ending for shift in shifts if shift.id_low in rows]
+            # A later ending follows a lost revocation, or is that of another shift.
+            if all(each and each[0] <= _convert_to_ms(change.sent_seconds) for each in endings):
+                self._counts["checked_declarations"] += 1
+                assert site_key not in report.unacknowledged_site_keys, (
+                    f"an applied declaration has no effect: {change}, shift {shifts[-1].id_low}"
+                )
+
+    def check_ledgers(self, reports, start_interval):
+        """Call once every revocation is acknowledged."""
+        expected_kw = Counter()
+        for shift in self._record.shifts.values():
+            expected_kw.update(shift.load_kw if shift.last_status == Status.ACCEPTED else {})
+        for report in reports:
+            intervals = range(start_interval, start_interval + len(report.booked_kw))
+            expected = [expected_kw[report.direction, interval] for interval in intervals]
+            assert (report.booked_kw, any(report.held_kw)) == (expected, False), (
+                f"the ledger of line {report.direction} differs from a recount: {report.booked_kw} "
+                f"booked and {report.held_kw} held, expected {expected}"
+            )
+            assert all(np.less_equal(expected, report.limit_kw)), "a line stays overbooked"
+
+
+def _is_missing(answer):
+    return answer.reason == Reason.NOT_FOUND

@@ -1,0 +1,108 @@
+"""Each function removes one rule of a region's recovery, through pytest's `monkeypatch`.
+
+Where a kernel has the rule, a wrapper changes the state that the kernel reads.
+"""
+
+from cerise.protocol.codes import NO_DIRECTION, Status
+from cerise.reservations.node import protected_replies
+from cerise.reservations.recovery import phases
+from cerise.reservations.state.line_replication import LineReplication
+from cerise.reservations.state.state_machine import StateMachine
+from tests.reservations import protection_bugs
+
+
+def _call_after(monkeypatch, owner, name, function):
+    """Have the method `name` of the class `owner` end by calling `function` with its instance."""
+    method = getattr(owner, name)
+
+    def call_both(instance, *arguments):
+        result = method(instance, *arguments)
+        function(instance)
+        return result
+
+    monkeypatch.setattr(owner, name, call_both)
+
+
+def remove_line_copies(monkeypatch):
+    """Peers keep only the first settings of each line, although they send receipts."""
+    send_updates = LineReplication.send_updates
+
+    def send_versions(replication):
+        updates = replication._lines.unsent_updates
+        updates[:] = [type(update)(update.version) for update in updates]
+        send_updates(replication)
+
+    monkeypatch.setattr(LineReplication, "send_updates", send_versions)
+
+
+def remove_line_receipts(monkeypatch):
+    monkeypatch.setattr(LineReplication, "is_stored", lambda *_: True)
+
+
+def remove_hold_times(monkeypatch):
+    """The source accepts at the time of the last vote."""
+
+    def clear_times(machine):
+        rows = machine.store.live_rows
+        is_own = (rows["source"] == machine.region) & (rows["status"] == Status.PENDING)
+        rows["acceptance_offset_ms"][is_own & (rows["awaited_mask"] != 0)] = 0
+
+    _call_after(monkeypatch, StateMachine, "apply_batch", clear_times)
+
+
+def remove_protection_of_exports(monkeypatch):
+    monkeypatch.setattr(protected_replies, "create_protection_check", lambda *_, **__: lambda: True)
+
+
+def _replace_holders(monkeypatch, get_mask):
+    finish_reports = phases.Recovery._finish_reports
+
+    def replace_and_finish(recovery):
+        machine = recovery._machine
+        for row in machine.store.live_rows:
+            if (row["source"], row["status"], row["awaited_mask"]) == (
+                machine.region,
+                Status.PENDING,
+                0,
+            ):
+                row["tag"] = get_mask(sum(row["route"] != NO_DIRECTION))
+        finish_reports(recovery)
+
+    monkeypatch.setattr(phases.Recovery, "_finish_reports", replace_and_finish)
+
+
+def remove_derived_acceptances(monkeypatch):
+    """A recovery refuses every undecided shift."""
+    _replace_holders(monkeypatch, lambda _hop_count: 0)
+
+
+def remove_derived_refusals(monkeypatch):
+    """A recovery accepts every undecided shift that any participant holds."""
+    _replace_holders(monkeypatch, lambda hop_count: (1 << hop_count) - 1)
+
+
+def remove_overlap_detection(monkeypatch):
+    def clear_mask(recovery):
+        recovery._machine.registers["incomplete_mask"] = 0
+
+    _call_after(monkeypatch, phases.Recovery, "restart_stream", clear_mask)
+
+
+def remove_cold_start(monkeypatch):
+    monkeypatch.setattr(phases.Recovery, "begin_cold_start", lambda _: None)
+
+
+REMOVALS = {
+    "line_copies": remove_line_copies,
+    "line_receipts": remove_line_receipts,
+    "hold_times": remove_hold_times,
+    "protected_responses": protection_bugs.plant_unprotected_responses,
+    "protected_exports": remove_protection_of_exports,
+    "held_releases": protection_bugs.plant_unheld_releases,
+    "witnesses": protection_bugs.plant_missing_witnesses,
+    "restored_witnesses": protection_bugs.plant_unrestored_witnesses,
+    "derived_acceptances": remove_derived_acceptances,
+    "derived_refusals": remove_derived_refusals,
+    "overlap_detection": remove_overlap_detection,
+    "cold_start": remove_cold_start,
+}

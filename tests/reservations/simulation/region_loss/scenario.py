@@ -1,0 +1,476 @@
+"""One seeded run in which regions lose their disks under load and are recovered."""
+
+import contextlib
+import itertools
+import math
+import sys
+from collections import defaultdict
+from unittest.mock import patch
+
+from msgspec.structs import replace
+
+from cerise.config.topology import Operator
+from cerise.protocol import control
+from cerise.protocol.codes import INTERVAL_SECONDS, Kind, Reason, Status
+from cerise.reservations.state import outcome_queue, streams
+from cerise.reservations.store import shift_store
+from tests.reservations.simulation.grid import START_INTERVAL, check_replica
+from tests.reservations.simulation.region_loss.checker import Checker
+from tests.reservations.simulation.region_loss.control_room import ControlRoom
+from tests.reservations.simulation.region_loss.deployment import Deployment, DiskCopy
+from tests.reservations.simulation.region_loss.gateway import Gateway
+from tests.reservations.simulation.region_loss.record import LIMIT, Record
+from tests.reservations.simulation.region_loss.sites import OPERATOR_COUNT, Sites
+from tests.reservations.simulation.region_loss.workload import (
+    END_INTERVAL,
+    LIMIT_KW,
+    Workload,
+    create_totals_call,
+)
+from tests.reservations.support import CHAIN, TRIANGLE, create_alliance, shrink_store
+from tests.simulation.faults import RandomFaults
+from tests.simulation.simulation import Simulation
+
+_TOPOLOGIES = (
+    CHAIN,
+    ((0, 1), (1, 2), (1, 3)),
+    TRIANGLE,
+    CHAIN[:1],
+    CHAIN,
+    (*TRIANGLE, (2, 3)),
+    ((0, 1), (1, 2), (2, 3), (1, 4), (4, 3)),
+)
+_NODE_FAULT_KINDS = (
+    *("crash", "crash", "pause", "planned_stop", "group_power_loss", "wiped_disk"),
+    *("slow_disk", "stalled_disk", "partition", "lossy_network"),
+)
+_OPERATIONS_PER_SECOND = 120
+_POLL_SECONDS = 0.02
+# Longer than a frame takes from one region to another.
+_FLIGHT_SECONDS = 0.02
+_PROGRESS_TIMEOUT_SECONDS = 30
+
+
+class _NodeFaults(RandomFaults):
+    def inject_fault(self, group):
+        node = self._random.choice([group.get_leader(), None]) or self._random.choice(group.nodes)
+        if not node.is_destroyed and node.application is not None:
+            self._inject_fault(self._random.choice(_NODE_FAULT_KINDS), node)
+
+
+class RegionLossScenario:
+    def __init__(self, seed):
+        self.simulation = simulation = Simulation(seed)
+        self.generator = generator = simulation.random
+        # Most runs cross into the next interval, which settles the first.
+        simulation.now = INTERVAL_SECONDS - generator.choice([100, 0.7, 1.0, 1.5, 2.5])
+        alliance = create_alliance(
+            _TOPOLOGIES[seed % len(_TOPOLOGIES)],
+            LIMIT_KW,
+            replica_count=5 if seed % 31 == 30 else 3,
+            snapshot_interval_seconds=generator.choice([0.4, 1.5]),
+        )
+        operators = tuple(Operator(f"operator{index}") for index in range(OPERATOR_COUNT))
+        self.topology = replace(alliance.topology, operators=operators)
+        self.deployment = Deployment(simulation, replace(alliance, topology=self.topology))
+        self.regions = self.deployment.regions
+        self.record = Record(LIMIT_KW, self._get_current_interval)
+        self.counts = self.record.counts
+        self.checker = Checker(self.record, self.deployment.fault_log)
+        self.sites = Sites(self.deployment, self.record)
+        self.control_room = ControlRoom(self.deployment, self.record)
+        self.sites.handle_silent_site = self.control_room.declare_stopped
+        for region, index in itertools.product(self.regions, range(2)):
+            gateway = Gateway(self.deployment, region, index, self.sites.handle_revocation)
+            self.deployment.gateways[region].append(gateway)
+        self.workload = Workload(self.deployment, self.record, self.sites, self.control_room)
+        self.faults = _NodeFaults(simulation)
+        self.node_faults_per_second = generator.choice([0, 0, 2, 5])
+        for region in self.regions if self.node_faults_per_second else ():
+            self.deployment.fault_log.outages[region].append((0, sys.maxsize))
+        self.backups = defaultdict(list)
+
+    def run(self):
+        generator = self.generator
+        self._wait_until_serving()
+        self.simulation.run_for(0.1)
+        self.counts[f"runs_with_{len(self.regions)}_regions"] += 1
+        has_overlap = generator.random() < 0.2
+        for _ in range(generator.choice([0, 1] if has_overlap else [1, 1, 2, 2, 3])):
+            # Region 1 has the most lines.
+            region = generator.choice([1, self.workload.target, *self.regions])
+            if (draw := generator.random()) < 0.2:
+                self._roll_back_region(region)
+            elif draw < 0.35 and len(self.regions) > 2:
+                self._lose_witness_and_source(region)
+            else:
+                self._lose_region(region)
+            self._wait_until_serving()
+        if has_overlap:
+            self._lose_two_regions()
+        self._run_load(0.2)
+        self.checker.check_latencies(self.regions)
+        self._stop_faults()
+        if has_overlap:
+            self._confirm_lines()
+        else:
+            self._check_record()
+        return +(self.counts + self.faults.counts)
+
+    def _get_current_interval(self):
+        return START_INTERVAL + int(self.simulation.now // INTERVAL_SECONDS)
+
+    def _wait_until(self, is_done, subject):
+        deadline_seconds = self.simulation.now + _PROGRESS_TIMEOUT_SECONDS
+        while not is_done():
+            assert self.simulation.now < deadline_seconds, (
+                f"no progress: {subject}, {list(map(self.deployment.get_cause, self.regions))}"
+            )
+            self.simulation.run_for(_POLL_SECONDS)
+
+    def _wait_until_serving(self):
+        self._wait_until(lambda: not any(map(self.deployment.get_cause, self.regions)), "serving")
+        self.deployment.end_outages()
+
+    def _wait_for_clients(self):
+        self._wait_until(
+            lambda: self.sites.open_count + self.control_room.open_count == 0, "clients"
+        )
+
+    def _start_load(self, duration_seconds, rate=_OPERATIONS_PER_SECOND):
+        """Schedule operations, and faults of nodes, mostly in the region that is lost next."""
+        generator = self.generator
+        self.workload.start_operations(duration_seconds, rate)
+        for _ in range(int(duration_seconds * self.node_faults_per_second + generator.random())):
+            region = generator.choice([self.workload.target, generator.choice(self.regions)])
+            self.simulation.call_later(
+                generator.uniform(0, duration_seconds),
+                lambda region=region: self.faults.inject_fault(self.deployment.groups[region]),
+            )
+
+    def _run_load(self, duration_seconds):
+        self._start_load(duration_seconds)
+        self.simulation.run_for(duration_seconds)
+
+    def _cut_links(self, region, durations_seconds):
+        """Cut the region off from some of its peers, in one direction or both."""
+        generator = self.generator
+        peers = [peer for peer in self.regions if peer != region]
+        for peer in generator.sample(peers, generator.choice([0, 1, 1, 2, 4]) % len(self.regions)):
+            links = [(region, peer), (peer, region)]
+            duration_seconds = generator.choice(durations_seconds)
+            for link in generator.choice([links, links, links[:1], links[1:]]):
+                self.deployment.cut_link(*link, duration_seconds)
+            self.counts["region_partitions"] += 1
+
+    def _copy_disks(self, region):
+        copies = [DiskCopy(node) for node in self.deployment.groups[region].nodes]
+        self.backups[region].append(self.generator.choice(copies))
+        return copies
+
+    def _run_until_loss(self, region):
+        """Run a burst of operations under partitions. Mostly stop at one kind of answer."""
+        generator, is_due = self.generator, []
+        status, reason = generator.choice(
+            [(Status.ACCEPTED, Reason.NONE)] * 3
+            + [(Status.REFUSED, Reason.TIMEOUT), (Status.CANCELLING, Reason.NONE)]
+            + [(Status.REVOKED, Reason.CURTAILED), (None, None), (None, None)]
+        )
+
+        def handle_answer(shift, answer):
+            owners = [self.topology.get_direction(each).source for each in answer.route]
+            if region in (shift.source, *owners) and answer[3:5] == (status, reason):
+                is_due.append(True)
+
+        self._cut_links(region, [0.2, 0.5, 0.9])
+        duration_seconds = generator.choice([0.04, 0.06, 0.15, 0.3])
+        self._start_load(duration_seconds, min(30 / duration_seconds, 400))
+        self.simulation.run_for(duration_seconds * generator.uniform(0.5, 1))
+        self.sites.handle_answer = handle_answer
+        self.control_room.handle_result = lambda x: x != region or status or is_due.append(True)
+        self._start_load(0.15)
+        self.simulation.call_later(generator.choice([0, 0.15, 0.15, 0.15]), is_due.append, True)
+        self.simulation.run_until(lambda: is_due)
+        # The region's last frames are lost.
+        for peer in self.regions:
+            if peer != region and generator.random() < 0.7:
+                self.deployment.cut_link(region, peer, _FLIGHT_SECONDS)
+
+    def _run_until_transit_vote(self, region, source, destination):
+        """Run until a vote of `region` may depend on a release that no peer has."""
+
+        def request_line(shift_source):
+            arguments = shift_source, destination, LIMIT_KW, END_INTERVAL - 1
+            self.sites.submit(shift := self.sites.create_shift(*arguments))
+            return shift
+
+        shift = request_line(region)
+        self._run_load(0.06)
+        self.deployment.cut_link(region, destination, 0.1)
+        self.sites.submit(shift, Kind.CANCEL, repeat_probability=0)
+        request_line(source)
+        self._run_load(self.generator.uniform(0.02, 0.05))
+        self.counts["losses_after_a_release"] += 1
+
+    def _prepare_loss(self, region, hidden_peers=()):
+        """Return copies of the region's disks. No later frame of it reaches `hidden_peers`."""
+        self.workload.target = region
+        if self.generator.random() < 0.25:
+            self._cut_links(region, [0.5, 1.2])
+            self._run_load(0.2)
+        self._run_load(self.generator.uniform(0.05, 0.25))
+        copies = self._copy_disks(region)
+        links = [(region, peer) for peer in hidden_peers]
+        for link in links:
+            self.deployment.cut_link(*link, _PROGRESS_TIMEOUT_SECONDS)
+        self._run_load(self.generator.choice([0, 0.05, 0.2]))
+        neighbors = self.workload.list_neighbors(region)
+        if len(neighbors) > 1 and self.generator.random() < 0.25:
+            self._run_until_transit_vote(region, *self.generator.sample(neighbors, 2))
+        else:
+            self._run_until_loss(region)
+        self.deployment.heal_links(links, _FLIGHT_SECONDS)
+        self._count_roles(region)
+        return copies
+
+    def _count_roles(self, region):
+        for shift in self.record.shifts.values():
+            ends = [self.topology.get_direction(each).destination for each in shift.route]
+            if shift.is_running:
+                self.counts["running_shifts_of_lost_sources"] += region == shift.source
+                self.counts["running_shifts_of_lost_transits"] += region in ends[:-1]
+                self.counts["running_shifts_of_lost_destinations"] += region == ends[-1]
+
+    def _lose_region(self, region):
+        generator = self.generator
+        self._prepare_loss(region)
+        self._recover_region(region, keeps_running=generator.random() < 0.35)
+        if generator.random() < 0.15:
+            self.counts["losses_during_own_rebuild"] += self.deployment.get_cause(region) != ""
+            self._recover_region(region, keeps_running=generator.random() < 0.35)
+        self._count_derived_acceptances(region)
+
+    def _lose_witness_and_source(self, region):
+        """Lose a third region and then `region`, whose releases do not reach one neighbor."""
+        self.workload.target = region
+        self._run_load(0.2)
+        neighbor = self.generator.choice(self.workload.list_neighbors(region))
+        witness = self.generator.choice([x for x in self.regions if x not in (region, neighbor)])
+        self._copy_disks(witness)
+        self._copy_disks(region)
+        self.deployment.cut_link(region, neighbor, 3)
+        self._run_load(0.25)
+        self._recover_region(witness)
+        self._wait_until_serving()
+        self.deployment.lose_group(self.deployment.groups[region])
+        self.deployment.heal_links([(region, neighbor)], _FLIGHT_SECONDS)
+        self._recover_region(region)
+        self.counts["losses_of_a_witness_and_its_source"] += 1
+
+    def _recover_region(self, region, keeps_running=False):
+        """Lose the region's group, and start its recovery."""
+        generator, deployment = self.generator, self.deployment
+        group = deployment.groups[region]
+        survivor = DiskCopy(generator.choice(group.nodes))
+        is_rolled_back = deployment.get_cause(region) == "rolled_back"
+        deployment.lose_group(group, keeps_running or is_rolled_back)
+        if not keeps_running:
+            self._run_load(generator.choice([0, 0, 0.1, 0.3]))
+        kind, copy = generator.choice(
+            [("empty_disk", DiskCopy())] * 2
+            + [("backup", each) for each in generator.sample(self.backups[region], 1) * 2]
+            + [("survivor", survivor)]
+        )
+        if not deployment.is_usable(region, copy):
+            kind, copy = "empty_disk", DiskCopy()
+        self.counts.update(["recoveries", f"recoveries_from_{kind}"])
+        self.counts["recoveries_from_snapshots"] += copy.snapshot_index > 0
+        self.counts["replaced_groups_running"] += keeps_running
+        deployment.listeners[region] = group if keeps_running and generator.random() < 0.5 else None
+        deployment.recover_region(region, copy)
+        self.simulation.call_later(1.2 if keeps_running else 0, deployment.lose_group, group)
+        self._cut_links(region, [0.05, 0.3])
+        self._run_load(generator.choice([0.1, 0.25, 0.4]))
+        self._start_load(0.6, _OPERATIONS_PER_SECOND / 3)
+
+    def _count_derived_acceptances(self, region):
+        self._wait_until_serving()
+        group = self.deployment.groups[region]
+        self.counts["leader_changes_in_recovered_groups"] += len(group.checker.leaders) > 1
+        accepted = group.get_leader().application.machine.recovery.accepted_shifts
+        for shift in map(self.record.shifts.get, accepted["id_low"].tolist()):
+            answer = shift.find_answer(Status.ACCEPTED)
+            is_answered = answer is not None and answer.group is not group
+            self.counts["derived_answered_acceptances"] += is_answered
+            self.counts["derived_unanswered_acceptances"] += not is_answered
+
+    def _roll_back_region(self, region):
+        """Start every disk from an old copy, and recover the region if it finds that out."""
+        deployment, peers = self.deployment, [peer for peer in self.regions if peer != region]
+        # Often only one peer learns of the lost entries, and is then cut off.
+        informed_peer = self.generator.choice([None, self.generator.choice(peers)])
+        hidden_peers = [peer for peer in peers if informed_peer not in (None, peer)]
+        copies = self._prepare_loss(region, hidden_peers)
+        deployment.roll_back_region(region, copies)
+        self.counts["rollbacks"] += 1
+        if informed_peer is None:
+            self._cut_links(region, [0.6, 1.2])
+        else:
+            deployment.cut_link(informed_peer, region, self.generator.choice([0.7, 1.2]))
+        self._run_load(0.3)
+        self.counts["cold_starts_awaiting_peers"] += deployment.get_cause(region) == "cold_start"
+        self._run_load(0.3)
+        self._wait_until(lambda: deployment.get_cause(region) in ("", "rolled_back"), "cold start")
+        if deployment.get_cause(region):
+            self.counts["detected_rollbacks"] += 1
+            self._recover_region(region)
+
+    def _lose_two_regions(self):
+        """Lose a second region before the first has reported, or during the first's rebuild."""
+        first = self.generator.choice(self.regions)
+        neighbors = self.workload.list_neighbors(first)
+        second = self.generator.choice(neighbors * 2 + [x for x in self.regions if x != first])
+        self._copy_disks(second)
+        self._prepare_loss(first)
+        for index, line in enumerate(self.topology.list_directions()):
+            if line.source in (first, second):
+                self.record.unconfirmed_directions.add(index)
+        if self.generator.random() < 0.7:
+            self.deployment.lose_group(self.deployment.groups[second])
+        for region in first, second:
+            self._recover_region(region, keeps_running=self.generator.random() < 0.2)
+        self._wait_until_serving()
+        self.counts["overlapping_losses"] += 1
+
+    def _stop_faults(self):
+        self.node_faults_per_second = 0
+        self.deployment.destroy_replaced_groups()
+        self.simulation.run_for(0.6)
+        self.faults.heal()
+        self.deployment.heal_links(itertools.permutations(self.regions, 2))
+        self.simulation.run_for(0.1)
+        self._wait_until_serving()
+        for region, gateways in self.deployment.gateways.items():
+            for gateway in gateways:
+                gateway.follow_group(self.deployment.groups[region])
+        self._wait_for_clients()
+
+    def _look_up_shifts(self):
+        for shift in self.record.shifts.values():
+            self.sites.submit(shift, Kind.LOOKUP, repeat_probability=1)
+        self._wait_for_clients()
+
+    def _release_revoked_shifts(self):
+        """Look up every shift, and acknowledge revocations, until no line has any excess."""
+
+        def acknowledge(shift):
+            self.sites.submit(shift, Kind.ACKNOWLEDGE_REVOCATION, repeat_probability=1)
+
+        def is_released():
+            self._look_up_shifts()
+            shifts = self.record.shifts.values()
+            revoked = [shift for shift in shifts if shift.answers[-1].is_unacknowledged]
+            for shift in revoked:
+                acknowledge(shift)
+            return not revoked and not any(x.last_status == Status.CANCELLING for x in shifts)
+
+        def is_idle():
+            has_excess = any(
+                any(each.held_kw) or any(map(int.__gt__, each.booked_kw, each.limit_kw))
+                for each in self._list_lines()
+            )
+            return is_released() and not has_excess
+
+        self.sites.handle_silent_site = acknowledge
+        self._wait_until(is_idle, "releases")
+
+    def _read_exports(self, calls):
+        results = []
+        for region, call in calls:
+            self.control_room.read_export(region, call, results, repeat_probability=1)
+        self._wait_for_clients()
+        return results
+
+    def _list_lines(self):
+        start_interval = self._get_current_interval()
+        count = END_INTERVAL + 1 - start_interval
+        call = control.ListLines(start_interval=start_interval, interval_count=count)
+        exports = self._read_exports((region, call) for region in self.regions)
+        return [report for export in exports for report in export.pages[0].directions]
+
+    def _confirm_lines(self):
+        """Follow the manual after overlapping losses, and then fill the lines again."""
+        self.workload.fill_lines()
+        self._wait_for_clients()
+        reports = [report for report in self._list_lines() if report.unconfirmed]
+        self._look_up_shifts()
+        for shift in self.record.shifts.values():
+            if shift.last_status != Status.ACCEPTED:
+                self.record.stop_load(shift)
+        self._release_revoked_shifts()
+        for report in reports:
+            limit_kw = self.record.list_possible_values((report.direction, LIMIT), math.inf)[-1]
+            self.control_room.change_setting(report.direction, LIMIT, limit_kw, 1)
+        self._wait_for_clients()
+        for report in reports:
+            self.control_room.confirm_direction(report)
+        self._wait_for_clients()
+        self.record.unconfirmed_directions.clear()
+        for direction in range(self.topology.direction_count):
+            self.record.update_limit(direction)
+        self.workload.fill_lines()
+        self._wait_for_clients()
+        self._probe_lines()
+
+    def _probe_lines(self):
+        """Request a shift on each open line. It must be accepted."""
+        reports, directions = self._list_lines(), self.topology.list_directions()
+        lines = [directions[x.direction] for x in reports if x.limit_kw[-1] and not x.closed[-1]]
+        shifts = [self.sites.create_shift(x.source, x.destination, 1, END_INTERVAL) for x in lines]
+        for shift in shifts:
+            self.sites.submit(shift, repeat_probability=1)
+        self._wait_for_clients()
+        for shift in shifts:
+            assert shift.last_status == Status.ACCEPTED, f"a line is unusable: {shift.answers}"
+
+    def _check_record(self):
+        checker = self.checker
+        checker.check_settings(self._list_lines())
+        if self.record.declarations:
+            # A recovered leader reruns the attestations in its next scan.
+            self.simulation.run_for(0.4)
+            reports = self._list_lines()
+            exports = self._read_exports((x, control.ScanShifts()) for x in self.regions)
+            checker.check_declarations(reports, exports)
+        self.workload.fill_lines()
+        self._wait_for_clients()
+        self._release_revoked_shifts()
+        self._probe_lines()
+        checker.check_answers()
+        checker.check_ledgers(self._list_lines(), self._get_current_interval())
+        owners = [(region, None) for region in self.regions]
+        owners += [(x.source, index) for index, x in enumerate(self.topology.list_directions())]
+        calls = [
+            (region, call)
+            for region, direction in owners
+            for call in (
+                control.ScanShifts(filter=control.ShiftFilter(direction=direction)),
+                create_totals_call(direction, START_INTERVAL + 1),
+                create_totals_call(direction, END_INTERVAL),
+            )
+        ]
+        checker.check_exports(self._read_exports(calls))
+        self._wait_until(lambda: all(x.get_leader() for x in self.deployment.groups), "leaders")
+        for group in self.deployment.groups:
+            check_replica(group.get_leader().application.machine, self.record.shifts, self.topology)
+
+
+def run_random_scenario(seed):
+    """Raise AssertionError on a violation, and otherwise return counts of what happened."""
+    with (
+        patch.object(shift_store, "MIN_TABLE_CAPACITY", 8),
+        patch.object(streams, "MIN_OUTBOX_CAPACITY", 4),
+        patch.object(outcome_queue, "MIN_QUEUE_CAPACITY", 4),
+        shrink_store((100, 2, 0)[seed % 3]) if seed % 8 == 7 else contextlib.nullcontext(),
+    ):
+        return RegionLossScenario(seed).run()
