@@ -89,3 +89,17 @@ Chain of three regions, 300 to 500 requests a second, on four cores.
 | Three line changes were lost although the control room had them in force | The region was cut off, and had answered `pending`. The control room took "no interval is pending" for `applied`. It now also reads the change's own record |
 | An attestation stayed `pending` for 120 s | By design it lists revocations that are too close to its first call, and the benchmark's slow sites keep producing them. The benchmark stops at such a list |
 | 12,326 `rebuilding` rejections without a recovery | The cold start after every replica was killed. They are excused only at the end of a gap in the region's acceptances |
+
+With those changes, 40 losses during partitions, pauses, failovers and mass curtailments of the other
+regions gave no violation, in alliances of two, three and four regions. Neither did 17 losses in which
+the command, or two at once, was killed one to four times, with a replica killed or wiped in between.
+
+`cerise bench shifts --fault destroy-region --rate 2000 --sites 150 --duration 24` on that chain, one
+run each, with all processes on four cores of a shared machine. The time includes two starts of each
+replica, since the benchmark starts them before the command.
+
+| `--recover-from` | `recovery_seconds` | Shifts that the recovery accepted |
+| --- | --- | --- |
+| `empty` | 10.5 | 36 |
+| `backup` | 8.9 | 36 |
+| `survivor` | 9.8 | 34 |
