@@ -27,6 +27,8 @@ ProgressReporter = Callable[[str], None]
 # A replica that has just been started answers within this time.
 _REPLICA_TIMEOUT_SECONDS = 30.0
 _POLL_SECONDS = 0.1
+# Until the first election, a replica may briefly ask for the recovery that is under way.
+_REPORT_DELAY_SECONDS = 1.0
 
 
 def start_recovery(
@@ -119,6 +121,7 @@ def wait_until_serving(
     started_nodes = [node for node in replicas if access.get_stopped_directory(node)]
     for node in started_nodes:
         cluster.start_node(node.name, wait=False)
+    previous_obstacle, report_time = None, 0.0
     while True:
         # A replaced machine may get its address while this waits.
         if cluster.alliance.revision != access.alliance.revision:
@@ -148,7 +151,10 @@ def wait_until_serving(
                 f"the region still waits for {obstacle}; the recovery continues without this "
                 "command, so repeat it to wait longer"
             )
-        report_progress(f"Waiting for {obstacle}.")
+        if obstacle != previous_obstacle:
+            previous_obstacle, report_time = obstacle, time.monotonic() + _REPORT_DELAY_SECONDS
+        elif time.monotonic() >= report_time:
+            report_progress(f"Waiting for {obstacle}.")
         time.sleep(_POLL_SECONDS)
 
 

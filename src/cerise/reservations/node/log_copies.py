@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from cerise.config.alliance import RegionRecovery
 from cerise.config.layout import FOUNDER_PREFIX, REPLACED_LOG_PREFIX, NodeDirectory
 from cerise.errors import InputError, StorageError
-from cerise.files import create_private_directory, is_content_lost, sync_directory
+from cerise.files import is_content_lost, sync_directory
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS
 from cerise.raft.core.log import HardState, LogWrite
 from cerise.raft.core.messages import DiskState
@@ -31,6 +31,7 @@ from cerise.raft.storage.inspection import read_storage
 from cerise.raft.storage.segments import append_hard_state, append_write, replay_segments
 from cerise.raft.storage.snapshots import SnapshotStore, UnsupportedVersionError
 from cerise.reservations.state.batch import decode_commit_record
+from cerise.runtime.copying import create_directory_atomically
 
 # A running replica can retire a file while it is read.
 _MAX_READ_ATTEMPT_COUNT = 3
@@ -82,7 +83,8 @@ def freeze_copy(directory: NodeDirectory, name: str | None) -> FrozenCopy:
     founder_id = secrets.token_hex(8)
     path = directory.data_directory / f"{FOUNDER_PREFIX}{founder_id}"
     if name is None:
-        create_private_directory(path)
+        with create_directory_atomically(path):
+            pass
         return FrozenCopy(founder_id, LogCopy(path.name))
     # Sealed files never change, so links need no space.
     create_backup(_get_copy_path(directory, name), path, group="", copy_snapshot_file=os.link)
