@@ -1,5 +1,9 @@
 """A command that fails, or cannot write where it is told to, leaves no output."""
 
+import subprocess
+import sys
+from pathlib import Path
+
 import pytest
 from click.testing import CliRunner
 
@@ -13,7 +17,8 @@ def stopped_cluster(tmp_path_factory):
 
 
 @pytest.mark.parametrize(
-    "target", ["s3://bucket/x", "remote:bucket/x", "admin@10.0.0.1:/backups", "host:2027", "-"]
+    "target",
+    ["s3://bucket/x", "remote:x/y", "admin@10.0.0.1:/x", "host:2027", "host01:2027-01-09", "-"],
 )
 @pytest.mark.parametrize("command", ["init", "backup"])
 def test_remote_path_is_refused(stopped_cluster, tmp_path, monkeypatch, command, target):
@@ -34,6 +39,15 @@ def test_local_path_may_contain_a_colon(stopped_cluster, tmp_path, monkeypatch, 
     run_cerise("node", "backup", stopped_cluster.get_node_directory("north-replica-0").path, target)
 
     assert (tmp_path / target / "backup.json").is_file()
+
+
+def test_export_to_a_full_disk_names_the_cause(cluster):
+    command = [sys.executable, "-m", "cerise", "shift", "export", "--cluster", cluster.path]
+    with Path("/dev/full").open("wb") as output:
+        result = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True)
+
+    assert result.returncode == 2 and "Traceback" not in result.stderr
+    assert "No space left on device; the export is incomplete" in result.stderr
 
 
 def test_failed_export_prints_no_header_and_no_row(cluster):

@@ -12,8 +12,8 @@ import msgspec
 from cerise.errors import CeriseError
 from cerise.imports import import_entry_point
 
-# As for scp and rsync, a colon before the first slash. One between digits is part of a time.
-_REMOTE_PATH_PATTERN = re.compile(r"[^/]*(?:(?<!\d):|:(?!\d))")
+# As for scp and rsync, a colon before the first slash. One in a time, as in 10:00, is local.
+_REMOTE_PATH_PATTERN = re.compile(r"[^/]*(?:(?<!\d):|:(?!\d\d(?!\d)))")
 
 _selected_format = "text"
 

@@ -160,7 +160,15 @@ def _buffer_standard_output() -> Iterator[BinaryIO]:
                 f"{error.strerror or error}; pass --output FILE or set TMPDIR"
             ) from None
         raw_file.seek(0)
-        shutil.copyfileobj(raw_file, sys.stdout.buffer)
+        try:
+            shutil.copyfileobj(raw_file, sys.stdout.buffer)
+            sys.stdout.buffer.flush()
+        except BrokenPipeError:
+            raise
+        except OSError as error:
+            raise InputError(
+                f"cannot write to standard output: {error.strerror}; the export is incomplete"
+            ) from None
 
 
 @contextlib.contextmanager
