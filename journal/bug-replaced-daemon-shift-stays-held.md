@@ -1,6 +1,6 @@
 # A replaced shift of a stopped daemon stays held
 
-Case `connectors7/replaced_daemon_shift_stays_held`, found on real processes by an independent tester (a model). After the command line replaced the shift, 8 MW stayed held without a message. Release 0.3.0 does not have it. It is a limit.
+Found on real processes by an independent tester (a model). After the command line replaced the shift, 8 MW stayed held without a message. Release 0.3.0 does not have it. It is a limit.
 
 - **Cause:** [Only the daemon acknowledges its shifts](bug-client-acknowledges-daemon-shift.md), although a client is promised to acknowledge its own replacements.
 - **Why no fix exists in the client:** In one execution, the daemon and its load have stopped, so the client should acknowledge. In another, the daemon is unreachable and the equipment still runs 8 MW, so an acknowledgement lets another site overload the line. The client gets the same responses in both.

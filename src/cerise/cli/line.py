@@ -81,7 +81,7 @@ def _format_state(**conditions: bool) -> str:
 
 def _format_confirmation_hint(status: LineStatus) -> str:
     return (
-        f"A forced recovery of {status.source} may have lost changes to {status.line}. It takes no "
+        f"A recovery of {status.source} may have lost changes to {status.line}. It takes no "
         f"new shifts until {status.owner} repeats them and runs "
         f"`cerise line confirm {status.line} --from {status.source}`."
     )
@@ -411,7 +411,7 @@ def set_quota(
 @_change_options
 @click.option("--from", "source", required=True, help="The region that was recovered.")
 def confirm_limits(access: ClusterAccess, line: str, source: str, **fields: Any) -> None:
-    """Accept new shifts on LINE again after a forced recovery.
+    """Accept new shifts on LINE again after a recovery that left it unconfirmed.
 
     First repeat every limit, closure and quota that `cerise line show` no longer lists.
     """

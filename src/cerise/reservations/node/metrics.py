@@ -105,7 +105,7 @@ class ReplicaCollector(Collector):
                 machine.store.blocking_read_count,
             ),
             "region_rebuilding": (
-                "1 while bookings are rebuilt after a forced recovery",
+                "1 while bookings are rebuilt after a recovery",
                 machine.get_register("rebuilding_mask") != 0,
             ),
             "region_cold_start": (
@@ -140,7 +140,7 @@ class ReplicaCollector(Collector):
                 "Messages that the peer region has not acknowledged",
             ),
             ("reachable", "reachable", "1 while new shifts are sent to the peer region"),
-            ("halted", "halted", "1 if the stream needs a forced recovery"),
+            ("halted", "halted", "1 if the stream needs a recovery"),
         ):
             family = GaugeMetricFamily(f"cerise_stream_{name}", description, labels=["peer"])
             for stream in status.streams:
