@@ -24,13 +24,20 @@ Offsets count from the boot clock. A wrong operator and region together now outv
 - **A wall clock exactly 10 s off** would be outvoted and adopted in turn, and each step restarts the accounts. Once outvoted, it must come within 5 s.
 - **A restart with a fast clock** must not treat the first correction as a step, which credits the stored setpoints up to the wrong time. The daemon waits up to 2 s
   for both sources before it applies anything.
+- **After a power failure the network returns later than that.** In 7 of 8 random runs with such restarts, an admitted job got between 14% and 111% of its energy.
+  The wrong clock had settled the stored setpoints, and had admitted a refused job, which then took an admitted one's capacity. When two sources first agree, the site
+  now settles those setpoints until the actual time of its start, and restores the previous process's admissions before it tests the other jobs.
+  Testing those again too refused a job without slack, through rounding. A longer wait was only considered:
+  it delays every site without a network, and any limit can be exceeded. A second restart before the first agreement loses this correction.
 - **A step of the wall clock waits for one read of log time,** or a site without training would follow it before the region can object.
 - **Two rules for two clocks stay:** deciding earlier for an operator that is ahead, and keeping setpoints for a wall clock that is behind. The initial plan deleted
   them, but a depot never needed a gateway before, so its network may not reach one.
 
 A site without shifts opens a connection for each read and closes it. While clocks disagree, it reads every 15 to 60 s.
-With 1,500 simulated sites in one process, the first 25 s had about 5,000 decisions instead of 6,700 to 6,900 (two alternating runs each, on a loaded machine). That includes the new
-connections and the [admission by flow](job-admission.md); their shares were not measured.
+With 1,500 simulated sites in one process, the first 25 s had about 5,000 decisions instead of 6,700 to 6,900 (two alternating runs each, on a loaded machine). That window exaggerates it,
+since 14 s of it pass before the first step has ended. In two more alternating runs, the first decision came after 7.0 and 7.8 s of CPU instead of 5.1 s, and
+4,500 decisions took 23.8 and 25.3 s instead of 21.6 and 22.1 s. The start now reads log time for each site. In a profile of 600 later decisions,
+[the flow](job-admission.md) added 6% and the [past setpoints](site-past-setpoints.md) 3%.
 
 On real processes, a depot started 2 hours slow, and its clock then stepped three times. Its time stayed within 0.01 s, and a job of 8 kWh got 7.9.
 

@@ -1,5 +1,6 @@
 """The daemon under one wrong clock of three. No server runs."""
 
+import contextlib
 import json
 from datetime import datetime
 
@@ -67,6 +68,54 @@ async def test_restart_with_a_wrong_clock_credits_each_second_once(
         await site.start_synchronization()
 
         assert site.list_jobs()[0].delivered_kwh == pytest.approx(600 * 290 / 3600)
+
+
+@contextlib.asynccontextmanager
+async def restart_before_the_network(depot, wall_error_seconds):
+    """Restart at 40 s. The operator and the region answer only after the first plan."""
+    depot.seconds, depot.wall_error_seconds = 40, wall_error_seconds
+    async with depot.run_daemon() as site:
+        await site.start_synchronization()
+        depot.log_error_seconds = 0
+        await follow_operator(depot, 0)
+        depot.daemon.request_plan()
+        await depot.daemon.wait_for_plan()
+        await site.start_synchronization()
+        yield site
+
+
+@pytest.mark.parametrize("wall_error_seconds", [-86_400, -25, 100, 3600])
+@run_in_loop
+async def test_late_correction_of_a_restart_credits_each_second_once(depot, wall_error_seconds):
+    depot.create_files()
+    depot.write_job(create_job(500, 600, 0, 7200))
+    async with depot.run_daemon():
+        await depot.wait_for_power(20, 600)
+
+    async with restart_before_the_network(depot, wall_error_seconds) as site:
+        pending_kwh = sum(site._accounts.compute_pending_kwh(START + 40).values())
+
+        assert site.list_jobs()[0].delivered_kwh - pending_kwh == pytest.approx(600 * 30 / 3600)
+
+
+@pytest.mark.parametrize(
+    ("wall_error_seconds", "refused_job"),
+    [(-3600, (140, 600, -600, 900)), (1000, (75, 600, 300, 1800))],
+)
+@run_in_loop
+async def test_late_correction_of_a_restart_restores_the_admissions(
+    depot, wall_error_seconds, refused_job
+):
+    depot.create_files()
+    async with depot.run_daemon():
+        await depot.post_job(create_job(100, 600, 300, 900, "first"))
+        await depot.post_job(create_job(100, 600, 900, 1500, "second"))
+        await depot.post_job(create_job(*refused_job, "refused"))
+
+    async with restart_before_the_network(depot, wall_error_seconds) as site:
+        actual = {each.job.name: each.is_admitted for each in site.list_jobs()}
+
+        assert actual == {"first": True, "second": True, "refused": False}
 
 
 @run_in_loop

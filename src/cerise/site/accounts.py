@@ -6,6 +6,7 @@ credit is replaced by the energy of what the equipment had confirmed by then.
 
 import math
 import statistics
+import sys
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
@@ -46,6 +47,15 @@ def _have_equal_power(first: Commitment, second: Commitment) -> bool:
     return _have_equal_values(first_kw, second_kw)
 
 
+def _slice_commitments(
+    commitments: list[Commitment], start: int, end: int = sys.maxsize
+) -> list[Commitment]:
+    return [
+        msgspec.structs.replace(each, start=max(each.start, start), end=min(each.end, end))
+        for each, _ in _iterate_hours(commitments, start, end)
+    ]
+
+
 def _truncate_commitments(commitments: list[Commitment], end: int) -> list[Commitment]:
     return [
         msgspec.structs.replace(each, end=min(each.end, end))
@@ -62,6 +72,8 @@ class Accounts:
         self._state = state
         site = settings.create_planner_site([], 0)
         self._bank = site if isinstance(site, sites.BatteryBank) else None
+        # The setpoints of the previous process that it had not settled. A measurement clears them.
+        self._inherited = _slice_commitments(state.applied, state.accounted_until)
 
     def compute_pending_kwh(self, start: float) -> defaultdict[int, float]:
         """Return by job ID the credit for the commitments after `start`."""
@@ -97,13 +109,21 @@ class Accounts:
                 "check its unit"
             )
         self._state.stored_kwh = self._clip_energy(stored_kwh) + self._compute_pending_charge(start)
+        self._inherited = []
+
+    def set_delivered_energy(self, progress: Progress, delivered_kwh: float, now: float) -> None:
+        """Correct the energy that a job has received until `now`, which is settled."""
+        progress.delivered_kwh = delivered_kwh + self.compute_pending_kwh(int(now))[progress.job_id]
+        self._inherited = []
+
+    def correct_start_time(self, assumed_time: int, actual_time: int) -> None:
+        """Credit the previous process's setpoints until `actual_time`, not `assumed_time`."""
+        hours = _iterate_hours(self._inherited, *sorted((assumed_time, actual_time)))
+        self._credit_hours(hours, 1 if actual_time > assumed_time else -1)
 
     def slice_commitments(self, start: int, end: int) -> list[Commitment]:
         """Return the parts of the commitments in [start, end)."""
-        return [
-            msgspec.structs.replace(each, start=max(each.start, start), end=min(each.end, end))
-            for each, _ in _iterate_hours(self._state.commitments, start, end)
-        ]
+        return _slice_commitments(self._state.commitments, start, end)
 
     def replace_commitments(self, commitments: list[Commitment], lag_seconds: float = 0) -> None:
         """Make `commitments` the load from the start of the first one.
@@ -182,9 +202,12 @@ class Accounts:
         self._state.stored_kwh = final_kwh - statistics.median([0.0, *excesses_kwh])
 
     def _add_credit(self, commitments: list[Commitment], sign: int, end: float = math.inf) -> None:
+        self._credit_hours(_iterate_hours(commitments, self._state.accounted_until, end), sign)
+
+    def _credit_hours(self, parts: Iterable[tuple[Commitment, float]], sign: int) -> None:
         state = self._state
         records = {progress.job_id: progress for progress in state.jobs}
-        for commitment, hours in _iterate_hours(commitments, state.accounted_until, end):
+        for commitment, hours in parts:
             for job_id, power_kw in commitment.power_kw_by_job_id.items():
                 if progress := records.get(job_id):
                     change_kwh = sign * hours * power_kw * self._settings.job_efficiency

@@ -46,6 +46,8 @@ class SchedulingClock:
     def __init__(self, clocks: Clocks) -> None:
         self.clocks = clocks
         self.wall_step_count = 0
+        # Whether two sources have ever agreed.
+        self.is_confirmed = False
         # The latest of each other source, however old.
         self.readings: dict[Source, Reading] = {}
         self._wall_offset_seconds = clocks.get_wall_seconds() - clocks.get_boot_seconds()
@@ -129,9 +131,9 @@ class SchedulingClock:
         can_outvote = len(others) == 2 and are_agreed(*others.values())
         # The lower limit keeps a wall clock at the tolerance from causing a step at each reading.
         limit = CLOCK_TOLERANCE_SECONDS / (2 if can_outvote and self._is_wall_outvoted else 1)
-        if any(abs(each - wall_offset) <= limit for each in others.values()) or (
-            not others and self._compared_step_count < self.wall_step_count
-        ):
+        is_wall_agreed = any(abs(each - wall_offset) <= limit for each in others.values())
+        self.is_confirmed |= is_wall_agreed or can_outvote
+        if is_wall_agreed or (not others and self._compared_step_count < self.wall_step_count):
             self._offset_seconds, self._is_wall_outvoted = wall_offset, False
         elif can_outvote:
             self._offset_seconds, self._is_wall_outvoted = others["region"], True

@@ -15,7 +15,7 @@ from cerise.errors import AuthorizationError, InputError
 from cerise.identity.principal import TokenRole, read_unverified_principal
 from cerise.protocol.wire import ShiftChange
 from cerise.site.bookings import Bookings
-from cerise.site.clock import CLOCK_TOLERANCE_SECONDS, Clocks
+from cerise.site.clock import CLOCK_TOLERANCE_SECONDS, Clocks, are_agreed
 from cerise.site.follower import ModelFollower
 from cerise.site.forecasts import ForecastSource
 from cerise.site.freshness import Selection
@@ -147,6 +147,8 @@ class Site:
         self._is_listing_due = True
         # The steps of the wall clock that the equipment has been told of.
         self._wall_step_count = 0
+        # The Unix and boot times of the start, until a second clock has shown the actual time.
+        self._unconfirmed_start: tuple[float, float] | None = None
 
     async def __aenter__(self) -> Self:
         await self.start()
@@ -165,6 +167,8 @@ class Site:
             waits.append(self.follower.wait_for_first_poll(timeout_seconds))
         await asyncio.gather(*waits)
         self._adopt_clock_step()
+        if not self.clock.is_confirmed:
+            self._unconfirmed_start = self._get_time(), self.clock.clocks.get_boot_seconds()
         if self._state.bookings:
             self._tasks.start_task(self._synchronizer.publish_setpoints())
             self._tasks.start_task(self.reconcile_shifts())
@@ -434,6 +438,11 @@ class Site:
             self._equipment.record_clock_step()
             self.start_synchronization()
         self._wall_step_count = self.clock.wall_step_count
+        if self._unconfirmed_start is not None and self.clock.is_confirmed:
+            (assumed_time, boot_seconds), self._unconfirmed_start = self._unconfirmed_start, None
+            actual_time = self._get_time() - (self.clock.clocks.get_boot_seconds() - boot_seconds)
+            if not are_agreed(assumed_time, actual_time):
+                self._workload.correct_start_time(int(assumed_time), int(actual_time))
 
     async def _fetch_log_time(self) -> float | None:
         if self.needs_gateway:

@@ -137,6 +137,14 @@ class Workload:
         self.accounts = Accounts(settings, state)
         # The jobs that were admitted until they were withdrawn, as by a half-written `jobs.toml`.
         self._withdrawn_ids: set[int] = set()
+        # The jobs that the previous process admitted, and whether a wrong clock has decided since.
+        self._inherited_jobs = {each.job_id: each.job for each in state.jobs if each.is_admitted}
+        self._has_wrong_admissions = False
+
+    def correct_start_time(self, assumed_time: int, actual_time: int) -> None:
+        """Correct the energies. The next `replace_jobs` keeps only the inherited admissions."""
+        self.accounts.correct_start_time(assumed_time, actual_time)
+        self._has_wrong_admissions = True
 
     def replace_jobs(
         self, jobs: Sequence[Job], start: int, earliest_start: float = 0
@@ -153,6 +161,8 @@ class Workload:
                 state.ended_job_ids.remove(progress.job_id)
         cap_kw, efficiency = self._settings.power_cap_kw, self._settings.job_efficiency
         is_reduced = cap_kw < state.admission_cap_kw or efficiency < state.admission_efficiency
+        if is_reduced:
+            self._inherited_jobs = {}
         state.admission_cap_kw, state.admission_efficiency = cap_kw, efficiency
         # A listed job that is past or deferred keeps its own record.
         closed_jobs = set(jobs) - set(open_jobs)
@@ -177,10 +187,14 @@ class Workload:
             progress = matches[job]
             progress.job = job
             progress.is_active |= not _is_expired(progress, start)
+            if self._has_wrong_admissions and progress.is_active:
+                # A repeated test could refuse a job without slack, through rounding.
+                progress.is_admitted = self._inherited_jobs.get(progress.job_id) == job
             if progress.is_active and not progress.is_admitted:
                 candidates.append(progress)
         candidates.sort(key=lambda progress: progress.job_id not in self._withdrawn_ids)
         candidates.sort(key=lambda progress: progress.job_id not in admitted_ids)
+        self._has_wrong_admissions = False
         inactive_ids = {progress.job_id for progress in state.jobs if not progress.is_active}
         self._withdrawn_ids = (self._withdrawn_ids | admitted_ids) & inactive_ids
         delayed_ids = {progress.job_id for progress in candidates} - admitted_ids
@@ -256,9 +270,10 @@ class Workload:
         ]
         progress = min(running or records, key=lambda each: each.job.deadline)
         self.accounts.settle_energy(now)
-        delivered_kwh += self.accounts.compute_pending_kwh(int(now))[progress.job_id]
-        is_behind, progress.delivered_kwh = delivered_kwh < progress.delivered_kwh, delivered_kwh
-        if is_behind and progress.is_admitted:
+        self._inherited_jobs.pop(progress.job_id, None)
+        previous_kwh = progress.delivered_kwh
+        self.accounts.set_delivered_energy(progress, delivered_kwh, now)
+        if progress.delivered_kwh < previous_kwh and progress.is_admitted:
             # The job may no longer fit beside the other admitted ones.
             progress.is_admitted = False
             self._admit_jobs([progress], int(now), {})
