@@ -7,6 +7,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 
@@ -60,3 +61,20 @@ def compute_after_compilation(*arguments):
 
 def compute_in_thread(*arguments):
     return _executor.submit(compute_by_site, *arguments).result()
+
+
+def compute_slowly(parameters, examples, clip_norm):
+    """Record the process of each call on a site that has a gap, and whether it ends in 3 s."""
+    if (examples.weights == 0).any():
+        directory = Path(os.environ["CALL_DIRECTORY"])
+        (directory / f"{os.getpid()}.started").touch()
+        time.sleep(3)
+        (directory / f"{os.getpid()}.finished").touch()
+    return compute_gradient_sum(parameters, examples, clip_norm)
+
+
+def compute_with_openmp(*arguments):
+    """Like PyTorch after a fork, hang unless OpenMP has one thread."""
+    if {os.environ.get(name) for name in ("OMP_NUM_THREADS", "MKL_NUM_THREADS")} != {"1"}:
+        hang()
+    return compute_gradient_sum(*arguments)

@@ -1,7 +1,10 @@
 """Custom trainers on confidential data: no site affects another's gradient, or the duration."""
 
+import gc
 import time
+import weakref
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -9,13 +12,18 @@ from structlog.testing import capture_logs
 
 from cerise.config.privacy import PrivacySettings
 from cerise.learning.custom_trainer import TrainerSettings
+from cerise.learning.history.registration import store_generated_history
+from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
+from cerise.learning.privacy.ledger import LedgerConfirmation
 from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.training import bounds
 from cerise.learning.training.gradient import COUNT_WEIGHT, TrainingPlan, UpdateMechanism
 from cerise.learning.training.gradient_quorum import is_gradient_withheld
 from cerise.learning.training.trainer_process import TrainerProcess
-from tests.learning.builders import LAYOUT
+from cerise.learning.training.update import UpdateProducer
+from tests.learning.builders import LAYOUT, create_random_state, create_schedule
 from tests.learning.custom_trainers import BEHAVIOURS
+from tests.learning.operators import create_month
 from tests.learning.test_update import SITES, STATE, compute_plain_gradient
 
 SETTINGS = PrivacySettings()
@@ -152,6 +160,12 @@ def test_trainer_with_a_slow_first_call_or_threads_works(create_process, functio
     np.testing.assert_allclose(gradient, -compute_plain_gradient(SITES[:1]), atol=1e-4)
 
 
+def test_trainer_works_if_the_operator_has_several_openmp_threads(create_process, monkeypatch):
+    monkeypatch.setenv("OMP_NUM_THREADS", "4")
+
+    assert wait_until_loaded(create_process("compute_with_openmp"), SITES[:1])[1:] == (1, set())
+
+
 def test_calls_draw_different_random_numbers(create_process):
     process = create_process("return_random_values", "cerise")
     wait_until_loaded(process)
@@ -181,3 +195,58 @@ def test_killed_parent_process_is_restarted(create_process):
         {("all", "its process has exited or hangs")},
     )
     assert wait_until_loaded(process)[2] == set()
+
+
+@pytest.fixture
+def start_operator(tmp_path, monkeypatch):
+    """Start an operator whose one site has gaps, and is sampled in every round from 1 on."""
+    monkeypatch.setenv("CALL_DIRECTORY", str(tmp_path))
+    store, meter = HistoryStore(tmp_path / DIRECTORY_NAME), create_month("depot")
+    meter.values[5::24] = np.nan
+    store_generated_history(store, [meter])
+    producers = []
+
+    def start(function):
+        settings = f'function = "tests.learning.custom_trainers:{function}"\nclipping = "trainer"'
+        (tmp_path / "trainer.toml").write_text(settings)
+        schedule = create_schedule(noise_multiplier=100, budget_period="lifetime")
+        producers.append(
+            producer := UpdateProducer(tmp_path, schedule, LedgerConfirmation(True, 9))
+        )
+        producer._plan = producer._plan._replace(custom_seconds=4 * SLOT_SECONDS)
+        producer.quorum.is_gradient_permitted = lambda _: True
+        producer.compute_update(STATE, 0)
+        return producer
+
+    yield start
+    for producer in producers:
+        producer._plan.process.stop_process()
+
+
+def run_rounds(producer):
+    """Require three updates with the site's gradient, after which no model is retained."""
+    references = []
+    for round_number in (1, 2, 3):
+        state = create_random_state()
+        references.append(weakref.ref(state.parameters))
+        producer.prepare_sample()
+        update = producer.compute_update(state, round_number)
+        assert update.values.any() and update.sample_count.observed > 0
+    del state
+    gc.collect()
+    assert [reference() for reference in references] == [None] * 3
+
+
+def test_trainer_that_always_hangs_costs_no_round_and_retains_no_model(start_operator):
+    run_rounds(start_operator("hang"))
+
+
+def test_slow_call_on_a_sampled_site_ends_with_its_slot(start_operator, tmp_path):
+    producer = start_operator("compute_slowly")
+    wait_until_loaded(producer._plan.process)
+
+    run_rounds(producer)
+
+    process_ids = [path.stem for path in tmp_path.glob("*.started")]
+    assert process_ids and not list(tmp_path.glob("*.finished"))
+    assert not any(Path("/proc", process_id).exists() for process_id in process_ids)

@@ -139,9 +139,22 @@ def test_epsilon_leaves_room_in_delta_for_overflows():
     )
 
 
+@pytest.mark.parametrize(
+    ("settings", "version", "expected_seconds"),
+    [
+        ({}, 6, 90),
+        ({}, 5, 30),
+        ({"upload_delay_seconds": 40}, 6, 40),
+        ({"collection_timeout_seconds": 60}, 6, 45),
+        ({"period_seconds": 160}, 6, 30),
+        ({"period_seconds": 60}, 6, 6),
+    ],
+)
+def test_default_upload_delay_fits_the_timeouts(settings, version, expected_seconds):
+    assert TrainingSettings(**settings).get_upload_delay_seconds(version) == expected_seconds
+
+
 def test_upload_delay_must_end_before_the_collection():
-    assert TrainingSettings().get_upload_delay_seconds() == 30
-    assert TrainingSettings(upload_delay_seconds=90).get_upload_delay_seconds() == 90
     with pytest.raises(ValueError, match="below collection_timeout_seconds=120"):
         TrainingSettings(upload_delay_seconds=120)
 

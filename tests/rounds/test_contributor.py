@@ -37,7 +37,7 @@ def test_upload_waits_for_the_fixed_time_and_an_overrun_is_logged(
     session, sleep = mock.Mock(), mock.AsyncMock()
     session.services = mock.Mock(
         ledger_backup=None,
-        has_noise=False,
+        prepare_sample=None,
         trainer_executor=None,
         trainer_lock=asyncio.Lock(),
         release_interval_seconds=30,

@@ -63,7 +63,7 @@ def test_update_that_is_concentrated_on_one_network_aborts_the_round(
 
     def concentrate_update(producer, state, round_number):
         update = compute_update(producer, state, round_number)
-        if producer._data_directory.name == "operator-0":
+        if producer.accounts._data_directory.name == "operator-0":
             update.values[state.layout.get_network_slice(Network.HEAD)] = 1
         return Update(update.values)
 
@@ -219,7 +219,7 @@ def test_biased_updates_blame_nobody_and_votes_undo_them(monkeypatch: pytest.Mon
 
     def bias_update(producer, state, round_number):
         update = compute_update(producer, state, round_number)
-        if producer._data_directory.name == "operator-6":
+        if producer.accounts._data_directory.name == "operator-6":
             update.values[state.layout.get_network_slice(Network.HEAD)] += update.values.std() / 10
             biased_rounds.add(round_number)
         return Update(update.values)

@@ -1,6 +1,7 @@
 """Charges each round to an operator's registered sites. It reads no meter readings."""
 
 import contextlib
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -63,15 +64,15 @@ class ChargedRound(NamedTuple):
     """What a round may use. Only `site_capacity` may leave the operator."""
 
     # None if the round gets no meter data.
-    schedule: PrivacySchedule | None
+    schedule: PrivacySchedule | None = None
     # One for each privacy ID, which is its name, so a site adds at most one clipped gradient.
-    sites: list[Span]
-    series_name_by_id: dict[str, str]
-    site_capacity: int
-    unregistered_count: int
-    has_history: bool
+    sites: Sequence[Span] = ()
+    series_name_by_id: Mapping[str, str] = {}
+    site_capacity: int = 0
+    unregistered_count: int = 0
+    has_history: bool = False
     # None unless the round was charged in a current ledger.
-    budgets: list[CohortBudget] | None
+    budgets: list[CohortBudget] | None = None
 
 
 def load_fleet(store: HistoryStore, schedule: PrivacySchedule) -> Fleet:

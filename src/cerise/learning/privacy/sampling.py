@@ -2,9 +2,8 @@
 
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from itertools import compress
 from typing import NamedTuple
-
-import numpy as np
 
 from cerise.learning.features import EXAMPLE_HOURS
 from cerise.learning.history.store import SeriesSummary
@@ -72,11 +71,9 @@ def sample_units(
     selected: list[Span] = []
     eligible_count = 0
     for units, round_count in _list_eligible_units(sites, schedule, round_number):
-        if units:
-            rate = calibrate_sampling_rate(schedule.settings, round_count)
-            is_selected = candidate_rate * random.draw_uniform(len(units)) < rate
-            selected += [units[index] for index in np.flatnonzero(is_selected)]
-            eligible_count += len(units)
+        rate = calibrate_sampling_rate(schedule.settings, round_count)
+        selected += compress(units, candidate_rate * random.draw_uniform(len(units)) < rate)
+        eligible_count += len(units)
     return Sample(selected, eligible_count)
 
 

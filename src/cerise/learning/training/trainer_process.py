@@ -16,7 +16,7 @@ import sys
 import time
 from collections.abc import Sequence
 from multiprocessing.connection import Connection
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 import structlog
@@ -30,6 +30,8 @@ from cerise.learning.trainer import SITE_WINDOW_COUNT, compute_gradient, create_
 from cerise.learning.training.optimizer import ModelState
 
 _COMMAND = f"from {__name__} import main; main()"
+# A child of a process that has started OpenMP threads hangs, as with PyTorch.
+_SINGLE_THREAD_ENVIRONMENT = {"OMP_NUM_THREADS": "1", "MKL_NUM_THREADS": "1"}
 _PROBE_COUNT = 2
 # The slots that precede the sample's: one for the request's transfer, and the probes.
 _LEADING_SLOT_COUNT = 1 + _PROBE_COUNT
@@ -81,19 +83,20 @@ class TrainerProcess:
         slots: list[HourlySeries | None] = [*sites, *[None] * (slot_count - len(sites))]
         secrets.SystemRandom().shuffle(slots)
         try:
-            if self._wait_until_ready(task, duration_seconds / 2):
-                self._connection.send((task, slots, start_seconds, slot_seconds))
-                reply = self._receive_reply(start_seconds + 1.1 * duration_seconds)
-            else:
-                reply = "it is still loading"
+            if not self._wait_until_ready(task, duration_seconds / 2):
+                self._log_failure("it is still loading", "all", slot_seconds)
+                return np.zeros_like(state.parameters), 0, sites
+            self._connection.send((task, slots, start_seconds, slot_seconds))
+            if not self._connection.poll(start_seconds + 1.1 * duration_seconds - time.monotonic()):
+                raise TimeoutError
+            reply = self._connection.recv()
         except (EOFError, OSError):
             reply = "its process has exited or hangs"
         if isinstance(reply, str):
             self._log_failure(reply, "all", slot_seconds)
-            if self._is_ready or (self._process is not None and self._process.poll() is not None):
-                # Threads do not survive a fork. Without preloading, each child starts its own.
-                self._is_preloaded = not self._is_preloaded
-                self.stop_process()
+            # Threads do not survive a fork. Without preloading, each child starts its own.
+            self._is_preloaded = not self._is_preloaded
+            self.stop_process()
             return np.zeros_like(state.parameters), 0, sites
         gradient, gradient_count, failures = reply
         for reason in {reason for _, reason in failures}:
@@ -111,22 +114,18 @@ class TrainerProcess:
     def _wait_until_ready(self, task: _Task, timeout_seconds: float) -> bool:
         if self._process is None:
             self._connection, remote = multiprocessing.Pipe()
+            environment = os.environ | _SINGLE_THREAD_ENVIRONMENT
             with remote:
                 self._process = subprocess.Popen(
                     [sys.executable, "-P", "-c", _COMMAND, str(remote.fileno())],
                     pass_fds=[remote.fileno()],
-                    env=os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)},
+                    env=environment | {"PYTHONPATH": os.pathsep.join(sys.path)},
                     start_new_session=True,
                 )
             self._connection.send(task if self._is_preloaded else None)
         if not self._is_ready and self._connection.poll(timeout_seconds):
             self._is_ready = self._connection.recv()
         return self._is_ready
-
-    def _receive_reply(self, deadline_seconds: float) -> Any:
-        if not self._connection.poll(deadline_seconds - time.monotonic()):
-            raise TimeoutError
-        return self._connection.recv()
 
     def _log_failure(self, reason: str, sites: str, slot_seconds: float) -> None:
         _logger.error(
@@ -210,21 +209,18 @@ def _compute_round(
     return total, gradient_count, failures
 
 
-def _serve_rounds(connection: Connection) -> None:
-    signal.alarm(_WATCHDOG_SECONDS)
-    if (task := connection.recv()) is not None:
-        # Imports and compilation then cost no child its slot. The probes report an error.
-        with contextlib.suppress(Exception):
-            task.compute_gradient(create_public_site(0))
-    signal.alarm(0)
-    connection.send(True)
-    while True:
-        connection.send(_compute_round(*connection.recv()))
-
-
 def main() -> None:
     """Serve the operator at the socket whose descriptor is the first argument, until it closes."""
+    connection = Connection(int(sys.argv[1]))
+    signal.alarm(_WATCHDOG_SECONDS)
     with contextlib.suppress(EOFError, ConnectionError):
-        _serve_rounds(Connection(int(sys.argv[1])))
+        if (task := connection.recv()) is not None:
+            # Imports and compilation then cost no child its slot. The probes report an error.
+            with contextlib.suppress(Exception):
+                task.compute_gradient(create_public_site(0))
+        signal.alarm(0)
+        connection.send(True)
+        while True:
+            connection.send(_compute_round(*connection.recv()))
     # The trainer's threads must not keep this process alive.
     os._exit(0)

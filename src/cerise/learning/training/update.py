@@ -11,8 +11,7 @@ from cerise.errors import StorageError
 from cerise.learning.custom_trainer import CheckedTrainer, load_trainer
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.learning.privacy.accounting import compute_slot_count
-from cerise.learning.privacy.accounts import SiteAccounts
-from cerise.learning.privacy.budget import CohortBudget
+from cerise.learning.privacy.accounts import ChargedRound, SiteAccounts
 from cerise.learning.privacy.eligibility import PrivacySchedule
 from cerise.learning.privacy.ledger import LedgerConfirmation
 from cerise.learning.privacy.noise import SecureRandom
@@ -24,15 +23,16 @@ from cerise.learning.privacy.sampling import (
     sample_units,
 )
 from cerise.learning.series import HourlySeries, convert_to_hourly
+from cerise.learning.trainer import compute_gradient_sum
 from cerise.learning.training.gradient import TrainingPlan, Update, UpdateMechanism
 from cerise.learning.training.gradient_quorum import GradientQuorum
 from cerise.learning.training.optimizer import ModelState
 from cerise.learning.training.trainer_process import TrainerProcess
 
 # The rest of the release interval is for the noise and the encryption.
-_TRAINING_FRACTION = 0.75
+_TRAINING_FRACTION = 0.85
 # The part of the release interval that a custom trainer gets, before the default one.
-_CUSTOM_FRACTION = 0.6
+_CUSTOM_FRACTION = 0.75
 # Under a shorter release interval, as in the demonstration, the default trainer would rarely
 # finish, so the upload waits for it. Its duration does not depend on the sample.
 _MIN_INTERVAL_SECONDS = 3.0
@@ -51,26 +51,18 @@ class UpdateProducer:
     ) -> None:
         self._schedule = schedule
         self._is_private = schedule.settings.unit != "none"
-        trainer = load_trainer(data_directory)
+        trainer, self._plan = load_trainer(data_directory), TrainingPlan()
         if self._is_private and isinstance(trainer, CheckedTrainer):
-            self._mechanism = UpdateMechanism(schedule.settings)
             self._plan = TrainingPlan(process=TrainerProcess(trainer.settings))
-        else:
-            self._mechanism = UpdateMechanism(schedule.settings, trainer)
-            self._plan = TrainingPlan()
-        # The latest round's sites, each with the name of its series.
-        self._sites: list[tuple[Span, str]] = []
+            trainer = compute_gradient_sum
+        self._mechanism = UpdateMechanism(schedule.settings, trainer)
         # The readings of the sites that the next round may sample. None until they are read.
         self._candidate_by_name: dict[str, HourlySeries] | None = None
         self._store = HistoryStore(data_directory / DIRECTORY_NAME)
         self.quorum = GradientQuorum(schedule)
         self.accounts = SiteAccounts(data_directory, schedule, confirmation, operator_id)
         # These describe the latest round without noise, so they must not leave the operator.
-        self.has_history = False
-        self.eligible_count = self.unconfirmed_count = 0
-        self.has_lifetime_limit = schedule.common_start_round is None
-        # None until a round has been charged in a current ledger.
-        self.budgets: list[CohortBudget] | None = None
+        self.charged, self.eligible_count = ChargedRound(), 0
 
     def set_release_interval(self, interval_seconds: float) -> None:
         """Limit the training, so that an upload is ready `interval_seconds` after it began."""
@@ -82,13 +74,10 @@ class UpdateProducer:
 
     def prepare_sample(self) -> None:
         """Draw and read the next round's candidates, so that its duration does not show them."""
-        if self._is_private:
-            uniforms = SecureRandom().draw_uniform(len(self._sites))
-            is_candidate = uniforms < find_max_sampling_rate(self._schedule)
-            self._candidate_by_name = {
-                site.name: self._read_series(site, series_name)
-                for site, series_name in itertools.compress(self._sites, is_candidate)
-            }
+        uniforms = SecureRandom().draw_uniform(len(self.charged.sites))
+        is_candidate = uniforms < find_max_sampling_rate(self._schedule)
+        candidates = itertools.compress(self.charged.sites, is_candidate)
+        self._candidate_by_name = {site.name: self._read_series(site) for site in candidates}
 
     def compute_update(self, state: ModelState, round_number: int) -> Update | None:
         """Return the update for `round_number`. Its charge is on disk before this returns.
@@ -100,19 +89,12 @@ class UpdateProducer:
         # This fills the cache in the first round. Later, the delay would show when data arrived.
         rate = find_max_sampling_rate(self._schedule) if self._is_private else 1.0
         sample, random = Sample([], 0), SecureRandom()
-        charged = self.accounts.charge_round(round_number, random)
+        self.charged = charged = self.accounts.charge_round(round_number, random)
         if charged.schedule is not None:
             sample = sample_units(charged.sites, charged.schedule, round_number, random, rate)
-        self.budgets = self.budgets if charged.budgets is None else charged.budgets
-        self.has_history = charged.has_history
         self.eligible_count = sample.eligible_count
-        self.unconfirmed_count = charged.unregistered_count
-        self.has_lifetime_limit = (charged.schedule or self._schedule).common_start_round is None
-        series_names = charged.series_name_by_id
-        self._sites = [(site, series_names[site.name]) for site in charged.sites]
-
         if not self._is_private:
-            units = [self._read_series(unit, series_names[unit.name]) for unit in sample.units]
+            units = list(map(self._read_series, sample.units))
             return self._mechanism.compute_update(state, units, random)
         slot_count = compute_slot_count(self._schedule.settings, rate, charged.site_capacity)
         # A candidate keeps the hours that were read, since they may be another series' of its ID.
@@ -127,7 +109,8 @@ class UpdateProducer:
             self._plan._replace(slot_count=slot_count),
         )
 
-    def _read_series(self, site: Span, series_name: str) -> HourlySeries:
+    def _read_series(self, site: Span) -> HourlySeries:
+        series_name = self.charged.series_name_by_id[site.name]
         start, end = 3600 * max(site.start_hour, site.end_hour - RECENT_HOURS), 3600 * site.end_hour
         try:
             series = self._store.read_series(

@@ -5,7 +5,6 @@ import os
 import time
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 import msgspec
 import structlog
@@ -15,7 +14,7 @@ from cerise.files import write_file_atomically
 from cerise.rounds.certificates import compute_digest
 from cerise.rounds.chunk_client import upload_chunks
 from cerise.rounds.log.commands import AddContribution, JoinRound, StoreLedger
-from cerise.rounds.operator.services import OperatorServices, RoundSession
+from cerise.rounds.operator.services import RoundSession
 from cerise.rounds.refusals import RefusedError
 from cerise.rounds.signing import Signed, decode_statement
 from cerise.rounds.statements import Header
@@ -71,18 +70,15 @@ async def _run_trainer(session: RoundSession) -> Upload | None:
     await services.trainer_lock.acquire()
     loop = asyncio.get_running_loop()
     future = loop.run_in_executor(services.trainer_executor, create_upload, session)
-    last_job: asyncio.Future[Any] = future
-    if services.has_noise:
+
+    async def finish_training() -> None:
+        await asyncio.wait([future])
         # The next round's sample is read after the encryption, and the upload does not wait for it.
-        last_job = asyncio.ensure_future(_prepare_sample(services, future))
-    last_job.add_done_callback(lambda _: services.trainer_lock.release())
+        if services.prepare_sample is not None:
+            await loop.run_in_executor(services.trainer_executor, services.prepare_sample)
+
+    loop.create_task(finish_training()).add_done_callback(lambda _: services.trainer_lock.release())
     return await asyncio.shield(future)
-
-
-async def _prepare_sample(services: OperatorServices, upload: asyncio.Future[Any]) -> None:
-    await asyncio.wait([upload])
-    loop = asyncio.get_running_loop()
-    await loop.run_in_executor(services.trainer_executor, services.trainer.prepare_sample)
 
 
 async def _train_in_fixed_time(session: RoundSession) -> Upload | None:

@@ -72,11 +72,13 @@ class Operator:
         trainer = create_trainer(
             context.alliance, signer.operator_index, context.data_directory, confirmation
         )
-        self._trainer = MonitoredTrainer(trainer, privacy, context.registry)
-        has_noise = settings.trainer == "policy" and privacy.unit != "none"
-        backup = None
-        if has_noise and privacy.has_site_ledger:
-            backup = _create_ledger_backup(context, signer, confirmation)
+        self._producer = trainer if isinstance(trainer, UpdateProducer) else None
+        self._monitor = backup = prepare_sample = None
+        if self._producer is not None:
+            trainer = self._monitor = MonitoredTrainer(self._producer, privacy, context.registry)
+            if privacy.has_site_ledger:
+                backup = _create_ledger_backup(context, signer, confirmation)
+                prepare_sample = self._producer.prepare_sample
         self._services = OperatorServices(
             signer=signer,
             links=links,
@@ -85,15 +87,15 @@ class Operator:
             restart_rule=RestartRule(signer, self._get_clock_round()),
             models=ModelCache(links, mirror, layout, ModelStore(directory)),
             checkpoints=CheckpointStore(context.data_directory, layout),
-            trainer=self._trainer,
+            trainer=trainer,
             trainer_executor=ThreadPoolExecutor(1, "trainer"),
             upload_path=directory / "upload",
-            has_noise=has_noise,
-            release_interval_seconds=_compute_release_interval(context.alliance, has_noise),
+            has_noise=backup is not None,
+            prepare_sample=prepare_sample,
             ledger_backup=backup,
-            gradient_quorum=trainer.quorum if isinstance(trainer, UpdateProducer) else None,
+            gradient_quorum=self._producer.quorum if self._producer else None,
         )
-        self._trainer.set_release_interval(self._services.release_interval_seconds)
+        self._adopt_alliance(context.alliance)
         self._keys = self._create_key_manager()
         context.on_alliance_change(self._adopt_alliance)
         context.set_readiness(lambda: mirror.view.version >= 0)
@@ -150,7 +152,7 @@ class Operator:
             "key_epoch": None if key_share is None else key_share.public_key.epoch,
             "contributed_round": self._services.record.get_latest_round("contribution"),
             "model_round": self._services.models.model_round,
-            "networks_without_data": self._trainer.networks_without_data,
+            "networks_without_data": self._monitor and self._monitor.networks_without_data,
             **self._model_server.get_status(),
         }
 
@@ -165,10 +167,11 @@ class Operator:
     def _adopt_alliance(self, alliance: Alliance) -> None:
         self._services.links.update_alliance(alliance)
         self._services.mirror.roster = create_roster(alliance)
-        seconds = _compute_release_interval(alliance, self._services.has_noise)
-        self._trainer.set_release_interval(seconds)
-        self._trainer.set_active_version(alliance.active_version)
-        self._services = dataclasses.replace(self._services, release_interval_seconds=seconds)
+        if self._producer is not None and self._services.has_noise:
+            seconds = alliance.topology.training.get_upload_delay_seconds(alliance.active_version)
+            self._producer.set_release_interval(seconds)
+            self._producer.accounts.active_version = alliance.active_version
+            self._services = dataclasses.replace(self._services, release_interval_seconds=seconds)
 
     async def _exchange_key_messages(self) -> None:
         services = self._services
@@ -254,10 +257,6 @@ class Operator:
             if key_share is not None and key_share.public_key.epoch == epoch:
                 return key_share
             await asyncio.sleep(_POLL_SECONDS)
-
-
-def _compute_release_interval(alliance: Alliance, has_noise: bool) -> float:
-    return alliance.topology.training.get_upload_delay_seconds() if has_noise else 0.0
 
 
 def _create_ledger_backup(

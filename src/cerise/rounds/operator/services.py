@@ -48,6 +48,8 @@ class OperatorServices:
     upload_path: Path
     # Whether every update carries privacy noise.
     has_noise: bool = False
+    # With noise: reads the next update's data, after each update.
+    prepare_sample: Callable[[], None] | None = None
     # An upload starts a multiple of this after the training did. Zero adds no delay.
     release_interval_seconds: float = 0.0
     ledger_backup: LedgerBackup | None = None

@@ -29,9 +29,6 @@ class Trainer(Protocol):
         It is called at most once per round, from one thread. None abstains from the round.
         """
 
-    def prepare_sample(self) -> None:
-        """Read the data of the next update. It is called after each one, from the same thread."""
-
 
 class RegressionTrainer:
     """Least-squares estimation of a public random vector from noisy observations of it.
@@ -52,9 +49,6 @@ class RegressionTrainer:
         norm = float(np.sqrt(np.square(gradient).sum(dtype=np.float64)))
         gradient *= min(1, 0.9 * UPDATE_NORM_BOUND / norm)
         return Update(gradient.astype(np.float32, copy=False))
-
-    def prepare_sample(self) -> None:
-        """There is no data to read."""
 
 
 def create_true_parameters(parameter_count: int) -> FloatArray:
@@ -90,6 +84,4 @@ def create_trainer(
         )
     operator_id = f"{alliance.cluster_id}/{operator_index}"
     schedule = create_privacy_schedule(alliance)
-    producer = UpdateProducer(data_directory, schedule, confirmation, operator_id)
-    producer.accounts.active_version = alliance.active_version
-    return producer
+    return UpdateProducer(data_directory, schedule, confirmation, operator_id)
