@@ -1,6 +1,7 @@
 """What the page shows while every node runs, and requests fail nevertheless."""
 
 import contextlib
+import itertools
 import os
 import re
 from concurrent.futures import ThreadPoolExecutor
@@ -106,6 +107,33 @@ def test_short_overload_stays_in_the_banner_and_on_the_map(cluster, page):
     assert text in get_text(page, "health")
     assert get_map_class(page, "north") != "good"
     wait_for_text(page, "health", "Healthy")
+
+
+def test_outage_with_few_requests_does_not_flicker(page):
+    """Every third refresh has a timeout, so the held states have alternately four and five."""
+    script = """
+    const done = arguments[0];
+    Promise.all([import("/main.js"), import("/responses.js")]).then(async ([main, responses]) => {
+      let state = (await main.fetchState(sessionStorage.getItem("cerise-token"))).body;
+      let earlierStates = [state];
+      done([...Array(90).keys()].map((step) => {
+        state = structuredClone(state);
+        state.time_ms += 1100;
+        const [gateway] = state.health[0].gateways;
+        if (step < 60 && step % 3 === 0) {
+          gateway.answer_counts.refused += 1;
+          gateway.reason_counts.timeout = (gateway.reason_counts.timeout ?? 0) + 1;
+        }
+        const { isOutage } = responses.assessResponses([...earlierStates, state], 0);
+        earlierStates = responses.retainStates(earlierStates, state);
+        return isOutage;
+      }));
+    });
+    """
+
+    outages = page.execute_async_script(script)
+
+    assert [is_outage for is_outage, _ in itertools.groupby(outages)] == [False, True, False]
 
 
 def test_shedding_gateway_has_a_rejection_rate(cluster, page):

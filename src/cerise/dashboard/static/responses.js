@@ -16,6 +16,9 @@ const REJECTION_CAUSES = {
   rebuilding: "its region is rebuilding",
 };
 
+// For each assessed state, the indexes of the regions that were in an outage.
+const outagesByState = new WeakMap();
+
 // Returns the states that the refresh after `state` compares with, oldest first.
 export function retainStates(earlierStates, state) {
   return [...earlierStates.filter((each) => each.time_ms > state.time_ms - HOLD_MS), state];
@@ -79,8 +82,9 @@ export function assessResponses(states, regionIndex) {
     const increments = [...names].flatMap((name) => listIncrements([states[index], state], regionIndex, name));
     return [addValues(increments.map(countFailures)), addValues(increments.map(countResponses))];
   });
-  return {
-    faults: [...names].flatMap((name) => describeGateway(name, listIncrements(states, regionIndex, name))),
-    isOutage: isEveryResponse(pairs),
-  };
+  // An outage lasts while only failures follow. At a low rate it would otherwise flicker.
+  const hasOnlyFailures = pairs.some(([failureCount]) => failureCount > 0) && pairs.every(([failureCount, responseCount]) => failureCount >= responseCount);
+  const isOutage = isEveryResponse(pairs) || (hasOnlyFailures && Boolean(outagesByState.get(states.at(-2))?.has(regionIndex)));
+  if (isOutage) outagesByState.set(states.at(-1), new Set(outagesByState.get(states.at(-1))).add(regionIndex));
+  return { faults: [...names].flatMap((name) => describeGateway(name, listIncrements(states, regionIndex, name))), isOutage };
 }
