@@ -50,4 +50,5 @@ starts with 0, and an NMI may have no digit (`QAAAVZZZZZ`). Such an NMI is now v
 - Proposing by position and unit alone gave `Mill (day)` and `Mill (night)` two budgets, `PV roof` one, and `node_id` a price. 0.4.0 had none of these faults.
 - Of 68 header rows in the style of utilities and exchanges, `Price,Volume` stored the traded volume as a load without asking, as in 0.4.0. Five plain
   exports asked because of a column such as `Voltage (V)` or `Estimated Cost Inc. Tax (p)`, which has no unit of a load and so could never be stored.
+- A saved `--interval-minutes 15` applied to a later hourly file, and stored 6 kWh as 24 kW. A saved interval must now agree with the rows' spacing.
 - The first version kept the catalog of mappings in the caller's `ReadOptions`, so one accepted read changed later ones. The reader now creates it.

@@ -162,6 +162,25 @@ def test_options_of_a_plain_table_are_saved_only_on_request(importer):
     assert importer.import_table("time,load_kw", "2") == {"load": 2}
 
 
+@pytest.mark.parametrize(("quarter_count", "hour_count"), [(0, 3), (0, 20), (16, 16)])
+def test_saved_interval_does_not_outlast_the_resolution(importer, quarter_count, hour_count):
+    def import_rows(day, minutes, **options):
+        rows = (f"2025-07-{day} {each // 60:02}:{each % 60:02},6" for each in minutes)
+        path = write_text(importer.directory, "\n".join(["start_utc,energy_kwh", *rows]))
+        import_files(importer.store, [path], ReadOptions(**options))
+        return importer.store.read_series("energy").values[-1]
+
+    import_rows(14, [0], interval_minutes=15, accept_mapping=True)
+    assert import_rows(15, [0]) == import_rows(16, [0, 15, 60]) == 24
+    minutes = [*range(0, 15 * quarter_count, 15), *range(240, 240 + 60 * hour_count, 60)]
+
+    with pytest.raises(InputError, match=r"60 minutes apart.*interval_minutes=15"):
+        import_rows(17, minutes)
+
+    assert import_rows(18, [0, 60], interval_minutes=60, accept_mapping=True) == 6
+    assert import_rows(19, [0]) == 6
+
+
 def test_failed_import_saves_no_mapping(importer):
     with pytest.raises(InputError, match="not a number"):
         importer.import_table(HALLS, "1,1.2.3", accept_mapping=True)

@@ -30,7 +30,10 @@ def map_columns(
     keys = _list_keys(headers, [*catalog.saved.values(), stated])
     free_keys = {key for key in keys if not parse_label(split_header(key)[0]).is_generic}
     saved = catalog.find_mapping(keys, free_keys)
-    options = _complete_options(options, stated, saved)
+    options = _complete_options(options, stated)
+    options = _complete_options(
+        replace(options, is_interval_saved=not options.interval_minutes), saved
+    )
     known = saved.select_columns(keys) | stated.columns
     decided = {index: known[key] for index, key in enumerate(keys) if key in known}
     layout = infer_layout(headers, rows, options, {i: each.role for i, each in decided.items()})
@@ -54,8 +57,8 @@ def map_columns(
     return _apply_columns(layout, columns, options), options
 
 
-def _complete_options(options: ReadOptions, *mappings: ColumnMapping) -> ReadOptions:
-    for mapping, name in itertools.product(mappings, OPTION_NAMES):
+def _complete_options(options: ReadOptions, mapping: ColumnMapping) -> ReadOptions:
+    for name in OPTION_NAMES:
         if getattr(options, name) is None:
             options = replace(options, **{name: getattr(mapping, name)})
     return replace(options, unit=normalize_unit(options.unit))

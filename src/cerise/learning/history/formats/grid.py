@@ -82,6 +82,7 @@ def infer_series(
     is_interval_end: bool,
     stated_intervals: Timestamps | None,
     has_own_rows: bool,
+    is_interval_saved: bool,
 ) -> Iterator[Series]:
     """Yield one series for each resolution that the table states, or that its spacing shows.
 
@@ -99,6 +100,8 @@ def infer_series(
             key.name, present_timestamps, stated, np.unique(timestamps), key.interval_seconds
         )
     if durations is None and key.interval_seconds:
+        if is_interval_saved:
+            _check_saved_interval(key, np.unique(timestamps))
         durations = np.full(len(present_timestamps), key.interval_seconds)
     if durations is None:
         durations = _infer_durations(present_timestamps, is_interval_end)
@@ -243,6 +246,19 @@ def _infer_durations(timestamps: Timestamps, is_interval_end: bool) -> Timestamp
     if (steps < constrained).any():
         return durations[:0]
     return durations
+
+
+def _check_saved_interval(key: SeriesKey, row_times: Timestamps) -> None:
+    """Raise InputError if the rows' spacing contradicts the interval of an earlier file."""
+    steps = _infer_durations(row_times, is_interval_end=False)
+    if len(steps) == 0:
+        steps = np.sort(np.diff(row_times))[:1]
+    if len(steps := steps[steps != key.interval_seconds]):
+        raise InputError(
+            f"series {key.name!r} has rows {steps[0] / 60:g} minutes apart, but the saved mapping "
+            f"has interval_minutes={key.interval_seconds // 60}; pass --interval-minutes, with "
+            "--accept-mapping to save it"
+        )
 
 
 def _find_usual_step(name: str, timestamps: Timestamps) -> int:

@@ -95,6 +95,7 @@ def read_table(layout: Layout, batches: Iterable[Batch], options: ReadOptions) -
                     is_interval_end=is_interval_end,
                     stated_intervals=np.hstack(stated) if stated else None,
                     has_own_rows=len(layout.value_columns) == 1,
+                    is_interval_saved=options.is_interval_saved,
                 )
             except InputError:
                 if key.kind is not SeriesKind.OTHER:
