@@ -26,7 +26,13 @@ omits power that only the old shift held on some line at the acceptance. Countin
 **A replacement that ends first** leaves the overlap as it is. Ending it then would need a further time and timestamp in the old row, and a message to its route.
 The difference then understates what the old shift held alone. `held_mwh` itself, and the replacement's `cancelled_mwh`, still show it.
 
-**Known gaps,** by reasoning. A recovery gives an overlap to a shift that was replaced before cluster version 6, if that is still unacknowledged. And the overlap is 0 in every
-region if all of these hold: no survivor has the ending, the backup has the old shift undecided, and the replacement's only report of acceptance precedes the old shift's.
+**Recoveries of earlier replacements.** The first version measured an overlap for every restored pair, and so changed the settled figure of a replacement from before
+cluster version 6: in 28 of 48 scripted recoveries, 4 of them after the acknowledgement. Now only a region that lacks the ending measures it. A peer reports a base before its
+replacement, so the source can tell that from a peer on the old route. After any other peer's report it broadcasts the booking, and has an overlap of 0 until the route answers.
+Merging equal endings to the smaller overlap was only considered: one ending without its overlap would erase it everywhere.
+
+A second gap was suspected, where the backup has the old shift undecided and the replacement is reported first. It did not occur in 24 orders, because each region of the old
+route reports the replacement after the old shift.
 
 **Checked** against the two rows in each region after 400 seeds of random recoveries, in those without overlapping losses.
+`test_random_settlement.py` compares all five energies with a model of the requests and responses.

@@ -23,6 +23,7 @@ from tests.reservations.support import (
     NORTH_TO_CENTRAL,
     SOUTH,
     create_change,
+    shrink_store,
 )
 from tests.reservations.test_attestation import (
     START,
@@ -261,3 +262,73 @@ def test_replacement_of_version_5_has_no_overlap(monkeypatch):
     recover_without_loss(grid, grid.regions[NORTH])
 
     check_settlement(grid, 25, 0)
+
+
+def create_pair(grid, base_destination, is_base_id_later):
+    base = grid.create_request(base_destination, 60_000, interval_count=12)
+    grid.time_ms -= 2 * is_base_id_later
+    replacement = grid.create_request(SOUTH, 30_000, START + 3, 6, replaces=base)
+    grid.time_ms += 2
+    return base, replacement
+
+
+def recover_north(grid, backup, first_reporter):
+    north = grid.regions[NORTH]
+    force_recovery(north, backup)
+    resend_records(grid, [grid.regions[CENTRAL + SOUTH - first_reporter]])
+    for _ in range(2):
+        resend_records(grid)
+
+
+@pytest.mark.parametrize("is_base_id_later", [False, True])
+@pytest.mark.parametrize("base_destination", [CENTRAL, SOUTH])
+@pytest.mark.parametrize("first_reporter", [CENTRAL, SOUTH])
+@pytest.mark.parametrize("saved_step_count", range(3))
+def test_recovery_derives_the_overlap_if_a_peer_has_only_the_acceptance(
+    saved_step_count, first_reporter, base_destination, is_base_id_later
+):
+    grid = ScriptedGrid()
+    north, central, south = grid.regions
+    base, replacement = create_pair(grid, base_destination, is_base_id_later)
+    north.submit(base)
+    backups = [None, north.take_snapshot()]
+    grid.exchange_messages()
+    backups.append(north.take_snapshot())
+    north.submit(replacement)
+    for participant in (central, south):
+        north.send_to(participant)
+    for participant in (central, south):
+        participant.send_to(north)
+    south.commit(chunks=[north.create_chunk(south, 1)])
+    with shrink_store():
+        for participant in (central, south):
+            participant.restore_snapshot(participant.take_snapshot())
+
+    recover_north(grid, backups[saved_step_count], first_reporter)
+
+    check_settlement(grid, 60, 15, regions=range(base_destination + 1))
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+@pytest.mark.parametrize("is_base_id_later", [False, True])
+@pytest.mark.parametrize("base_destination", [CENTRAL, SOUTH])
+@pytest.mark.parametrize("first_reporter", [CENTRAL, SOUTH])
+@pytest.mark.parametrize("saved_step_count", range(3))
+def test_recovery_adds_no_overlap_to_a_replacement_of_version_5(
+    monkeypatch, saved_step_count, first_reporter, base_destination, is_base_id_later, is_released
+):
+    with monkeypatch.context() as patch:
+        patch.setattr(scripted, "FORMAT_VERSION", 5)
+        grid = ScriptedGrid()
+        north, backups = grid.regions[NORTH], [None]
+        base, replacement = create_pair(grid, base_destination, is_base_id_later)
+        for request in (base, replacement):
+            assert grid.decide(north, request)["status"] == Status.ACCEPTED
+            backups.append(north.take_snapshot())
+    set_minute(grid, 25)
+    if is_released:
+        grid.decide(north, base, Kind.ACKNOWLEDGE_REVOCATION)
+
+    recover_north(grid, backups[saved_step_count], first_reporter)
+
+    check_settlement(grid, 25 if is_released else 60, 0, regions=range(base_destination + 1))

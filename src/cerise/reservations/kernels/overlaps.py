@@ -19,7 +19,6 @@ from cerise.reservations.kernels.shifts import (
     get_end_interval,
     has_direction,
     is_flexible,
-    is_holding,
     was_accepted,
 )
 from cerise.reservations.records import (
@@ -75,10 +74,10 @@ def set_overlap(shift: Record, overlap: Any) -> None:
 def measure_overlap(state: State, base: Record, replacement: Record, start: Any, end: Any) -> Any:
     """Return the overlap of `base` with the row or message of an accepted `replacement`.
 
-    `start` and `end` are the replacement's intervals. A released `base` keeps what it has.
+    `start` and `end` are the replacement's intervals.
     """
     is_recorded = records_overlaps(state.registers[0].entry_version)
-    if not (is_recorded and was_accepted(base) and is_holding(base)):
+    if not (is_recorded and was_accepted(base)):
         return 0
     for hop in range(count_hops(base.route)):
         if not has_direction(replacement.route, base.route[hop]):

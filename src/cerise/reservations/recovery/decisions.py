@@ -118,7 +118,7 @@ def _derive_acceptance(state: State, shift: Record) -> None:
         end_replaced_shift(state, shift, replaced_offset)
     apply_deferred_revocation(state, shift)
     if is_replacement(shift):
-        restore_replacement(state, shift)
+        restore_replacement(state, shift, np.int64(-1))
 
 
 @compile_subroutine

@@ -6,6 +6,8 @@ region shows as decided stays in doubt, and collects the participants' holds for
 
 from typing import Any
 
+import numpy as np
+
 from cerise.config.version_rules import (
     accepts_at_hold_time,
     broadcasts_lost_replacements,
@@ -311,7 +313,7 @@ def apply_report(state: State, participant: int, report: Record) -> None:
     if not has_changed and report.kind != Kind.REPORT_RELEASE and not is_holding(shift):
         _send_outcome(state, participant, shift)
     if is_replacement(shift) and was_accepted(shift) and get_restoring_mask(state) != 0:
-        restore_replacement(state, shift)
+        restore_replacement(state, shift, np.int64(participant))
 
 
 @compile_cold_subroutine
@@ -386,8 +388,11 @@ def _was_refused(state: State, shift: Record) -> Any:
 
 
 @compile_cold_subroutine
-def restore_replacement(state: State, replacement: Record) -> None:
-    """End the base of an accepted replacement. The base's route may not have heard of it."""
+def restore_replacement(state: State, replacement: Record, reporter: Any) -> None:
+    """End the base of an accepted replacement. The base's route may not have heard of it.
+
+    `reporter` is the peer that has just reported `replacement`, or -1 after the last report.
+    """
     region, ending_offset = state.registers[0].region, get_replacement_offset(replacement)
     base_index = load_base(state, replacement, region)
     if _was_refused(state, replacement):
@@ -398,7 +403,9 @@ def restore_replacement(state: State, replacement: Record) -> None:
                 withdraw_ending(state, base)
     elif base_index >= 0 and is_derivable(state, state.table.rows[base_index]):
         # Its acceptance must come first.
-        state.table.rows[base_index].ending_offset_ms = ending_offset
+        base = state.table.rows[base_index]
+        _derive_overlap(state, base, replacement, reporter)
+        base.ending_offset_ms = ending_offset
     elif base_index >= 0:
         base = state.table.rows[base_index]
         had_waiter = has_waiter(base)
@@ -406,11 +413,28 @@ def restore_replacement(state: State, replacement: Record) -> None:
         if is_replaced and get_ending_offset(base) < ending_offset:
             # No shift is replaced twice, so the earlier replacement never committed.
             withdraw_ending(state, base)
-        overlap = measure_row_overlap(state, base, replacement)
+        overlap = _derive_overlap(state, base, replacement, reporter)
         outcome = create_ending(ending_offset, Reason.REPLACED.value, overlap)
         _merge_at_source(state, base, outcome, had_waiter)
     else:
         _broadcast_replacement(state, replacement)
+
+
+@compile_cold_subroutine
+def _derive_overlap(state: State, base: Record, replacement: Record, reporter: Any) -> Any:
+    """Return the overlap of an ending that `base` lacks, or else 0.
+
+    An ending that was sent keeps its overlap, which is 0 before cluster version 6. A peer reports
+    a base before its replacement, so only one on the base's route shows that none was sent. After
+    another peer's report, the regions of that route measure the overlap if they lack the ending.
+    """
+    is_recorded = records_overlaps(state.registers[0].entry_version)
+    if not is_recorded or get_ending_offset(base) == get_replacement_offset(replacement):
+        return 0
+    if reporter < 0 or find_hop(state.routing.importers, base.route, reporter) >= 0:
+        return measure_row_overlap(state, base, replacement)
+    _broadcast_replacement(state, replacement)
+    return 0
 
 
 @compile_cold_subroutine
@@ -452,7 +476,7 @@ def apply_replaced(state: State, source: int, message: Record) -> None:
     if row_index < 0:
         return
     shift = state.table.rows[row_index]
-    if message.power_kw != 0:
+    if message.power_kw != 0 and get_ending_offset(shift) != outcome.ending_offset_ms:
         start, end = unpack_window(view_as_outcome(message))
         overlap = measure_overlap(state, shift, message, start, end)
         ending = create_ending(outcome.ending_offset_ms, Reason.REPLACED.value, overlap)
