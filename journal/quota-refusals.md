@@ -19,6 +19,22 @@ removes at least one choice. With none left, the source asks for the first choic
 
 - A first design answered `contended` only if the hints had promised the choice. But a hold is subtracted from the hints until the next one arrives, so an
   immediate retry can find no hinted choice. The fallback search therefore avoids the remembered starts too.
-- The cost: a request with a second route gets one `contended` before `quota`, even if the hints show both quotas. A site that frees its share and repeats
-  the same request within 60 s may start later than it could.
+- The cost: a request with a second route gets one `contended` before `quota`, even if the hints show both quotas. A site that frees its share between two
+  retries may start later than it could.
 - A client that waits more than 60 s between retries, or whose entry was evicted, starts again from `contended`.
+
+## Votes that outlived their cause
+
+Tests after a cancellation or a raised quota found three faults in the first version.
+
+| Fault | Correction |
+| --- | --- |
+| For 60 s, `quota` although a second route had become free: only the first choice was asked again | `quota` forgets the request's votes |
+| `quota` although the vote itself showed a free start, since its range lay within the remembered one | Only an equal range counts as known. Another one replaces it |
+| Endless `contended` where two lines exclude alternate starts, since 20 ranges evicted each other from a bucket of 8 | A vote that would evict one of its own request extends the last range instead |
+
+With these, random bookings, cancellations and quotas without hints still gave `quota` to 7 of 1,045 requests that fitted, from the votes of earlier requests.
+So an acceptance forgets them too, which left 0 of 1,050. The cost is one more `contended` for each request whose exclusion the hints omit.
+
+What remains: an allowance that grows between two retries, or within 60 s of abandoned ones, or since the last hint, can be missed. Distrusting old votes was only considered,
+because slow retries would then never end. If one choice is excluded and another is full, the answer stays `contended`, as it does for capacity alone.

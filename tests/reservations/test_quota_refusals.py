@@ -7,7 +7,15 @@ from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.control import SetQuota
 from tests.reservations import scripted
 from tests.reservations.scripted import ScriptedGrid
-from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, CHAIN, SOUTH, create_change
+from tests.reservations.support import (
+    CENTRAL,
+    CENTRAL_TO_SOUTH,
+    CHAIN,
+    NORTH,
+    NORTH_TO_CENTRAL,
+    SOUTH,
+    create_change,
+)
 from tests.reservations.test_site_hints import DISTANT_INTERVAL, SHARE_KW, create_grid
 
 CONTENDED, QUOTA = (Status.REFUSED, Reason.CONTENDED), (Status.REFUSED, Reason.QUOTA)
@@ -25,7 +33,7 @@ def request_shift(grid, *arguments, **options):
     """Return the delay of an accepted shift from north, or else its status and reason."""
     response = grid.decide(grid.regions[0], create_request(grid, *arguments, **options))
     if response["status"] == Status.ACCEPTED:
-        return response["start_interval"] - DISTANT_INTERVAL
+        return int(response["start_interval"]) - DISTANT_INTERVAL
     return response[["status", "reason"]].item()
 
 
@@ -101,11 +109,11 @@ def test_retries_end_in_an_acceptance_or_quota_on_several_routes(restricted_coun
     if has_hints:
         grid.log_hints(grid.regions[0])
 
-    outcomes = [request_shift(grid) for _ in range(3)]
+    outcomes = [request_shift(grid, 10) for _ in range(4)]
 
     last_outcome = 0 if restricted_count == 1 else QUOTA
     first_outcome = 0 if has_hints and restricted_count == 1 else CONTENDED
-    assert outcomes == [first_outcome, last_outcome, last_outcome]
+    assert outcomes == [first_outcome, last_outcome] * 2
 
 
 def test_retry_goes_to_an_alternative_destination():
@@ -165,3 +173,64 @@ def test_entry_of_version_5_replays_to_quota(monkeypatch):
     grid = create_unhinted_grid([0])
 
     assert [request_shift(grid) for _ in range(2)] == [QUOTA, QUOTA]
+
+
+def set_quota(grid, owner, direction, quota_kw):
+    change = create_change(SetQuota, direction, operator_index=0, quota_kw=quota_kw)
+    grid.regions[owner].commit(changes=[change])
+
+
+def retry_shift(grid, max_attempt_count=3, **options):
+    """Return the first outcome of `request_shift` that is not CONTENDED, or else CONTENDED."""
+    outcomes = (request_shift(grid, **options) for _ in range(max_attempt_count))
+    return next((each for each in outcomes if each != CONTENDED), CONTENDED)
+
+
+@pytest.mark.parametrize("has_alternative", [False, True])
+def test_vote_corrects_a_remembered_range_that_a_cancellation_has_split(has_alternative):
+    grid = create_unhinted_grid([0, 1, 2, 4, 5])
+    north, central, south = grid.regions
+    shift = grid.book_shift(central, south, SHARE_KW, start_interval=DISTANT_INTERVAL + 3)
+    if has_alternative:
+        grid.book_shift(north, central, SHARE_KW, start_interval=DISTANT_INTERVAL + 6)
+    options = {"max_delay_intervals": 5 + has_alternative}
+    assert request_shift(grid, **options) == (CONTENDED if has_alternative else QUOTA)
+
+    grid.decide(central, shift, Kind.CANCEL)
+
+    assert retry_shift(grid, **options) == 3
+
+
+@pytest.mark.parametrize("first_line", [(NORTH, NORTH_TO_CENTRAL), (CENTRAL, CENTRAL_TO_SOUTH)])
+def test_request_after_a_quota_answer_uses_a_raised_quota_on_its_second_route(first_line):
+    grid = ScriptedGrid(lines=SQUARE)
+    set_quota(grid, *first_line, 1)
+    set_quota(grid, 3, FOURTH_TO_SOUTH, 1)
+    assert retry_shift(grid) == QUOTA
+
+    set_quota(grid, 3, FOURTH_TO_SOUTH, SHARE_KW)
+    grid.log_hints(grid.regions[NORTH])
+
+    assert retry_shift(grid) == 0
+
+
+@pytest.mark.parametrize(("max_delay_intervals", "expected_outcome"), [(39, QUOTA), (40, 40)])
+def test_retries_end_with_more_excluded_ranges_than_a_bucket_has(
+    max_delay_intervals, expected_outcome
+):
+    grid = create_unhinted_grid(range(0, 40, 2))
+    for delay in range(1, 40, 2):
+        grid.book_shift(*grid.regions[:2], SHARE_KW, start_interval=DISTANT_INTERVAL + delay)
+
+    assert retry_shift(grid, 21, max_delay_intervals=max_delay_intervals) == expected_outcome
+
+
+def test_votes_before_an_acceptance_do_not_hide_a_raised_quota():
+    grid = ScriptedGrid(lines=SQUARE)
+    set_quota(grid, CENTRAL, CENTRAL_TO_SOUTH, 1)
+    assert retry_shift(grid, power_kw=10) == 0
+
+    set_quota(grid, CENTRAL, CENTRAL_TO_SOUTH, 10)
+    set_quota(grid, 3, FOURTH_TO_SOUTH, 1)
+
+    assert retry_shift(grid, power_kw=10) == 0

@@ -14,7 +14,7 @@ from cerise.reservations.kernels.capacity import CheckResult, check_capacity
 from cerise.reservations.kernels.hints import subtract_hold
 from cerise.reservations.kernels.layout import State
 from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.quota_refusals import has_unrefused_start
+from cerise.reservations.kernels.quota_refusals import forget_route_refusals, has_unrefused_start
 from cerise.reservations.kernels.shifts import (
     HINTED_START_FLAG,
     count_hops,
@@ -115,7 +115,10 @@ def choose_grant(state: State, shift: Record, base_index: int) -> tuple[int, int
         if choice.power_kw == 0:
             choice = _search_choices(state, windows, search)
     if choice.power_kw == 0:
-        return _explain_refusal(state, windows), 0
+        reason = _explain_refusal(state, windows)
+        if reason == Reason.QUOTA:
+            forget_refusals(state, shift)
+        return reason, 0
     shift.power_kw = _try_choice(state, shift, base_index, choice).granted_kw
     subtract_hold(state, shift, base_index, expected_kw)
     return Reason.NONE.value, flags
@@ -160,6 +163,14 @@ def has_unrefused_choice(state: State, shift: Record) -> bool:
             if route[0] != NO_DIRECTION and has_unrefused_start(state, shift, route):
                 return True
     return False
+
+
+@compile_cold_subroutine
+def forget_refusals(state: State, shift: Record) -> None:
+    """Forget the `quota` votes on every route of a flexible shift."""
+    for rank in range(_count_destinations(state, shift)):
+        for route in state.routing.routes[shift.destinations[rank]]:
+            forget_route_refusals(state, shift, route)
 
 
 @compile_subroutine

@@ -14,7 +14,11 @@ from cerise.config.version_rules import (
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.reservations.kernels.backoff import record_collision, record_success
-from cerise.reservations.kernels.choices import has_other_choice, has_unrefused_choice
+from cerise.reservations.kernels.choices import (
+    forget_refusals,
+    has_other_choice,
+    has_unrefused_choice,
+)
 from cerise.reservations.kernels.effects import (
     announce_revocation,
     respond_to_waiter,
@@ -65,6 +69,8 @@ def accept_shift(state: State, shift: Record) -> None:
         return
     if shift.flags & HINTED_START_FLAG and lowers_backoff(state.registers[0].entry_version):
         record_success(state, shift)
+    if is_flexible(shift):
+        forget_refusals(state, shift)
     commit_shift(state, shift, 0)
     respond_to_waiter(state, shift)
     if is_replacement(shift):
@@ -170,10 +176,11 @@ def note_no_vote(state: State, shift: Record, vote: Record) -> int:
         vote.reason == Reason.QUOTA
         and is_flexible(shift)
         and remembers_quota_refusals(state.registers[0].entry_version)
-        and record_quota_refusal(state, shift, np.int64(vote.granted_kw))
-        and has_unrefused_choice(state, shift)
     ):
-        return Reason.CONTENDED.value
+        is_new = record_quota_refusal(state, shift, np.int64(vote.granted_kw))
+        if is_new and has_unrefused_choice(state, shift):
+            return Reason.CONTENDED.value
+        forget_refusals(state, shift)
     return note_line_refusal(state, shift, vote.reason + 0)
 
 

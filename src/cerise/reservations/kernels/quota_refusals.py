@@ -2,6 +2,7 @@
 
 Hints omit some allowances. So a `quota` vote reports the excluded starts around the refused one,
 and the source avoids them when the site repeats the request. Like a hint, they refuse nothing.
+An acceptance or `quota` ends the retries and forgets them, since allowances may grow again.
 """
 
 from typing import Any
@@ -69,25 +70,58 @@ def _is_current(state: State, refusal: Record, key: Any) -> Any:
     return refusal.key == key and age_ms < _LIFETIME_MS
 
 
+@compile_subroutine
+def _is_applicable(state: State, refusal: Record, key: Any, shift: Record) -> Any:
+    """Return whether `refusal` excludes one of the starts that `shift` permits."""
+    return (
+        _is_current(state, refusal, key)
+        and refusal.start_interval <= shift.latest_start_interval
+        and refusal.end_interval > shift.earliest_start_interval
+    )
+
+
 @compile_cold_subroutine
 def record_quota_refusal(state: State, shift: Record, excluded_starts: Any) -> bool:
     """Remember the vote of a PENDING shift's limiting line, in place of its bucket's oldest.
 
-    Return False if the source already knew of these starts when it chose one of them.
+    Return False if the source already knew of just these starts when it chose one of them.
     """
     key, bucket = _find_bucket(state, shift, shift.limiting_direction)
     start = np.int64(shift.start_interval) - (excluded_starts >> _COUNT_BITS)
     end = np.int64(shift.start_interval) + (excluded_starts & (1 << _COUNT_BITS) - 1) + 1
-    oldest = bucket[0]
+    earliest, latest = np.int64(shift.earliest_start_interval), shift.latest_start_interval
+    target, newest, range_count = bucket[0], bucket[0], 0
     for refusal in bucket:
-        is_within = refusal.start_interval <= start and end <= refusal.end_interval
-        if is_within and _is_current(state, refusal, key):
-            return bool(convert_to_offset(shift, refusal.timestamp) >= shift.acceptance_offset_ms)
-        if refusal.timestamp < oldest.timestamp:
-            oldest = refusal
-    oldest.key, oldest.timestamp = key, state.registers[0].timestamp
-    oldest.start_interval, oldest.end_interval = start, end
+        if _is_applicable(state, refusal, key, shift):
+            known = max(refusal.start_interval, earliest), min(refusal.end_interval, latest + 1)
+            if known[0] == start and known[1] == end:
+                offset = convert_to_offset(shift, refusal.timestamp)
+                return bool(offset >= shift.acceptance_offset_ms)
+            if known[0] <= shift.start_interval < known[1]:
+                # The allowance has changed since this vote.
+                refusal.timestamp = 0
+            elif range_count == 0 or refusal.timestamp > newest.timestamp:
+                newest = refusal
+            range_count += refusal.timestamp != 0
+        if refusal.timestamp < target.timestamp:
+            target = refusal
+    if range_count > 1 and _is_applicable(state, target, key, shift):
+        # Retries would never end if they evicted their own votes. They proceed in the order of the
+        # starts, so another line has excluded those between the last vote and this one.
+        target = newest
+        start, end = min(start, target.start_interval), max(end, target.end_interval)
+    target.key, target.timestamp = key, state.registers[0].timestamp
+    target.start_interval, target.end_interval = start, end
     return True
+
+
+@compile_subroutine
+def forget_route_refusals(state: State, shift: Record, route: Any) -> None:
+    for hop in range(1, count_hops(route)):
+        key, bucket = _find_bucket(state, shift, route[hop])
+        for refusal in bucket:
+            if _is_applicable(state, refusal, key, shift):
+                refusal.timestamp = 0
 
 
 @compile_subroutine
