@@ -32,7 +32,7 @@ def events(monkeypatch):
     """Replace the gateways. A forked process gets a revocation when it connects."""
     queue, process_id = CONTEXT.SimpleQueue(), os.getpid()
 
-    def create_channel(_gateways, _tracker, _token, handle_revocation):
+    def create_channel(_gateways, _tracker, _token, handle_revocation, _handle_shift_change):
         async def maintain_connection():
             if os.getpid() != process_id:
                 handle_revocation(Shift(OLD_ID, "revoked", "curtailed", source="north"))
