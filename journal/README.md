@@ -36,6 +36,9 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Deriving a lost decision](derived-decisions.md)
 - [Line settings that survive their region](line-settings.md)
 - [A flexible request and a quota that its hint omits](quota-refusals.md)
+- [Outcomes that await another region](protected-outcomes.md)
+- [Losing regions in the simulator](region-loss-simulation.md)
+- [Settling the overlap of a shift and its replacement](replacement-overlap.md)
 
 ## The request path's speed
 
@@ -52,6 +55,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Stalls on 18 machines](stalls.md)
 - [A leader whose host withholds its cores](starved-leader.md)
 - [TLS between nodes](transport.md)
+- [What the lossless recovery costs the request path](cost-of-lossless-recovery.md)
 
 ## Gateways and clients
 
