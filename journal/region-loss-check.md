@@ -33,9 +33,9 @@ Three cores carried 40 to 120 new shifts a second, with an election timeout of 1
 | Campaigns | Shifts | Exchanges | Line changes | Exports | Faults | Recovered losses |
 | --- | --- | --- | --- | --- | --- | --- |
 | 10, without the burst below | 122,807 | 366,708 | 4,284 | 896 | 67 | 52 |
-| 3, with it | 50,956 | 164,155 | 2,658 | 331 | 36 | 25 |
+| 4, with it | 61,569 | 194,263 | 2,954 | 411 | 40 | 29 |
 
-They ran every scenario of `--help`, with two, three and four regions. Three began on release 0.4.0 and were upgraded under load.
+They ran every scenario of `--help`, with two, three and four regions. Four began on release 0.4.0 and were upgraded under load.
 `--plant` puts 13 wrong answers into a record, one at a time, and the checks found each.
 
 ## Finds
@@ -44,11 +44,11 @@ No single loss overloaded a line, or lost an acceptance, an answered release or 
 | Find | Cause | Result |
 | --- | --- | --- |
 | A replaced group answered `refused` to a repeat of an ID that the new group had accepted, and `not_found` to acknowledgements | It cannot tell its replacement from a partition, in which it must refuse. Peers do not talk to its revoked keys, and it went on for the 5 s that it ran after the partition | The manual said only "stale lookups", and now says this |
-| `overlap_mwh` of one released shift changed from 0 to 0.0003 | It was replaced under version 5, and the backup was from before that. The rebuild measured the true overlap | Fixed at the same time, from another test: see [the overlap](replacement-overlap.md) |
+| `overlap_mwh` of one released shift changed from 0 to 0.0003 | It was replaced under version 5, and the backup was from before that. The rebuild measured the true overlap | Fixed at the same time, from another test: see [the overlap](replacement-overlap.md). A campaign after that fix had no such change |
 | 5 timeouts were `not_found` after three or more consecutive losses | Probably that a recovered participant does not get refusals again, so that the source's next loss forgets them. Not reproduced alone | None was settled. Only a repeat within the ID's 60 s could be decided again |
 | Cancellations that overtook their requests under version 5 were forgotten in a loss after activation | Activation does not protect earlier tombstones | As documented |
 
 ## Wrong guesses
 - An empty region behind a partition, whose gateway still has its lease, was expected to answer `not_found`. It contradicted no answer.
 - One overload, 59.7 MW on 31.0, followed a rollback beside a loss. The campaign's owner had confirmed without asking the sites, which the manual warns of. The campaign now asks them.
-- The first campaigns rarely hit the case that matters most, an acceptance that only its site has: about 4 in 52 losses. A burst of requests before each partition raised that to 21 in 25.
+- The first campaigns rarely hit the case that matters most, an acceptance that only its site has: about 4 in 52 losses. A burst of requests before each partition raised that to 23 in 29.
