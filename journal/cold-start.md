@@ -13,8 +13,10 @@ confirm its log. A line change is `applied` once half of them, rounded up, store
 
 ## Decisions
 **Which elections.** The plan said "if every voter has restarted". That misses two old disks beside a running member that lags. The rule covers every
-election that only unanimity could decide. It exempts three cases:
+election that only unanimity could decide. It exempts four cases:
 
+- A majority that has not restarted proves the log complete, also if the winner has restarted. The first version missed that: a leader that returned
+  before the next election won it with the longest log, and stopped its region while a peer was down (1 of 40 runs of ten minority faults; now 0 of 150).
 - A fence proves that a running member has every committed entry.
 - `cerise node resume` is the administrator's statement that no disk is a copy.
 - An empty log is a new region. A copy from before the first start looks the same, but any peer that ever got a message contradicts it

@@ -12,7 +12,7 @@ class ElectionResult:
     # The (slot, incarnation ID) pairs that the winner's first entry admits, if it needed recovering
     # voters.
     admitted_incarnation_ids: tuple[tuple[int, int], ...] = ()
-    # The voters, if some were admitted earlier but have yet to catch up.
+    # The voters that were admitted earlier, if some voter has yet to catch up.
     awaited_incarnation_ids: tuple[int, ...] = ()
 
 
@@ -66,8 +66,12 @@ def tally_votes(
         established_incarnation_ids += [
             vote.incarnation_id for vote in votes if vote.disk_state is DiskState.NEW
         ]
-    return (
-        ElectionResult(incarnation_ids)
-        if 2 * len(established_incarnation_ids) > member_count
-        else None
+    if 2 * len(established_incarnation_ids) <= member_count:
+        return None
+    if 2 * len(recovered_slots) <= member_count:
+        return ElectionResult(incarnation_ids)
+    # That majority proves the log complete. Admitting it again would mark a cold start.
+    return ElectionResult(
+        tuple(item for item in incarnation_ids if item[0] not in recovered_slots),
+        tuple(granted_by_slot[slot].incarnation_id for slot in recovered_slots),
     )
