@@ -167,6 +167,25 @@ def test_acceptance_whose_rollback_no_peer_can_show_is_derived(has_base, is_curt
         assert (base_row.reason, base_row.ended_ms) == (Reason.REPLACED, row.decided_ms)
 
 
+def test_lost_message_that_a_peer_has_only_buffered_halts_no_stream():
+    grid = SimulatedGrid(0, lines=CHAIN[:1])
+    disks = copy_disks(grid)
+    names = grid.groups[CENTRAL].node_names, grid.groups[NORTH].node_names
+    grid.simulation.network.partition(*names, one_way=True)
+    grid.control_room.set_limit(1, 400_000)
+    grid.simulation.run_for(0.02)
+    # North buffers this prepare, since it lacks the line change before it.
+    grid.simulation.network.heal()
+    grid.request_shift(CENTRAL, NORTH, 1)
+    grid.simulation.run_for(0.03)
+    grid.control_room.calls.clear()
+    roll_back_central(grid, disks)
+
+    shifts = [request_shift(grid, CENTRAL, NORTH, 1) for _ in range(5)]
+
+    assert [shift.statuses for shift in shifts] == [{Status.ACCEPTED}] * 5
+
+
 def test_administrator_who_ends_a_cold_start_times_out_the_holds_without_a_vote():
     grid = SimulatedGrid(0)
     cut_off_central(grid, SOUTH)

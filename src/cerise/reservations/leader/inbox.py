@@ -42,12 +42,16 @@ class Inbox:
         if frame.log_version > self.log_version:
             self.log_version = frame.log_version
         leadership = (chunk.epochs[0], frame.term)
-        if leadership >= self.leadership:
-            self.latest_chunk, self.receiver_state = chunk, frame.receiver_state
-            self.progress = frame.progress
-            self.leadership = leadership
-            self.leader_slot = slot
-            self.last_contact_seconds = now_seconds
+        if leadership < self.leadership:
+            return
+        if leadership > self.leadership:
+            # After a rollback the new leader has other messages at the same sequences.
+            self._chunks, self._byte_count = [], 0
+        self.latest_chunk, self.receiver_state = chunk, frame.receiver_state
+        self.progress = frame.progress
+        self.leadership = leadership
+        self.leader_slot = slot
+        self.last_contact_seconds = now_seconds
         if chunk.messages:
             bisect.insort(self._chunks, chunk, key=_get_first_sequence)
             self._byte_count += len(chunk.messages)

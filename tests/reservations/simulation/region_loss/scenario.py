@@ -24,6 +24,7 @@ from tests.reservations.simulation.region_loss.sites import OPERATOR_COUNT, Site
 from tests.reservations.simulation.region_loss.workload import (
     END_INTERVAL,
     LIMIT_KW,
+    SPARE_INTERVAL,
     Workload,
     create_totals_call,
 )
@@ -103,6 +104,8 @@ class RegionLossScenario:
                 self._roll_back_region(region)
             elif draw < 0.35 and len(self.regions) > 2:
                 self._lose_witness_and_source(region)
+            elif draw < 0.55 and (routes := self._list_transit_routes()):
+                self._lose_transit_region(*generator.choice(routes))
             else:
                 self._lose_region(region)
             self._wait_until_serving()
@@ -196,22 +199,6 @@ class RegionLossScenario:
             if peer != region and generator.random() < 0.7:
                 self.deployment.cut_link(region, peer, _FLIGHT_SECONDS)
 
-    def _run_until_transit_vote(self, region, source, destination):
-        """Run until a vote of `region` may depend on a release that no peer has."""
-
-        def request_line(shift_source):
-            arguments = shift_source, destination, LIMIT_KW, END_INTERVAL - 1
-            self.sites.submit(shift := self.sites.create_shift(*arguments))
-            return shift
-
-        shift = request_line(region)
-        self._run_load(0.06)
-        self.deployment.cut_link(region, destination, 0.1)
-        self.sites.submit(shift, Kind.CANCEL, repeat_probability=0)
-        request_line(source)
-        self._run_load(self.generator.uniform(0.02, 0.05))
-        self.counts["losses_after_a_release"] += 1
-
     def _prepare_loss(self, region, hidden_peers=()):
         """Return copies of the region's disks. No later frame of it reaches `hidden_peers`."""
         self.workload.target = region
@@ -224,11 +211,7 @@ class RegionLossScenario:
         for link in links:
             self.deployment.cut_link(*link, _PROGRESS_TIMEOUT_SECONDS)
         self._run_load(self.generator.choice([0, 0.05, 0.2]))
-        neighbors = self.workload.list_neighbors(region)
-        if len(neighbors) > 1 and self.generator.random() < 0.25:
-            self._run_until_transit_vote(region, *self.generator.sample(neighbors, 2))
-        else:
-            self._run_until_loss(region)
+        self._run_until_loss(region)
         self.deployment.heal_links(links, _FLIGHT_SECONDS)
         self._count_roles(region)
         return copies
@@ -266,6 +249,34 @@ class RegionLossScenario:
         self.deployment.heal_links([(region, neighbor)], _FLIGHT_SECONDS)
         self._recover_region(region)
         self.counts["losses_of_a_witness_and_its_source"] += 1
+
+    def _list_transit_routes(self):
+        list_neighbors = self.workload.list_neighbors
+        return [
+            (source, region, destination)
+            for region in self.regions
+            for source, destination in itertools.permutations(list_neighbors(region), 2)
+            if destination not in list_neighbors(source)
+        ]
+
+    def _lose_transit_region(self, source, region, destination):
+        """Lose `region` when its vote could depend on a release that no peer has."""
+
+        def request_line(shift_source):
+            arguments = shift_source, destination, LIMIT_KW, SPARE_INTERVAL
+            self.sites.submit(shift := self.sites.create_shift(*arguments))
+            return shift
+
+        self.workload.target = destination
+        self._copy_disks(region)
+        shift = request_line(region)
+        self._run_load(0.05)
+        self.deployment.cut_link(region, destination, 0.1)
+        self.sites.submit(shift, Kind.CANCEL, repeat_probability=0)
+        request_line(source)
+        self._run_load(self.generator.uniform(0.02, 0.05))
+        self._recover_region(region)
+        self.counts["losses_after_a_release"] += 1
 
     def _recover_region(self, region, keeps_running=False):
         """Lose the region's group, and start its recovery."""

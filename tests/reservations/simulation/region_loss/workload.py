@@ -11,7 +11,9 @@ from tests.reservations.simulation.region_loss.sites import OPERATOR_COUNT
 
 LIMIT_KW = 1000
 # Every shift ends before this interval.
-END_INTERVAL = START_INTERVAL + 6
+END_INTERVAL = START_INTERVAL + 7
+# No random operation uses this interval.
+SPARE_INTERVAL = END_INTERVAL - 1
 
 
 class Workload:
@@ -67,6 +69,7 @@ class Workload:
 
     def _choose_shift(self):
         shifts = list(self._record.shifts.values())
+        shifts = [shift for shift in shifts if shift.request["start_interval"] < SPARE_INTERVAL]
         running = [shift for shift in shifts if shift.is_running]
         own = [shift for shift in running if shift.source == self.target]
         candidates = self._generator.choice([own, own, running, shifts[-3:], shifts])
