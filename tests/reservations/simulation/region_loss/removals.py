@@ -8,7 +8,6 @@ from cerise.reservations.node import protected_replies
 from cerise.reservations.recovery import phases
 from cerise.reservations.state.line_replication import LineReplication
 from cerise.reservations.state.state_machine import StateMachine
-from tests.reservations import protection_bugs
 
 
 def _call_after(monkeypatch, owner, name, function):
@@ -90,19 +89,3 @@ def remove_overlap_detection(monkeypatch):
 
 def remove_cold_start(monkeypatch):
     monkeypatch.setattr(phases.Recovery, "begin_cold_start", lambda _: None)
-
-
-REMOVALS = {
-    "line_copies": remove_line_copies,
-    "line_receipts": remove_line_receipts,
-    "hold_times": remove_hold_times,
-    "protected_responses": protection_bugs.plant_unprotected_responses,
-    "protected_exports": remove_protection_of_exports,
-    "held_releases": protection_bugs.plant_unheld_releases,
-    "witnesses": protection_bugs.plant_missing_witnesses,
-    "restored_witnesses": protection_bugs.plant_unrestored_witnesses,
-    "derived_acceptances": remove_derived_acceptances,
-    "derived_refusals": remove_derived_refusals,
-    "overlap_detection": remove_overlap_detection,
-    "cold_start": remove_cold_start,
-}

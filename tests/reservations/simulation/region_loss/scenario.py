@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import math
 import sys
 from collections import defaultdict
 from unittest.mock import patch
@@ -10,23 +9,21 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from cerise.config.topology import Operator
-from cerise.protocol import control
 from cerise.protocol.codes import INTERVAL_SECONDS, Kind, Reason, Status
 from cerise.reservations.state import outcome_queue, streams
 from cerise.reservations.store import shift_store
-from tests.reservations.simulation.grid import START_INTERVAL, check_replica
+from tests.reservations.simulation.grid import START_INTERVAL
+from tests.reservations.simulation.region_loss.audit import Audit
 from tests.reservations.simulation.region_loss.checker import Checker
 from tests.reservations.simulation.region_loss.control_room import ControlRoom
 from tests.reservations.simulation.region_loss.deployment import Deployment, DiskCopy
 from tests.reservations.simulation.region_loss.gateway import Gateway
-from tests.reservations.simulation.region_loss.record import LIMIT, Record
+from tests.reservations.simulation.region_loss.record import Record
 from tests.reservations.simulation.region_loss.sites import OPERATOR_COUNT, Sites
 from tests.reservations.simulation.region_loss.workload import (
-    END_INTERVAL,
     LIMIT_KW,
     SPARE_INTERVAL,
     Workload,
-    create_totals_call,
 )
 from tests.reservations.support import CHAIN, TRIANGLE, create_alliance, shrink_store
 from tests.simulation.faults import RandomFaults
@@ -49,7 +46,7 @@ _OPERATIONS_PER_SECOND = 120
 _POLL_SECONDS = 0.02
 # Longer than a frame takes from one region to another.
 _FLIGHT_SECONDS = 0.02
-_PROGRESS_TIMEOUT_SECONDS = 30
+PROGRESS_TIMEOUT_SECONDS = 30
 
 
 class _NodeFaults(RandomFaults):
@@ -75,7 +72,7 @@ class RegionLossScenario:
         self.topology = replace(alliance.topology, operators=operators)
         self.deployment = Deployment(simulation, replace(alliance, topology=self.topology))
         self.regions = self.deployment.regions
-        self.record = Record(LIMIT_KW, self._get_current_interval)
+        self.record = Record(LIMIT_KW, self.get_current_interval)
         self.counts = self.record.counts
         self.checker = Checker(self.record, self.deployment.fault_log)
         self.sites = Sites(self.deployment, self.record)
@@ -115,16 +112,16 @@ class RegionLossScenario:
         self.checker.check_latencies(self.regions)
         self._stop_faults()
         if has_overlap:
-            self._confirm_lines()
+            Audit(self).confirm_lines()
         else:
-            self._check_record()
+            Audit(self).check_record()
         return +(self.counts + self.faults.counts)
 
-    def _get_current_interval(self):
+    def get_current_interval(self):
         return START_INTERVAL + int(self.simulation.now // INTERVAL_SECONDS)
 
-    def _wait_until(self, is_done, subject):
-        deadline_seconds = self.simulation.now + _PROGRESS_TIMEOUT_SECONDS
+    def wait_until(self, is_done, subject):
+        deadline_seconds = self.simulation.now + PROGRESS_TIMEOUT_SECONDS
         while not is_done():
             assert self.simulation.now < deadline_seconds, (
                 f"no progress: {subject}, {list(map(self.deployment.get_cause, self.regions))}"
@@ -132,11 +129,11 @@ class RegionLossScenario:
             self.simulation.run_for(_POLL_SECONDS)
 
     def _wait_until_serving(self):
-        self._wait_until(lambda: not any(map(self.deployment.get_cause, self.regions)), "serving")
+        self.wait_until(lambda: not any(map(self.deployment.get_cause, self.regions)), "serving")
         self.deployment.end_outages()
 
-    def _wait_for_clients(self):
-        self._wait_until(
+    def wait_for_clients(self):
+        self.wait_until(
             lambda: self.sites.open_count + self.control_room.open_count == 0, "clients"
         )
 
@@ -209,7 +206,7 @@ class RegionLossScenario:
         copies = self._copy_disks(region)
         links = [(region, peer) for peer in hidden_peers]
         for link in links:
-            self.deployment.cut_link(*link, _PROGRESS_TIMEOUT_SECONDS)
+            self.deployment.cut_link(*link, PROGRESS_TIMEOUT_SECONDS)
         self._run_load(self.generator.choice([0, 0.05, 0.2]))
         self._run_until_loss(region)
         self.deployment.heal_links(links, _FLIGHT_SECONDS)
@@ -331,7 +328,7 @@ class RegionLossScenario:
         self._run_load(0.3)
         self.counts["cold_starts_awaiting_peers"] += deployment.get_cause(region) == "cold_start"
         self._run_load(0.3)
-        self._wait_until(lambda: deployment.get_cause(region) in ("", "rolled_back"), "cold start")
+        self.wait_until(lambda: deployment.get_cause(region) in ("", "rolled_back"), "cold start")
         if deployment.get_cause(region):
             self.counts["detected_rollbacks"] += 1
             self._recover_region(region)
@@ -364,116 +361,7 @@ class RegionLossScenario:
         for region, gateways in self.deployment.gateways.items():
             for gateway in gateways:
                 gateway.follow_group(self.deployment.groups[region])
-        self._wait_for_clients()
-
-    def _look_up_shifts(self):
-        for shift in self.record.shifts.values():
-            self.sites.submit(shift, Kind.LOOKUP, repeat_probability=1)
-        self._wait_for_clients()
-
-    def _release_revoked_shifts(self):
-        """Look up every shift, and acknowledge revocations, until no line has any excess."""
-
-        def acknowledge(shift):
-            self.sites.submit(shift, Kind.ACKNOWLEDGE_REVOCATION, repeat_probability=1)
-
-        def is_released():
-            self._look_up_shifts()
-            shifts = self.record.shifts.values()
-            revoked = [shift for shift in shifts if shift.answers[-1].is_unacknowledged]
-            for shift in revoked:
-                acknowledge(shift)
-            return not revoked and not any(x.last_status == Status.CANCELLING for x in shifts)
-
-        def is_idle():
-            has_excess = any(
-                any(each.held_kw) or any(map(int.__gt__, each.booked_kw, each.limit_kw))
-                for each in self._list_lines()
-            )
-            return is_released() and not has_excess
-
-        self.sites.handle_silent_site = acknowledge
-        self._wait_until(is_idle, "releases")
-
-    def _read_exports(self, calls):
-        results = []
-        for region, call in calls:
-            self.control_room.read_export(region, call, results, repeat_probability=1)
-        self._wait_for_clients()
-        return results
-
-    def _list_lines(self):
-        start_interval = self._get_current_interval()
-        count = END_INTERVAL + 1 - start_interval
-        call = control.ListLines(start_interval=start_interval, interval_count=count)
-        exports = self._read_exports((region, call) for region in self.regions)
-        return [report for export in exports for report in export.pages[0].directions]
-
-    def _confirm_lines(self):
-        """Follow the manual after overlapping losses, and then fill the lines again."""
-        self.workload.fill_lines()
-        self._wait_for_clients()
-        reports = [report for report in self._list_lines() if report.unconfirmed]
-        self._look_up_shifts()
-        for shift in self.record.shifts.values():
-            if shift.last_status != Status.ACCEPTED:
-                self.record.stop_load(shift)
-        self._release_revoked_shifts()
-        for report in reports:
-            limit_kw = self.record.list_possible_values((report.direction, LIMIT), math.inf)[-1]
-            self.control_room.change_setting(report.direction, LIMIT, limit_kw, 1)
-        self._wait_for_clients()
-        for report in reports:
-            self.control_room.confirm_direction(report)
-        self._wait_for_clients()
-        self.record.unconfirmed_directions.clear()
-        for direction in range(self.topology.direction_count):
-            self.record.update_limit(direction)
-        self.workload.fill_lines()
-        self._wait_for_clients()
-        self._probe_lines()
-
-    def _probe_lines(self):
-        """Request a shift on each open line. It must be accepted."""
-        reports, directions = self._list_lines(), self.topology.list_directions()
-        lines = [directions[x.direction] for x in reports if x.limit_kw[-1] and not x.closed[-1]]
-        shifts = [self.sites.create_shift(x.source, x.destination, 1, END_INTERVAL) for x in lines]
-        for shift in shifts:
-            self.sites.submit(shift, repeat_probability=1)
-        self._wait_for_clients()
-        for shift in shifts:
-            assert shift.last_status == Status.ACCEPTED, f"a line is unusable: {shift.answers}"
-
-    def _check_record(self):
-        checker = self.checker
-        checker.check_settings(self._list_lines())
-        if self.record.declarations:
-            # A recovered leader reruns the attestations in its next scan.
-            self.simulation.run_for(0.4)
-            reports = self._list_lines()
-            exports = self._read_exports((x, control.ScanShifts()) for x in self.regions)
-            checker.check_declarations(reports, exports)
-        self.workload.fill_lines()
-        self._wait_for_clients()
-        self._release_revoked_shifts()
-        self._probe_lines()
-        checker.check_answers()
-        checker.check_ledgers(self._list_lines(), self._get_current_interval())
-        owners = [(region, None) for region in self.regions]
-        owners += [(x.source, index) for index, x in enumerate(self.topology.list_directions())]
-        calls = [
-            (region, call)
-            for region, direction in owners
-            for call in (
-                control.ScanShifts(filter=control.ShiftFilter(direction=direction)),
-                create_totals_call(direction, START_INTERVAL + 1),
-                create_totals_call(direction, END_INTERVAL),
-            )
-        ]
-        checker.check_exports(self._read_exports(calls))
-        self._wait_until(lambda: all(x.get_leader() for x in self.deployment.groups), "leaders")
-        for group in self.deployment.groups:
-            check_replica(group.get_leader().application.machine, self.record.shifts, self.topology)
+        self.wait_for_clients()
 
 
 def run_random_scenario(seed):

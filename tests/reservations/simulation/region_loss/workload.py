@@ -133,13 +133,19 @@ class Workload:
 
     def _restrict_line(self, subject, restricted_kw, relaxed_kw):
         """Most restrictions end soon, so that the lines fill again."""
+
+        def relax_line():
+            self._control_room.open_count -= 1
+            change_setting(relaxed_kw)
+
         change_setting = partial(
             self._control_room.change_setting, self._choose_direction(), subject
         )
         change_setting(restricted_kw)
         if self._generator.random() < 0.8:
             delay_seconds = self._generator.choice([0.1, 0.2, 0.6])
-            self._simulation.call_later(delay_seconds, change_setting, relaxed_kw)
+            self._control_room.open_count += 1
+            self._simulation.call_later(delay_seconds, relax_line)
 
     def _read_export(self):
         generator, direction = self._generator, self._choose_direction()
