@@ -480,3 +480,26 @@ def test_repeated_prepare_does_not_turn_a_no_vote_into_a_hold():
     resend_records(grid)
 
     assert north.get_status(request) == Status.REFUSED
+
+
+def test_peer_total_keeps_no_curtailment_that_a_derived_replacement_precedes():
+    grid = ScriptedGrid()
+    north, central, south = grid.regions
+    base = grid.book_shift(north, south, 300_000, **RUNNING)
+    replacement = grid.create_request(SOUTH, 1000, START_INTERVAL + 20, replaces=base)
+    north.submit(replacement)
+    grid.time_ms += 40
+    fields = {"limit_kw": 0, "curtail": True, "end_interval": START_INTERVAL + 1}
+    north.commit(changes=[create_change(SetLimit, NORTH_TO_CENTRAL, **fields)])
+    north.run_bulk_work()
+    for participant in central, south:
+        north.send_to(participant)
+    assert get_export_row(south, base).reason == Reason.CURTAILED
+    grid.time_ms += INTERVAL_MS
+
+    force_recovery(north, None)
+    resend_records(grid)
+
+    assert get_export_row(north, base).reason == Reason.REPLACED
+    for region in grid.regions:
+        check_totals(region.machine)

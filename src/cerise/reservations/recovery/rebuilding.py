@@ -17,6 +17,7 @@ from cerise.config.version_rules import (
     records_overlaps,
     records_release_times,
     restores_refusals,
+    takes_epochs_from_manifest,
     verifies_peer_messages,
 )
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
@@ -525,6 +526,9 @@ def import_total(state: State, peer: int, message: Record) -> None:
         is_needed = (is_needed and interval < registers.current_interval) or (
             is_resending and interval + 1 < registers.retention_floor_interval
         )
+        if takes_epochs_from_manifest(registers.entry_version) and _view_as_total(message).has_rows:
+            # Otherwise the rows are counted, and a total would keep an ending that they supersede.
+            is_needed &= interval <= registers.retention_floor_interval
     if is_needed and is_restoring:
         call_store(state.table, StoreCall.IMPORT_TOTAL.value, get_address(message))
     elif is_needed:
