@@ -26,3 +26,45 @@ If no later frame of the region reached any peer, nothing shows the rollback at 
 
 Its cost is a recovery's too: after a power loss, a shift that was answered `unknown` is settled from its hold until its site cancels it.
 A bit in `awaited_mask` keeps the last vote from deciding, so votes and resends need no other rule.
+
+**A peer's inbox mixed two histories.** It had buffered a lost log's messages behind a gap, and joined them to the new leader's. The running hash then halted the stream
+at the intact region, while the rolled-back one served. The inbox now keeps only the frames of the peer's latest leader, which sends everything again anyway.
+If the lost log reached the same term as the old copy's new leader, the stream can still halt; no answer is wrong then.
+
+**An imported total kept a superseded ending.** A shift was curtailed while its replacement was undecided. The recovery accepted the replacement, which ends the base earlier,
+but the peers had already sent their totals. Theirs had one more event for the curtailment, so it won, and `held_mwh` counted the period twice (4 of the first 1,000 seeds).
+A region now imports no total whose rows both sides still have. Leaving those out at the sender (considered only) fails if the receiver's retention advances while they are under way.
+The test is `test_peer_total_keeps_no_curtailment_that_a_derived_replacement_precedes`.
+
+## What the checker got wrong
+Each of these failed a seed although the product was right.
+
+| First rule | Why it was wrong |
+| --- | --- |
+| A shift is settled from no earlier than its request | Log time lags after a power loss. A period also counts as ended only by the leader's announced time |
+| A timeout is never lost | No peer stores one whose prepare never arrived, or whose participant was lost since. It is required only of a single hop without those |
+| A pushed revocation keeps its reason | A derived replacement, or a cancellation that an old copy lacked, can precede it |
+| Every request is answered in 0.33 s beside a reachable peer | A participant gets more time for 1 s after an election |
+| An `applied` limit is physical at once | After overlapping losses it is from the owner's confirmation, since only the sites know some shifts |
+| Any one disk may be wiped | A founder that is wiped before its first commit needs another recovery |
+
+## Removed rules
+`test_scenario_fails_without_a_rule` plants each. Purely random faults found neither the held capacity nor the restored witness within 25 seeds, so the scenario aims at both.
+
+| Removed | First seed | Violation |
+| --- | --- | --- |
+| Peers store line changes | 1 | A line is overloaded |
+| `applied` awaits their receipts | 7 | An applied change is lost |
+| An acceptance has the time of its hold | 12 | The recovery revokes a shift |
+| Responses await protection | 5 | A refusal is lost |
+| Exports await protection | 52 | An exported ending changes |
+| Unprotected releases hold their capacity | 29 | A transit shift is curtailed without a lower limit |
+| Witnesses | 24 | No answer beside a reachable peer. Seed 0 already never finishes |
+| A recovered witness gets its rows again | 32 | A refusal is lost |
+| A recovery accepts what all hold | 0 | An acceptance is lost |
+| It refuses the rest | 5 | A line's export differs from its source's |
+| An overlap is detected | 8 | A line is overloaded |
+| Cold start | 16 | A cancellation is lost. Seed 5 already never serves |
+
+## Not covered
+Wrong clocks, retention, added regions, cluster version 5, corrupt files, the event feed, and a rollback that overlaps another region's loss.

@@ -88,8 +88,8 @@ class Checker:
             period, source = (sent_seconds - 0.1, sent_seconds + _MAX_LATENCY_SECONDS), shift.source
             if finished_seconds <= period[1] or self._faults.is_lost(group, period[1]):
                 continue
-            # A participant that changes its leader gets more time.
-            if any(self._faults.has_outage(region, *period) for region in regions):
+            # A participant gets more time for 1 s after an election.
+            if any(self._faults.has_outage(each, period[0] - 1, period[1]) for each in regions):
                 continue
             for peer in (each for each in regions if each != source):
                 links = (source, peer), (peer, source)

@@ -74,7 +74,9 @@ class Sites:
             self.open_count -= 1
 
     def _record_answer(self, shift, answer):
-        is_revoked = answer.is_unacknowledged and shift.find_answer(Status.REVOKED) is None
+        # A shift whose revocation was lost can be revoked again.
+        is_new = shift.last_status == Status.ACCEPTED or shift.find_answer(Status.REVOKED) is None
+        is_revoked = answer.is_unacknowledged and is_new
         shift.answers.append(answer)
         shift.last_status = answer.status
         if answer.status == Status.ACCEPTED:
