@@ -99,6 +99,27 @@ def test_interrupted_start_leaves_no_process(tmp_path: Path, core_count: int | N
         assert list_node_pids(cluster) == []
 
 
+@pytest.mark.parametrize("max_spawned_count", [0, 100])
+def test_interrupt_inside_popen_leaves_no_process(tmp_path, monkeypatch, max_spawned_count):
+    processes = []
+    create_process = subprocess.Popen
+
+    def create_process_and_interrupt(*arguments, **options):
+        processes.append(create_process(*arguments, **options))
+        signal.raise_signal(signal.SIGINT)
+        return processes[-1]
+
+    with create_cluster(tmp_path, TOPOLOGY) as cluster:
+        monkeypatch.setattr("cerise.cluster.local._MAX_SPAWNED_NODES_PER_CORE", max_spawned_count)
+        monkeypatch.setattr("cerise.cluster.local.precompile_kernels", lambda _roles: None)
+        monkeypatch.setattr(subprocess, "Popen", create_process_and_interrupt)
+        with pytest.raises(KeyboardInterrupt):
+            LocalCluster(cluster.path, detached=True).start()
+
+        processes[0].communicate(timeout=10)
+        assert list_node_pids(cluster) == []
+
+
 def test_running_and_paused_nodes_end_with_their_killed_parent(tmp_path: Path) -> None:
     program = (
         "import os, pathlib, sys; from cerise.cluster.local import LocalCluster\n"

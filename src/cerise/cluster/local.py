@@ -8,8 +8,9 @@ import os
 import signal
 import subprocess
 import sys
+import threading
 import time
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, BinaryIO, Self
@@ -298,7 +299,8 @@ class LocalCluster:
     def _spawn_node(self, name: str) -> None:
         directory = self.get_node_directory(name)
         arguments = get_node_arguments(directory, stop_on_eof=not self._detached)
-        self._children[name] = self._spawn_module(["cerise", *arguments], directory)
+        with _defer_interrupts():
+            self._children[name] = self._spawn_module(["cerise", *arguments], directory)
 
     def _spawn_module(
         self, arguments: list[str], directory: NodeDirectory, stdout: int | None = None
@@ -324,7 +326,9 @@ class LocalCluster:
             ]
             paths = [str(directory.path) for directory in directories]
             arguments = ["cerise.cli.launcher", *options, role.value, *paths]
-            self._launchers.append(self._spawn_module(arguments, directories[0], subprocess.PIPE))
+            with _defer_interrupts():
+                launcher = self._spawn_module(arguments, directories[0], subprocess.PIPE)
+                self._launchers.append(launcher)
         self._wait_for_launchers()
 
     def _wait_for_launchers(self) -> None:
@@ -361,6 +365,30 @@ def get_node_arguments(directory: NodeDirectory, *, stop_on_eof: bool) -> list[s
 def open_node_log(directory: NodeDirectory) -> BinaryIO:
     """Open the node's log for appending. Only its owner can read a new log."""
     return open(directory.log_path, "ab", opener=lambda path, flags: os.open(path, flags, 0o600))
+
+
+@contextlib.contextmanager
+def _defer_interrupts() -> Iterator[None]:
+    """Raise KeyboardInterrupt only after the block, so that it can record a process it creates.
+
+    A signal mask would not do, because the process would inherit it.
+    """
+    is_main_thread = threading.current_thread() is threading.main_thread()
+    signal_numbers = [
+        number
+        for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
+        if is_main_thread and signal.getsignal(number) is signal.default_int_handler
+    ]
+    received_numbers: list[int] = []
+    try:
+        for number in signal_numbers:
+            signal.signal(number, lambda received, _frame: received_numbers.append(received))
+        yield
+    finally:
+        for number in signal_numbers:
+            signal.signal(number, signal.default_int_handler)
+        if received_numbers:
+            raise KeyboardInterrupt
 
 
 def _is_process_alive(pid: int) -> bool:
