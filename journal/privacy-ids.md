@@ -65,6 +65,16 @@ Each of these gave a meter a new ledger entry although nobody had passed `--new`
 Refusing registration while the ledger is marked as outdated (considered) misses an empty disk, which equals a new operator's.
 `test_no_sequence_of_commands_and_lost_files_exceeds_a_budget` runs random sequences; it found the first row in 1 of 30 seeds.
 
+## Merges in the ledger
+Since every former ID has an entry, each looked like a known meter of its own once the registry had lost the merge. Assign a MaLo to `depot-7`, restore
+an earlier history backup, and import a file with that MaLo: both series registered, and the meter was sampled twice in each round.
+The random test had found this (seed 174), and had been narrowed to exclude it.
+
+The ledger now links merged keys, and a round combines the sites whose keys are linked. The encrypted copy grows from 164 to 197 kB.
+A wrong merge can no longer be undone once a round has recorded it, which costs training data but no privacy.
+Entering only one ID (considered) brings back the second budget of an old backup, and equal first rounds (considered) say nothing, since sites start together.
+The links are missing while the ledger is lost everywhere, so the daily rounds of that state rely on the registry alone.
+
 ## Without a ledger
 An operator whose ledger was lost everywhere used to send only noise for ever. Daily rounds belong to every first
 round's schedule, so its sites now train in those. A site that the lost ledger lacked would have trained uncharged,

@@ -11,6 +11,7 @@ import pytest
 
 from cerise.learning.history.series import SeriesKind
 from cerise.learning.privacy.eligibility import compute_site_id
+from cerise.learning.privacy.encrypted_ledger import decrypt_ledger, encrypt_ledger
 from cerise.learning.privacy.ledger import load_ledger
 from cerise.rounds.operator.trainers import create_privacy_schedule
 from tests.compatibility.support import extract_release
@@ -143,6 +144,29 @@ def test_operator_goes_back_and_upgrades_again(run_release, tmp_path, has_round)
     assert operator.run_round(13) == {MALO, MPAN, "hall", "site-3"}
     expected = {"depot": 2, "site-1": 2, "harbour": 2, "yard": 10, "site-3": 12}
     assert get_first_rounds(operator) == expected
+
+
+def test_either_release_reads_the_encrypted_ledger_of_the_other(run_release, tmp_path):
+    run_release('add({"depot": 0}); run(1, 2)')
+    operator, path = Operator(tmp_path / "data"), tmp_path / "copy"
+    operator.confirm("depot", privacy_id=MALO)
+    operator.run_round(3)
+    ledger = load_ledger(operator.directory)
+    path.write_bytes(encrypt_ledger(ledger, bytes(32)))
+
+    run_release(
+        "from cerise.learning.privacy import encrypted_ledger as copies; run(4); "
+        'path = directory.parent / "copy"; '
+        "ledger = copies.decrypt_ledger(path.read_bytes(), bytes(32), schedule); "
+        "path.write_bytes(copies.encrypt_ledger(ledger, bytes(32)))"
+    )
+
+    actual = decrypt_ledger(path.read_bytes(), bytes(32), operator.schedule).schedule
+    assert actual.first_round_by_site == ledger.schedule.first_round_by_site
+    assert (actual.opt_in_round, actual.conversion_round, actual.parent_by_site) == (None, None, {})
+    operator.run_round(5)
+    expected_parents = {compute_site_id(MALO): compute_site_id("depot")}
+    assert load_ledger(operator.directory).schedule.parent_by_site == expected_parents
 
 
 def test_renumbered_site_that_the_release_has_not_compared_yet_is_unregistered(

@@ -12,7 +12,8 @@ from cerise.errors import InputError
 from cerise.learning.history.registration import confirm_series
 from cerise.learning.history.series import SeriesKind
 from cerise.learning.privacy.budget import compute_site_epsilon
-from cerise.learning.privacy.ledger import get_ledger_path
+from cerise.learning.privacy.encrypted_ledger import decrypt_ledger, encrypt_ledger
+from cerise.learning.privacy.ledger import get_ledger_path, load_ledger, save_ledger
 from tests.learning.builders import create_schedule
 from tests.learning.operators import MALO, MONTH_HOURS, MPAN, Operator, create_month
 
@@ -309,7 +310,30 @@ def test_repeated_registration_of_a_site_without_readings_keeps_its_former_id(op
     assert get_first_rounds(operator) == {MALO: 4}
 
 
-@pytest.mark.parametrize("seed", range(30))
+@pytest.mark.parametrize("loss", ["wipe", "removal", "backup"])
+@pytest.mark.parametrize("uses_copy", [False, True])
+def test_former_ids_of_one_meter_share_a_sample_after_the_registry_lost_them(
+    operator, tmp_path, loss, uses_copy
+):
+    history_path = operator.store.path.parent
+    backup = shutil.copytree(history_path, tmp_path / "backup")
+    operator.confirm("depot-7", privacy_id=MALO)
+    operator.run_round()
+    (remove_meter if loss == "removal" else wipe_history)(operator)
+    if loss == "backup":
+        shutil.copytree(backup, history_path)
+    if uses_copy:
+        copy = encrypt_ledger(load_ledger(tmp_path), bytes(32))
+        save_ledger(tmp_path, decrypt_ledger(copy, bytes(32), operator.schedule))
+
+    operator.forward(create_month("depot-7"), create_month(MALO, 1))
+    operator.confirm("depot-7", MALO)
+
+    assert get_first_rounds(operator) == {"depot-7": 4}
+    assert [(each.state, each.unit_count) for each in operator.charged.budgets] == [("eligible", 1)]
+
+
+@pytest.mark.parametrize("seed", [*range(30), 174])
 def test_no_sequence_of_commands_and_lost_files_exceeds_a_budget(tmp_path, seed):
     """One meter has all names and IDs, but only one ID at a time. Nothing declares it new."""
     operator, generator = Operator(tmp_path, create_schedule(backlog_round_count=4)), Random(seed)
@@ -334,7 +358,7 @@ def test_no_sequence_of_commands_and_lost_files_exceeds_a_budget(tmp_path, seed)
                     case "confirm":
                         privacy_id = generator.choice([*names, MALO])
                         operator.confirm(name, *registered, privacy_id=privacy_id)
-                    case "rename" if name in registered or not registered:
+                    case "rename":
                         operator.rename(name, other_name)
                     case "remove":
                         operator.store.remove_series([name])

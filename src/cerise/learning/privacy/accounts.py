@@ -18,7 +18,12 @@ from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.learning.privacy import conversion
 from cerise.learning.privacy.budget import CohortBudget, compute_budget
-from cerise.learning.privacy.eligibility import PrivacySchedule, compute_site_id
+from cerise.learning.privacy.eligibility import (
+    PrivacySchedule,
+    compute_site_id,
+    find_root_key,
+    merge_keys,
+)
 from cerise.learning.privacy.ledger import (
     Entrant,
     Ledger,
@@ -90,7 +95,20 @@ def load_fleet(store: HistoryStore, schedule: PrivacySchedule) -> Fleet:
         )
         for site in registry.sites
     ]
-    return Fleet(sites, registry.site_capacity, len(spans))
+    return Fleet(_merge_sites(sites, schedule), registry.site_capacity, len(spans))
+
+
+def _merge_sites(sites: list[RegisteredSite], schedule: PrivacySchedule) -> list[RegisteredSite]:
+    """Combine the sites whose IDs were one site's before a removal or a loss of the registry."""
+    parents, site_by_root = dict(schedule.parent_by_site), dict[str, RegisteredSite]()
+    for site in sites:
+        merge_keys(parents, list(map(compute_site_id, site.ledger_names)))
+    for site in sites:
+        root = find_root_key(parents, compute_site_id(site.ledger_names[0]))
+        merged = site_by_root.setdefault(root, RegisteredSite(site.privacy_id, [], []))
+        merged.ledger_names.extend(site.ledger_names)
+        merged.spans.extend(site.spans)
+    return list(site_by_root.values())
 
 
 def enter_sites(

@@ -5,6 +5,7 @@ A site is charged for every round in which it is eligible. Its first round is in
 """
 
 import hashlib
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
@@ -21,6 +22,21 @@ def compute_site_id(privacy_id: str) -> str:
     return hashlib.blake2b(privacy_id.encode(), digest_size=SITE_ID_SIZE).hexdigest()
 
 
+def find_root_key(parent_by_site: Mapping[str, str], key: str) -> str:
+    """Return the one key that represents all that were merged with `key`."""
+    while key in parent_by_site:
+        key = parent_by_site[key]
+    return key
+
+
+def merge_keys(parent_by_site: dict[str, str], keys: Sequence[str]) -> None:
+    """Give all of `keys` the root of the first."""
+    for key in keys[1:]:
+        parent, root = (find_root_key(parent_by_site, each) for each in (keys[0], key))
+        if root != parent:
+            parent_by_site[root] = parent
+
+
 class PrivacySchedule(msgspec.Struct, frozen=True):
     """The privacy settings, and the alliance's clock: round 0 starts at `start_seconds`."""
 
@@ -29,6 +45,8 @@ class PrivacySchedule(msgspec.Struct, frozen=True):
     period_seconds: float
     # By site ID. A site is entered before its first round.
     first_round_by_site: dict[str, int] = {}
+    # The IDs of one site, as a union-find forest without its roots. It outlasts the registry.
+    parent_by_site: dict[str, str] = {}
     # The latest round whose ledger a quorum of operators has recorded.
     confirmed_round: int = -1
     # Under a lifetime budget: the round from which this operator's sites join the common rounds.

@@ -14,7 +14,9 @@ FORMAT_VERSION = 3
 _NONCE_SIZE = 12
 # The last round, the confirmed round and the number of sites.
 _HEADER = struct.Struct("<qqI")
-# After the entries: since version 2 the round of the opt-in, or -1, and in 3 the conversion's.
+# After the entries: the index of each one's parent, or its own. Release 0.4.0 skips and omits them.
+_PARENTS = struct.Struct(f"<{MAX_SITE_COUNT}H")
+# At the end: since version 2 the round of the opt-in, or -1, and in 3 the conversion's.
 _TRAILER = struct.Struct("<q")
 # A site's ID and its first round.
 _ENTRY = struct.Struct(f"<{SITE_ID_SIZE}sI")
@@ -26,6 +28,9 @@ def encrypt_ledger(ledger: Ledger, key: bytes) -> bytes:
     header = _HEADER.pack(ledger.last_round, ledger.schedule.confirmed_round, len(sites))
     entries = b"".join(_ENTRY.pack(bytes.fromhex(site_id), sites[site_id]) for site_id in sites)
     plaintext = header + entries.ljust(MAX_SITE_COUNT * _ENTRY.size, b"\0")
+    index_by_key = {site_id: index for index, site_id in enumerate(sites)}
+    indexes = [index_by_key[ledger.schedule.parent_by_site.get(each, each)] for each in sites]
+    plaintext += _PARENTS.pack(*indexes, *[0] * (MAX_SITE_COUNT - len(sites)))
     opt_in_round, conversion_round = ledger.schedule.opt_in_round, ledger.schedule.conversion_round
     plaintext += _TRAILER.pack(-1 if opt_in_round is None else opt_in_round)
     version = b"\x02"
@@ -47,11 +52,17 @@ def decrypt_ledger(data: bytes, key: bytes, schedule: PrivacySchedule) -> Ledger
     entries = _ENTRY.iter_unpack(plaintext[_HEADER.size :][: site_count * _ENTRY.size])
     sites = {site_id.hex(): first_round for site_id, first_round in entries}
     trailer = plaintext[_HEADER.size + MAX_SITE_COUNT * _ENTRY.size :]
+    keys, parents = list(sites), {}
+    if len(trailer) > _PARENTS.size:
+        pairs = zip(keys, _PARENTS.unpack_from(trailer), strict=False)
+        parents = {site_id: keys[index] for site_id, index in pairs if keys[index] != site_id}
+        trailer = trailer[_PARENTS.size :]
     rounds = [None if each < 0 else each for (each,) in _TRAILER.iter_unpack(trailer)]
     opt_in_round, conversion_round = [*rounds, None, None][:2]
     schedule = replace(
         schedule,
         first_round_by_site=sites,
+        parent_by_site=parents,
         confirmed_round=confirmed_round,
         opt_in_round=opt_in_round,
         conversion_round=conversion_round,

@@ -11,7 +11,12 @@ from msgspec.structs import replace
 
 from cerise.errors import StorageError
 from cerise.files import sync_directory, write_file_atomically
-from cerise.learning.privacy.eligibility import MAX_SITE_COUNT, PrivacySchedule, compute_site_id
+from cerise.learning.privacy.eligibility import (
+    MAX_SITE_COUNT,
+    PrivacySchedule,
+    compute_site_id,
+    merge_keys,
+)
 from cerise.versioning import decode_versioned_json
 
 FORMAT_VERSION = 4
@@ -121,7 +126,7 @@ def register_sites(
 
     A site reserves its entries whatever its readings, so those never exclude a later one.
     """
-    first_rounds = dict(schedule.first_round_by_site)
+    first_rounds, parents = dict(schedule.first_round_by_site), dict(schedule.parent_by_site)
     free_count = MAX_SITE_COUNT - len(first_rounds)
     can_start = round_number + 1 >= schedule.settings.backlog_first_round
     start_round = schedule.site_rounds.find_start(round_number + 1)
@@ -134,8 +139,13 @@ def register_sites(
         rounds = [*map(first_rounds.get, keys), site.spent_round, own_start]
         if known_rounds := [each for each in rounds if each is not None]:
             first_rounds |= dict.fromkeys(keys, min(known_rounds))
-    confirmed_round = max(confirmed_round, schedule.confirmed_round)
-    return replace(schedule, first_round_by_site=first_rounds, confirmed_round=confirmed_round)
+            merge_keys(parents, keys)
+    return replace(
+        schedule,
+        first_round_by_site=first_rounds,
+        parent_by_site=parents,
+        confirmed_round=max(confirmed_round, schedule.confirmed_round),
+    )
 
 
 def save_ledger(data_directory: Path, ledger: Ledger) -> None:
