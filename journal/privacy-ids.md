@@ -60,6 +60,7 @@ Each of these gave a meter a new ledger entry although nobody had passed `--new`
 | Assign a MaLo, remove the meter before the next round, import the MaLo | The old entry counted as a closed metering point, whose ID had no entry yet. It now counts only once that ID has one |
 | Change the ID of a site that has no readings | The guard assumed that the budget moves, but the old ID was dropped. It is now dropped before the guard |
 | Repeat that site's registration | It lost its former IDs. An unchanged ID now changes nothing |
+| Add a company again under a new name, and import its metering-point IDs into an empty history | The first version had dropped 0.4.0's guard. A round now records in the registry that the operator may have rejoined, and every new ID then needs `--new`. A company that really is new pays for that too |
 | Renumber a site less than 30 days before the upgrade | See the migration above |
 
 Refusing registration while the ledger is marked as outdated (considered) misses an empty disk, which equals a new operator's.

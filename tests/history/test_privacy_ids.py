@@ -7,14 +7,17 @@ from datetime import UTC, datetime
 
 import pytest
 from click.testing import CliRunner
+from msgspec.structs import replace
 
 from cerise.cli import data, policy, token
+from cerise.config.alliance import load_alliance
 from cerise.errors import InputError, StorageError
 from cerise.learning.history.privacy_ids import (
     find_metering_point_id,
     parse_privacy_id,
     read_privacy_ids,
 )
+from cerise.rounds.operator.trainers import create_trainer
 from tests.learning.operators import EAN, MALO, MPAN, NMI, Operator, create_month
 from tests.support.clusters import create_cluster, format_topology
 
@@ -146,6 +149,32 @@ def test_import_registers_identifiers_and_names_the_command_for_the_rest(adminis
     assert confirmed["confirmed_names"] == ["41373559240"]
     rows = administrator.run_json("list")["series"]
     assert [row["privacy_id"] for row in rows] == [MPAN, "41373559240", MALO]
+
+
+@pytest.mark.parametrize(
+    "changes", [{"added_operator_indexes": (0,)}, {"departure_rounds": {9: 0}}]
+)
+@pytest.mark.parametrize("has_first_round", [False, True])
+def test_company_that_may_have_rejoined_gets_new_budgets_only_by_a_declaration(
+    administrator, changes, has_first_round
+):
+    operator = administrator.operator
+    alliance = replace(load_alliance(administrator.path / "grid"), **changes)
+    operator.accounts = create_trainer(
+        alliance, 0, operator.directory, operator.confirmation
+    ).accounts
+    if has_first_round:
+        operator.run_round()
+
+    administrator.import_meters({MALO: 0})
+    administrator.import_meters({"depot": 1}, "--register")
+    administrator.import_meters({"hall": 2}, "--new")
+
+    assert operator.list_eligible() == {"hall"}
+    with pytest.raises(InputError, match=r"under another operator's name.*pass --new"):
+        operator.confirm(MALO)
+    operator.confirm(MALO, is_new=True)
+    assert operator.list_eligible() == {"hall", MALO}
 
 
 def test_customer_number_with_a_check_digit_by_chance_is_no_identifier(administrator):

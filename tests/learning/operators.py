@@ -7,7 +7,7 @@ import numpy as np
 from cerise.learning.history.registration import confirm_series, load_first_rounds
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
-from cerise.learning.privacy.accounts import SiteAccounts
+from cerise.learning.privacy.accounts import Membership, SiteAccounts
 from cerise.learning.privacy.eligibility import compute_site_id
 from cerise.learning.privacy.ledger import LedgerConfirmation
 from cerise.learning.privacy.noise import SecureRandom
@@ -34,7 +34,8 @@ class Operator:
 
     def start(self, operator_id: str = "first") -> None:
         self.confirmation = LedgerConfirmation(True, 10**9)
-        self.accounts = SiteAccounts(self.directory, self.schedule, self.confirmation, operator_id)
+        membership = Membership(operator_id)
+        self.accounts = SiteAccounts(self.directory, self.schedule, self.confirmation, membership)
 
     def forward(self, *series_list: Series) -> None:
         self.store.append_series(series_list, replace_values=True, is_forwarded=True)

@@ -140,6 +140,8 @@ def _select_new_budgets(
         or compute_site_id(name) in unassigned_entries
     }
     new_ids = {name: key for name, key in id_by_name.items() if key not in known_ids}
+    if registry.may_have_rejoined:
+        return new_ids, dict.fromkeys(new_ids, "it may have trained under another operator's name")
     if count := len(unassigned_entries - set(map(compute_site_id, (*id_by_name, *known_ids)))):
         doubt = f"the ledger has {count} privacy IDs without a series"
         return new_ids, dict.fromkeys(new_ids, doubt)

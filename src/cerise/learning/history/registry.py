@@ -51,6 +51,7 @@ class _Content(msgspec.Struct):
     site_capacity: int = DEFAULT_SITE_CAPACITY
     # By the ledger key of each ID of a removed site: the key of its metering-point ID, or "".
     removed_keys: dict[str, str] = {}
+    may_have_rejoined: bool = False
 
 
 def exclude_unreviewed_names(connection: sqlite3.Connection) -> None:
@@ -99,6 +100,14 @@ class Registry:
             )
         self._content.site_capacity = site_capacity
 
+    @property
+    def may_have_rejoined(self) -> bool:
+        """Whether any meter may have an entry in the ledger of another operator."""
+        return self._content.may_have_rejoined
+
+    def record_possible_rejoin(self) -> None:
+        self._content.may_have_rejoined = True
+
     def get_privacy_id(self, name: str) -> str | None:
         return site.privacy_id if (site := self._site_by_name.get(name)) else None
 
@@ -125,10 +134,11 @@ class Registry:
         `is_foreign` says that another operator has trained on this history.
         """
         unknown_keys = self.select_unassigned_entries(first_rounds) - {*self._content.removed_keys}
+        needs_declaration = bool(unknown_keys) or self.may_have_rejoined
         return [
             site
             for site in self.sites
-            if (is_foreign or (unknown_keys and not site.is_declared_new))
+            if (is_foreign or (needs_declaration and not site.is_declared_new))
             and first_rounds.keys().isdisjoint(
                 map(compute_site_id, self.list_ledger_names(site, first_rounds))
             )
@@ -136,6 +146,8 @@ class Registry:
 
     def has_only_metering_point_ids(self, first_rounds: FirstRounds) -> bool:
         """Return whether a metering-point ID without a budget is certainly another meter."""
+        if self.may_have_rejoined:
+            return False
         removed_keys = map(
             self._content.removed_keys.get, self.select_unassigned_entries(first_rounds)
         )

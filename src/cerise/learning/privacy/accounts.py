@@ -130,20 +130,32 @@ def enter_sites(
     return register_sites(schedule, round_number, entrants, confirmed_round)
 
 
-class SiteAccounts:
+class Membership(NamedTuple):
     """`operator_id` differs between alliances, and when a company joins again."""
+
+    operator_id: str = ""
+    # Whether it was added after training was enabled, and whether any operator has left.
+    is_added: bool = False
+    has_former_operator: bool = False
+
+
+DEFAULT_MEMBERSHIP = Membership()
+
+
+class SiteAccounts:
+    """One operator's ledger and registry, as its rounds use them."""
 
     def __init__(
         self,
         data_directory: Path,
         schedule: PrivacySchedule,
         confirmation: LedgerConfirmation,
-        operator_id: str = "",
+        membership: Membership = DEFAULT_MEMBERSHIP,
     ) -> None:
         self._data_directory = data_directory
         self._schedule = schedule
         self._confirmation = confirmation
-        self._operator_id = operator_id
+        self._membership = membership
         self._store = HistoryStore(data_directory / DIRECTORY_NAME)
         # It has the first round in which sites trained without a ledger, until one charges it.
         self._daily_round_path = get_ledger_path(data_directory).with_name("daily-round")
@@ -238,14 +250,19 @@ class SiteAccounts:
 
     def _adopt_history(self, first_rounds: FirstRounds) -> None:
         """Unregister the sites that may have spent a budget under an entry that they lack."""
+        operator_id, is_added, has_former_operator = self._membership
+        may_have_rejoined = is_added or (has_former_operator and not first_rounds)
         with self._store.read_history() as transaction:
+            is_unrecorded = may_have_rejoined and not transaction.registry.may_have_rejoined
             trained_by = transaction.get_trained_by()
-            is_foreign = trained_by not in (None, self._operator_id)
+            is_foreign = trained_by not in (None, operator_id)
             is_first_use = trained_by is None and bool(first_rounds)
             has_doubt = transaction.registry.list_doubtful_sites(first_rounds, is_foreign)
         # Nearly every round changes nothing, and must not wait for a long import.
-        if is_foreign or is_first_use or has_doubt:
+        if is_foreign or is_first_use or is_unrecorded or has_doubt:
             with self._store.edit_history() as transaction:
-                transaction.set_trained_by(self._operator_id)
+                transaction.set_trained_by(operator_id)
+                if may_have_rejoined:
+                    transaction.registry.record_possible_rejoin()
                 for site in transaction.registry.list_doubtful_sites(first_rounds, is_foreign):
                     transaction.registry.remove_series(site.series_names)

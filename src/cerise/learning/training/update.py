@@ -11,7 +11,12 @@ from cerise.errors import StorageError
 from cerise.learning.custom_trainer import CheckedTrainer, load_trainer
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.learning.privacy.accounting import compute_slot_count
-from cerise.learning.privacy.accounts import ChargedRound, SiteAccounts
+from cerise.learning.privacy.accounts import (
+    DEFAULT_MEMBERSHIP,
+    ChargedRound,
+    Membership,
+    SiteAccounts,
+)
 from cerise.learning.privacy.eligibility import PrivacySchedule
 from cerise.learning.privacy.ledger import LedgerConfirmation
 from cerise.learning.privacy.noise import SecureRandom
@@ -47,7 +52,7 @@ class UpdateProducer:
         data_directory: Path,
         schedule: PrivacySchedule,
         confirmation: LedgerConfirmation,
-        operator_id: str = "",
+        membership: Membership = DEFAULT_MEMBERSHIP,
     ) -> None:
         self._schedule = schedule
         self._is_private = schedule.settings.unit != "none"
@@ -60,7 +65,7 @@ class UpdateProducer:
         self._candidate_by_name: dict[str, HourlySeries] | None = None
         self._store = HistoryStore(data_directory / DIRECTORY_NAME)
         self.quorum = GradientQuorum(schedule)
-        self.accounts = SiteAccounts(data_directory, schedule, confirmation, operator_id)
+        self.accounts = SiteAccounts(data_directory, schedule, confirmation, membership)
         # These describe the latest round without noise, so they must not leave the operator.
         self.charged, self.eligible_count = ChargedRound(), 0
 

@@ -8,6 +8,7 @@ import numpy as np
 from cerise.config.alliance import LOCAL_HOSTS, Alliance, Role
 from cerise.errors import InputError
 from cerise.learning.model.layout import FloatArray
+from cerise.learning.privacy.accounts import Membership
 from cerise.learning.privacy.eligibility import PrivacySchedule
 from cerise.learning.privacy.ledger import LedgerConfirmation
 from cerise.learning.training.bounds import UPDATE_NORM_BOUND
@@ -82,6 +83,10 @@ def create_trainer(
             f'trainer="{settings.trainer}" may use it only in a local cluster; create the alliance '
             'with parameter_set="secure"'
         )
-    operator_id = f"{alliance.cluster_id}/{operator_index}"
+    membership = Membership(
+        f"{alliance.cluster_id}/{operator_index}",
+        operator_index in alliance.added_operator_indexes,
+        any(alliance.operator_public_keys[index] for index in alliance.departure_rounds),
+    )
     schedule = create_privacy_schedule(alliance)
-    return UpdateProducer(data_directory, schedule, confirmation, operator_id)
+    return UpdateProducer(data_directory, schedule, confirmation, membership)
