@@ -80,7 +80,7 @@ Capacities of 100, 256, 4,096 and 16,384 have 26, 40, 223 and 681 slots, and the
 The PyTorch example computed all 31 sites within timeouts of 0.18 s and 0.12 s, and failed its probes at 0.08 s. The phase took 18.03 s with 31 sites and 18.05 s with none.
 On a cluster of 10 operators with a delay of 3 s, a site that stalled its custom trainer gave seals after 3.85 to 4.09 s, against 3.77 to 4.16 s in rounds without it.
 
-**Cost.** A custom trainer has [0.68 s](#the-default-delay) for each site, where 19 sites had 1.2 s each. A slower one is replaced by the default trainer until `upload_delay_seconds` is raised or the capacity lowered.
+**Cost.** A custom trainer has [0.23 s](#the-default-delay) for each site, where 19 sites had 1.2 s each. A slower one is replaced by the default trainer until `upload_delay_seconds` is raised or the capacity lowered.
 With a `noise_multiplier` so large that every site is sampled, there are as many slots as the capacity.
 The training code grew from 1,084 to 1,210 lines. The process supervisor has 230, which is more than the timeout, retry and block paths that it replaced.
 
@@ -89,14 +89,15 @@ The first default kept the delay of 30 s and gave the custom trainer 60% of it, 
 
 | Option | Timeout for each site | Outcome |
 | --- | --- | --- |
-| A larger share only, 75% | 0.23 s | Applies until activation |
-| **Also a delay of 90 s, three quarters of the collection timeout** | 0.68 s | Built. Every model is published 60 s later, and an upload has 30 s of slack instead of 90 s |
+| **A larger share only, 75%** | 0.23 s | Built |
+| Also a delay of 90 s, three quarters of the collection timeout | 0.68 s | Built and withdrawn. Every model was published 60 s later, and an upload had 30 s of slack instead of 90 s, even without any custom trainer |
 | A longer delay only at operators with a custom trainer (considered) | 0.68 s | The seal waits 10 s after the tenth upload, so they would miss every round |
 
-For the same reason the longer default needs cluster version 6: ten operators of 0.4.0 would seal each round without the upgraded ones.
-The default trainer now has at least 9 s after the custom one, where 4.5 s were too few for the largest capacity.
+`trainer.toml` is local, so no default can depend on it, and an alliance that needs the longer delay sets it. The privacy argument needs a fixed delay, not a long one.
+Ten operators of 0.4.0 ignore that setting, and would seal each round without the upgraded ones.
+The default trainer has a tenth of the delay after a custom one. Since 4.5 s were too few for the largest capacity, a custom trainer needs a longer delay there.
 
-With 643 sites at full width, the PyTorch example computed all 17 sampled sites, and the update took 68.5 s with them and 68.6 s with none (one run).
+With 643 sites at full width and a delay of 90 s, the PyTorch example computed all 17 sampled sites, and the update took 68.5 s with them and 68.6 s with none (one run).
 With four OpenMP threads it failed every probe, in either mode of the parent: a forked child hangs, and an import outlasts a slot. Nodes
 only default to one thread, so the parent's environment now forces it.
 

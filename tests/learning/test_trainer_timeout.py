@@ -140,18 +140,17 @@ def test_epsilon_leaves_room_in_delta_for_overflows():
 
 
 @pytest.mark.parametrize(
-    ("settings", "version", "expected_seconds"),
+    ("settings", "expected_seconds"),
     [
-        ({}, 6, 90),
-        ({}, 5, 30),
-        ({"upload_delay_seconds": 40}, 6, 40),
-        ({"collection_timeout_seconds": 60}, 6, 45),
-        ({"period_seconds": 160}, 6, 30),
-        ({"period_seconds": 60}, 6, 6),
+        ({}, 30),
+        ({"upload_delay_seconds": 90}, 90),
+        ({"collection_timeout_seconds": 60}, 15),
+        ({"period_seconds": 160}, 16),
+        ({"period_seconds": 60}, 6),
     ],
 )
-def test_default_upload_delay_fits_the_timeouts(settings, version, expected_seconds):
-    assert TrainingSettings(**settings).get_upload_delay_seconds(version) == expected_seconds
+def test_default_upload_delay_fits_the_timeouts(settings, expected_seconds):
+    assert TrainingSettings(**settings).get_upload_delay_seconds() == expected_seconds
 
 
 def test_upload_delay_must_end_before_the_collection():

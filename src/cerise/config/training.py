@@ -4,7 +4,6 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from cerise.config.version_rules import extends_upload_delay
 from cerise.errors import InputError
 
 # Fewest operators in a sum, a decryption or a certificate.
@@ -40,7 +39,8 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     # From the opening of a round until it is sealed or aborted at the latest.
     collection_timeout_seconds: _Seconds = 120.0
     # From the start of an operator's training until its upload. Three quarters of it are divided
-    # among a custom trainer's sites. 0 selects the longest that the timeouts and the period allow.
+    # among a custom trainer's sites. 0 selects a tenth of the period, and at most a quarter of
+    # the collection timeout.
     upload_delay_seconds: Annotated[float, msgspec.Meta(ge=0, le=7 * 86_400)] = 0.0
     # How long the seal waits for the remaining operators after the tenth contribution.
     grace_seconds: _Seconds = 10.0
@@ -71,15 +71,9 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
                 f"must be below collection_timeout_seconds={self.collection_timeout_seconds:g}"
             )
 
-    def get_upload_delay_seconds(self, version: int) -> float:
-        """Return `upload_delay_seconds`, or its default under the cluster `version`."""
+    def get_upload_delay_seconds(self) -> float:
+        """Return `upload_delay_seconds`, or its default."""
         default_seconds = min(self.period_seconds / 10, self.collection_timeout_seconds / 4)
-        if extends_upload_delay(version):
-            # A quarter of the collection remains for late starts and the transfer, and the round
-            # still ends within its period.
-            free_seconds = self.period_seconds - self.completion_timeout_seconds
-            limit_seconds = 0.75 * min(self.collection_timeout_seconds, free_seconds)
-            default_seconds = max(default_seconds, limit_seconds)
         return self.upload_delay_seconds or default_seconds
 
     @property

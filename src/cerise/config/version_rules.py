@@ -53,11 +53,6 @@ def names_only_proven_faults(version: int) -> bool:
     return version >= 6
 
 
-def extends_upload_delay(version: int) -> bool:
-    """Operators upload later by default. No round is sealed on earlier uploads without them."""
-    return version >= 6
-
-
 def converts_block_unit(version: int) -> bool:
     """No operator can go back to training blocks, so later readings may train by site."""
     return version >= 6

@@ -168,7 +168,7 @@ class Operator:
         self._services.links.update_alliance(alliance)
         self._services.mirror.roster = create_roster(alliance)
         if self._producer is not None and self._services.has_noise:
-            seconds = alliance.topology.training.get_upload_delay_seconds(alliance.active_version)
+            seconds = alliance.topology.training.get_upload_delay_seconds()
             self._producer.set_release_interval(seconds)
             self._producer.accounts.active_version = alliance.active_version
             self._services = dataclasses.replace(self._services, release_interval_seconds=seconds)
