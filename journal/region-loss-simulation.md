@@ -59,12 +59,14 @@ Each of these failed a seed although the product was right.
 | Responses await protection | 5 | A refusal is lost |
 | Exports await protection | 52 | An exported ending changes |
 | Unprotected releases hold their capacity | 29 | A transit shift is curtailed without a lower limit |
-| Witnesses | 24 | No answer beside a reachable peer. Seed 0 already never finishes |
+| Witnesses | 5 | No answer beside a reachable peer. Seed 1 already never finishes |
 | A recovered witness gets its rows again | 32 | A refusal is lost |
 | A recovery accepts what all hold | 0 | An acceptance is lost |
 | It refuses the rest | 5 | A line's export differs from its source's |
 | An overlap is detected | 8 | A line is overloaded |
 | Cold start | 16 | A cancellation is lost. Seed 5 already never serves |
+
+The first removal of witnesses left the leader asking for one at every tick, which starved each rebuild. Its one "violation" was the checker's mistake about elections.
 
 ## Not covered
 Wrong clocks, retention, added regions, cluster version 5, corrupt files, the event feed, and a rollback that overlaps another region's loss.

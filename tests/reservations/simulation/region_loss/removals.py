@@ -4,6 +4,7 @@ Where a kernel has the rule, a wrapper changes the state that the kernel reads.
 """
 
 from cerise.protocol.codes import NO_DIRECTION, Status
+from cerise.reservations.leader import protection
 from cerise.reservations.node import protected_replies
 from cerise.reservations.recovery import phases
 from cerise.reservations.state.line_replication import LineReplication
@@ -51,6 +52,10 @@ def remove_hold_times(monkeypatch):
 
 def remove_protection_of_exports(monkeypatch):
     monkeypatch.setattr(protected_replies, "create_protection_check", lambda *_, **__: lambda: True)
+
+
+def remove_witnesses(monkeypatch):
+    monkeypatch.setattr(protection, "list_responsive_peers", lambda *_: b"")
 
 
 def _replace_holders(monkeypatch, get_mask):

@@ -48,7 +48,7 @@ def find_violation(seed):
         (protection_bugs.plant_unprotected_responses, 5, "(release|refusal) is (lost|reversed)"),
         (removals.remove_protection_of_exports, 52, "(exported row|settled total) has changed"),
         (protection_bugs.plant_unheld_releases, 29, "curtailed without a lower limit"),
-        (protection_bugs.plant_missing_witnesses, 24, "no answer beside a reachable peer"),
+        (removals.remove_witnesses, 5, "no answer beside a reachable peer"),
         (protection_bugs.plant_unrestored_witnesses, 32, "(release|refusal) is (lost|reversed)"),
         (removals.remove_derived_acceptances, 0, "an acceptance is lost"),
         (removals.remove_derived_refusals, 5, "exports other rows|reversed|curtailed without"),
