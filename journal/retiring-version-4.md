@@ -56,3 +56,9 @@ through a later recovery from empty disks. A backup of 0.3.0 was recovered under
 | A routeless revocation stays unsettled | Only a version 4 rebuild creates such a row. The scan repairs stored ones within retention |
 | A row of format 1 gets a participant's times | Such rows expire with retention after an upgrade from 0.1.0 |
 | A recovery from a version 4 disk omits an ending from a peer's totals | It needs such a disk, and a peer that was cut off beyond retention. The upgrade ends with new backups. **Older backups still open, and still have this gap** |
+
+## A test that had only ever run version 4
+
+The round log's random simulation used the lowest cluster version, so it first ran version 5 when that became the lowest. 13 of 150 seeds then reopened or dropped an aborted round.
+The first guess, the new slew limit of the log clock, was wrong. A leader may follow its wall clock 1 s ahead, and the next leader discarded rounds that were over one period ahead,
+which in that test is 0.5 s. The tolerance is now that second plus one period, and all 150 seeds pass. A default period of 5 minutes was never affected.

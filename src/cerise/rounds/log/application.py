@@ -13,11 +13,11 @@ from cerise.errors import CeriseError
 from cerise.raft.interface import Entry, Snapshot
 from cerise.raft.member.member import RaftMember
 from cerise.rounds.log.commands import Command, SetTime
+from cerise.rounds.log.deadlines import MAX_WALL_LEAD_SECONDS
 from cerise.rounds.log.state import LogState
 from cerise.rounds.log.transitions import apply_command
 from cerise.rounds.refusals import RefusedError
 
-_MAX_LOG_TIME_LAG_SECONDS = 1.0
 _MAX_BATCH_SIZE = 4 << 20
 _SNAPSHOT_ENTRY_COUNT = 512
 _SNAPSHOT_BYTE_COUNT = 32 << 20
@@ -89,7 +89,7 @@ class RoundLog:
             self._clock_offset_seconds + self._get_monotonic_seconds(),
             self._raft.state.log.last_time_ms / 1000,
         )
-        return min(max(wall_seconds, log_seconds), log_seconds + _MAX_LOG_TIME_LAG_SECONDS)
+        return min(max(wall_seconds, log_seconds), log_seconds + MAX_WALL_LEAD_SECONDS)
 
     def _get_clock_ms(self) -> int:
         """Return the group's clock, or 0 while it is unknown. Unlike log time, it can go back."""

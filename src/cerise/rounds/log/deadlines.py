@@ -12,6 +12,8 @@ from cerise.rounds.statements import Attestation
 
 # Time that operators get to join a round that opens just before the end of its period.
 _MIN_JOIN_SECONDS = 1.0
+# How far a leader follows a wall clock that is ahead of the log clock.
+MAX_WALL_LEAD_SECONDS = 1.0
 
 
 class Deadline(NamedTuple):
@@ -62,8 +64,9 @@ def _find_clock_correction(
 ) -> commands.DiscardRounds | commands.RetryRound | None:
     """Return the command that undoes a round number or a deadline from a clock that was ahead."""
     clock_round, last_round = schedule.get_round_number(now_seconds), state.last_opened_round
-    # One round of tolerance covers the difference between two leaders' clocks.
-    if last_round > clock_round + 1 and last_round > state.get_last_sealed_round():
+    # One round of tolerance covers the difference between two leaders' log clocks.
+    max_round = schedule.get_round_number(now_seconds + MAX_WALL_LEAD_SECONDS) + 1
+    if last_round > max_round and last_round > state.get_last_sealed_round():
         return commands.DiscardRounds(clock_round)
     if (active := state.active) is not None:
         start_ms = active.resumed_ms or active.collection_retried_ms or active.summary.opened_ms
