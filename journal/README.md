@@ -39,6 +39,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Outcomes that await another region](protected-outcomes.md)
 - [Losing regions in the simulator](region-loss-simulation.md)
 - [Settling the overlap of a shift and its replacement](replacement-overlap.md)
+- [An independent check of region losses](region-loss-check.md)
 
 ## The request path's speed
 
