@@ -4,6 +4,23 @@
 The rules for the loss of a region had a model without Raft, and scripted tests without leaders. Neither had elections, snapshots, deferred messages or
 a cold start during a recovery, and both were written with the rules. `tests/reservations/simulation/region_loss` runs the servers' own code, and judges it by what clients sent and got.
 
+## Result
+`python -m benchmarks.simulation --scenario region-loss --count 2000 --processes 4` at commit afeeb7b8: no violation, in 1,085 s on four shared cores.
+
+| Event | Count |
+| --- | --- |
+| Runs with 2, 3, 4 and 5 regions | 286, 858, 571, 285 |
+| Recoveries from an empty disk, a backup and a survivor | 1,945, 1,577, 916 |
+| Of those, beside a replaced group that kept running, and during the region's own rebuild | 829, 263 |
+| Overlapping losses | 399 |
+| Rollbacks, and those that a peer revealed | 605, 513 |
+| Answered acceptances, and those that only a recovery's derivation kept | 52,747, 339 |
+| Acceptances by a replaced group, and unanswered shifts that a recovery accepted | 72, 415 |
+| Running shifts whose source, transit or destination was lost | 2,287, 832, 1,865 |
+| Applied limits, closures, quotas and attestations | 9,916, 3,959, 4,114, 713 |
+| Exported rows, and totals of an ended period, that were compared afterwards | 23,933, 1,049 |
+| Refusals and revocations that a loss undid, as it may | 30,269, 68 |
+
 ## Bugs
 The first three have regression tests in `tests/reservations/simulation/test_cold_start.py`.
 
@@ -70,3 +87,4 @@ The first removal of witnesses left the leader asking for one at every tick, whi
 
 ## Not covered
 Wrong clocks, retention, added regions, cluster version 5, corrupt files, the event feed, and a rollback that overlaps another region's loss.
+No seed read a total while a shift of its ended period was undecided and then accepted, so the scenario says nothing of that window.
