@@ -106,7 +106,9 @@ class Audit:
         self._release_revoked_shifts()
         self._probe_lines()
         checker.check_answers()
-        checker.check_ledgers(self._list_lines(), self._run.get_current_interval())
+        # The listing takes simulated time, in which the next interval may begin.
+        start_interval = self._run.get_current_interval()
+        checker.check_ledgers(self._list_lines(), start_interval)
         owners = [(region, None) for region in self._run.regions]
         owners += [
             (x.source, index) for index, x in enumerate(self._run.topology.list_directions())
