@@ -31,7 +31,7 @@ releases while 65,536 wait. Revocations cannot be rejected, and add a record eac
 - **The witness can be silent too,** and for its first 60 ms a partition looks like a healthy first hop. The leader therefore gives every release
   whose receivers do not respond a new witness.
 - **Retention.** A witness forgot a refusal after an hour, while a cut-off participant keeps its hold for good. Such rows are now kept like accepted shifts.
-- **The marker after a reset.** The plan awaits REPORTS_FINISHED. But a source resends no refusals: it aborts each hold that the peer reports, possibly
+- **The marker after a reset.** The plan awaits REPORTS_FINISHED. But a source then resent no refusals: it aborts each hold that the peer reports, possibly
   after that marker. RESEND_FINISHED follows those replies.
 - **A cancellation that overtakes its request.** I first counted it among the refusals that may be lost. The benchmark's checker and a random scenario
   both showed a late copy of the request being accepted after `cancelled`. It now goes to a witness. Likewise a region that voted no applied a cancellation
@@ -43,6 +43,22 @@ releases while 65,536 wait. Revocations cannot be rejected, and add a record eac
   would have to keep an unreleased row until the site acknowledges.
 - **Backdated acceptances.** An export 5 ms after a period's end lacked a shift that was held in the period and accepted after it. An export now starts once the
   source's present holds are decided, if they have begun or replace a shift.
+
+## Consecutive losses
+[The independent check](region-loss-check.md) saw five answered timeouts become `not_found`. A scripted test needs only two losses: the participant, and then the source.
+A recovered region got its rows as a witness again, but no refusal of its own route. All four protected refusals were lost that way, and a repeat was decided again. Cancellations,
+acknowledgements and a witness's rows survived. So did the capacity, because the participant lost its hold together with the refusal.
+The timeout that a recovery derives had a second gap: its ABORT stores nothing in a participant without a hold.
+
+| Option | Assessment |
+| --- | --- |
+| Resend every refusal of the route | Only considered. Most are refusals by the first line, up to 90 million in an hour |
+| Store an ABORT that finds no hold | Only considered. It has no terms, so a flexible request's repeat would conflict with the restored row |
+| Send the witness's message to the participants | Chosen, for protected refusals, timeouts, and refusals that a rebuild has restored. No format changes |
+
+A source that has lost entries itself resends none, because a hold outranks the refusal on a rolled-back disk. Without that condition, a test turns an acceptance into a refusal.
+
+One timeout can still be forgotten: it has no witness, and every participant that received it had voted no. That is the no vote's refusal under another reason, and no recovery can accept it.
 
 ## Refusing a partition in time
 The latest answer in ms, among 70 shifts around the start of a partition of their destination. Simulator, three seeds, one-way and two-way:

@@ -45,8 +45,15 @@ No single loss overloaded a line, or lost an acceptance, an answered release or 
 | --- | --- | --- |
 | A replaced group answered `refused` to a repeat of an ID that the new group had accepted, and `not_found` to acknowledgements | It cannot tell its replacement from a partition, in which it must refuse. Peers do not talk to its revoked keys, and it went on for the 5 s that it ran after the partition | The manual said only "stale lookups", and now says this |
 | `overlap_mwh` of one released shift changed from 0 to 0.0003 | It was replaced under version 5, and the backup was from before that. The rebuild measured the true overlap | Fixed at the same time, from another test: see [the overlap](replacement-overlap.md). A campaign after that fix had no such change |
-| 5 timeouts were `not_found` after three or more consecutive losses | Probably that a recovered participant does not get refusals again, so that the source's next loss forgets them. Not reproduced alone | None was settled. Only a repeat within the ID's 60 s could be decided again |
+| 5 timeouts were `not_found` after three or more consecutive losses | A recovered participant did not get refusals again, so the source's next loss forgot them | None was settled. [Fixed](protected-outcomes.md#consecutive-losses), and no longer exempt. Eight consecutive losses with 15,194 shifts and 654 `timeout` answers then lost none |
 | Cancellations that overtook their requests under version 5 were forgotten in a loss after activation | Activation does not protect earlier tombstones | As documented |
+
+### The replaced group's refusal
+The old group has the same inputs as a region that is only cut off, and receives a new ID. That region must refuse in time, so the old group does too. Answering `unknown` whenever no peer
+responds (only considered) would narrow the case, at the cost of every refusal of an isolated region, and with two regions of every refusal in a partition.
+
+It overloads no line. A refusal starts no load, and the new group keeps the shift booked. The old group accepts only with every vote, and a peer votes only before it drops the old epoch, so its report has
+that hold. No release of the old group is protected after that either. The cost is a shift that is settled although its site heard `refused`.
 
 ## Wrong guesses
 - An empty region behind a partition, whose gateway still has its lease, was expected to answer `not_found`. It contradicted no answer.

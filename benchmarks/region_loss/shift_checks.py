@@ -54,8 +54,8 @@ def _name_change(
         return "_stale_answer"
     if first.sent < index.record.activated and source in lost_regions and not first.shift.route:
         return "_lost_answer_of_version_5"
-    # A peer stores a timeout, but a recovered participant does not get it again.
-    is_stored = reason == "timeout" and lost_regions == {source}
+    # A peer stores a timeout.
+    is_stored = reason == "timeout" and source in lost_regions
     may_be_lost = source in lost_regions or index.is_from_replaced_group(first)
     if status == "refused" and may_be_lost and not is_stored:
         return "_lost_refusal"

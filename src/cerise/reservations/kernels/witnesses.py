@@ -2,6 +2,8 @@
 
 The witness stores an ordinary row, which it reports in the source's rebuild. No listing or export
 selects that row, since none of its lines touches the witness, and the totals exclude it.
+
+After a recovery, participants get refusals in the same message, because an ABORT only ends a hold.
 """
 
 from typing import Any

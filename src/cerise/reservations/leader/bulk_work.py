@@ -9,7 +9,7 @@ from collections.abc import Callable
 import numpy as np
 from msgspec.structs import replace
 
-from cerise.protocol.codes import Kind, Status
+from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import (
     Records,
     copy_prefixes,
@@ -22,6 +22,7 @@ from cerise.reservations.leader.declarations import create_attestation_scans
 from cerise.reservations.records import (
     FIRST_WITNESS_CODE,
     KEY_DTYPE,
+    NO_WITNESS_CODE,
     TOTAL_MESSAGE_DTYPE,
     WITNESSED_ROW_DTYPE,
 )
@@ -60,6 +61,16 @@ def mark_witnessed_rows(rows: Records, source: int, witness: int) -> Records:
     """Return which of contiguous `rows` a recovered `witness` must get again."""
     has_witness = rows.view(WITNESSED_ROW_DTYPE)["witness_code"] == FIRST_WITNESS_CODE + witness
     return np.asarray(has_witness & (rows["source"] == source))
+
+
+def _mark_protected_refusals(rows: Records) -> Records:
+    """Return which of contiguous REFUSED `rows` a recovered participant must store again.
+
+    A rebuild cannot tell which refusals were protected, so those that it restored all count.
+    """
+    is_protected = rows.view(WITNESSED_ROW_DTYPE)["witness_code"] >= NO_WITNESS_CODE
+    is_restored = rows["ending_offset_ms"] != 0
+    return np.asarray(is_protected | is_restored | (rows["reason"] == Reason.TIMEOUT))
 
 
 def _plan_directives(kind: Kind, scans: list[Callable[[], Records]]) -> list[Directive]:
@@ -194,7 +205,8 @@ class BulkWork:
         def scan() -> list[Directive]:
             rows, next_key = view.read_page(start_key)
             self._resend_positions[peer] = (epochs, next_key or 0)
-            is_own = (rows["source"] == region) & (rows["status"] != Status.REFUSED)
+            is_own = (rows["status"] != Status.REFUSED) | _mark_protected_refusals(rows)
+            is_own &= rows["source"] == region
             is_own &= np.isin(rows["route"], directions).any(axis=1)
             directives = []
             for kind, is_resent in (

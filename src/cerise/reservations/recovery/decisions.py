@@ -90,6 +90,8 @@ def _decide_shift(state: State, key: Record, shift: Record) -> None:
         end_replaced_shift(state, shift, replaced_offset)
     elif is_derivable(state, shift):
         refuse_shift(state, shift, Reason.TIMEOUT.value)
+        # A participant without a hold stores nothing for the ABORT.
+        send_to_participants(state, shift, Kind.WITNESS.value)
     else:
         revoke_shift(state, shift, Reason.REGION_RECOVERED.value)
 

@@ -13,6 +13,7 @@ from cerise.config.version_rules import (
     broadcasts_lost_replacements,
     counts_reported_releases,
     keeps_forgotten_outcomes,
+    protects_outcomes,
     reconciles_bookings,
     records_overlaps,
     records_release_times,
@@ -175,6 +176,14 @@ def _send_outcome(state: State, participant: int, shift: Record) -> None:
 
 
 @compile_subroutine
+def _resends_refusals(state: State, participant: int) -> Any:
+    """Return False if this log has lost entries, so that a hold may outrank its refusal."""
+    registers = state.registers[0]
+    is_complete = registers.incomplete_mask >> participant & 1 == 0
+    return is_complete and protects_outcomes(registers.entry_version)
+
+
+@compile_subroutine
 def resend_as_source(state: State, participant: int, key: Record) -> None:
     row_index = load_row(state, key, state.registers[0].region)
     if row_index < 0:
@@ -182,6 +191,8 @@ def resend_as_source(state: State, participant: int, key: Record) -> None:
     shift = state.table.rows[row_index]
     hop = find_hop(state.routing.importers, shift.route, participant)
     resend_to_witness(state, participant, shift)
+    if hop >= 0 and shift.status == Status.REFUSED and _resends_refusals(state, participant):
+        send_shift(state, participant, shift, Kind.WITNESS.value)
     is_resent = hop >= 0 and shift.status != Status.REFUSED
     if not is_resent and restores_refusals(state.registers[0].entry_version):
         # The leader names the base of a replacement without reading its row.
