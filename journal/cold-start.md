@@ -39,6 +39,9 @@ sender's region count, and the quorum must hold for every count from the log's t
 
 **What is served meanwhile.** Line changes, because a control room must be able to curtail. Lookups, listings and exports would show the old state, so they wait too.
 
+**Other regions' line exports wait too,** as they do for a source that is cut off. An old copy revoked a shift whose cancellation only a witness had, a transit line exported that
+ending, and the recovery then replaced it (1 of 330 region-loss seeds). So an unconfirmed leader echoes no peer's time, like a rebuilding one. A shift that it has also released is still exported.
+
 **The override is `cerise node resume`.** It already asks for the same statement, so a new command (considered only) would add nothing.
 
 **Versions.** Under version 5 a replica of 0.4.0 could not apply the markers. The flag is set under any version and cleared by the next version 5 entry,

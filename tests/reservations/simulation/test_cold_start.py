@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from cerise.errors import UnavailableError
 from cerise.protocol.codes import Kind, Reason, Status
-from cerise.protocol.control import ListLines, ScanShifts, SetLimit
+from cerise.protocol.control import ListLines, ScanShifts, SetLimit, ShiftFilter
 from cerise.reservations.leader import peer_channel
 from cerise.reservations.node.control_service import get_status
 from cerise.reservations.node.metrics import describe_replica
@@ -165,6 +165,32 @@ def test_acceptance_whose_rollback_no_peer_can_show_is_derived(has_base, is_curt
     if has_base:
         base_row = export[base.request["id_low"].item()]
         assert (base_row.reason, base_row.ended_ms) == (Reason.REPLACED, row.decided_ms)
+
+
+def test_line_exports_no_revocation_that_a_lost_cancellation_precedes():
+    grid = SimulatedGrid(0, lines=(*CHAIN, (SOUTH, EAST)))
+    grid.acknowledges_revocations = False
+    south_to_east = CENTRAL_TO_SOUTH + 2
+    shift = request_shift(grid, CENTRAL, EAST)
+    disks = copy_disks(grid)
+    cut_off_central(grid, SOUTH, EAST)
+    grid.simulation.run_for(0.5)
+    grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_for(0.5)
+    assert shift.last_status == Status.CANCELLING
+    for gateway in grid.gateways[CENTRAL]:
+        gateway.unanswered.clear()
+    grid.history.record_response = lambda *_: None
+    cut_off_central(grid, NORTH)
+    roll_back_central(grid, disks)
+    change = create_change(SetLimit, south_to_east, limit_kw=0, curtail=True)
+    call_leader(grid, change, region=SOUTH)
+    grid.simulation.run_for(0.5)
+
+    call = ScanShifts(filter=ShiftFilter(direction=south_to_east))
+    result = call_leader(grid, call, region=SOUTH)
+
+    assert isinstance(result, UnavailableError) and "awaits the outcome" in str(result)
 
 
 def test_lost_message_that_a_peer_has_only_buffered_halts_no_stream():

@@ -308,6 +308,7 @@ class PeerChannel:
         # A third region may still report a lost ending, for which the outbox has no message yet.
         self._may_lack_messages = (
             self._machine.get_register("rebuilding_mask") != 0
+            or self._machine.recovery.cold_region_count > 0
             or self._region in self._streams.halted_regions
         )
         # An entry can carry an acknowledgement that arrived before this channel existed.
