@@ -80,8 +80,11 @@ Each of these failed a seed although the product was right.
 | A recovered witness gets its rows again | 32 | A refusal is lost |
 | A recovery accepts what all hold | 0 | An acceptance is lost |
 | It refuses the rest | 5 | A line's export differs from its source's |
-| An overlap is detected | 8 | A line is overloaded |
+| An overlap is detected | 61 | A line is overloaded |
 | Cold start | 16 | A cancellation is lost. Seed 5 already never serves |
+
+Once limits counted only from the confirmation, 520 seeds found nothing without the detection of overlaps. The workload had cancelled nearly every shift
+before both regions were back, so no lost one still ran. The scenario now fills the lines of an interval that no random operation uses, before the losses and again after them.
 
 The first removal of witnesses left the leader asking for one at every tick, which starved each rebuild. Its one "violation" was the checker's mistake about elections.
 

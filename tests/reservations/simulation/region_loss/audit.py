@@ -6,7 +6,11 @@ from cerise.protocol import control
 from cerise.protocol.codes import Kind, Status
 from tests.reservations.simulation.grid import START_INTERVAL, check_replica
 from tests.reservations.simulation.region_loss.record import LIMIT
-from tests.reservations.simulation.region_loss.workload import END_INTERVAL, create_totals_call
+from tests.reservations.simulation.region_loss.workload import (
+    END_INTERVAL,
+    SPARE_INTERVAL,
+    create_totals_call,
+)
 
 
 class Audit:
@@ -60,6 +64,7 @@ class Audit:
     def confirm_lines(self):
         """Follow the manual after overlapping losses, and then fill the lines again."""
         self._workload.fill_lines()
+        self._workload.fill_lines(SPARE_INTERVAL)
         self._run.wait_for_clients()
         reports = [report for report in self._list_lines() if report.unconfirmed]
         self._look_up_shifts()

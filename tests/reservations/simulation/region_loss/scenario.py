@@ -339,6 +339,8 @@ class RegionLossScenario:
         neighbors = self.workload.list_neighbors(first)
         second = self.generator.choice(neighbors * 2 + [x for x in self.regions if x != first])
         self._copy_disks(second)
+        # The workload cancels nearly every other shift, and a lost one must still be running.
+        self.workload.fill_lines(SPARE_INTERVAL)
         self._prepare_loss(first)
         for index, line in enumerate(self.topology.list_directions()):
             if line.source in (first, second):

@@ -52,7 +52,7 @@ def find_violation(seed):
         (protection_bugs.plant_unrestored_witnesses, 32, "(release|refusal) is (lost|reversed)"),
         (removals.remove_derived_acceptances, 0, "an acceptance is lost"),
         (removals.remove_derived_refusals, 5, "exports other rows|reversed|curtailed without"),
-        (removals.remove_overlap_detection, 8, "overloaded line"),
+        (removals.remove_overlap_detection, 61, "overloaded line"),
         (removals.remove_cold_start, 16, "overloaded line|(acceptance|release) is lost"),
     ],
 )

@@ -42,9 +42,9 @@ class Workload:
         for action in self._generator.choices(self._actions, self._weights, k=count):
             self._simulation.call_later(self._generator.uniform(0, duration_seconds), action)
 
-    def fill_lines(self):
-        """Request all that is left of each line in the next interval."""
-        start = self._simulation.get_true_time_ms() // INTERVAL_MS + 1
+    def fill_lines(self, start=None):
+        """Request all that is left of each line in the interval `start`, by default the next."""
+        start = start or self._simulation.get_true_time_ms() // INTERVAL_MS + 1
         for line in self._directions:
             arguments = line.source, line.destination, LIMIT_KW, start
             self._sites.submit(self._sites.create_shift(*arguments, min_power_kw=1))
