@@ -53,6 +53,9 @@ but the peers had already sent their totals. Theirs had one more event for the c
 A region now imports no total whose rows both sides still have. Leaving those out at the sender (considered only) fails if the receiver's retention advances while they are under way.
 The test is `test_peer_total_keeps_no_curtailment_that_a_derived_replacement_precedes`.
 
+**An operator's acknowledgement was `applied` before a peer had its record.** It awaited only the protection of its releases, and one that released nothing had none.
+A second run of 2,000 seeds found that, after other fixes had changed the timing. It now awaits the receipts like every line change.
+
 ## What the checker got wrong
 Each of these failed a seed although the product was right.
 

@@ -238,6 +238,17 @@ def test_acknowledgement_by_the_operator_is_pending_until_a_region_has_it():
     assert call_leader(grid, change, region=NORTH).status == "applied"
 
 
+def test_acknowledgement_that_releases_nothing_is_pending_until_a_region_has_its_record():
+    grid = SimulatedGrid(0)
+    isolate_region(grid, NORTH)
+    change = create_change(AcknowledgeSite, NORTH_TO_CENTRAL, site_key=1)
+
+    assert call_leader(grid, change, region=NORTH).status == "pending"
+    grid.simulation.network.heal()
+    grid.simulation.run_for(0.5)
+    assert call_leader(grid, change, region=NORTH).status == "applied"
+
+
 def test_isolated_source_answers_its_timeouts_until_the_activation():
     grid = SimulatedGrid(0, active_version=5)
     isolate_region(grid, NORTH)

@@ -91,8 +91,17 @@ def acknowledge_for_site(
             leader,
             create_protection_check(machine, selection, includes_revocations=False),
             MAX_PEER_WAIT_TICK_COUNT,
-            lambda is_done: reply(result if is_done else replace(result, status="pending")),
+            lambda is_done: await_receipts(
+                result if is_done else replace(result, status="pending")
+            ),
         )
+
+    def await_receipts(result: control.ChangeResult) -> None:
+        # If the change has released nothing, no protected outcome shows that a peer has its record.
+        if change.preview:
+            reply(result)
+        else:
+            reply_after_receipts(machine, leader, change, reply, result)
 
     _search_shifts(
         machine, leader, change, 1 << machine.region, submit_acknowledgement, await_protection
