@@ -56,6 +56,9 @@ The test is `test_peer_total_keeps_no_curtailment_that_a_derived_replacement_pre
 **An operator's acknowledgement was `applied` before a peer had its record.** It awaited only the protection of its releases, and one that released nothing had none.
 A second run of 2,000 seeds found that, after other fixes had changed the timing. It now awaits the receipts like every line change.
 
+**Open: a revocation during a rebuild precedes a restored cancellation** (seed 740, in that second run). A region answered `cancelling` and was lost. Its successor sent the site
+`revoked` while it still rebuilt, and then restored the cancellation. The site had stopped, and the final answer is right. Withholding curtailments until the rebuild ends was only considered.
+
 ## What the checker got wrong
 Each of these failed a seed although the product was right.
 
