@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from cerise.bench.shifts.eviction import evict_files
+from cerise.native.reference import create_reference
 from cerise.protocol.codes import NO_DIRECTION, SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Status
-from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.records import ROW_DTYPE, join_rows
 from cerise.reservations.store.directory import DirectoryStorage

@@ -8,6 +8,7 @@ import gc
 import numpy as np
 from numba import int64, typeof
 
+from cerise.native.reference import create_reference
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import (
     REQUEST_DTYPE,
@@ -20,7 +21,6 @@ from cerise.reservations.apply.requests import apply_requests
 from cerise.reservations.kernels import planning, protection, scanning
 from cerise.reservations.kernels.clock import advance_log_time, compute_first_unfinished_interval
 from cerise.reservations.kernels.hints import RUN_DTYPE, encode_runs
-from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.kernels.site_hints import encode_site_ranges
 from cerise.reservations.kernels.site_recount import add_site_usage, subtract_site_overlaps
 from cerise.reservations.kernels.source_times import move_times_to_timestamps

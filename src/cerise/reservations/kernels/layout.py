@@ -6,9 +6,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
+from cerise.native.reference import create_reference
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT
 from cerise.protocol.records import BOOKING_FIELDS, Records
-from cerise.reservations.kernels.reference import create_reference
 
 # Each line direction has a ring of cells: PAST_INTERVAL_COUNT past intervals, then future ones.
 # The margins on both sides of the booking horizon absorb clock differences between regions.

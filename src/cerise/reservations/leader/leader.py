@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from cerise.config.alliance import Alliance, Role
 from cerise.config.version_rules import answers_after_commit, confirms_cold_start
+from cerise.native.reference import create_reference
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.protocol.control import ChangeResult, LineChange
 from cerise.protocol.records import (
@@ -23,7 +24,6 @@ from cerise.raft.core.clock import MAX_TIME_ERROR_MS, UNUSABLE_CLOCK_STATES
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels.planning import add_route_hints
-from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.leader.cold_messages import ColdMessages
 from cerise.reservations.leader.cold_requests import ColdRequests

@@ -13,11 +13,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from cerise.native.reference import create_reference
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import Records, view_bytes, view_records
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.kernels import residency
-from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.records import KEY_DTYPE, ROW_DTYPE, join_rows
 from cerise.reservations.state.batch import Directive
 from cerise.reservations.state.state_machine import StateMachine

@@ -4,9 +4,9 @@ import gc
 
 import numpy as np
 
+from cerise.native.reference import create_reference
 from cerise.protocol.records import REQUEST_DTYPE, view_records
 from cerise.reservations.kernels import residency, table
-from cerise.reservations.kernels.reference import create_reference
 from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE, ROW_DTYPE
 from cerise.reservations.store.kernels import group_scans, groups, lookup, pages, totals, zones
