@@ -18,8 +18,8 @@ from cerise.protocol import wire
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.shifts import ShiftCodec
 from cerise.raft.storage.inspection import inspect_storage
-from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.node.replica import Replica
+from cerise.reservations.table.scanning import Selection
 from cerise.rounds.aggregator.chunk_store import ChunkStore
 from cerise.rounds.certificates import verify_model_certificate
 from cerise.rounds.keys import EpochCertificate

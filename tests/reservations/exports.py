@@ -16,13 +16,13 @@ from cerise.protocol.codes import (
 )
 from cerise.protocol.control import ReadEvents, ReadTotals, ShiftFilter
 from cerise.protocol.records import OVERLAP_DTYPE, SHIFT_DTYPE
-from cerise.reservations.kernels.overlaps import encode_overlaps
-from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
-from cerise.reservations.kernels.source_times import encode_release_times, move_times_to_timestamps
 from cerise.reservations.queries.jobs import create_job
 from cerise.reservations.records import convert_to_public
 from cerise.reservations.store.kernels.totals import ESTIMATE_FLAG, OVERLAP_REASON
 from cerise.reservations.store.totals import resolve_imports
+from cerise.reservations.table.overlaps import encode_overlaps
+from cerise.reservations.table.scanning import REFUSED_MASK, Selection
+from cerise.reservations.table.source_times import encode_release_times, move_times_to_timestamps
 
 
 class ExportRow(NamedTuple):

@@ -1,13 +1,13 @@
-"""Each function removes one rule of `kernels/protection.py`, through pytest's `monkeypatch`."""
+"""Each function removes one rule of `transitions/protection.py`, through pytest's `monkeypatch`."""
 
 import numpy as np
 
 from cerise.protocol.codes import SITE_INDEX_BITS
-from cerise.reservations.kernels.layout import RING_MASK
 from cerise.reservations.leader import bulk_work, protection
 from cerise.reservations.state.outcome_queue import UnprotectedOutcomes
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.streams import Streams
+from cerise.reservations.table.layout import RING_MASK
 
 
 def plant_unprotected_responses(monkeypatch):

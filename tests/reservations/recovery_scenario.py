@@ -15,12 +15,12 @@ import numpy as np
 from cerise.protocol.codes import NO_DIRECTION, Flag, Kind, Reason, Status
 from cerise.protocol.control import SetLimit
 from cerise.protocol.records import RESPONSE_DTYPE
-from cerise.reservations.kernels.protection import find_stalled_releases
 from cerise.reservations.leader.bulk_work import create_directives
 from cerise.reservations.leader.protection import split_responses
 from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.recovery.phases import Phase
 from cerise.reservations.state.batch import create_configuration
+from cerise.reservations.transitions.protection import find_stalled_releases
 from tests.reservations.exports import check_overlaps, check_totals, read_export
 from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid

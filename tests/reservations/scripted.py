@@ -9,13 +9,13 @@ from cerise.protocol.records import (
     join_records,
     view_bytes,
 )
-from cerise.reservations.kernels.protection import void_sequences
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.state.batch import FORMAT_VERSION, Batch, Chunk, create_configuration
 from cerise.reservations.state.hints import encode_hints
 from cerise.reservations.state.snapshots import restore_machine
 from cerise.reservations.state.snapshotter import Snapshotter
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.transitions.protection import void_sequences
 from tests.reservations.support import MemoryStorage, change_fields, create_alliance, create_request
 
 START_INTERVAL = 6_000_000

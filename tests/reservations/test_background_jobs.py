@@ -6,12 +6,12 @@ import numpy as np
 import pytest
 
 from cerise.protocol.codes import INTERVAL_MS, NO_DIRECTION, Status
-from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.store.compaction import plan_merges
 from cerise.reservations.store.file_set import Catalog, FileSet
 from cerise.reservations.store.kernels.totals import TOTAL_DTYPE
 from cerise.reservations.store.sealed_file import FileWriter
 from cerise.reservations.store.totals import TotalsView, encode_totals, merge_totals
+from cerise.reservations.table.scanning import Selection
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.support import MemoryStorage
 

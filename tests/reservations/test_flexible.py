@@ -8,7 +8,7 @@ import pytest
 
 from cerise.protocol.codes import INTERVAL_MS, InvalidField, Kind, Reason, Status
 from cerise.protocol.control import SetClosed, SetLimit, SetQuota
-from cerise.reservations.kernels.layout import RING_MASK
+from cerise.reservations.table.layout import RING_MASK
 from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import (

@@ -10,11 +10,11 @@ from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.native.reference import create_reference
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, Kind, Status
 from cerise.protocol.control import SetQuota
-from cerise.reservations.kernels.hints import RUN_DTYPE, TABLE_SIZE
-from cerise.reservations.kernels.layout import RING_MASK
-from cerise.reservations.kernels.planning import add_route_hints
+from cerise.reservations.capacity.hints import RUN_DTYPE, TABLE_SIZE
+from cerise.reservations.leader.planning import add_route_hints
 from cerise.reservations.state.batch import FORMAT_VERSION
 from cerise.reservations.state.hints import create_hints, encode_hints, is_valid_hint, load_hints
+from cerise.reservations.table.layout import RING_MASK
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, CHAIN, SOUTH, create_change
 

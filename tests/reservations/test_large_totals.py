@@ -5,7 +5,6 @@ import pytest
 
 from cerise.protocol.codes import INTERVAL_MS, Kind
 from cerise.protocol.control import KW_MS_PER_MWH
-from cerise.reservations.kernels.scanning import MAX_INTEGER, Selection
 from cerise.reservations.queries.settlement import read_totals_page
 from cerise.reservations.store.file_set import Catalog
 from cerise.reservations.store.sealed_file import FileWriter
@@ -16,6 +15,7 @@ from cerise.reservations.store.totals import (
     merge_totals,
     view_values,
 )
+from cerise.reservations.table.scanning import MAX_INTEGER, Selection
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.support import MemoryStorage
 

@@ -6,12 +6,12 @@ import pytest
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.control import ReadEvents, ScanShifts, SetLimit
 from cerise.protocol.records import RESPONSE_DTYPE
-from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.leader.bulk_work import create_directives
 from cerise.reservations.leader.protection import split_responses
 from cerise.reservations.queries.protection import create_protection_check
 from cerise.reservations.state import outcome_queue
 from cerise.reservations.state.batch import Batch, Resumption
+from cerise.reservations.table.scanning import Selection
 from tests.reservations import protection_bugs, scripted
 from tests.reservations.exports import read_totals
 from tests.reservations.recovery import force_recovery, resend_records

@@ -5,8 +5,8 @@ from unittest.mock import patch
 import pytest
 
 from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS, Reason, Status
-from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
-from cerise.reservations.kernels.source_times import move_times_to_timestamps
+from cerise.reservations.table.scanning import REFUSED_MASK, Selection
+from cerise.reservations.table.source_times import move_times_to_timestamps
 from tests.reservations.exports import check_totals
 from tests.reservations.recovery import confirm_direction, force_recovery, resend_records
 from tests.reservations.scripted import ScriptedGrid

@@ -6,7 +6,6 @@ import pytest
 from cerise.bench.shifts.eviction import evict_files
 from cerise.native.reference import create_reference
 from cerise.protocol.codes import NO_DIRECTION, SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Status
-from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.records import ROW_DTYPE, join_rows
 from cerise.reservations.store.directory import DirectoryStorage
 from cerise.reservations.store.file_set import Catalog
@@ -16,6 +15,7 @@ from cerise.reservations.store.kernels.page_cache import FAIL_ON_MISS, NO_SHARED
 from cerise.reservations.store.row_files import encode_rows
 from cerise.reservations.store.sealed_file import FileWriter
 from cerise.reservations.store.view import StoreView, select_rows, sort_current_rows
+from cerise.reservations.table.scanning import Selection
 from tests.reservations.support import MemoryStorage
 
 ROW_COUNT = 150_000

@@ -32,7 +32,7 @@ from cerise.protocol.records import (
 from cerise.protocol.replica_wire import CONTROL_CALL_METHOD, FrameKind
 from cerise.protocol.shifts import create_shift_id, parse_shift_id
 from cerise.raft.core import messages
-from cerise.reservations.kernels.hints import RUN_DTYPE
+from cerise.reservations.capacity.hints import RUN_DTYPE
 from cerise.reservations.state.batch import STREAM_FRAME_KIND, Chunk, StreamFrame, encode_message
 from cerise.runtime.gossip import Update, publish_update
 from cerise.transport import Connection, Router, open_connection

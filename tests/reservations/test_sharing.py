@@ -5,7 +5,7 @@ import pytest
 from cerise.config.sharing import SharingSettings
 from cerise.protocol.codes import INTERVAL_MS, Kind, Reason
 from cerise.protocol.control import SetQuota
-from cerise.reservations.kernels.site_usage import count_site_rows
+from cerise.reservations.capacity.site_usage import count_site_rows
 from cerise.reservations.state.batch import create_configuration
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import CENTRAL_TO_SOUTH, SOUTH, create_alliance, create_change

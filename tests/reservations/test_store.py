@@ -17,12 +17,12 @@ from cerise.errors import CeriseError, StorageError
 from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.control import ReadEvents, ScanShifts, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE
-from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.queries import events
 from cerise.reservations.queries.jobs import create_job
 from cerise.reservations.state.batch import create_configuration, decode_batch, encode_message
 from cerise.reservations.store.directory import DirectoryStorage
 from cerise.reservations.store.kernels.pages import PAGE_SIZE
+from cerise.reservations.table.scanning import Selection
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import (
     CENTRAL,

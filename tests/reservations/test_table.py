@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from cerise.reservations.kernels.table import insert_rows
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.store.shift_store import create_table
+from cerise.reservations.table.index import insert_rows
 
 
 @pytest.mark.parametrize("row_count", [1, 4, 2**15])

@@ -1,7 +1,7 @@
 """Every difference between cluster versions, as a predicate of the version.
 
 Pass the version that docs/development.md names for what changes. Kernels call these functions too
-(`reservations/kernels/__init__.py` registers them), so this module imports nothing, and an edit
+(`reservations/table/__init__.py` registers them), so this module imports nothing, and an edit
 recompiles every kernel of a region.
 """
 

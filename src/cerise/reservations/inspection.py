@@ -6,10 +6,10 @@ from pathlib import Path
 from cerise.protocol.records import SHIFT_DTYPE
 from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.snapshots import SnapshotStore
-from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.records import convert_to_public
 from cerise.reservations.state.snapshots import decode_image, restore_machine
 from cerise.reservations.store.directory import DirectoryStorage
+from cerise.reservations.table.scanning import Selection
 
 
 def iterate_stored_shifts(raft_directory: Path) -> Iterator[bytes]:

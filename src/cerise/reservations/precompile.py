@@ -18,12 +18,10 @@ from cerise.protocol.records import (
 from cerise.reservations.apply.directives import apply_directives
 from cerise.reservations.apply.messages import apply_messages, receive_messages
 from cerise.reservations.apply.requests import apply_requests
-from cerise.reservations.kernels import planning, protection, scanning
-from cerise.reservations.kernels.clock import advance_log_time, compute_first_unfinished_interval
-from cerise.reservations.kernels.hints import RUN_DTYPE, encode_runs
-from cerise.reservations.kernels.site_hints import encode_site_ranges
-from cerise.reservations.kernels.site_recount import add_site_usage, subtract_site_overlaps
-from cerise.reservations.kernels.source_times import move_times_to_timestamps
+from cerise.reservations.capacity.hints import RUN_DTYPE, encode_runs
+from cerise.reservations.capacity.site_hints import encode_site_ranges
+from cerise.reservations.capacity.site_recount import add_site_usage, subtract_site_overlaps
+from cerise.reservations.leader import planning
 from cerise.reservations.legacy.inheritance import inherit_holds
 from cerise.reservations.legacy.unverified_endings import send_unverified_endings
 from cerise.reservations.records import (
@@ -42,6 +40,10 @@ from cerise.reservations.state.hints import create_hints, load_hints
 from cerise.reservations.state.packing import pack_records, unpack_records
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.view import select_rows, sort_current_rows
+from cerise.reservations.table import scanning
+from cerise.reservations.table.clock import advance_log_time, compute_first_unfinished_interval
+from cerise.reservations.table.source_times import move_times_to_timestamps
+from cerise.reservations.transitions import protection
 from cerise.transport.sender import thread as sender_thread
 
 

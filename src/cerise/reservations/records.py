@@ -52,7 +52,7 @@ ROW_DTYPE = np.dtype(
         ("counts_for_site", "u1"),
         # 1 if another region sent the shift after this one had forgotten it, and so counted it.
         ("is_excluded_from_totals", "u1"),
-        # The source's times, where the timestamps do not have them (`kernels/source_times.py`).
+        # The source's times, where the timestamps do not have them (`table/source_times.py`).
         ("acceptance_offset_ms", "<u4"),
         ("ending_offset_ms", "<u4"),
         # A shift and its replacement name each other while both hold capacity. Otherwise 0.
@@ -77,7 +77,7 @@ _REVOKED_FIELD_ALIASES = {
 REVOKED_ROW_DTYPE = ROW_DTYPE[list(_REVOKED_FIELD_ALIASES.values())]
 REVOKED_ROW_DTYPE.names = tuple(_REVOKED_FIELD_ALIASES)
 NO_RELEASE_OFFSET = 2**32 - 1
-# From entry version 6, a replaced row may have an overlap (`kernels/overlaps.py`). Its window is
+# From entry version 6, a replaced row may have an overlap (`table/overlaps.py`). Its window is
 # `index of the first interval * OVERLAP_WINDOW_RADIX + interval count`. That displaces the
 # `curtailment_offset_ms`, which is never below OVERLAP_WINDOW_LIMIT.
 OVERLAP_ROW_DTYPE = ROW_DTYPE[["tag", "limiting_interval"]]
@@ -90,7 +90,7 @@ WITNESSED_ROW_DTYPE = ROW_DTYPE[["counts_for_site"]]
 WITNESSED_ROW_DTYPE.names = ("witness_code",)
 NO_WITNESS_CODE = 2
 FIRST_WITNESS_CODE = 3
-# The `status` of a row that is the event of an attestation (`kernels/attestation.py`).
+# The `status` of a row that is the event of an attestation (`transitions/attestation.py`).
 ATTESTATION_STATUS = 15
 
 # Every message between regions has 48 bytes, with `kind` at the same offset.
@@ -108,7 +108,7 @@ REPLY_MESSAGE_DTYPE = np.dtype(
         ("kind", "u1"),
         ("destination", "u1"),
         # For a flexible shift, the power that a yes vote holds, or the starts that a `quota` vote
-        # excludes (`kernels/quota_refusals.py`). Otherwise 0.
+        # excludes (`capacity/quota_refusals.py`). Otherwise 0.
         ("granted_kw", "<u4"),
         ("reserved", "u1"),
         *_MESSAGE_TAIL,

@@ -5,10 +5,10 @@ from unittest.mock import patch
 import pytest
 
 from cerise.protocol.codes import Kind, Status
-from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.store.file_set import FileChange
 from cerise.reservations.store.kernels.pages import PAGE_SIZE
 from cerise.reservations.store.maintenance import Maintenance
+from cerise.reservations.table.scanning import Selection
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
 from tests.reservations.support import NORTH, SOUTH, shrink_store
 

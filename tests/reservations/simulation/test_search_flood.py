@@ -8,7 +8,7 @@ import pytest
 from cerise.protocol.codes import Reason, Status
 from cerise.protocol.records import REQUEST_DTYPE, RESPONSE_DTYPE
 from cerise.protocol.replica_wire import FrameKind
-from cerise.reservations.kernels.planning import estimate_work
+from cerise.reservations.leader.planning import estimate_work
 from cerise.reservations.leader.search_queues import MAX_WORK_NS, SearchQueues
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.simulation.grid import SimulatedGrid

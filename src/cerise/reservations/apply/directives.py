@@ -7,33 +7,11 @@ from cerise.config.version_rules import attests_curtailing_shifts
 from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import Kind, Reason
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.attestation import apply_attestation_directive
-from cerise.reservations.kernels.capacity import CheckResult, find_excess_interval
-from cerise.reservations.kernels.clock import compute_first_unfinished_interval
-from cerise.reservations.kernels.effects import send_reply
-from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.ledger import (
+from cerise.reservations.capacity.availability import CheckResult, find_excess_interval
+from cerise.reservations.capacity.ledger import (
     find_owned_direction,
     set_status,
 )
-from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.outcomes import (
-    complete_revocation,
-    curtail_shift,
-    is_refusable,
-    refuse_hold,
-)
-from cerise.reservations.kernels.shifts import (
-    CURTAILING_FLAG,
-    awaits_confirmation,
-    get_end_interval,
-    is_holding,
-    is_unacknowledged,
-    view_as_revoked,
-)
-from cerise.reservations.kernels.source_times import convert_to_offset
-from cerise.reservations.kernels.table import load_row
-from cerise.reservations.kernels.witnesses import replace_witness
 from cerise.reservations.recovery.decisions import decide_confirmed_hold
 from cerise.reservations.recovery.markers import finish_resend
 from cerise.reservations.recovery.rebuilding import (
@@ -41,6 +19,28 @@ from cerise.reservations.recovery.rebuilding import (
     resend_as_participant,
     resend_as_source,
 )
+from cerise.reservations.table.clock import compute_first_unfinished_interval
+from cerise.reservations.table.index import load_row
+from cerise.reservations.table.layout import State
+from cerise.reservations.table.memory import Record
+from cerise.reservations.table.shifts import (
+    CURTAILING_FLAG,
+    awaits_confirmation,
+    get_end_interval,
+    is_holding,
+    is_unacknowledged,
+    view_as_revoked,
+)
+from cerise.reservations.table.source_times import convert_to_offset
+from cerise.reservations.transitions.attestation import apply_attestation_directive
+from cerise.reservations.transitions.effects import send_reply
+from cerise.reservations.transitions.outcomes import (
+    complete_revocation,
+    curtail_shift,
+    is_refusable,
+    refuse_hold,
+)
+from cerise.reservations.transitions.witnesses import replace_witness
 
 
 @compile_loop_kernel

@@ -15,73 +15,13 @@ from cerise.config.version_rules import (
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.attestation import apply_attestation_message
-from cerise.reservations.kernels.capacity import (
+from cerise.reservations.capacity.availability import (
     CheckResult,
     check_capacity,
     find_unrestorable_interval,
 )
-from cerise.reservations.kernels.clock import compute_first_unfinished_interval
-from cerise.reservations.kernels.effects import (
-    hash_message,
-    send_message,
-    send_reply,
-    view_as_outcome,
-    view_as_reply,
-)
-from cerise.reservations.kernels.holds import get_hold_offset, get_restoring_mask, is_vote_late
-from cerise.reservations.kernels.late_endings import (
-    count_late_ending,
-    find_late_row,
-    may_undo_forgotten_outcome,
-)
-from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.ledger import find_owned_direction, set_booking, set_status
-from cerise.reservations.kernels.memory import Record, clear_record, copy_prefix
-from cerise.reservations.kernels.merging import (
-    adopt_booking,
-    copy_route_and_terms,
-    insert_lost_shift,
-    merge_outcome,
-    read_outcome,
-    trim_power,
-)
-from cerise.reservations.kernels.outcomes import (
-    accept_shift,
-    count_release,
-    curtail_shift,
-    note_no_vote,
-    refuse_hold,
-    refuse_shift,
-)
-from cerise.reservations.kernels.prefetching import prefetch_lookups
-from cerise.reservations.kernels.quota_refusals import encode_excluded_starts
-from cerise.reservations.kernels.replacement import (
-    is_replaceable,
-    load_base,
-    pair_shifts,
-    restore_pair,
-)
-from cerise.reservations.kernels.shifts import (
-    CURTAILING_FLAG,
-    apply_grant,
-    find_hop,
-    get_end_interval,
-    is_flexible,
-    is_holding,
-    is_inherited,
-    is_replacement,
-    set_limiting_line,
-    was_accepted,
-)
-from cerise.reservations.kernels.source_times import unpack_window
-from cerise.reservations.kernels.table import find_live_row, insert_row, load_row
-from cerise.reservations.kernels.witnesses import (
-    apply_witness_message,
-    is_tombstone,
-    restore_tombstone,
-    restore_witness,
-)
+from cerise.reservations.capacity.ledger import find_owned_direction, set_booking, set_status
+from cerise.reservations.capacity.quota_refusals import encode_excluded_starts
 from cerise.reservations.legacy.inheritance import (
     count_inherited_vote,
     follow_inheritance,
@@ -95,6 +35,66 @@ from cerise.reservations.recovery.rebuilding import (
     apply_report,
     import_total,
     revoke_refused_shift,
+)
+from cerise.reservations.table.clock import compute_first_unfinished_interval
+from cerise.reservations.table.index import find_live_row, insert_row, load_row
+from cerise.reservations.table.layout import State
+from cerise.reservations.table.memory import Record, clear_record, copy_prefix
+from cerise.reservations.table.prefetching import prefetch_lookups
+from cerise.reservations.table.shifts import (
+    CURTAILING_FLAG,
+    apply_grant,
+    find_hop,
+    get_end_interval,
+    is_flexible,
+    is_holding,
+    is_inherited,
+    is_replacement,
+    set_limiting_line,
+    was_accepted,
+)
+from cerise.reservations.table.source_times import unpack_window
+from cerise.reservations.transitions.attestation import apply_attestation_message
+from cerise.reservations.transitions.effects import (
+    hash_message,
+    send_message,
+    send_reply,
+    view_as_outcome,
+    view_as_reply,
+)
+from cerise.reservations.transitions.holds import get_hold_offset, get_restoring_mask, is_vote_late
+from cerise.reservations.transitions.late_endings import (
+    count_late_ending,
+    find_late_row,
+    may_undo_forgotten_outcome,
+)
+from cerise.reservations.transitions.merging import (
+    adopt_booking,
+    copy_route_and_terms,
+    insert_lost_shift,
+    merge_outcome,
+    read_outcome,
+    trim_power,
+)
+from cerise.reservations.transitions.outcomes import (
+    accept_shift,
+    count_release,
+    curtail_shift,
+    note_no_vote,
+    refuse_hold,
+    refuse_shift,
+)
+from cerise.reservations.transitions.replacement import (
+    is_replaceable,
+    load_base,
+    pair_shifts,
+    restore_pair,
+)
+from cerise.reservations.transitions.witnesses import (
+    apply_witness_message,
+    is_tombstone,
+    restore_tombstone,
+    restore_witness,
 )
 
 

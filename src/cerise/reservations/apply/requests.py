@@ -20,33 +20,14 @@ from cerise.protocol.codes import (
     Status,
 )
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.choices import choose_grant, choose_route
-from cerise.reservations.kernels.effects import (
-    announce_hold,
-    respond_with_shift,
-    respond_without_shift,
-    send_to_participants,
-    set_requester,
-)
-from cerise.reservations.kernels.holds import record_hold_time
-from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.ledger import set_status
-from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.outcomes import (
-    await_participants,
-    complete_revocation,
-    refuse_shift,
-    start_cancellation,
-)
-from cerise.reservations.kernels.prefetching import prefetch_lookups
-from cerise.reservations.kernels.protection import has_unprotected_release
-from cerise.reservations.kernels.replacement import (
-    find_base_validation_error,
-    is_replaceable,
-    load_base,
-    pair_shifts,
-)
-from cerise.reservations.kernels.shifts import (
+from cerise.reservations.capacity.choices import choose_grant, choose_route
+from cerise.reservations.capacity.ledger import set_status
+from cerise.reservations.legacy.unverified_endings import has_unverified_ending
+from cerise.reservations.table.index import insert_row, load_row
+from cerise.reservations.table.layout import State
+from cerise.reservations.table.memory import Record
+from cerise.reservations.table.prefetching import prefetch_lookups
+from cerise.reservations.table.shifts import (
     REPEAT_FLAG,
     get_end_interval,
     get_id_time_ms,
@@ -56,15 +37,34 @@ from cerise.reservations.kernels.shifts import (
     is_replacement,
     is_unacknowledged,
 )
-from cerise.reservations.kernels.table import insert_row, load_row
-from cerise.reservations.kernels.terms import (
+from cerise.reservations.transitions.effects import (
+    announce_hold,
+    respond_with_shift,
+    respond_without_shift,
+    send_to_participants,
+    set_requester,
+)
+from cerise.reservations.transitions.holds import record_hold_time
+from cerise.reservations.transitions.outcomes import (
+    await_participants,
+    complete_revocation,
+    refuse_shift,
+    start_cancellation,
+)
+from cerise.reservations.transitions.protection import has_unprotected_release
+from cerise.reservations.transitions.replacement import (
+    find_base_validation_error,
+    is_replaceable,
+    load_base,
+    pair_shifts,
+)
+from cerise.reservations.transitions.terms import (
     find_choice_validation_error,
     has_options,
     is_retry,
     record_terms,
 )
-from cerise.reservations.kernels.witnesses import insert_tombstone, protect_tombstone
-from cerise.reservations.legacy.unverified_endings import has_unverified_ending
+from cerise.reservations.transitions.witnesses import insert_tombstone, protect_tombstone
 
 
 @compile_loop_kernel

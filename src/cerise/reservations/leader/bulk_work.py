@@ -16,7 +16,6 @@ from cerise.protocol.records import (
     view_bytes,
 )
 from cerise.reservations.host import ReplicaHost
-from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
 from cerise.reservations.leader.curtailment import create_victim_scan
 from cerise.reservations.leader.declarations import create_attestation_scans
 from cerise.reservations.records import (
@@ -30,6 +29,7 @@ from cerise.reservations.state.batch import Directive
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import MIN_KEY, Key, run_file_job
 from cerise.reservations.store.totals import convert_totals, resolve_imports
+from cerise.reservations.table.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
 
 _KEYS_PER_DIRECTIVE = 512
 _RESCAN_SECONDS = 0.1

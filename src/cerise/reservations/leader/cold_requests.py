@@ -21,10 +21,10 @@ from cerise.protocol.records import REQUEST_DTYPE, Records, view_bytes, view_rec
 from cerise.protocol.replica_wire import CONTINUES_BATCH_MASK, FrameKind
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
-from cerise.reservations.kernels import residency
 from cerise.reservations.leader.intake import reject_requests, split_by_gateway
 from cerise.reservations.leader.stored_rows import ReadResult, RowReader
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.table import residency
 
 _REQUEST_SIZE = REQUEST_DTYPE.itemsize
 _MAX_WAITING_COUNT = 4096

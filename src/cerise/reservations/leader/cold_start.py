@@ -11,7 +11,6 @@ import numpy as np
 
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.shifts import CONFIRMATION_BIT
 from cerise.reservations.leader.bulk_work import create_directives
 from cerise.reservations.leader.inbox import Inbox
 from cerise.reservations.leader.peer_channel import PeerChannel
@@ -19,6 +18,7 @@ from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.recovery.phases import Phase
 from cerise.reservations.state.batch import Directive
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.table.shifts import CONFIRMATION_BIT
 
 
 class ColdStart:

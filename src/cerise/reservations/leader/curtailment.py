@@ -14,12 +14,12 @@ from cerise.protocol.codes import (
     Status,
 )
 from cerise.protocol.records import Records, copy_prefixes, join_records
-from cerise.reservations.kernels.planning import select_victims, spare_victims
-from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK, Selection
-from cerise.reservations.kernels.source_times import move_times_to_timestamps
+from cerise.reservations.leader.planning import select_victims, spare_victims
 from cerise.reservations.records import VICTIM_DTYPE, join_rows
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.view import StoreView
+from cerise.reservations.table.scanning import MAX_INTEGER, REFUSED_MASK, Selection
+from cerise.reservations.table.source_times import move_times_to_timestamps
 
 # The scan first reads the IDs of this last span of time, and doubles it for each older one.
 _FIRST_SPAN_MS = 2000

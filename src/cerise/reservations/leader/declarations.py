@@ -14,12 +14,12 @@ from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Flag,
 from cerise.protocol.control import AttestStopped
 from cerise.protocol.records import Records
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS
-from cerise.reservations.kernels.scanning import Selection
-from cerise.reservations.kernels.source_times import mark_curtailed_shifts, move_times_to_timestamps
 from cerise.reservations.leader.curtailment import create_current_open_view
 from cerise.reservations.records import join_rows
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.view import StoreView
+from cerise.reservations.table.scanning import Selection
+from cerise.reservations.table.source_times import mark_curtailed_shifts, move_times_to_timestamps
 
 # The times of two regions can be wrong in opposite directions.
 _MAX_OFFSET_MS = 2 * MAX_TIME_ERROR_MS

@@ -23,7 +23,6 @@ from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS, UNUSABLE_CLOCK_STATES
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
-from cerise.reservations.kernels.planning import add_route_hints
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.leader.cold_messages import ColdMessages
 from cerise.reservations.leader.cold_requests import ColdRequests
@@ -33,6 +32,7 @@ from cerise.reservations.leader.inbox import Inbox
 from cerise.reservations.leader.intake import Intake, add_cancellation_times
 from cerise.reservations.leader.peer_channel import FULL_CHUNK_BYTE_COUNT, PeerChannel, is_awaited
 from cerise.reservations.leader.peer_clocks import PeerClocks
+from cerise.reservations.leader.planning import add_route_hints
 from cerise.reservations.leader.protection import Protection
 from cerise.reservations.leader.revocations import Revocations
 from cerise.reservations.leader.search_queues import SearchQueues

@@ -1,4 +1,4 @@
-"""Withholds what shows an outcome until another region has applied it (`kernels/protection.py`).
+"""Withholds what shows an outcome until a peer has applied it (`transitions/protection.py`).
 
 Nothing here is replicated. After a change of leader, the gateways repeat their requests.
 """
@@ -19,13 +19,16 @@ from cerise.protocol.records import (
     view_bytes,
     view_records,
 )
-from cerise.reservations.kernels.protection import find_stalled_releases, mark_withheld_responses
 from cerise.reservations.leader.bulk_work import create_directives
 from cerise.reservations.leader.intake import split_by_gateway
 from cerise.reservations.leader.peer_channel import PeerChannel
 from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.state.batch import Chunk, Directive
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.transitions.protection import (
+    find_stalled_releases,
+    mark_withheld_responses,
+)
 
 # Bounds the snapshots and scans of an isolated region's queue, at 10 MiB.
 _MAX_RELEASE_COUNT = 2**16

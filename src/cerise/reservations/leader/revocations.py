@@ -6,14 +6,14 @@ from cerise.protocol.codes import Flag, Reason, Status
 from cerise.protocol.records import RESPONSE_DTYPE, Records, view_bytes
 from cerise.protocol.replica_wire import REBUILDING_PAYLOAD, FrameKind
 from cerise.reservations.host import ReplicaHost
-from cerise.reservations.kernels.clock import compute_first_unfinished_interval
-from cerise.reservations.kernels.residency import refresh_rows
-from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.records import ROW_DTYPE, convert_to_public
 from cerise.reservations.recovery.losses import compute_unexpirable_id_time_ms
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import MIN_KEY, Key, UnreadableFileError
 from cerise.reservations.store.view import StoreView
+from cerise.reservations.table.clock import compute_first_unfinished_interval
+from cerise.reservations.table.residency import refresh_rows
+from cerise.reservations.table.scanning import Selection
 
 ROWS_PER_TICK = 512
 _NO_ROWS = np.empty(0, ROW_DTYPE)

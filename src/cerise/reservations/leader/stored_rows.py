@@ -17,7 +17,6 @@ from cerise.native.reference import create_reference
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import Records, view_bytes, view_records
 from cerise.reservations.host import ReplicaHost
-from cerise.reservations.kernels import residency
 from cerise.reservations.records import KEY_DTYPE, ROW_DTYPE, join_rows
 from cerise.reservations.state.batch import Directive
 from cerise.reservations.state.state_machine import StateMachine
@@ -28,6 +27,7 @@ from cerise.reservations.store.kernels.lookup import (
     search_memory,
 )
 from cerise.reservations.store.kernels.page_cache import FAIL_ON_MISS, NO_SHARED_PAGES, IndexPages
+from cerise.reservations.table import residency
 from cerise.transport.batch.segments import create_sparse_array
 
 # A job overlaps its disk reads, and handing one to a thread costs the event loop ten rows' time.

@@ -10,8 +10,8 @@ from cerise.protocol.records import (
     copy_prefixes,
     view_bytes,
 )
-from cerise.reservations.kernels.planning import find_awaited_regions
 from cerise.reservations.leader.peer_channel import PeerChannel
+from cerise.reservations.leader.planning import find_awaited_regions
 from cerise.reservations.records import (
     KEY_DTYPE,
 )

@@ -10,13 +10,13 @@ from typing import Any
 
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS, Kind, Reason, Status
-from cerise.reservations.kernels.capacity import CheckResult
-from cerise.reservations.kernels.effects import repeat_to_participants, send_reply
-from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.ledger import set_booking, take_timestamp
-from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.merging import Outcome, merge_outcome
-from cerise.reservations.kernels.shifts import (
+from cerise.reservations.capacity.availability import CheckResult
+from cerise.reservations.capacity.ledger import set_booking, take_timestamp
+from cerise.reservations.records import INHERITED_OUTCOME_FLAG, NO_RELEASE_OFFSET
+from cerise.reservations.table.index import load_row
+from cerise.reservations.table.layout import State
+from cerise.reservations.table.memory import Record
+from cerise.reservations.table.shifts import (
     apply_grant,
     is_inherited,
     is_open,
@@ -24,9 +24,9 @@ from cerise.reservations.kernels.shifts import (
     set_limiting_line,
     was_accepted,
 )
-from cerise.reservations.kernels.source_times import convert_to_offset, get_ending_offset
-from cerise.reservations.kernels.table import load_row
-from cerise.reservations.records import INHERITED_OUTCOME_FLAG, NO_RELEASE_OFFSET
+from cerise.reservations.table.source_times import convert_to_offset, get_ending_offset
+from cerise.reservations.transitions.effects import repeat_to_participants, send_reply
+from cerise.reservations.transitions.merging import Outcome, merge_outcome
 
 
 @compile_loop_kernel

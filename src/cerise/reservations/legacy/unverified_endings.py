@@ -11,19 +11,19 @@ import numpy as np
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.effects import repeat_to_participants, send_shift
-from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.ledger import set_status
-from cerise.reservations.kernels.memory import Record, get_address
-from cerise.reservations.kernels.shifts import (
+from cerise.reservations.capacity.ledger import set_status
+from cerise.reservations.table.index import StoreCall, call_store
+from cerise.reservations.table.layout import State
+from cerise.reservations.table.memory import Record, get_address
+from cerise.reservations.table.shifts import (
     get_attested_mask,
     is_inherited,
     is_unacknowledged,
     set_limiting_line,
     was_accepted,
 )
-from cerise.reservations.kernels.source_times import get_acceptance_offset, get_ending_offset
-from cerise.reservations.kernels.table import StoreCall, call_store
+from cerise.reservations.table.source_times import get_acceptance_offset, get_ending_offset
+from cerise.reservations.transitions.effects import repeat_to_participants, send_shift
 
 
 @compile_subroutine

@@ -14,13 +14,13 @@ from cerise.protocol.records import (
     Records,
     view_bytes,
 )
-from cerise.reservations.kernels.layout import (
+from cerise.reservations.records import KEY_DTYPE, ROW_DTYPE
+from cerise.reservations.table.layout import (
     PAST_INTERVAL_COUNT,
     RING_LENGTH,
     RING_MASK,
     CapacityLedger,
 )
-from cerise.reservations.records import KEY_DTYPE, ROW_DTYPE
 
 # Requests and the keys of directives had this size.
 _OPERATION_SIZE = 48

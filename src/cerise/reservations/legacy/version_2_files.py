@@ -18,7 +18,6 @@ from cerise.protocol.codes import (
 )
 from cerise.protocol.records import SHIFT_DTYPE, Records
 from cerise.reservations.host import FileStorage
-from cerise.reservations.kernels.scanning import MAX_INTEGER, REFUSED_MASK, Selection
 from cerise.reservations.legacy.version_2 import convert_rows, verify_rows
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.file_set import Catalog, FileSet
@@ -35,6 +34,7 @@ from cerise.reservations.store.sealed_file import (
 )
 from cerise.reservations.store.totals import add_totals, compute_totals, encode_totals
 from cerise.reservations.store.view import StoreView
+from cerise.reservations.table.scanning import MAX_INTEGER, REFUSED_MASK, Selection
 
 _BLOCK_ROW_COUNT = 65_536
 _FILE_TOTAL_COUNT = 2**20

@@ -9,7 +9,6 @@ import msgspec
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
 from cerise.protocol.codes import INTERVAL_MS
-from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, Selection
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.queries.jobs import (
     Query,
@@ -20,6 +19,7 @@ from cerise.reservations.queries.jobs import (
 from cerise.reservations.queries.scheduler import Job, Reply
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.totals import has_missed_ending
+from cerise.reservations.table.scanning import ANY, MAX_INTEGER, Selection
 
 _TICKS_PER_OUTCOME_SCAN = 5
 _MAX_TICK_COUNT = 100

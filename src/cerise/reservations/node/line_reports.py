@@ -8,12 +8,6 @@ from cerise.protocol import control
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.shifts import MAX_INTERVAL
 from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
-from cerise.reservations.kernels.layout import (
-    CLOSED_BIT,
-    NO_QUOTA_KW,
-    PAST_INTERVAL_COUNT,
-    RING_LENGTH,
-)
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.queries.curtailed_sites import UNREADABLE_REVOCATIONS, CurtailedSites
 from cerise.reservations.queries.scheduler import Reply, Result
@@ -23,6 +17,12 @@ from cerise.reservations.state.lines import FUTURE_INTERVAL_COUNT
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.step_function import UNBOUNDED_INTERVAL, Step
 from cerise.reservations.state.validation import check_range
+from cerise.reservations.table.layout import (
+    CLOSED_BIT,
+    NO_QUOTA_KW,
+    PAST_INTERVAL_COUNT,
+    RING_LENGTH,
+)
 
 _REPORTED_CHANGE_COUNT = 100
 

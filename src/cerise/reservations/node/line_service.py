@@ -14,7 +14,6 @@ from cerise.protocol.codes import (
     Reason,
 )
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.leader.curtailment import (
     create_current_open_view,
     create_victim_scan,
@@ -34,6 +33,7 @@ from cerise.reservations.records import VICTIM_DTYPE
 from cerise.reservations.state.refused_limits import INVALID_EXCESS
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.validation import check_change, check_texts
+from cerise.reservations.table.scanning import Selection
 
 # No caller's ID equals it, because it is not printable.
 _PREVIEW_CHANGE_ID = "\n"

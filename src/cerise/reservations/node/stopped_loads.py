@@ -15,7 +15,6 @@ from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
 from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Flag, Kind, Status
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.scanning import ANY, Selection
 from cerise.reservations.leader.bulk_work import create_directives
 from cerise.reservations.leader.curtailment import create_current_open_view
 from cerise.reservations.leader.declarations import order_revocations, select_open_shifts
@@ -31,6 +30,7 @@ from cerise.reservations.queries.scheduler import Caller, Job, Reply, Result
 from cerise.reservations.records import join_rows
 from cerise.reservations.state.batch import Directive
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.table.scanning import ANY, Selection
 
 # A call commits directives for at most this many shifts, and is `pending` if more remain.
 _MAX_DIRECTIVE_KEY_COUNT = 2**17

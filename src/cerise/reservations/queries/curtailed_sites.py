@@ -11,13 +11,13 @@ from cerise.protocol.codes import Flag, Status
 from cerise.protocol.control import Excess
 from cerise.protocol.records import Records
 from cerise.reservations.host import ReplicaHost
-from cerise.reservations.kernels.layout import PAST_INTERVAL_COUNT
-from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.records import join_rows
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.step_function import Step
 from cerise.reservations.store.sealed_file import run_file_job
 from cerise.reservations.store.view import StoreView, select_rows
+from cerise.reservations.table.layout import PAST_INTERVAL_COUNT
+from cerise.reservations.table.scanning import Selection
 
 UNREADABLE_REVOCATIONS = "a file of revocations is unreadable; repeat the call"
 _ENDED_MASK = 1 << Status.CANCELLED | 1 << Status.REVOKED

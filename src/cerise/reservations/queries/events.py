@@ -9,15 +9,15 @@ from cerise.protocol.records import (
     Records,
     view_bytes,
 )
-from cerise.reservations.kernels.attestation import convert_records_to_revocations
-from cerise.reservations.kernels.scanning import MAX_INTEGER, Selection
-from cerise.reservations.kernels.source_times import move_times_to_timestamps
 from cerise.reservations.records import (
     convert_to_public,
     encode_terms,
     join_rows,
 )
 from cerise.reservations.store.view import MAX_READ_PAGE_COUNT, GroupReader, StoreView, select_rows
+from cerise.reservations.table.scanning import MAX_INTEGER, Selection
+from cerise.reservations.table.source_times import move_times_to_timestamps
+from cerise.reservations.transitions.attestation import convert_records_to_revocations
 
 _MAX_AHEAD_COUNT = 8192
 

@@ -21,10 +21,6 @@ from cerise.protocol.codes import (
     Status,
 )
 from cerise.protocol.records import SHIFT_DTYPE, Records, view_bytes
-from cerise.reservations.kernels.attestation import convert_records_to_revocations
-from cerise.reservations.kernels.overlaps import encode_overlaps
-from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
-from cerise.reservations.kernels.source_times import encode_release_times, move_times_to_timestamps
 from cerise.reservations.queries.events import read_events
 from cerise.reservations.queries.protection import find_last_protected_event
 from cerise.reservations.queries.scheduler import Job
@@ -40,6 +36,10 @@ from cerise.reservations.state.validation import check_range
 from cerise.reservations.store.kernels.zones import Zone
 from cerise.reservations.store.sealed_file import MIN_KEY, Key
 from cerise.reservations.store.view import select_rows
+from cerise.reservations.table.overlaps import encode_overlaps
+from cerise.reservations.table.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
+from cerise.reservations.table.source_times import encode_release_times, move_times_to_timestamps
+from cerise.reservations.transitions.attestation import convert_records_to_revocations
 
 Query = control.ScanShifts | control.ReadEvents | control.ReadTotals
 

@@ -1,13 +1,13 @@
-"""Which unprotected outcomes (`kernels/protection.py`) a listing, export or feed would show."""
+"""Which unprotected outcomes (`transitions/protection.py`) a listing, export or feed would show."""
 
 from collections.abc import Callable
 
 from cerise.config.version_rules import accepts_at_hold_time, protects_outcomes
 from cerise.protocol.codes import Status
-from cerise.reservations.kernels.protection import find_first_outcome
-from cerise.reservations.kernels.scanning import ANY, Selection
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.view import select_rows
+from cerise.reservations.table.scanning import ANY, Selection
+from cerise.reservations.transitions.protection import find_first_outcome
 
 _KEY_FIELDS = ["id_high", "id_low", "site_key"]
 

@@ -17,19 +17,16 @@ from cerise.config.version_rules import keeps_forgotten_outcomes
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.effects import respond_without_shift, send_to_participants
-from cerise.reservations.kernels.holds import is_derivable, is_held_by_all
-from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.ledger import set_status
-from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.outcomes import (
-    commit_shift,
-    refuse_hold,
-    refuse_shift,
-    revoke_shift,
+from cerise.reservations.capacity.ledger import set_status
+from cerise.reservations.recovery.rebuilding import (
+    apply_deferred_revocation,
+    end_replaced_shift,
+    restore_replacement,
 )
-from cerise.reservations.kernels.replacement import load_base
-from cerise.reservations.kernels.shifts import (
+from cerise.reservations.table.index import clear_row, find_live_row
+from cerise.reservations.table.layout import State
+from cerise.reservations.table.memory import Record
+from cerise.reservations.table.shifts import (
     CONFIRMATION_BIT,
     CURTAILING_FLAG,
     awaits_confirmation,
@@ -38,16 +35,19 @@ from cerise.reservations.kernels.shifts import (
     is_in_doubt,
     is_replacement,
 )
-from cerise.reservations.kernels.source_times import (
+from cerise.reservations.table.source_times import (
     get_ending_offset,
     rebase_offset,
 )
-from cerise.reservations.kernels.table import clear_row, find_live_row
-from cerise.reservations.recovery.rebuilding import (
-    apply_deferred_revocation,
-    end_replaced_shift,
-    restore_replacement,
+from cerise.reservations.transitions.effects import respond_without_shift, send_to_participants
+from cerise.reservations.transitions.holds import is_derivable, is_held_by_all
+from cerise.reservations.transitions.outcomes import (
+    commit_shift,
+    refuse_hold,
+    refuse_shift,
+    revoke_shift,
 )
+from cerise.reservations.transitions.replacement import load_base
 
 
 @compile_loop_kernel

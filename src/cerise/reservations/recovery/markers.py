@@ -15,10 +15,10 @@ from cerise.config.topology import MAX_REGION_COUNT
 from cerise.config.version_rules import reports_before_finishing
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import Kind, Reason
-from cerise.reservations.kernels.effects import finish_message, start_message
-from cerise.reservations.kernels.holds import get_restoring_mask
-from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.memory import Record, clear_record
+from cerise.reservations.table.layout import State
+from cerise.reservations.table.memory import Record, clear_record
+from cerise.reservations.transitions.effects import finish_message, start_message
+from cerise.reservations.transitions.holds import get_restoring_mask
 
 
 @compile_cold_subroutine

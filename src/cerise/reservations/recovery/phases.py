@@ -33,9 +33,6 @@ from cerise.config.version_rules import (
 )
 from cerise.protocol.codes import Kind, Status
 from cerise.protocol.records import Records, copy_prefixes
-from cerise.reservations.kernels.layout import State
-from cerise.reservations.kernels.protection import void_sequences
-from cerise.reservations.kernels.shifts import CONFIRMATION_BIT
 from cerise.reservations.legacy.unverified_endings import send_unverified_endings
 from cerise.reservations.records import BOOKING_DTYPE
 from cerise.reservations.recovery.decisions import decide_shifts_in_doubt, sort_latest_holds_first
@@ -44,6 +41,9 @@ from cerise.reservations.recovery.markers import send_final_markers
 from cerise.reservations.recovery.rebuilding import put_holds_in_doubt
 from cerise.reservations.store.shift_store import ShiftStore
 from cerise.reservations.store.view import sort_current_rows
+from cerise.reservations.table.layout import State
+from cerise.reservations.table.shifts import CONFIRMATION_BIT
+from cerise.reservations.transitions.protection import void_sequences
 
 # An acceptance, its ending and the ending of its base, each with a TERMS message.
 _OPERATIONS_PER_DECISION = 6

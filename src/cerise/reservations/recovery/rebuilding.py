@@ -24,7 +24,50 @@ from cerise.config.version_rules import (
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.effects import (
+from cerise.reservations.capacity.ledger import set_booking, set_status
+from cerise.reservations.legacy.inheritance import set_missing_votes
+from cerise.reservations.legacy.unverified_endings import (
+    has_unverified_ending,
+    send_without_ending,
+    verify_ending,
+    withdraw_ending,
+)
+from cerise.reservations.records import ATTESTATION_STATUS, TOTAL_MESSAGE_DTYPE
+from cerise.reservations.table.index import (
+    StoreCall,
+    call_store,
+    load_row,
+)
+from cerise.reservations.table.layout import Key, State
+from cerise.reservations.table.memory import (
+    Record,
+    clear_record,
+    copy_prefix,
+    create_record_cast,
+    get_address,
+)
+from cerise.reservations.table.overlaps import measure_overlap, measure_row_overlap
+from cerise.reservations.table.shifts import (
+    CURTAILING_FLAG,
+    find_hop,
+    get_id_time_ms,
+    has_waiter,
+    is_holding,
+    is_in_doubt,
+    is_inherited,
+    is_replacement,
+    was_accepted,
+)
+from cerise.reservations.table.source_times import (
+    attach_window,
+    convert_to_offset,
+    get_acceptance_offset,
+    get_ending_offset,
+    get_release_offset,
+    get_replacement_offset,
+    unpack_window,
+)
+from cerise.reservations.transitions.effects import (
     announce_revocation,
     finish_message,
     is_revocation_withheld,
@@ -36,24 +79,15 @@ from cerise.reservations.kernels.effects import (
     start_message,
     view_as_outcome,
 )
-from cerise.reservations.kernels.holds import (
+from cerise.reservations.transitions.holds import (
     add_holder,
     clear_holders,
     get_hold_offset,
     get_restoring_mask,
     is_derivable,
 )
-from cerise.reservations.kernels.late_endings import find_late_row
-from cerise.reservations.kernels.layout import Key, State
-from cerise.reservations.kernels.ledger import set_booking, set_status
-from cerise.reservations.kernels.memory import (
-    Record,
-    clear_record,
-    copy_prefix,
-    create_record_cast,
-    get_address,
-)
-from cerise.reservations.kernels.merging import (
+from cerise.reservations.transitions.late_endings import find_late_row
+from cerise.reservations.transitions.merging import (
     Outcome,
     adopt_booking,
     create_ending,
@@ -64,48 +98,14 @@ from cerise.reservations.kernels.merging import (
     read_outcome,
     trim_power,
 )
-from cerise.reservations.kernels.outcomes import (
+from cerise.reservations.transitions.outcomes import (
     await_participants,
     count_release,
     refuse_shift,
     revoke_shift,
 )
-from cerise.reservations.kernels.overlaps import measure_overlap, measure_row_overlap
-from cerise.reservations.kernels.replacement import load_base
-from cerise.reservations.kernels.shifts import (
-    CURTAILING_FLAG,
-    find_hop,
-    get_id_time_ms,
-    has_waiter,
-    is_holding,
-    is_in_doubt,
-    is_inherited,
-    is_replacement,
-    was_accepted,
-)
-from cerise.reservations.kernels.source_times import (
-    attach_window,
-    convert_to_offset,
-    get_acceptance_offset,
-    get_ending_offset,
-    get_release_offset,
-    get_replacement_offset,
-    unpack_window,
-)
-from cerise.reservations.kernels.table import (
-    StoreCall,
-    call_store,
-    load_row,
-)
-from cerise.reservations.kernels.witnesses import is_from_witness, resend_to_witness
-from cerise.reservations.legacy.inheritance import set_missing_votes
-from cerise.reservations.legacy.unverified_endings import (
-    has_unverified_ending,
-    send_without_ending,
-    verify_ending,
-    withdraw_ending,
-)
-from cerise.reservations.records import ATTESTATION_STATUS, TOTAL_MESSAGE_DTYPE
+from cerise.reservations.transitions.replacement import load_base
+from cerise.reservations.transitions.witnesses import is_from_witness, resend_to_witness
 
 _view_as_total = create_record_cast(TOTAL_MESSAGE_DTYPE)
 

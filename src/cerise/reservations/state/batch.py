@@ -138,7 +138,7 @@ class StreamFrame(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     term: int
     chunk: Chunk
-    # By direction, the runs of `kernels/hints.py`.
+    # By direction, the runs of `capacity/hints.py`.
     hints: dict[int, bytes] | None = None
     # In a frame of its own (`leader/peer_clocks.py`).
     clock: ClockReading | None = None

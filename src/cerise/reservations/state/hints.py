@@ -1,4 +1,4 @@
-"""Creates, checks, loads and stores the hints that `kernels/hints.py` describes."""
+"""Creates, checks, loads and stores the hints that `capacity/hints.py` describes."""
 
 from collections.abc import Iterable, Mapping
 
@@ -9,15 +9,15 @@ from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.config.version_rules import tracks_site_shares
 from cerise.protocol.codes import MAX_POWER_KW
 from cerise.protocol.records import view_bytes, view_records
-from cerise.reservations.kernels.hints import (
+from cerise.reservations.capacity.hints import (
     MAX_RUN_COUNT,
     RUN_DTYPE,
     TABLE_SIZE,
     encode_runs,
     load_runs,
 )
-from cerise.reservations.kernels.layout import RING_LENGTH, SITE_RANGE_DTYPE, Hints, State
-from cerise.reservations.kernels.site_hints import MAX_SITE_RANGE_COUNT, encode_site_ranges
+from cerise.reservations.capacity.site_hints import MAX_SITE_RANGE_COUNT, encode_site_ranges
+from cerise.reservations.table.layout import RING_LENGTH, SITE_RANGE_DTYPE, Hints, State
 
 _FIRST_RUN_LENGTH_FORMAT = 4
 # If a hint has site ranges, a run with this index separates them from the runs before.

@@ -9,7 +9,6 @@ from collections import defaultdict
 import msgspec
 
 from cerise.protocol.control import ConfirmLimits, SetClosed, SetLimit, SetQuota
-from cerise.reservations.kernels.layout import NO_QUOTA_KW
 from cerise.reservations.state.audit_trail import (
     AuditTrail,
     VersionedRecord,
@@ -24,6 +23,7 @@ from cerise.reservations.state.step_function import (
     StepFunction,
     Version,
 )
+from cerise.reservations.table.layout import NO_QUOTA_KW
 
 # What a step function of a direction describes. A quota's subject is the operator's index.
 LIMIT_SUBJECT = -1

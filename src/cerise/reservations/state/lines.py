@@ -19,17 +19,7 @@ from cerise.protocol.control import (
     SetLimit,
 )
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.layout import (
-    CELL_DTYPE,
-    CLOSED_BIT,
-    NO_QUOTA_KW,
-    PAST_INTERVAL_COUNT,
-    RING_LENGTH,
-    RING_MASK,
-    UNCONFIRMED_BIT,
-    CapacityLedger,
-)
-from cerise.reservations.kernels.site_usage import (
+from cerise.reservations.capacity.site_usage import (
     count_site_rows,
     dump_site_rows,
     free_empty_site_rows,
@@ -47,6 +37,16 @@ from cerise.reservations.state.line_settings import (
 )
 from cerise.reservations.state.refused_limits import RefusedLimits
 from cerise.reservations.state.step_function import NO_VERSION, UNBOUNDED_INTERVAL, Step
+from cerise.reservations.table.layout import (
+    CELL_DTYPE,
+    CLOSED_BIT,
+    NO_QUOTA_KW,
+    PAST_INTERVAL_COUNT,
+    RING_LENGTH,
+    RING_MASK,
+    UNCONFIRMED_BIT,
+    CapacityLedger,
+)
 
 FUTURE_INTERVAL_COUNT = RING_LENGTH - PAST_INTERVAL_COUNT
 # For each group of the audit trail.

@@ -1,4 +1,4 @@
-"""Owns the arrays of `kernels/protection.py`, which are replicated state."""
+"""Owns the arrays of `transitions/protection.py`, which are replicated state."""
 
 import os
 
@@ -8,8 +8,8 @@ import numpy as np
 from cerise.config.topology import MAX_REGION_COUNT
 from cerise.protocol.codes import NO_REGION
 from cerise.protocol.records import Records, view_bytes
-from cerise.reservations.kernels.layout import OUTCOME_DTYPE, QUEUE_HEADER_DTYPE, OutcomeQueue
-from cerise.reservations.kernels.protection import index_outcomes
+from cerise.reservations.table.layout import OUTCOME_DTYPE, QUEUE_HEADER_DTYPE, OutcomeQueue
+from cerise.reservations.transitions.protection import index_outcomes
 
 MIN_QUEUE_CAPACITY = 2**12
 # Sites whose hashes collide only wait for each other's releases.

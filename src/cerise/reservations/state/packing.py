@@ -1,7 +1,7 @@
 """Packs the long arrays of records in log entries and stream frames to about half their size.
 
 That halves what replicas write and send, at about the same CPU time (journal/leader-cost.md).
-A packed array is the u32 size of its records, the output of `kernels/packing.py`, and 4 or 5 zeros
+A packed array is the u32 size of its records, the output of `table/packing.py`, and 4 or 5 zeros
 that make its length odd. The length of a plain array is even.
 """
 
@@ -12,7 +12,7 @@ import numpy as np
 
 from cerise.protocol.records import view_records
 from cerise.raft.core.messages import MAX_ENTRY_BYTES
-from cerise.reservations.kernels.packing import GROUP_SIZE, PADDING_SIZE, pack_words, unpack_words
+from cerise.reservations.table.packing import GROUP_SIZE, PADDING_SIZE, pack_words, unpack_words
 
 # For a shorter array, the two kernel calls cost more than its bytes.
 MIN_PACKED_BYTE_COUNT = 3072

@@ -17,7 +17,6 @@ import structlog
 from cerise.protocol.codes import Status
 from cerise.protocol.records import Records, join_records, view_bytes
 from cerise.reservations.host import ReplicaHost
-from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.file_set import Catalog, FileChange
@@ -42,6 +41,7 @@ from cerise.reservations.store.totals import (
     view_values,
 )
 from cerise.reservations.store.view import StoreView, sort_current_rows
+from cerise.reservations.table.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
 
 _PAGE_ROW_COUNT = 16_384
 # More corrupt pages than this are fetched with one query.

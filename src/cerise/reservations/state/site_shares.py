@@ -6,12 +6,12 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.scanning import REFUSED_MASK, Selection
-from cerise.reservations.kernels.site_recount import add_site_usage, subtract_site_overlaps
-from cerise.reservations.kernels.site_usage import load_site_rows
+from cerise.reservations.capacity.site_recount import add_site_usage, subtract_site_overlaps
+from cerise.reservations.capacity.site_usage import load_site_rows
 from cerise.reservations.records import join_rows
 from cerise.reservations.store.shift_store import ShiftStore
 from cerise.reservations.store.view import select_rows
+from cerise.reservations.table.scanning import REFUSED_MASK, Selection
 
 if TYPE_CHECKING:
     from cerise.reservations.state.state_machine import StateMachine

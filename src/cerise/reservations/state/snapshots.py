@@ -9,9 +9,8 @@ from cerise.config.version_rules import stores_line_changes_at_peers, takes_epoc
 from cerise.protocol.control import ChangeRecord, Excess, LineChange
 from cerise.protocol.records import view_bytes
 from cerise.raft.interface import Snapshot
+from cerise.reservations.capacity.site_usage import dump_site_rows, load_site_rows
 from cerise.reservations.host import FileStorage
-from cerise.reservations.kernels.layout import VERSION_5_REGISTER_COUNT
-from cerise.reservations.kernels.site_usage import dump_site_rows, load_site_rows
 from cerise.reservations.legacy import version_2
 from cerise.reservations.legacy.version_2_files import OldFileInfo, convert_files
 from cerise.reservations.records import BOOKING_DTYPE, ROW_DTYPE
@@ -32,6 +31,7 @@ from cerise.reservations.store.retention import StoreTimes
 from cerise.reservations.store.row_files import read_filters
 from cerise.reservations.store.sealed_file import FileInfo, SealedFile
 from cerise.reservations.store.shift_store import ShiftStore
+from cerise.reservations.table.layout import VERSION_5_REGISTER_COUNT
 
 _MAX_COMPRESSED_ROW_BYTE_COUNT = 256 << 10
 

@@ -38,25 +38,7 @@ from cerise.protocol.records import (
 from cerise.reservations.apply.directives import apply_directives
 from cerise.reservations.apply.messages import apply_messages, receive_messages
 from cerise.reservations.apply.requests import apply_requests
-from cerise.reservations.kernels.clock import advance_log_time, compute_first_unfinished_interval
-from cerise.reservations.kernels.layout import (
-    BACKOFF_DTYPE,
-    OUTPUT_COUNTS_DTYPE,
-    PAST_INTERVAL_COUNT,
-    QUOTA_REFUSAL_DTYPE,
-    QUOTA_REFUSALS_SHAPE,
-    REGISTERS_DTYPE,
-    RING_LENGTH,
-    Outputs,
-    Routing,
-    SearchCache,
-    State,
-    create_references,
-)
-from cerise.reservations.kernels.protection import remove_protected_outcomes
-from cerise.reservations.kernels.residency import load_stored_rows
-from cerise.reservations.kernels.scanning import Selection
-from cerise.reservations.kernels.windows import Measure
+from cerise.reservations.capacity.windows import Measure
 from cerise.reservations.legacy.inheritance import inherit_holds
 from cerise.reservations.records import (
     KEY_DTYPE,
@@ -92,6 +74,24 @@ from cerise.reservations.store.shift_store import (
     create_table,
 )
 from cerise.reservations.store.view import select_rows
+from cerise.reservations.table.clock import advance_log_time, compute_first_unfinished_interval
+from cerise.reservations.table.layout import (
+    BACKOFF_DTYPE,
+    OUTPUT_COUNTS_DTYPE,
+    PAST_INTERVAL_COUNT,
+    QUOTA_REFUSAL_DTYPE,
+    QUOTA_REFUSALS_SHAPE,
+    REGISTERS_DTYPE,
+    RING_LENGTH,
+    Outputs,
+    Routing,
+    SearchCache,
+    State,
+    create_references,
+)
+from cerise.reservations.table.residency import load_stored_rows
+from cerise.reservations.table.scanning import Selection
+from cerise.reservations.transitions.protection import remove_protected_outcomes
 
 _REGISTER_INDEXES = {name: field[1] // 8 for name, field in (REGISTERS_DTYPE.fields or {}).items()}
 

@@ -13,7 +13,6 @@ from cerise.protocol.records import (
     view_bytes,
 )
 from cerise.reservations.host import ReplicaHost
-from cerise.reservations.kernels.layout import STREAM_DTYPE, Outboxes
 from cerise.reservations.records import (
     MESSAGE_DTYPE,
     TERMS_MESSAGE_DTYPE,
@@ -21,6 +20,7 @@ from cerise.reservations.records import (
 from cerise.reservations.state.deferral import MESSAGE_SIZE, get_trailing_terms
 from cerise.reservations.store.outbox_files import OutboxSegment
 from cerise.reservations.store.sealed_file import SealedFile
+from cerise.reservations.table.layout import STREAM_DTYPE, Outboxes
 
 MIN_OUTBOX_CAPACITY = 2**15
 # At a snapshot, a longer backlog moves from the ring to a file.

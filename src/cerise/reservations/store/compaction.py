@@ -4,7 +4,6 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, TIMESTAMP_COUNTER_BITS
-from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.store.file_set import Catalog, FileSet
 from cerise.reservations.store.kernels.groups import MAX_SHORT_LEAD_INTERVAL_COUNT
 from cerise.reservations.store.retention import StoreTimes
@@ -12,6 +11,7 @@ from cerise.reservations.store.row_files import encode_rows
 from cerise.reservations.store.sealed_file import FileInfo, FileWriter, SealedFile
 from cerise.reservations.store.totals import encode_totals, merge_totals
 from cerise.reservations.store.view import StoreView
+from cerise.reservations.table.scanning import Selection
 
 # By category: files of similar size are merged in groups of this many, up to this record count. A
 # lookup searches every `overlay` and `open` file of the last two days, so there must be few.

@@ -11,8 +11,6 @@ from numpy.typing import NDArray
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.layout import SEGMENT_DTYPE
-from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.store.kernels.groups import FILE_DTYPE, RowCategory
 from cerise.reservations.store.kernels.lookup import NO_FILE, search_files
 from cerise.reservations.store.kernels.page_cache import NO_SHARED_PAGES, IndexPages
@@ -22,6 +20,8 @@ from cerise.reservations.store.kernels.zones import (
     find_matching_zones,
 )
 from cerise.reservations.store.sealed_file import SealedFile, UnreadableFileError
+from cerise.reservations.table.layout import SEGMENT_DTYPE
+from cerise.reservations.table.scanning import Selection
 
 
 class FileChange(NamedTuple):

@@ -6,20 +6,20 @@ import numpy as np
 
 from cerise.native.reference import create_reference
 from cerise.protocol.records import REQUEST_DTYPE, view_records
-from cerise.reservations.kernels import residency, table
-from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE, ROW_DTYPE
 from cerise.reservations.store.kernels import group_scans, groups, lookup, pages, totals, zones
 from cerise.reservations.store.kernels.page_cache import FAIL_ON_MISS, NO_SHARED_PAGES
 from cerise.reservations.store.shift_store import create_table
+from cerise.reservations.table import index, residency
+from cerise.reservations.table.scanning import Selection
 
 
 def load_store_kernels() -> None:
     """Call every kernel once, on empty arrays of the types that a replica uses."""
     rows, words, live = np.empty(0, ROW_DTYPE), np.empty(0, np.int64), create_table(1)
     requests = view_records(b"", REQUEST_DTYPE)
-    table.find_carried_rows(rows, 0, words)
-    table.add_to_filter(np.empty(0, np.uint32), 0, rows, words)
+    index.find_carried_rows(rows, 0, words)
+    index.add_to_filter(np.empty(0, np.uint32), 0, rows, words)
     reference = create_reference(live)
     residency.find_cold_keys(reference, 0, view_records(b"", KEY_DTYPE), 0, rows)
     residency.find_cold_messages(reference, 0, view_records(b"", MESSAGE_DTYPE), 0, 0, rows, words)

@@ -8,10 +8,10 @@ import numpy as np
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.protocol.codes import INTERVAL_MS, TIMESTAMP_COUNTER_BITS
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.scanning import REFUSED_MASK
 from cerise.reservations.store.file_set import FileSet
 from cerise.reservations.store.kernels.zones import ZONE_DTYPE, Zone, merge_zones
 from cerise.reservations.store.sealed_file import FileInfo, SealedFile
+from cerise.reservations.table.scanning import REFUSED_MASK
 
 # A file keeps its key filter, and is not merged, for at most this long after its last ID.
 RECENT_FILE_MS = 60_000

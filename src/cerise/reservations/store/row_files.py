@@ -8,8 +8,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.protocol.records import Records, join_records
-from cerise.reservations.kernels.scanning import Selection
-from cerise.reservations.kernels.table import add_to_filter
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.store.kernels import groups
 from cerise.reservations.store.kernels.pages import Words, encode_pages
@@ -21,6 +19,8 @@ from cerise.reservations.store.sealed_file import (
     UnreadableFileError,
     get_key,
 )
+from cerise.reservations.table.index import add_to_filter
+from cerise.reservations.table.scanning import Selection
 
 # Groups of `overlay` and `open` files span many other groups' keys, so they are read repeatedly.
 GROUP_ROW_COUNTS = {

@@ -23,12 +23,12 @@ from cerise.protocol.records import Records
 from cerise.raft.host import is_disk_full_error
 from cerise.raft.storage.snapshots import CORRUPTION_SUFFIX, READ_ERROR_SUFFIX
 from cerise.reservations.host import FileStorage, Payload, Result
-from cerise.reservations.kernels.scanning import Selection
 from cerise.reservations.records import ROW_DTYPE, join_rows
 from cerise.reservations.store.kernels import group_scans, groups, pages
 from cerise.reservations.store.kernels.groups import RowCategory
 from cerise.reservations.store.kernels.pages import Words
 from cerise.reservations.store.kernels.zones import ZONE_DTYPE, Zone, merge_zones
+from cerise.reservations.table.scanning import Selection
 
 FORMAT_VERSION = 3
 _MAGIC = b"CRSSHIFT"

@@ -13,9 +13,6 @@ import numpy as np
 
 from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS
 from cerise.protocol.records import Records
-from cerise.reservations.kernels import table as kernels
-from cerise.reservations.kernels.layout import SEGMENT_DTYPE, SLOT_DTYPE, TABLE_HEADER_DTYPE, Table
-from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, Selection
 from cerise.reservations.records import ROW_DTYPE, TOTAL_MESSAGE_DTYPE
 from cerise.reservations.store.file_set import Catalog, FileSet
 from cerise.reservations.store.kernels.zones import Zone, find_matching_zones, merge_zones
@@ -23,6 +20,9 @@ from cerise.reservations.store.retention import add_deleted_zones, list_unrestor
 from cerise.reservations.store.sealed_file import Key, UnreadableFileError
 from cerise.reservations.store.totals import TableRecords, TotalsView
 from cerise.reservations.store.view import StoreView, select_rows, widen_selection
+from cerise.reservations.table import index as kernels
+from cerise.reservations.table.layout import SEGMENT_DTYPE, SLOT_DTYPE, TABLE_HEADER_DTYPE, Table
+from cerise.reservations.table.scanning import ANY, MAX_INTEGER, Selection
 
 # A table is never rehashed. A full one is frozen, and its successor is sized from it.
 # The least one lasts through a sudden load until a thread has prepared a larger one.

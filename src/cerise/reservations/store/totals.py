@@ -11,13 +11,13 @@ import numpy as np
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.protocol.records import Records, join_records
-from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, Selection
 from cerise.reservations.store.file_set import Catalog
 from cerise.reservations.store.kernels import totals as kernels
 from cerise.reservations.store.kernels.pages import MAX_PAGE_RECORD_COUNT, Words, encode_pages
 from cerise.reservations.store.kernels.totals import TOTAL_DTYPE, TOTAL_KEY_WORD_COUNT
 from cerise.reservations.store.kernels.zones import create_empty_zones, merge_zones
 from cerise.reservations.store.sealed_file import Group, SealedFile, UnreadableFileError
+from cerise.reservations.table.scanning import ANY, MAX_INTEGER, Selection
 
 _GROUP_TOTAL_COUNT = 16_384
 _RANGE_TOTAL_COUNT = 2**17

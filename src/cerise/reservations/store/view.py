@@ -10,11 +10,11 @@ from numpy.typing import NDArray
 
 from cerise.protocol.codes import Status
 from cerise.protocol.records import Records, join_records
-from cerise.reservations.kernels import scanning
-from cerise.reservations.kernels.scanning import ANY, REFUSED_MASK, Selection
 from cerise.reservations.records import ATTESTATION_STATUS, ROW_DTYPE
 from cerise.reservations.store.file_set import Catalog
 from cerise.reservations.store.sealed_file import MIN_KEY, Key, SealedFile, get_key
+from cerise.reservations.table import scanning
+from cerise.reservations.table.scanning import ANY, REFUSED_MASK, Selection
 
 _PAGE_ROW_COUNT = 32_768
 # A result ends early once this many 4 KiB pages were read for it, even if few rows have matched.

@@ -7,12 +7,6 @@ from numpy.typing import NDArray
 
 from cerise.jit import compile_kernel, compile_subroutine
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.scanning import (
-    ANY,
-    Selection,
-    is_selected,
-)
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.store.kernels.groups import (
     DIGEST_BITS,
@@ -42,6 +36,12 @@ from cerise.reservations.store.kernels.pages import (
 from cerise.reservations.store.kernels.zones import (
     ZONE_DTYPE,
     may_match,
+)
+from cerise.reservations.table.memory import Record
+from cerise.reservations.table.scanning import (
+    ANY,
+    Selection,
+    is_selected,
 )
 
 _MAX_SCAN_PAGE_COUNT = 1024

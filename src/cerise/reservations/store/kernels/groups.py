@@ -18,19 +18,6 @@ from numpy.typing import NDArray
 from cerise.jit import compile_cold_subroutine, compile_kernel, compile_subroutine
 from cerise.protocol.codes import INTERVAL_MS, SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Status
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.memory import Record, mix_word
-from cerise.reservations.kernels.overlaps import has_overlap
-from cerise.reservations.kernels.scanning import (
-    GATHER_DISTANCE,
-    prefetch_row,
-)
-from cerise.reservations.kernels.shifts import (
-    get_end_interval,
-    get_id_time_ms,
-    get_last_timestamp,
-    is_open,
-    is_retained_release,
-)
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.store.kernels.page_cache import (
     PageCache,
@@ -49,6 +36,19 @@ from cerise.reservations.store.kernels.zones import (
     ZONE_DTYPE,
     ZONE_FIELDS,
     add_row,
+)
+from cerise.reservations.table.memory import Record, mix_word
+from cerise.reservations.table.overlaps import has_overlap
+from cerise.reservations.table.scanning import (
+    GATHER_DISTANCE,
+    prefetch_row,
+)
+from cerise.reservations.table.shifts import (
+    get_end_interval,
+    get_id_time_ms,
+    get_last_timestamp,
+    is_open,
+    is_retained_release,
 )
 
 # A sort key ends with the row's index in its group.

@@ -7,10 +7,6 @@ from numpy.typing import NDArray
 
 from cerise.jit import compile_cold_subroutine, compile_kernel, compile_loop_kernel
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.layout import Table
-from cerise.reservations.kernels.memory import Record, get_record_at, mix_word
-from cerise.reservations.kernels.shifts import get_id_time_ms
-from cerise.reservations.kernels.table import compare_key, find_frozen_row, is_in_filter, is_newer
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.store.kernels.groups import (
     GROUP_DTYPE,
@@ -27,6 +23,10 @@ from cerise.reservations.store.kernels.page_cache import (
     create_page_cache,
     wait_for_last_miss,
 )
+from cerise.reservations.table.index import compare_key, find_frozen_row, is_in_filter, is_newer
+from cerise.reservations.table.layout import Table
+from cerise.reservations.table.memory import Record, get_record_at, mix_word
+from cerise.reservations.table.shifts import get_id_time_ms
 
 NO_FILE = -1
 # Even a site that fills a group has two IDs for each digest on average, each from every region.

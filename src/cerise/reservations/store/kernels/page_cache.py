@@ -13,7 +13,6 @@ from numba import types
 
 from cerise.jit import compile_cold_subroutine, compile_kernel, compile_subroutine
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.memory import get_address, mix_word
 from cerise.reservations.store.kernels.pages import (
     PAGE_SIZE,
     PAGE_WORD_COUNT,
@@ -24,6 +23,7 @@ from cerise.reservations.store.kernels.pages import (
     open_file,
     request_pages,
 )
+from cerise.reservations.table.memory import get_address, mix_word
 
 # The unit of `cost` is the search of one cached page, about 0.4 µs.
 _READ_COST = 6

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from cerise.jit import compile_kernel, compile_subroutine
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.memory import mix_word
+from cerise.reservations.table.memory import mix_word
 
 Words = NDArray[np.int64]
 

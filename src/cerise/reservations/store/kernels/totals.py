@@ -20,7 +20,9 @@ from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.jit import compile_kernel, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import INTERVAL_MS, SITE_INDEX_BITS, Reason, Status
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.memory import (
+from cerise.reservations.store.kernels.pages import create_columns
+from cerise.reservations.store.kernels.zones import add_route
+from cerise.reservations.table.memory import (
     Record,
     get_address,
     get_record_at,
@@ -29,22 +31,20 @@ from cerise.reservations.kernels.memory import (
     prefetch,
     prefetch_record,
 )
-from cerise.reservations.kernels.overlaps import get_overlap_booking, has_overlap
-from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, Selection
-from cerise.reservations.kernels.shifts import (
+from cerise.reservations.table.overlaps import get_overlap_booking, has_overlap
+from cerise.reservations.table.scanning import ANY, MAX_INTEGER, Selection
+from cerise.reservations.table.shifts import (
     get_end_interval,
     get_released_timestamp,
     has_direction,
     has_release_offset,
     was_accepted,
 )
-from cerise.reservations.kernels.source_times import (
+from cerise.reservations.table.source_times import (
     get_acceptance_ms,
     get_ending_ms,
     get_release_ms,
 )
-from cerise.reservations.store.kernels.pages import create_columns
-from cerise.reservations.store.kernels.zones import add_route
 
 TOTAL_KEY_WORD_COUNT = 3
 TOTAL_DTYPE = np.dtype(

@@ -8,9 +8,9 @@ from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.jit import compile_kernel, compile_subroutine
 from cerise.protocol.codes import SITE_INDEX_BITS
 from cerise.protocol.records import Records
-from cerise.reservations.kernels.memory import Record
-from cerise.reservations.kernels.scanning import ANY, MAX_INTEGER, Selection
-from cerise.reservations.kernels.shifts import (
+from cerise.reservations.table.memory import Record
+from cerise.reservations.table.scanning import ANY, MAX_INTEGER, Selection
+from cerise.reservations.table.shifts import (
     count_hops,
     get_end_interval,
     get_id_time_ms,

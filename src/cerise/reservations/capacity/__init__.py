@@ -1,0 +1,1 @@
+"""Kernels that book line capacity, and that choose routes and starts within it."""

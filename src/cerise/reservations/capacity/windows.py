@@ -1,0 +1,183 @@
+"""Computes, for every permitted start of a flexible shift at once, the power that a line offers.
+
+Most loops index contiguous int32 slices from 0 and have no early exit, so that they are vectorized.
+"""
+
+from enum import IntEnum
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from cerise.jit import compile_cold_subroutine, compile_subroutine
+from cerise.protocol.codes import MAX_POWER_KW
+from cerise.reservations.capacity.availability import (
+    find_account,
+    find_credit,
+    measure_free_capacity,
+    skip_full_intervals,
+)
+from cerise.reservations.capacity.hints import get_hint_rows
+from cerise.reservations.capacity.quota_refusals import clear_refused_starts
+from cerise.reservations.capacity.site_hints import find_site_ranges
+from cerise.reservations.table.layout import RING_LENGTH, RING_MASK, State
+from cerise.reservations.table.memory import Record, fill_slice, find_maximum
+from cerise.reservations.table.shifts import get_operator_index
+
+_NOT_COMPUTED = -1
+# A loop whose length is a multiple of this has no scalar remainder. The rows are long enough.
+_VECTOR_LENGTH = 64
+
+
+class Measure(IntEnum):
+    """What limits the power on a line."""
+
+    # Bookings, holds, closures, shares and quotas. For a remote line, its hint.
+    AVAILABLE = 0
+    # Confirmed bookings alone. Only for an owned line.
+    UNBOOKED = 1
+
+
+class Windows(NamedTuple):
+    """The first `start_count` starts of `shift`. `base_index` is the replaced row, or -1."""
+
+    shift: Record
+    base_index: Any
+    start_count: Any
+
+
+@compile_subroutine
+def clear_cache(state: State) -> None:
+    """Call this before searching other Windows, or after the ledger or the hints have changed."""
+    for measure in range(len(state.routing.search.max_kw)):
+        fill_slice(state.routing.search.max_kw[measure], _NOT_COMPUTED)
+
+
+@compile_subroutine
+def find_route_power(
+    state: State, windows: Windows, route: Any, measure: int, required_kw: Any
+) -> Any:
+    """Return the most power that `route` offers at any start, or 0 if it is below `required_kw`."""
+    search = state.routing.search
+    for hop in range(len(route)):
+        if search.max_kw[measure, route[hop]] == _NOT_COMPUTED:
+            _compute_line_windows(state, windows, route[hop] + 0, measure)
+        if search.max_kw[measure, route[hop]] < required_kw:
+            return 0
+    route_kw, count = search.route_kw, _round_up(windows.start_count)
+    other_kw = search.line_kw[measure, route[0]]
+    for index in range(count):
+        route_kw[index] = other_kw[index]
+    for hop in range(1, len(route)):
+        other_kw = search.line_kw[measure, route[hop]]
+        for index in range(count):
+            route_kw[index] = min(route_kw[index], other_kw[index])
+    return _find_max_power(state, windows, required_kw)
+
+
+@compile_subroutine
+def find_unrefused_power(state: State, windows: Windows, route: Any, required_kw: Any) -> Any:
+    """Repeat the last `find_route_power` without the starts that a quota on `route` has refused."""
+    clear_refused_starts(state, windows.shift, route, state.routing.search.route_kw)
+    return _find_max_power(state, windows, required_kw)
+
+
+@compile_subroutine
+def _find_max_power(state: State, windows: Windows, required_kw: Any) -> Any:
+    max_kw = find_maximum(state.routing.search.route_kw[: windows.start_count])
+    return np.int64(max_kw) if max_kw >= required_kw else 0
+
+
+@compile_subroutine
+def find_start(state: State, windows: Windows, power_kw: Any, first_index: Any) -> Any:
+    """Return the next start's index at which the route last searched offers `power_kw`, or -1."""
+    route_kw = state.routing.search.route_kw[first_index : windows.start_count]
+    for index in range(len(route_kw)):
+        if route_kw[index] >= power_kw:
+            return first_index + index
+    return -1
+
+
+@compile_subroutine
+def _round_up(count: Any) -> Any:
+    return (count + _VECTOR_LENGTH - 1) & -_VECTOR_LENGTH
+
+
+@compile_cold_subroutine
+def _compute_line_windows(state: State, windows: Windows, direction: int, measure: int) -> None:
+    """Cache each window's minimum. Every pass doubles the width of the minima, up to the window."""
+    search, duration = state.routing.search, windows.shift.interval_count + 0
+    source_kw, target_kw = search.line_kw[measure, direction], search.route_kw
+    # The passes alternate between the two rows, and the last must write to the line's.
+    width = 1
+    while width < duration:
+        source_kw, target_kw, width = target_kw, source_kw, 2 * width
+    count = windows.start_count + duration - 1
+    if state.ledger.owned_indexes[direction] < 0:
+        _read_hint(state, windows, direction, source_kw[:count])
+    elif not _read_ledger(state, windows, direction, measure, source_kw[:count]):
+        search.max_kw[measure, direction] = 0
+        return
+    width = 1
+    while width < duration:
+        step = min(width, duration - width)
+        later_kw, count = source_kw[step:], count - step
+        for index in range(_round_up(count)):
+            target_kw[index] = min(source_kw[index], later_kw[index])
+        source_kw, target_kw, width = target_kw, source_kw, width + step
+    search.max_kw[measure, direction] = find_maximum(source_kw[:count])
+
+
+@compile_subroutine
+def _read_ledger(
+    state: State, windows: Windows, direction: int, measure: int, free_capacity_kw: Any
+) -> Any:
+    """Write each interval's power, or 0 if no window can use it. Return whether any window may fit.
+
+    Every window contains one interval in each `duration`, so only these are probed, and the others
+    are read only next to a probe that has the minimum power.
+    """
+    shift = windows.shift
+    account = find_account(state, direction, shift, windows.base_index)
+    first, duration = shift.earliest_start_interval + 0, shift.interval_count + 0
+    end, read_end, probe = first + len(free_capacity_kw), first, first + duration - 1
+    is_booked_only, min_kw = measure == Measure.UNBOOKED, shift.min_power_kw + 0
+    fill_slice(free_capacity_kw, 0)
+    while True:
+        probe = skip_full_intervals(account, (probe, end, duration), min_kw, is_booked_only)
+        if probe >= end:
+            return read_end > first
+        interval, read_end = max(read_end, probe + 1 - duration), min(probe + duration, end)
+        while interval < read_end:
+            free_kw, unbooked_kw, allowed_kw = measure_free_capacity(account, interval)
+            power_kw = unbooked_kw if is_booked_only else min(free_kw, allowed_kw)
+            free_capacity_kw[interval - first] = min(power_kw, MAX_POWER_KW)
+            interval += 1
+        probe += duration
+
+
+@compile_subroutine
+def _read_hint(state: State, windows: Windows, direction: int, free_capacity_kw: Any) -> None:
+    operator_index = get_operator_index(windows.shift)
+    free_kw, allowed_kw = get_hint_rows(state.routing.hints, direction, operator_index)
+    first_interval = np.int64(windows.shift.earliest_start_interval)
+    position = first_interval & RING_MASK
+    _merge_rows(
+        free_capacity_kw[: RING_LENGTH - position], free_kw[position:], allowed_kw[position:]
+    )
+    _merge_rows(free_capacity_kw[RING_LENGTH - position :], free_kw, allowed_kw)
+    for range_index in find_site_ranges(state.routing.hints, direction, windows.shift):
+        site_range = state.routing.hints.site_ranges[direction, range_index]
+        end_index = min(site_range.end_interval - first_interval, len(free_capacity_kw))
+        for index in range(max(site_range.start_interval - first_interval, 0), end_index):
+            free_capacity_kw[index] = min(free_capacity_kw[index], max(site_range.allowed_kw, 0))
+    credit = find_credit(state, windows.base_index, direction)
+    first_index = max(credit.start_interval - first_interval, 0)
+    credited_kw = free_capacity_kw[first_index : max(credit.end_interval - first_interval, 0)]
+    for index in range(len(credited_kw)):
+        credited_kw[index] = min(credited_kw[index] + credit.power_kw, MAX_POWER_KW)
+
+
+@compile_subroutine
+def _merge_rows(free_capacity_kw: Any, free_kw: Any, allowed_kw: Any) -> None:
+    for index in range(len(free_capacity_kw)):
+        free_capacity_kw[index] = max(min(free_kw[index], allowed_kw[index]), np.int32(0))

@@ -1,0 +1,134 @@
+"""What the leader computes before it proposes. None of it changes replicated state."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cerise.jit import compile_kernel, compile_loop_kernel, compile_subroutine
+from cerise.protocol.codes import MAX_DESTINATION_COUNT, NO_DIRECTION, Kind, Status
+from cerise.protocol.records import Records
+from cerise.reservations.capacity.hints import appears_to_fit
+from cerise.reservations.table.index import find_live_row
+from cerise.reservations.table.layout import RING_LENGTH, Hints, Table
+from cerise.reservations.table.memory import Record
+from cerise.reservations.table.prefetching import prefetch_lookups
+from cerise.reservations.table.shifts import count_hops, get_end_interval
+from cerise.reservations.transitions.terms import get_destination, has_options
+
+# Rough CPU times for each interval: to search one route, and to check, hold and book a shift.
+_ROUTE_SEARCH_NS = 2
+_BOOKING_NS = 12
+
+
+@compile_loop_kernel
+def add_route_hints(routes: NDArray[np.uint8], hints: Hints, requests: Records) -> bool:
+    """Set each request's `route_mask`. Return whether one is flexible, and needs whole hints."""
+    needs_hints = False
+    for request in requests:
+        needs_hints |= has_options(request)
+        request.route_mask = 0
+        if request.kind == Kind.RESERVE and request.destination < len(routes):
+            for route_index in range(routes.shape[1]):
+                route = routes[request.destination, route_index]
+                if route[0] != NO_DIRECTION and appears_to_fit(hints, route, request):
+                    request.route_mask |= 1 << route_index
+    return needs_hints
+
+
+@compile_loop_kernel
+def estimate_work(routes: NDArray[np.uint8], requests: Records, work_ns: NDArray[np.int64]) -> int:
+    """Write the most CPU time that each request's intervals may cost, and return the sum.
+
+    The requests have not been validated.
+    """
+    total_ns = 0
+    for index, request in enumerate(requests):
+        route_count = 0
+        for rank in range(min(request.alternative_count + 1, MAX_DESTINATION_COUNT)):
+            destination = get_destination(request, rank)
+            if request.kind == Kind.RESERVE and destination < len(routes):
+                for route_index in range(routes.shape[1]):
+                    route_count += routes[destination, route_index, 0] != NO_DIRECTION
+        duration = min(request.interval_count, RING_LENGTH) if route_count > 0 else 0
+        searched_count = min(duration + max(request.max_delay_intervals, 0), RING_LENGTH)
+        work_ns[index] = _ROUTE_SEARCH_NS * route_count * searched_count + _BOOKING_NS * duration
+        total_ns += work_ns[index]
+    return total_ns
+
+
+@compile_loop_kernel
+def find_awaited_regions(
+    table: Table, importers: NDArray[np.uint8], region: int, keys: Records, masks: NDArray[np.int64]
+) -> int:
+    """Set a bit in `masks` for each region whose vote a key's shift awaits. Count the bits."""
+    count = 0
+    for key_index in range(len(keys)):
+        prefetch_lookups(table, keys, key_index)
+        row_index = find_live_row(table, keys[key_index], region)
+        if row_index >= 0 and table.rows[row_index].status == Status.PENDING:
+            shift = table.rows[row_index]
+            for hop in range(count_hops(shift.route)):
+                if shift.awaited_mask >> hop & 1:
+                    masks[key_index] |= 1 << importers[shift.route[hop]]
+                    count += 1
+    return count
+
+
+@compile_subroutine
+def _get_window(shift: Record, first_interval: int, interval_count: int) -> range:
+    start: Any = max(np.int64(shift.start_interval), first_interval)
+    return range(start, min(get_end_interval(shift), first_interval + interval_count))
+
+
+@compile_subroutine
+def _get_added_kw(shift: Record, pairs: Records, interval: int) -> Any:
+    """Return what `shift` adds to the line in `interval`, beside its paired shift if that stays."""
+    power_kw = np.int64(shift.power_kw)
+    if shift.pair_index >= 0:
+        other = pairs[shift.pair_index ^ 1]
+        if other.start_interval <= interval < get_end_interval(other):
+            return max(power_kw - np.int64(other.power_kw), 0)
+    return power_kw
+
+
+@compile_kernel
+def select_victims(
+    candidates: Records, pairs: Records, first_interval: int, excess_kw: NDArray[np.int64]
+) -> NDArray[np.bool_]:
+    """Mark, in order, each candidate in an interval with excess, and update `excess_kw`.
+
+    `pairs` has two adjacent records for each pair of candidates, with no power while selected.
+    """
+    is_selected = np.zeros(len(candidates), np.bool_)
+    for index, shift in enumerate(candidates):
+        window = _get_window(shift, first_interval, len(excess_kw))
+        # With `np.any`, loading this kernel would import SciPy's BLAS.
+        for interval in window:
+            is_selected[index] |= excess_kw[interval - first_interval] > 0
+        if is_selected[index]:
+            for interval in window:
+                excess_kw[interval - first_interval] -= _get_added_kw(shift, pairs, interval)
+            if shift.pair_index >= 0:
+                pairs[shift.pair_index].power_kw = 0
+    return is_selected
+
+
+@compile_kernel
+def spare_victims(
+    victims: Records, pairs: Records, first_interval: int, excess_kw: NDArray[np.int64]
+) -> NDArray[np.bool_]:
+    """Mark, in reverse order, each victim that fits after all, and add it back to `excess_kw`."""
+    is_spared = np.ones(len(victims), np.bool_)
+    for index in range(len(victims) - 1, -1, -1):
+        shift = victims[index]
+        window = _get_window(shift, first_interval, len(excess_kw))
+        for interval in window:
+            added_kw = _get_added_kw(shift, pairs, interval)
+            is_spared[index] &= excess_kw[interval - first_interval] + added_kw <= 0
+        if is_spared[index]:
+            for interval in window:
+                excess_kw[interval - first_interval] += _get_added_kw(shift, pairs, interval)
+            if shift.pair_index >= 0:
+                pairs[shift.pair_index].power_kw = shift.power_kw
+    return is_spared

@@ -1,0 +1,368 @@
+"""Finds and inserts shift rows. A row's key is its ID, its site and its source region."""
+
+from enum import IntEnum
+from typing import Any
+
+import numpy as np
+
+from cerise.jit import (
+    compile_cold_subroutine,
+    compile_kernel,
+    compile_loop_kernel,
+    compile_subroutine,
+)
+from cerise.protocol.codes import NO_DIRECTION, Status
+from cerise.protocol.records import BOOKING_FIELDS, KEY_FIELDS, Records
+from cerise.reservations.table.layout import Key, State, Table
+from cerise.reservations.table.memory import (
+    Record,
+    call_address,
+    clear_record,
+    copy_prefix,
+    create_record_cast,
+    get_address,
+    get_record_at,
+    load_uint32,
+    mix_word,
+    prefetch,
+    prefetch_address,
+    prefetch_record,
+)
+from cerise.reservations.table.shifts import (
+    get_id_time_ms,
+    get_last_timestamp,
+    is_forgotten,
+    is_open,
+)
+
+view_as_booking = create_record_cast(np.dtype(BOOKING_FIELDS))
+view_as_key = create_record_cast(np.dtype(KEY_FIELDS))
+_PREFETCH_DISTANCE = 8
+# Half of these are used at a million new rows a second.
+_SLOTS_PER_MS = 2048
+# The IDs of one millisecond start in this many slots, which is twice the largest batch.
+_HOME_SLOT_COUNT = 8192
+_BUCKET_SLOT_COUNT = 8
+
+
+class StoreCall(IntEnum):
+    """The rare steps that a kernel leaves to the ShiftStore."""
+
+    # Fill the live row at this index from the files.
+    READ_ROW = 0
+    # Keep the record at this address for the settlement totals.
+    RECORD_SUPERSEDED_ROW = 1
+    IMPORT_TOTAL = 2
+    RECORD_SUPERSEDED_ACCEPTANCE = 3
+    # IMPORT_TOTAL in a region that has lost no rows, whatever the sender has forgotten.
+    IMPORT_TOTAL_WITHOUT_LOSS = 4
+
+
+@compile_subroutine
+def call_store(table: Table, call: int, argument: Any) -> None:
+    if call_address(table.header[0].callback_address, call, argument) != 1:
+        raise OSError("a sealed file cannot be read")
+
+
+@compile_subroutine
+def is_newer(row: Record, other: Record) -> Any:
+    """Compare two copies of a shift. Only the live table has a current undecided one."""
+    version = (row.status == Status.PENDING, get_last_timestamp(row), row.revision)
+    return version > (other.status == Status.PENDING, get_last_timestamp(other), other.revision)
+
+
+@compile_subroutine
+def compare_key(row: Record, key: Record, source: int) -> Any:
+    """Return a negative number, 0 or a positive number as `row` sorts before, at or after `key`."""
+    if row.id_high != key.id_high:
+        return -1 if row.id_high < key.id_high else 1
+    if row.id_low != key.id_low:
+        return -1 if row.id_low < key.id_low else 1
+    if row.site_key != key.site_key:
+        return -1 if row.site_key < key.site_key else 1
+    return np.int64(row.source) - np.int64(source)
+
+
+@compile_subroutine
+def hash_key(seed: Any, key: Record) -> Any:
+    """Leaves out the source: at most one key for each region can collide on that account."""
+    return mix_word(mix_word(mix_word(seed, key.id_high), key.id_low), key.site_key)
+
+
+@compile_subroutine
+def may_be_stored(table: Table, key: Record) -> Any:
+    """Return False if the key's ID is later than every ID of the frozen tables and the files."""
+    id_time_ms = get_id_time_ms(key)
+    return id_time_ms <= table.header[0].max_unfiltered_id_time_ms or (
+        len(table.segments) > 0 and id_time_ms <= table.segments[0].max_id_time_ms
+    )
+
+
+@compile_subroutine
+def count_later_segments(table: Table, key: Record) -> int:
+    """Return how many of the leading segments have an ID as late as the key's."""
+    count, id_time_ms = 0, get_id_time_ms(key)
+    while count < len(table.segments) and id_time_ms <= table.segments[count].max_id_time_ms:
+        count += 1
+    return count
+
+
+@compile_subroutine
+def compute_home_index(key: Record, digest: Any) -> Any:
+    """Return the key's first slot, modulo the slot count. IDs of similar times get close slots.
+
+    The keys of an entry then share a few pages. With slots that are spread over the whole table,
+    each lookup would miss the TLB, which prefetching does not hide (journal/leader-cost.md).
+    """
+    return get_id_time_ms(key) * _SLOTS_PER_MS + (np.int64(digest) & (_HOME_SLOT_COUNT - 1))
+
+
+@compile_subroutine
+def _probe(
+    table: Table,
+    rows_address: Any,
+    slots_address: Any,
+    slot_count: int,
+    seed: Any,
+    key: Record,
+    source: int,
+) -> Record:
+    """Return the slot that holds `key`, or the empty slot for it.
+
+    A client chooses the times of its IDs, and so can fill a range of buckets. The bucket after a
+    full one is therefore a secret, odd number of buckets away.
+    """
+    digest = hash_key(seed, key)
+    fingerprint = np.uint32(digest >> np.uint64(32))
+    first_index = compute_home_index(key, digest)
+    while True:
+        for offset in range(_BUCKET_SLOT_COUNT):
+            slot = get_record_at(
+                table.slots, slots_address, (first_index ^ offset) & (slot_count - 1)
+            )
+            if slot.row_number == 0:
+                return slot
+            if slot.fingerprint == fingerprint:
+                row = get_record_at(table.rows, rows_address, np.int64(slot.row_number) - 1)
+                if compare_key(row, key, source) == 0:
+                    return slot
+        first_index += (np.int64(fingerprint) | 1) * _BUCKET_SLOT_COUNT
+
+
+@compile_subroutine
+def _probe_live(table: Table, key: Record, source: int) -> Record:
+    rows_address = np.int64(table.rows.ctypes.data)
+    slots_address = np.int64(table.slots.ctypes.data)
+    seed = table.header[0].hash_seed
+    return _probe(table, rows_address, slots_address, len(table.slots), seed, key, source)
+
+
+@compile_subroutine
+def find_live_row(table: Table, key: Record, source: Any) -> Any:
+    """Return the index of the live row with this key, or -1. Every PENDING shift has one."""
+    return np.int64(_probe_live(table, key, source).row_number) - 1
+
+
+@compile_subroutine
+def allocate_row(table: Table, key: Record, source: Any) -> Any:
+    """Return the index of the live row for `key`, appending an uninitialized one if necessary."""
+    slot = _probe_live(table, key, source)
+    if slot.row_number == 0:
+        header = table.header[0]
+        if header.row_count == len(table.rows):
+            raise OverflowError("the shift table is full")
+        header.row_count += 1
+        header.min_id_time_ms = min(header.min_id_time_ms, get_id_time_ms(key))
+        header.max_id_time_ms = max(header.max_id_time_ms, get_id_time_ms(key))
+        slot.row_number = header.row_count
+        slot.fingerprint = hash_key(header.hash_seed, key) >> np.uint64(32)
+        later_index = header.row_count + _PREFETCH_DISTANCE
+        prefetch_record(get_record_at(table.rows, np.int64(table.rows.ctypes.data), later_index))
+    return np.int64(slot.row_number) - 1
+
+
+@compile_subroutine
+def _hash_for_filter(slot_count: Any, seed: Any, key: Record) -> tuple[Any, Any]:
+    """Return the index of the key's first slot, and the key's fingerprint."""
+    digest = mix_word(hash_key(seed, key), 0)
+    fingerprint = np.uint32(digest >> np.uint64(32)) | np.uint32(1)
+    return (np.int64(digest) & 0xFFFFFFFF) * slot_count >> 32, fingerprint
+
+
+@compile_subroutine
+def prefetch_filter(address: Any, slot_count: Any, seed: Any, key: Record) -> None:
+    prefetch_address(address + 4 * _hash_for_filter(slot_count, seed, key)[0])
+
+
+@compile_subroutine
+def _probe_filter(address: Any, slot_count: Any, seed: Any, key: Record) -> tuple[Any, Any]:
+    """Return the index of the key's slot, which may be empty, and the key's fingerprint."""
+    slot_index, fingerprint = _hash_for_filter(slot_count, seed, key)
+    while True:
+        found = load_uint32(address + 4 * slot_index)
+        if found == 0 or found == fingerprint:
+            return slot_index, fingerprint
+        slot_index = slot_index + 1 if slot_index + 1 < slot_count else 0
+
+
+@compile_subroutine
+def is_in_filter(address: Any, slot_count: Any, seed: Any, key: Record) -> Any:
+    """Return False if the key was never added."""
+    return load_uint32(address + 4 * _probe_filter(address, slot_count, seed, key)[0]) != 0
+
+
+@compile_kernel
+def add_to_filter(fingerprints: Any, seed: int, rows: Records, row_indexes: Any) -> None:
+    address = np.int64(fingerprints.ctypes.data)
+    for position, row_index in enumerate(row_indexes):
+        prefetch(rows[row_indexes[min(position + 4 * _PREFETCH_DISTANCE, len(row_indexes) - 1)]])
+        later_row = rows[row_indexes[min(position + 2 * _PREFETCH_DISTANCE, len(row_indexes) - 1)]]
+        prefetch_filter(address, len(fingerprints), seed, later_row)
+        slot_index, fingerprint = _probe_filter(address, len(fingerprints), seed, rows[row_index])
+        fingerprints[slot_index] = fingerprint
+
+
+@compile_subroutine
+def may_be_in_file(table: Table, key: Record, min_timestamp: int) -> bool:
+    """Return False if no file that was sealed at `min_timestamp` or later has the key."""
+    header, id_time_ms = table.header[0], get_id_time_ms(key)
+    if (
+        id_time_ms <= header.max_unfiltered_id_time_ms
+        and min_timestamp <= header.max_unfiltered_timestamp
+    ):
+        return True
+    # The file in which a shift was first sealed is among the earliest that can have it.
+    for segment_index in range(count_later_segments(table, key) - 1, -1, -1):
+        segment = table.segments[segment_index]
+        is_candidate = (
+            id_time_ms >= segment.min_id_time_ms and segment.sealed_timestamp >= min_timestamp
+        )
+        if (
+            is_candidate
+            and segment.rows_address == 0
+            and is_in_filter(segment.slots_address, segment.slot_count, segment.hash_seed, key)
+        ):
+            return True
+    return False
+
+
+@compile_subroutine
+def find_frozen_row(table: Table, key: Record, source: Any, include_sealed: bool) -> Any:
+    """Return the address of the newest frozen row, or 0, for a key that has no live row."""
+    address, id_time_ms = 0, get_id_time_ms(key)
+    for segment in table.segments:
+        if id_time_ms > segment.max_id_time_ms:
+            break
+        if id_time_ms < segment.min_id_time_ms or segment.rows_address == 0:
+            continue
+        if include_sealed or segment.sealed_timestamp == 0:
+            slot = _probe(
+                table,
+                segment.rows_address,
+                segment.slots_address,
+                segment.slot_count,
+                segment.hash_seed,
+                key,
+                source,
+            )
+            if slot.row_number == 0:
+                continue
+            row = get_record_at(table.rows, segment.rows_address, np.int64(slot.row_number) - 1)
+            # An undecided row was carried into the next table.
+            if row.status != Status.PENDING and (
+                address == 0 or is_newer(row, get_record_at(table.rows, address, 0))
+            ):
+                address = get_address(row)
+    return address
+
+
+@compile_subroutine
+def clear_row(row: Record, key: Record, source: Any) -> None:
+    """Make `row` one without a status, which stands for an unknown shift."""
+    clear_record(row)
+    row.id_high, row.id_low, row.site_key, row.source = (
+        key.id_high,
+        key.id_low,
+        key.site_key,
+        source,
+    )
+
+
+@compile_cold_subroutine
+def _load_stored_row(table: Table, key: Key, source: Any) -> Any:
+    address = find_frozen_row(table, key, source, True)
+    if address == 0 and not may_be_in_file(table, key, 0):
+        return -1
+    row_index = allocate_row(table, key, source)
+    if address != 0:
+        table.rows[row_index] = get_record_at(table.rows, address, 0)
+    else:
+        clear_row(table.rows[row_index], key, source)
+        call_store(table, StoreCall.READ_ROW.value, row_index)
+    return row_index
+
+
+@compile_subroutine
+def load_row(state: State, key: Record, source: Any) -> Any:
+    """Return the index of the shift's live row, or -1 if it is unseen or forgotten.
+
+    A stored shift is copied into the live table, where it can change. That waits for the disk only
+    if the entry did not carry the row (`residency.py`).
+    """
+    table, registers = state.table, state.registers[0]
+    row_index = find_live_row(table, key, source)
+    if row_index < 0 and may_be_stored(table, key):
+        fields = Key(np.uint64(key.id_high), np.uint64(key.id_low), np.uint32(key.site_key))
+        row_index = _load_stored_row(table, fields, np.int64(source))
+    if row_index < 0 or table.rows[row_index].status == 0:
+        return -1
+    shift = table.rows[row_index]
+    if is_forgotten(shift, registers.refusal_floor_ms, registers.retention_floor_interval):
+        return -1
+    return row_index
+
+
+@compile_subroutine
+def initialize_shift(shift: Record, operation: Record, source: int) -> None:
+    """Give a row or an answer the key and booking of `operation`, with no status and no route."""
+    clear_record(shift)
+    copy_prefix(shift, view_as_booking(operation))
+    shift.source = source
+    shift.route[:] = NO_DIRECTION
+    shift.limiting_direction = NO_DIRECTION
+
+
+@compile_subroutine
+def insert_row(table: Table, operation: Record, source: int) -> Record:
+    """Return a new row, initialized from a request or message."""
+    row = table.rows[allocate_row(table, operation, source)]
+    initialize_shift(row, operation, source)
+    return row
+
+
+@compile_loop_kernel
+def find_carried_rows(rows: Records, max_decided_count: int, indexes: Any) -> tuple[int, int]:
+    """Fill `indexes`, last first, with the PENDING rows and the last of the other open rows.
+
+    Return their count, and the index from which they include every open row.
+    """
+    count = decided_count = carried_index = 0
+    for index in range(len(rows) - 1, -1, -1):
+        if count == len(indexes):
+            break
+        if rows[index].status != Status.PENDING:
+            if carried_index > 0 or not is_open(rows[index]):
+                continue
+            if decided_count == max_decided_count:
+                carried_index = index + 1
+                continue
+            decided_count += 1
+        indexes[count] = index
+        count += 1
+    return count, carried_index
+
+
+@compile_loop_kernel
+def insert_rows(table: Table, rows: Records, indexes: Any) -> None:
+    for index in indexes:
+        table.rows[allocate_row(table, rows[index], rows[index].source)] = rows[index]

@@ -1,0 +1,314 @@
+"""The arrays that the kernels work on. The classes one level up own and resize them."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cerise.config.routes import MAX_ROUTE_LENGTH
+from cerise.native.reference import create_reference
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT
+from cerise.protocol.records import BOOKING_FIELDS, Records
+
+# Each line direction has a ring of cells: PAST_INTERVAL_COUNT past intervals, then future ones.
+# The margins on both sides of the booking horizon absorb clock differences between regions.
+RING_LENGTH = 1024
+RING_MASK = RING_LENGTH - 1
+PAST_INTERVAL_COUNT = 256
+# A hint covers the booking horizon of a region whose current interval differs by one.
+HINTED_INTERVAL_COUNT = HORIZON_INTERVAL_COUNT + 3
+NO_QUOTA_KW = 2**62
+# Bits of a cell's `closed`. They share the field so that a request tests both at once.
+CLOSED_BIT = 1
+UNCONFIRMED_BIT = 2
+
+# Older losses are merged into the last.
+MAX_LOSS_COUNT = 8
+
+_SCALAR_REGISTERS = (
+    "region",
+    "log_time_ms",
+    "current_interval",
+    "timestamp",
+    # An unseen ID is executed only if its time is within these two.
+    "admission_floor_ms",
+    "admission_ceiling_ms",
+    # A shift is forgotten once its ID is below the first floor and, if it was accepted, its end is
+    # below the second. Floors never decrease, whatever happens to the settings.
+    "refusal_floor_ms",
+    "retention_floor_interval",
+    "accepted_count",
+    "refused_count",
+    "open_count",
+    # One bit for each peer region.
+    "unreachable_mask",
+    "rebuilding_mask",
+    "resending_mask",
+)
+REGISTERS_DTYPE = np.dtype(
+    [
+        *((name, "<i8") for name in _SCALAR_REGISTERS),
+        # Rows of (start_interval, ceiling_ms, last_timestamp). The entries that a forced recovery
+        # lost name only shifts that end after the first, whose IDs are not above the second and
+        # whose `decided_timestamp` is not above the third. That is 0, for no limit, until the
+        # rebuild ends.
+        ("losses", "<i8", (MAX_LOSS_COUNT, 3)),
+        # The format version of the entry that is being applied.
+        ("entry_version", "<i8"),
+        # From this interval on, an operator and a site may hold only these shares of a direction.
+        ("first_shared_interval", "<i8"),
+        ("operator_share_percent", "<i8"),
+        ("site_share_percent", "<i8"),
+        # Deletion ignores this much of log time, which passed in steps, until the second register.
+        ("deletion_lag_ms", "<i8"),
+        ("deletion_lag_end_ms", "<i8"),
+        # The region's own shifts that have a `missing_vote_mask`.
+        ("inherited_count", "<i8"),
+        # The masks of version 5 have one bit for each peer (`recovery/markers.py`).
+        # Its REPORTS_FINISHED has not arrived.
+        ("unreported_mask", "<i8"),
+        # It was sent REPORTS_FINISHED, but not yet RESEND_FINISHED.
+        ("unfinished_mask", "<i8"),
+        # It was added after a rebuild, perhaps for the second time, and has not finished resending.
+        ("added_mask", "<i8"),
+        # While a disk from before version 5 is rebuilt, its last timestamp. Otherwise 0.
+        ("unverified_timestamp", "<i8"),
+        # The highest floors of the peers in a rebuild. Their reports omit the shifts below these.
+        ("reported_refusal_floor_ms", "<i8"),
+        ("reported_retention_floor_interval", "<i8"),
+        # The registers from here on are 0 before version 6.
+        # A later last vote is a timeout.
+        ("max_vote_delay_ms", "<i8"),
+        # 1 if the latest rebuild is exact (`recovery/phases.py`).
+        ("is_rebuild_exact", "<i8"),
+        # 1 if it started from a halted log, which may have decided a shift a second time.
+        ("was_halted", "<i8"),
+        # One bit for each peer whose stream restarted while this region's records were incomplete.
+        ("incomplete_mask", "<i8"),
+    ]
+)
+VERSION_5_REGISTER_COUNT = REGISTERS_DTYPE.fields["max_vote_delay_ms"][1] // 8  # type: ignore[index]
+
+CELL_DTYPE = np.dtype(
+    [
+        ("limit_kw", "<i8"),
+        ("booked_kw", "<i8"),
+        ("held_kw", "<i8"),
+        # The part of `booked_kw + held_kw` that is being revoked, or awaits protection.
+        ("curtailing_kw", "<i8"),
+        ("closed", "<i8"),
+        # The part of `booked_kw` that is revoked and not acknowledged.
+        ("revoked_kw", "<i8"),
+    ]
+)
+
+STREAM_DTYPE = np.dtype(
+    [
+        # The outbox holds the messages from `acknowledged_sequence` up to `next_sequence`.
+        ("acknowledged_sequence", "<i8"),
+        ("next_sequence", "<i8"),
+        ("received_sequence", "<i8"),
+        ("sent_hash", "<u8"),
+        ("received_hash", "<u8"),
+    ]
+)
+
+TABLE_HEADER_DTYPE = np.dtype(
+    [
+        ("row_count", "<i8"),
+        ("hash_seed", "<i8"),
+        ("min_id_time_ms", "<i8"),
+        ("max_id_time_ms", "<i8"),
+        # The latest ID and `sealed_timestamp` of the files that have no key filter, or -1.
+        ("max_unfiltered_id_time_ms", "<i8"),
+        ("max_unfiltered_timestamp", "<i8"),
+        # A C function that takes a `table.StoreCall` and its argument.
+        ("callback_address", "<i8"),
+    ]
+)
+
+# A frozen table or, if `rows_address` is 0, the key filter of a recent file.
+SEGMENT_DTYPE = np.dtype(
+    [
+        ("min_id_time_ms", "<i8"),
+        ("max_id_time_ms", "<i8"),
+        ("hash_seed", "<i8"),
+        ("rows_address", "<i8"),
+        ("slots_address", "<i8"),
+        ("slot_count", "<i8"),
+        # That of the file. For a table, 1 once its rows are also in files, and 0 before.
+        ("sealed_timestamp", "<i8"),
+    ]
+)
+
+# A hash slot. `row_number` is the row's index plus 1, or 0 in an empty slot.
+SLOT_DTYPE = np.dtype([("row_number", "<u4"), ("fingerprint", "<u4")])
+
+# What a site's share allows in each interval of a half-open range.
+SITE_RANGE_DTYPE = np.dtype(
+    [("site_key", "<u4"), ("start_interval", "<u4"), ("end_interval", "<u4"), ("allowed_kw", "<i4")]
+)
+
+# An outcome that no peer is known to have applied (`transitions/protection.py`).
+OUTCOME_DTYPE = np.dtype(
+    [
+        *BOOKING_FIELDS,
+        ("route", "u1", (MAX_ROUTE_LENGTH,)),
+        # REFUSED, CANCELLING or REVOKED, and 0 once the outcome is protected.
+        ("status", "u1"),
+        # 0 for a revocation, which frees nothing and delays only exports.
+        ("is_release", "u1"),
+        ("is_replacement", "u1"),
+        # 1 if a participant's reply has shown that it has the outcome.
+        ("is_confirmed", "u1"),
+        # A region, or NO_REGION.
+        ("witness", "<u2"),
+        # What the record holds of the first line: outside and inside the paired shift's window.
+        ("held_kw", "<u4"),
+        ("overlap_kw", "<u4"),
+        ("overlap_start_interval", "<u4"),
+        ("overlap_end_interval", "<u4"),
+        # The region's last timestamp before the outcome.
+        ("previous_timestamp", "<i8"),
+        # The end of the outcome's messages in the stream to each participant, then to the witness.
+        ("sequences", "<i8", (MAX_ROUTE_LENGTH + 1,)),
+    ]
+)
+# In `sequences`, from a reset of the stream until its resend has finished.
+VOID_SEQUENCE = 2**63 - 1
+QUEUE_HEADER_DTYPE = np.dtype(
+    [
+        ("first_index", "<i8"),
+        ("end_index", "<i8"),
+        ("release_count", "<i8"),
+        ("is_sweep_due", "<i8"),
+        ("sweep_count", "<i8"),
+        ("hash_seed", "<i8"),
+    ]
+)
+
+# The half-open range of starts that a `quota` vote has excluded (`capacity/quota_refusals.py`).
+QUOTA_REFUSAL_DTYPE = np.dtype(
+    [("key", "<u8"), ("timestamp", "<i8"), ("start_interval", "<u4"), ("end_interval", "<u4")]
+)
+QUOTA_REFUSALS_SHAPE = (512, 8)
+
+BACKOFF_DTYPE = np.dtype([("level", "<i8"), ("collision_time_ms", "<i8")])
+OUTPUT_COUNTS_DTYPE = np.dtype([("revocation_count", "<i8"), ("hold_count", "<i8")])
+
+
+class Key(NamedTuple):
+    """The fields of KEY_DTYPE, for a shift that no record starts with."""
+
+    id_high: Any
+    id_low: Any
+    site_key: Any
+
+
+class Table(NamedTuple):
+    """The live rows with their hash index, and the segments by descending `max_id_time_ms`."""
+
+    header: Records
+    rows: Records
+    slots: Records
+    segments: Records
+
+
+class CapacityLedger(NamedTuple):
+    """Capacity and use of the line directions that the region owns."""
+
+    # direction -> index into the three arrays below, or -1 if another region owns it.
+    owned_indexes: NDArray[np.int64]
+    cells: Records  # [owned index, ring position]
+    operator_kw: NDArray[np.int64]  # [owned index, operator, ring position]
+    quota_kw: NDArray[np.int64]  # [owned index, operator]
+    # These two are empty unless sites have a share. `capacity/site_usage.py` describes them.
+    site_entries: NDArray[np.int64]
+    site_kw: NDArray[np.int32]  # [site row, ring position]
+
+
+class Hints(NamedTuple):
+    """What the other regions have reported of their line directions. See `capacity/hints.py`."""
+
+    free_kw: NDArray[np.int32]  # [direction, ring position]
+    # Where this is False, the row of `allowed_kw` is undefined.
+    has_allowance: NDArray[np.bool_]  # [direction, operator]
+    allowed_kw: NDArray[np.int32]  # [direction, operator, ring position]
+    # See `capacity/site_hints.py`. A row has `site_range_counts[direction]` defined ranges.
+    site_ranges: Records  # [direction, range index]
+    site_range_counts: NDArray[np.int64]
+
+
+class SearchCache(NamedTuple):
+    """Scratch space of `capacity/windows.py`: the power at each start of one flexible shift."""
+
+    line_kw: NDArray[np.int32]  # [measure, direction, start index]
+    max_kw: NDArray[np.int32]  # [measure, direction]
+    route_kw: NDArray[np.int32]  # [start index]
+
+
+class Routing(NamedTuple):
+    """The region's view of the topology."""
+
+    importers: NDArray[np.uint8]  # direction -> the region at its end
+    routes: NDArray[np.uint8]  # [destination, route index, hop], padded with NO_DIRECTION
+    # The hints that the log has carried, less what flexible shifts have taken since.
+    hints: Hints
+    backoffs: Records  # [direction]
+    quota_refusals: Records  # [bucket, index]
+    search: SearchCache
+
+
+class Outboxes(NamedTuple):
+    """For each peer region, a ring of unacknowledged messages with the hash after each."""
+
+    streams: Records
+    messages: Records  # [peer, sequence modulo capacity]
+    hashes: NDArray[np.uint64]
+    # By peer, the last received message if that is of Kind.TERMS, and otherwise zeros.
+    received_terms: Records
+    # By peer, the sequence up to which this replica has moved messages out of the ring.
+    spilled_sequences: NDArray[np.int64]
+
+
+class OutcomeQueue(NamedTuple):
+    """The unprotected outcomes in log order, with a chained hash index by key."""
+
+    header: Records
+    outcomes: Records
+    # The index of each bucket's last outcome, and of the one before each outcome, or -1.
+    buckets: NDArray[np.int32]
+    links: NDArray[np.int32]
+    # By the hash of a site and line, the last sweep that has left a paired release of theirs.
+    blocking_sweeps: NDArray[np.int64]
+    # By peer, the latest `Chunk.applied_sequence` in the log.
+    applied_sequences: NDArray[np.int64]
+    # `Batch.responsive_peers`, padded with NO_REGION.
+    responsive_peers: NDArray[np.uint8]
+
+
+class Outputs(NamedTuple):
+    """Results for the leader. With no gateway rows, as on a follower, nothing is recorded."""
+
+    responses: Records  # [gateway index, position]
+    revocations: Records
+    new_holds: Records
+    response_counts: NDArray[np.int64]  # [gateway index]
+    counts: Records
+
+
+class State(NamedTuple):
+    """Everything that a transition reads or writes."""
+
+    registers: Records
+    table: Table
+    ledger: CapacityLedger
+    routing: Routing
+    outboxes: Outboxes
+    queue: OutcomeQueue
+    outputs: Outputs
+
+
+def create_references(state: State) -> tuple[State, Table]:
+    """Return `state` and its table in the form that makes a kernel call cheap."""
+    return create_reference(state), create_reference(state.table)
