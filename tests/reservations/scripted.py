@@ -93,7 +93,7 @@ class ScriptedRegion:
             dict(hints),
             responsive_peers=bytes(responsive_peers),
         )
-        self._snapshotter.reserve_rows(0, batch.count_operations())
+        self._snapshotter.reserve_rows(0, batch)
         if not self.grid.has_time_steps:
             self.machine.registers["log_time_ms"] = self.grid.time_ms
         results = self.machine.apply_batch(batch, self.grid.time_ms)

@@ -2,13 +2,17 @@
 
 import copy
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.control import SetLimit
+from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.recovery.phases import Phase
 from cerise.reservations.state.batch import create_configuration
+from cerise.reservations.store import shift_store
+from cerise.reservations.table.index import insert_rows
 from tests.reservations import scripted
 from tests.reservations.exports import check_totals, read_export, read_totals
 from tests.reservations.recovery import confirm_direction, force_recovery, resend_records
@@ -117,6 +121,41 @@ def test_acceptance_that_no_other_region_received_is_settled(disk):
     assert list_accepted_ids(north) == [request["id_low"].item()]
     assert north.revocations == []
     assert grid.count_open_shifts() == 0
+
+
+def fill_live_table(region, free_row_count):
+    """Insert rows of unknown shifts until only `free_row_count` rows are free."""
+    store = region.machine.store
+    rows = np.zeros(store.free_row_count - free_row_count, ROW_DTYPE)
+    rows["id_high"] = np.arange(len(rows)) << 16
+    insert_rows(store.table, rows, np.arange(len(rows)))
+
+
+def test_rebuild_decides_replacements_of_stored_shifts_in_a_nearly_full_table(monkeypatch):
+    monkeypatch.setattr(shift_store, "MAX_CARRIED_ROW_COUNT", 0)
+    grid = ScriptedGrid()
+    north, central, south = grid.regions
+    bases = [grid.book_shift(north, south, 1000, **RUNNING) for _ in range(20)]
+    requests = [grid.create_request(SOUTH, 2000, replaces=base, **RUNNING) for base in bases]
+    for request in requests:
+        north.submit(request)
+    north.send_to(central)
+    north.send_to(south)
+    force_recovery(north, north.take_snapshot())
+    grid.exchange_messages()
+    for region in grid.regions:
+        region.run_bulk_work()
+    central.send_to(north)
+    next_sequence = south.machine.streams.get_positions(north.index)[1]
+    while (chunk := south.create_chunk(north, 1)).end_sequence < next_sequence:
+        north.commit(chunks=[chunk])
+    north.take_snapshot()
+    fill_live_table(north, free_row_count=8)
+
+    grid.exchange_messages()
+
+    assert north.machine.recovery.phase == Phase.SERVING
+    assert {north.get_status(request) for request in requests} == {Status.ACCEPTED}
 
 
 def test_next_recovery_lists_only_its_own_acceptances():

@@ -132,7 +132,7 @@ class Replica:
                 self.machine.recovery.begin_cold_start()
             if entry.payload:
                 batch = decode_batch(entry.payload)
-                self._snapshotter.reserve_rows(self.applied_index, batch.count_operations())
+                self._snapshotter.reserve_rows(self.applied_index, batch)
                 change_results = self.machine.apply_batch(batch, entry.time_ms)
                 if self.leader is not None:
                     self.leader.deliver_results(batch, change_results)

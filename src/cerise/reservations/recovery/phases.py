@@ -195,11 +195,15 @@ class Recovery:
         self._was_exact = machine.get_register("is_rebuild_exact") != 0
         self._unreported_mask = machine.get_register("unreported_mask")
 
-    def add_decision_count(self, operation_count: int) -> int:
-        """Add to an entry's `operation_count` those of deciding the shifts in doubt."""
-        if not self._was_restoring:
+    def add_decision_count(self, operation_count: int, epoch: int, region_count: int) -> int:
+        """Add to the next entry's `operation_count` those of deciding the shifts in doubt.
+
+        The entry's `epoch` may start a rebuild, and its `region_count` may extend an earlier one.
+        """
+        machine, own_epoch = self._machine, self._machine.streams.get_own_epoch()
+        may_add_peers = own_epoch > 0 and region_count > len(machine.streams.epochs)
+        if not (self.restoring_mask != 0 or epoch > own_epoch or may_add_peers):
             return operation_count
-        machine = self._machine
         pending_count = min(machine.get_register("open_count"), len(machine.store.live_rows))
         return 2 * operation_count + _OPERATIONS_PER_DECISION * pending_count
 

@@ -70,7 +70,7 @@ def replay_entry(machine: StateMachine, entry: Entry) -> list[FrozenState]:
         machine.recovery.begin_cold_start()
     if entry.payload:
         batch = decode_batch(entry.payload)
-        if (count := batch.count_operations()) > machine.store.free_row_count:
+        if (count := machine.count_operations(batch)) > machine.store.free_row_count:
             states.append(freeze_state(machine, entry.log_index - 1, count, ()))
         machine.apply_batch(batch, entry.time_ms)
     return states

@@ -12,6 +12,7 @@ from typing import NamedTuple
 from cerise.raft.interface import Snapshot
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import FileStorage, ReplicaHost
+from cerise.reservations.state.batch import Batch
 from cerise.reservations.state.repair import Repairer
 from cerise.reservations.state.snapshots import Image, create_image, encode_image
 from cerise.reservations.state.state_machine import StateMachine
@@ -85,9 +86,9 @@ class Snapshotter:
         self.has_seal_failed = False
         self._record_start()
 
-    def reserve_rows(self, log_index: int, operation_count: int) -> None:
-        """Snapshot the state after `log_index` if the next entry might not fit the live table."""
-        store = self._machine.store
+    def reserve_rows(self, log_index: int, batch: Batch) -> None:
+        """Snapshot the state after `log_index` if the next `batch` might not fit the live table."""
+        store, operation_count = self._machine.store, self._machine.count_operations(batch)
         margin_count = _MAX_FREE_ROW_SHARE * self._phase * len(store.table.rows)
         if operation_count + margin_count > store.free_row_count:
             self.start_snapshot(log_index, operation_count)

@@ -247,10 +247,19 @@ class StateMachine:
             self._set_register("site_share_percent", configuration.sharing.site_percent)
             self.refresh_arrays()
 
+    def count_operations(self, batch: Batch) -> int:
+        """Return a bound on the next entry's new live rows, outputs and messages to one peer."""
+        region_count = len((batch.configuration or self.configuration).routes)
+        return self.recovery.add_decision_count(batch.count_operations(), batch.epoch, region_count)
+
     def apply_batch(self, batch: Batch, time_ms: int) -> list[ChangeResult]:
-        """Apply `batch`, for which the live table has room. Return the results of its changes."""
+        """Apply `batch`, and return the results of its changes.
+
+        The live table must have `count_operations(batch)` free rows.
+        """
+        operation_count = self.count_operations(batch)
         self._apply_header(batch, time_ms)
-        self._operation_count = self.recovery.add_decision_count(batch.count_operations())
+        self._operation_count = operation_count
         if self._operation_count > 0:
             self._reserve_capacity(self._operation_count)
         load_hints(self.routing.hints, batch.hints, batch.format_version)
