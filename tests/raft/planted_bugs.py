@@ -128,7 +128,7 @@ def keep_overwritten_entries_on_replay(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 def follow_majority_clock_step(monkeypatch: pytest.MonkeyPatch) -> None:
-    old = "self._disagreement = majority_ms, now"
+    old = "self.disagreement_offset_ms, self.disagreement_time = majority_ms, now"
     mutate_function(monkeypatch, LogClock.compare_wall_clocks, old, "self._step_clock(majority_ms)")
 
 

@@ -20,6 +20,8 @@ extending: Any = untyped_extending
 _Tuple = TypeVar("_Tuple", bound=tuple[Any, ...])
 
 _MAX_WORD_COUNT = 512
+# Any other item of a tuple is a nested tuple.
+_LEAF_TYPES = (types.Array, types.Record)
 
 
 class _ReferenceType(types.Type):  # type: ignore[misc]
@@ -53,6 +55,13 @@ def create_reference(target: _Tuple) -> _Tuple:
     return cast(_Tuple, _Reference(target))
 
 
+def update_reference(reference: _Tuple, target: _Tuple) -> None:
+    """Point `reference` at other arrays of the same types. No kernel may be running on it."""
+    instance = cast(_Reference, reference)
+    _store_descriptors(instance, target)
+    instance._target = target
+
+
 class _ReferenceModel(extending.models.PrimitiveModel):  # type: ignore[misc]
     def __init__(self, manager: Any, reference: _ReferenceType) -> None:
         super().__init__(manager, reference, ir.IntType(8).as_pointer())
@@ -63,14 +72,14 @@ class _ReferenceAttributes(AttributeTemplate):  # type: ignore[misc]
 
     def generic_resolve(self, reference: _ReferenceType, name: str) -> Any:
         field = reference.target[reference.target.fields.index(name)]
-        return field if isinstance(field, types.Array) else _ReferenceType(field)
+        return field if isinstance(field, _LEAF_TYPES) else _ReferenceType(field)
 
 
 def _load_field(context: Any, builder: Any, reference: Any, pointer: Any, name: str) -> Any:
     target, index = reference.target, reference.target.fields.index(name)
     fields = builder.bitcast(pointer, context.get_value_type(target).as_pointer())
     field_pointer = cgutils.gep_inbounds(builder, fields, 0, index)
-    if not isinstance(target[index], types.Array):
+    if not isinstance(target[index], _LEAF_TYPES):
         return builder.bitcast(field_pointer, pointer.type)
     descriptor = builder.load(field_pointer)
     # No kernel changes a descriptor, so the compiler may keep it in registers.

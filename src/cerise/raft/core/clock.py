@@ -19,6 +19,9 @@ import math
 from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
+from cerise.raft import shared
+from cerise.raft.shared import ClockRegisters, WallSample
+
 ClockState = Literal["synchronized", "provisional", "unknown", "ahead"]
 # In these states, a decision by log time could be wrong.
 UNUSABLE_CLOCK_STATES = ("unknown", "ahead")
@@ -30,8 +33,6 @@ AGREEMENT_MS = 10_000
 MAX_TIME_ERROR_MS = 30_000
 # Most wall clocks of a group that spans regions must contradict its clock this long to step it.
 PERSISTENCE_SECONDS = 60.0
-# The largest frequency error of an oscillator that NTP corrects. A faster drift is not followed.
-MAX_SLEW_MS_PER_SECOND = 0.5
 _SAMPLE_LIFETIME_SECONDS = 3.0
 # How long a restarted group listens for another group that knows a different time.
 _OBJECTION_WAIT_SECONDS = 1.0
@@ -102,7 +103,7 @@ def _is_time_disputed(time_ms: float, readings: Sequence[ClockReading]) -> bool:
     return 2 * sum(disputes) > len(disputes)
 
 
-class LogClock:
+class LogClock(ClockRegisters):
     """One member's copy. An offset is a Unix time in ms minus the monotonic time `now`."""
 
     def __init__(self, member_count: int, now: float) -> None:
@@ -112,27 +113,23 @@ class LogClock:
         self.has_peer_groups = False
         # When the wall clocks may be adopted unconfirmed. None before the first comparison.
         self._adoption_time: float | None = None
-        self._offset_ms: float | None = None
-        # The last `_offset_ms` since this machine booted, also of an earlier process.
-        self.saved_offset_ms: float | None = None
-        self._adjustment_time = 0.0
-        self._stale_input_end_time = -math.inf
-        # Tells followers a step backwards from a delayed message.
-        self.step_count = 0
-        # By slot: the offset of its wall clock, and when that was read.
-        self._wall_samples: dict[int, tuple[float, float]] = {}
-        # The same for the wall clocks of a majority, since they began to disagree with this clock.
-        self._disagreement: tuple[float, float] | None = None
-        # By slot: its `get_saved_time_ms` at the time of the sample in `_wall_samples`.
-        self._saved_time_ms_by_slot: dict[int, int] = {}
+        self.offset_ms = self.saved_offset_ms = self.disagreement_offset_ms = math.nan
+        self.stale_input_end_time = -math.inf
+        # One for each slot.
+        self.wall_samples = (WallSample * member_count)()
+        self._discard_samples()
         self._time_service = TimeServiceStatus()
         self._own_wall_offset_ms = 0.0
         # The last argument of `confirm_by_readings`.
         self.peer_readings: Sequence[ClockReading] = ()
 
-    def get_time_ms(self, now: float) -> int:
-        """Return the Unix time, or 0 while it is unknown."""
-        return 0 if self._offset_ms is None else int(1000 * now + self._offset_ms)
+    get_time_ms = shared.get_clock_time_ms
+    get_saved_time_ms = shared.get_saved_time_ms
+    follow_clock = shared.follow_clock
+
+    @property
+    def _is_known(self) -> bool:
+        return not math.isnan(self.offset_ms)
 
     def get_state(self, now: float, wall_time_ms: int, log_time_ms: int) -> ClockState:
         time_ms = self.get_time_ms(now)
@@ -144,45 +141,27 @@ class LogClock:
 
     def handle_suspension(self, now: float) -> None:
         """Discard the time, as a restart does, because the monotonic clock has stood still."""
-        self._start_time, self._stale_input_end_time = now, now + _STALE_INPUT_SECONDS
-        self._offset_ms = self._adoption_time = self._disagreement = None
-        self._wall_samples.clear()
+        self._start_time, self.stale_input_end_time = now, now + _STALE_INPUT_SECONDS
+        self.offset_ms = self.disagreement_offset_ms = math.nan
+        self._adoption_time = None
+        self._discard_samples()
 
     def record_time_service(self, now: float, wall_time_ms: int, status: TimeServiceStatus) -> None:
         """Take the service's corrections out of the monotonic clock. Call it about each second."""
-        if self._offset_ms is not None:
+        if self._is_known:
             added_seconds = status.correction_seconds - self._time_service.correction_seconds
-            self._offset_ms -= 1000 * added_seconds
+            self.offset_ms -= 1000 * added_seconds
         self._time_service, self._own_wall_offset_ms = status, wall_time_ms - 1000 * now
 
     def get_later_wall_time_ms(self, now: float) -> int:
         """On the leader: return the time of most wall clocks if they are ahead of this, or 0."""
-        if self._disagreement is None or self._offset_ms is None:
-            return 0
-        offset_ms = self._disagreement[0]
-        return int(1000 * now + offset_ms) if offset_ms > self._offset_ms else 0
-
-    def follow_clock(self, now: float, time_ms: int, step_count: int) -> None:
-        """Adopt another member's `get_time_ms`, which is too low by the message's delay."""
-        if time_ms == 0 or now < self._stale_input_end_time:
-            return
-        offset_ms = time_ms - 1000 * now
-        max_slew_ms = self._take_slew_allowance_ms(now)
-        if self._offset_ms is not None and step_count == self.step_count:
-            offset_ms = max(offset_ms, self._offset_ms - max_slew_ms)
-        self._offset_ms, self.step_count = offset_ms, step_count
-        self._disagreement = None
-
-    def get_saved_time_ms(self, now: float) -> int:
-        """Return the last known time plus the monotonic time since then, or 0 after a reboot."""
-        return 0 if self.saved_offset_ms is None else int(1000 * now + self.saved_offset_ms)
+        offset_ms = self.disagreement_offset_ms
+        return int(1000 * now + offset_ms) if offset_ms > self.offset_ms else 0
 
     def record_wall_time(
         self, now: float, slot: int, wall_time_ms: int, saved_time_ms: int = 0
     ) -> None:
-        if now >= self._stale_input_end_time:
-            self._saved_time_ms_by_slot[slot] = saved_time_ms
-            self._wall_samples[slot] = wall_time_ms - 1000 * now, now
+        shared.record_wall_time(self, self.wall_samples[slot], now, wall_time_ms, saved_time_ms)
 
     def compare_wall_clocks(self, now: float, log_time_ms: int) -> None:
         """On the leader: slew toward the wall clocks that agree, and time those that do not."""
@@ -190,7 +169,7 @@ class LogClock:
         if not offsets_ms:
             return
         majority_ms = offsets_ms[0]
-        if self._offset_ms is None:
+        if not self._is_known:
             # Rule 2. The last entry confirms the wall clocks, so a short restart needs no other
             # group. A new group has no such entry, and waits for its peer groups if it has any.
             self._adoption_time = self._adoption_time or now + _OBJECTION_WAIT_SECONDS
@@ -204,21 +183,21 @@ class LogClock:
             ):
                 self._step_clock(majority_ms)
             return
-        max_slew_ms = self._take_slew_allowance_ms(now)
-        if agreeing_ms := sorted(each for each in offsets_ms if _agrees(each, self._offset_ms)):
-            error_ms = agreeing_ms[(len(agreeing_ms) - 1) // 2] - self._offset_ms
-            self._offset_ms += min(max(error_ms, -max_slew_ms), max_slew_ms)
-        if _agrees(majority_ms, self._offset_ms):
-            self._disagreement = None
-        elif self._disagreement is None or not _agrees(majority_ms, self._disagreement[0]):
-            self._disagreement = majority_ms, now
+        max_slew_ms = shared.take_slew_allowance_ms(self, now)
+        if agreeing_ms := sorted(each for each in offsets_ms if _agrees(each, self.offset_ms)):
+            error_ms = agreeing_ms[(len(agreeing_ms) - 1) // 2] - self.offset_ms
+            self.offset_ms += min(max(error_ms, -max_slew_ms), max_slew_ms)
+        if _agrees(majority_ms, self.offset_ms):
+            self.disagreement_offset_ms = math.nan
+        elif not _agrees(majority_ms, self.disagreement_offset_ms):
+            self.disagreement_offset_ms, self.disagreement_time = majority_ms, now
 
     def get_reading(self, now: float) -> ClockReading:
         offsets_ms = self._list_wall_offsets_ms(now)
         if not offsets_ms:
             return ClockReading(self.get_time_ms(now))
         wall_time_ms = int(1000 * now + offsets_ms[0])
-        if self._offset_ms is not None:
+        if self._is_known:
             return ClockReading(self.get_time_ms(now), wall_time_ms)
         saved_ms = self._find_later_saved_offset_ms(now, offsets_ms[0])
         objection_ms = 0 if saved_ms is None else -int(1000 * now + saved_ms)
@@ -232,7 +211,7 @@ class LogClock:
         if not offsets_ms:
             return
         majority_ms, tolerance_ms = offsets_ms[0], 2.0 * AGREEMENT_MS
-        if self._offset_ms is None:
+        if not self._is_known:
             # An unreported pause of the machines makes a long outage look like a short restart.
             # Another group's running clock overrules rule 2.
             filtered_readings = self._filter_objections(now, majority_ms, readings)
@@ -241,7 +220,7 @@ class LogClock:
         else:
             # A running clock is wrong only if its machines were frozen or it took a wrong time.
             # Messages that waited out a pause show a time that is too early, until they expire.
-            step_ms = majority_ms - self._offset_ms
+            step_ms = majority_ms - self.offset_ms
             if abs(step_ms) <= AGREEMENT_MS or (
                 step_ms < 0 and not self._has_disagreed_for(now, _SAMPLE_LIFETIME_SECONDS)
             ):
@@ -260,7 +239,7 @@ class LogClock:
         """On the leader of a group that spans regions: step to most members' wall clocks."""
         offsets_ms = self._list_wall_offsets_ms(now)
         for majority_ms in offsets_ms[:1]:
-            if self._offset_ms is None:
+            if not self._is_known:
                 # With a member down, one slow clock decides `majority_ms`.
                 agreeing_count = sum(_agrees(each, majority_ms) for each in offsets_ms)
                 if (
@@ -268,9 +247,9 @@ class LogClock:
                     or 2 * agreeing_count > self._member_count
                 ):
                     self._step_clock(majority_ms)
-            elif _agrees(majority_ms, self._offset_ms):
+            elif _agrees(majority_ms, self.offset_ms):
                 # Slewing would take minutes to correct a start from a clock that is seconds slow.
-                self._offset_ms = max(self._offset_ms, majority_ms)
+                self.offset_ms = max(self.offset_ms, majority_ms)
             elif self._has_disagreed_for(now, PERSISTENCE_SECONDS):
                 self._step_clock(majority_ms)
 
@@ -297,11 +276,7 @@ class LogClock:
 
         The first is the highest that a majority has reached.
         """
-        offsets_ms = sorted(
-            offset_ms
-            for offset_ms, sample_time in self._wall_samples.values()
-            if now - sample_time < _SAMPLE_LIFETIME_SECONDS
-        )
+        offsets_ms = sorted(sample.offset_ms for sample in self._list_live_samples(now))
         majority_count = self._member_count // 2 + 1
         if len(offsets_ms) < majority_count:
             return []
@@ -310,11 +285,21 @@ class LogClock:
     def _list_saved_samples(self, now: float) -> list[tuple[float, float]]:
         """Return (wall offset, saved offset) in ms for each live member that has not rebooted."""
         return [
-            (wall_ms, saved_time_ms - 1000 * sample_time)
-            for slot, (wall_ms, sample_time) in self._wall_samples.items()
-            if (saved_time_ms := self._saved_time_ms_by_slot[slot])
-            and now - sample_time < _SAMPLE_LIFETIME_SECONDS
+            (sample.offset_ms, sample.saved_time_ms - 1000 * sample.sample_time)
+            for sample in self._list_live_samples(now)
+            if sample.saved_time_ms
         ]
+
+    def _list_live_samples(self, now: float) -> list[WallSample]:
+        return [
+            sample
+            for sample in self.wall_samples
+            if now - sample.sample_time < _SAMPLE_LIFETIME_SECONDS
+        ]
+
+    def _discard_samples(self) -> None:
+        for sample in self.wall_samples:
+            sample.sample_time = -math.inf
 
     def _has_verified_sample(self, now: float, offset_ms: float) -> bool:
         return any(
@@ -358,15 +343,10 @@ class LogClock:
         ]
 
     def _has_disagreed_for(self, now: float, duration_seconds: float) -> bool:
-        return self._disagreement is not None and now - self._disagreement[1] >= duration_seconds
+        has_disagreement = not math.isnan(self.disagreement_offset_ms)
+        return has_disagreement and now - self.disagreement_time >= duration_seconds
 
     def _step_clock(self, offset_ms: float) -> None:
-        self._offset_ms = offset_ms
+        self.offset_ms = offset_ms
         self.step_count += 1
-        self._disagreement = None
-
-    def _take_slew_allowance_ms(self, now: float) -> float:
-        # After a pause the samples are old, so the pause earns no allowance.
-        elapsed_seconds = min(now - self._adjustment_time, 1.0)
-        self._adjustment_time = now
-        return MAX_SLEW_MS_PER_SECOND * elapsed_seconds
+        self.disagreement_offset_ms = math.nan
