@@ -56,8 +56,13 @@ The test is `test_peer_total_keeps_no_curtailment_that_a_derived_replacement_pre
 **An operator's acknowledgement was `applied` before a peer had its record.** It awaited only the protection of its releases, and one that released nothing had none.
 A second run of 2,000 seeds found that, after other fixes had changed the timing. It now awaits the receipts like every line change.
 
-**Open: a revocation during a rebuild precedes a restored cancellation** (seed 740, in that second run). A region answered `cancelling` and was lost. Its successor sent the site
-`revoked` while it still rebuilt, and then restored the cancellation. The site had stopped, and the final answer is right. Withholding curtailments until the rebuild ends was only considered.
+**A revocation during a rebuild can precede a restored cancellation** (seed 740, in that second run). This is a limit. The source answered `cancelling` once the destination had the release,
+and was lost before the transit region had it. The transit region reported the shift as accepted and curtailed it. The successor pushed `revoked` 118 ms before the destination's report restored the cancellation.
+
+Until that report, the successor has the same input as in a run without a cancellation, where the load still runs over a lowered limit. My first idea was to withhold curtailments until the rebuild ends.
+It was only considered: a rebuild waits for every region, so one unreachable region would keep every curtailed load running. Waiting only for the route's regions has the same fault, and misses a witness.
+The push asks a site to stop a load that it has already stopped, and the gateways drop it when the cancellation returns. So the product stays, and
+`test_rebuild_pushes_a_curtailment_before_every_region_has_reported` runs both executions. The checker allows it only for a pushed curtailment, during the source's recovery, after the site sent its cancellation.
 
 ## What the checker got wrong
 Each of these failed a seed although the product was right.

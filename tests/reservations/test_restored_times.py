@@ -264,6 +264,31 @@ def test_rebuild_pushes_no_revocation_of_a_cancelled_shift():
     assert (central.get_status(base), central.revocations) == (Status.CANCELLED, [])
 
 
+@pytest.mark.parametrize("cluster_version", [6], indirect=True)
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_rebuild_pushes_a_curtailment_before_every_region_has_reported(grid, is_cancelled):
+    """Until south reports, north has the same input whether or not the load still runs."""
+    north, central, south = grid.regions
+    request = book_running_shift(grid)
+    if is_cancelled:
+        north.submit(request, Kind.CANCEL)
+        grid.exchange_messages(excluded=[central])
+    grid.time_ms += 1000
+    force_recovery(north, None)
+    curtail_line(central, CENTRAL_TO_SOUTH, 0)
+    resend_records(grid, excluded=[south])
+
+    assert north.machine.recovery.phase == "rebuilding"
+    pushed = north.revocations[-1]
+    assert (pushed["status"], pushed["reason"]) == (Status.REVOKED, Reason.CURTAILED)
+    assert pushed["flags"] & Flag.UNACKNOWLEDGED
+
+    resend_records(grid)
+
+    assert north.get_status(request) == (Status.CANCELLED if is_cancelled else Status.REVOKED)
+    assert bool(north.revocations[-1]["flags"] & Flag.UNACKNOWLEDGED) != is_cancelled
+
+
 def test_row_of_format_version_1_is_restored_with_the_time_of_a_participant(grid):
     north, *participants = grid.regions
     snapshot = north.take_snapshot()

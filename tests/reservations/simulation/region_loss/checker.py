@@ -6,6 +6,8 @@ Besides that record it knows only when each fault was injected. A loss may undo:
 - a refusal that no peer stores, which may be decided again if its site repeats the request;
 - a revocation that was neither acknowledged nor exported.
 
+A rebuild may push the curtailment of a shift that its site had cancelled before.
+
 Reads of a group that is already lost may be outdated, but what they show must hold.
 """
 
@@ -140,8 +142,13 @@ class Checker:
             if (earlier.grant, earlier.route) != (later.grant, later.route):
                 return "a grant has changed"
             is_kept = not may_be_lost or earlier.reason == Reason.REPLACED
-            if later.status in CANCELLATIONS and shift.source in self._faults.rolled_back_regions:
-                # An old copy can curtail a shift whose earlier cancellation the recovery restores.
+            # Neither an old copy nor a rebuild knows every cancellation, and both curtail shifts.
+            is_uninformed = shift.source in self._faults.rolled_back_regions or (
+                earlier.sent_seconds == 0
+                and earlier.reason == Reason.CURTAILED
+                and self._faults.is_recovering(shift.source, earlier.received_seconds)
+            )
+            if later.status in CANCELLATIONS and is_uninformed:
                 is_kept &= earlier.received_seconds < shift.cancellation_seconds
             # A derived replacement ends its base before a curtailment did.
             is_same_ending = later.reason in (earlier.reason, Reason.REPLACED)

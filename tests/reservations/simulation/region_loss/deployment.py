@@ -1,6 +1,7 @@
 """The machines of several regions, their manifests, and the loss and recovery of their disks."""
 
 import math
+import sys
 from collections import defaultdict
 from dataclasses import dataclass
 from functools import partial
@@ -44,6 +45,11 @@ class FaultLog:
         # By region or by (sender, receiver), the [start, end] of each outage or partition.
         self.outages = defaultdict(list)
         self.rolled_back_regions = set()
+
+    def is_recovering(self, region, seconds):
+        """Return whether `region` had lost a group and did not serve yet at `seconds`."""
+        # An outage until sys.maxsize stands for the faults of single nodes.
+        return any(x <= seconds <= y != sys.maxsize for x, y in self.outages[region])
 
     def is_lost(self, group, seconds=math.inf):
         return group in self.loss_seconds and self.loss_seconds[group] <= seconds
