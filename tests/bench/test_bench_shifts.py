@@ -81,6 +81,21 @@ def test_destroyed_region_is_recovered_and_checked(tmp_path: Path) -> None:
     assert report["longest_gap_ms"] > 500 * report["fault"]["recovery_seconds"] > 0
 
 
+def test_repeated_stalls_follow_the_leader(tmp_path: Path) -> None:
+    topology_path = tmp_path / "topology.toml"
+    topology_path.write_text(format_topology(("north", "south"), has_long_timeouts=False))
+
+    report = run_benchmark(
+        *("--topology", topology_path, "--rate", 200, "--sites", 20, "--duration", 4),
+        *("--fault", "repeated-stalls"),
+    )
+
+    first, second = report["fault"]["stalls"]
+    assert (first["stall_ms"], second["stall_ms"]) == (400, 20)
+    assert first["leader"] != second["leader"]
+    assert report["accepted_count"] > 0
+
+
 def test_other_checkout_with_a_store_a_flood_and_a_slow_machine(tmp_path: Path) -> None:
     topology_path, marker_path = tmp_path / "topology.toml", tmp_path / "started-nodes"
     settings = "[reservations]\nsnapshot_interval_seconds = 0.5"

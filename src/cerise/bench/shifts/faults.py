@@ -1,6 +1,7 @@
 """The faults of `cerise bench shifts`."""
 
 import asyncio
+import itertools
 import os
 import signal
 import time
@@ -26,12 +27,17 @@ _Result = TypeVar("_Result")
 _MAX_FAULT_SECONDS = 3.0
 _SLICE_SECONDS = 0.01
 _STOPPED_SLICE_COUNT = 2
+_STALL_PERIOD_SECONDS = 1.2
+# From below the election timeout to twice the deadline.
+_STALL_DURATIONS_MS = (400, 20, 130, 45, 200, 80)
 
 
 def get_fault_offset_seconds(fault: Fault, run_seconds: float) -> float:
     """Return when `fault` begins, from the start of the load."""
     if fault is Fault.DESTROY_REGION:
         return run_seconds / 8
+    if fault is Fault.REPEATED_STALLS:
+        return run_seconds / 4
     return min(2.0, run_seconds / 2) if fault in ROLLING_FAULTS else run_seconds / 2
 
 
@@ -46,6 +52,9 @@ def apply_fault(
     if fault in ROLLING_FAULTS:
         return _restart_servers(fault, cluster, run_seconds)
     gateway_name = cluster.alliance.list_nodes(Role.GATEWAY, region_index)[0].name
+    if fault is Fault.REPEATED_STALLS:
+        stall_seconds = run_seconds - get_fault_offset_seconds(fault, run_seconds)
+        return _stall_leaders(cluster, region_index, gateway_name, stall_seconds)
     names = [gateway_name if fault is Fault.KILL_GATEWAY else cluster.wait_for_leader(region_index)]
     names += [gateway_name] * (fault in (Fault.PAUSE_MACHINE, Fault.SLOW_MACHINE))
     if fault is Fault.SLOW_MACHINE:
@@ -61,9 +70,7 @@ def apply_fault(
             stack.enter_context(network.block_links(inside, outside))
             names = [cluster.alliance.topology.regions[region_index].name]
         elif fault in (Fault.PAUSE_LEADER, Fault.PAUSE_MACHINE):
-            for name in names:
-                cluster.pause_node(name)
-                stack.callback(cluster.resume_node, name)
+            _pause_nodes(stack, cluster, names)
         else:
             cluster.kill_node(names[0])
             stack.callback(cluster.start_node, names[0], wait=False)
@@ -122,6 +129,28 @@ def throttle_processes(pids: Sequence[int], duration_seconds: float) -> None:
             for pid in pids:
                 os.kill(pid, signal.SIGCONT)
         time.sleep(_SLICE_SECONDS)
+
+
+def _pause_nodes(stack: ExitStack, cluster: LocalCluster, names: Sequence[str]) -> None:
+    for name in names:
+        cluster.pause_node(name)
+        stack.callback(cluster.resume_node, name)
+
+
+def _stall_leaders(
+    cluster: LocalCluster, region_index: int, gateway_name: str, duration_seconds: float
+) -> dict[str, Any]:
+    """Pause the gateway and the region's current leader once in each whole period."""
+    start_time, stalls = time.monotonic(), list[dict[str, Any]]()
+    stall_count = max(1, int(duration_seconds / _STALL_PERIOD_SECONDS))
+    for stall_ms in itertools.islice(itertools.cycle(_STALL_DURATIONS_MS), stall_count):
+        leader_name = cluster.wait_for_leader(region_index)
+        with ExitStack() as stack:
+            _pause_nodes(stack, cluster, [leader_name, gateway_name])
+            time.sleep(stall_ms / 1000)
+        stalls.append({"leader": leader_name, "stall_ms": stall_ms})
+        time.sleep(max(0, start_time + len(stalls) * _STALL_PERIOD_SECONDS - time.monotonic()))
+    return {"target": f"each leader and {gateway_name}", "stalls": stalls}
 
 
 def _restart_servers(fault: Fault, cluster: LocalCluster, run_seconds: float) -> dict[str, Any]:
