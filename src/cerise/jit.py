@@ -1,5 +1,6 @@
 """Typed Numba decorators. Importing this module imports Numba, which takes about 0.5 s."""
 
+import functools
 import inspect
 import warnings
 from collections.abc import Callable
@@ -9,6 +10,7 @@ from typing import ParamSpec, TypeVar, cast
 import numba
 import numba.extending
 from numba.core import errors
+from numba.core.typing import templates
 
 from cerise.kernel_cache import KernelCache
 
@@ -57,10 +59,47 @@ def compile_cold_subroutine(function: Callable[Parameters, Result]) -> Callable[
     return _create_subroutine(function, forceinline=False)
 
 
+def compile_view_subroutine(function: Callable[Parameters, Result]) -> Callable[Parameters, Result]:
+    """Let kernels call a small function that returns an array view. Python runs it uncompiled.
+
+    Without reference counting, a compiled function may return only an array that it was given. So
+    this one is copied into its callers before their types are inferred.
+    """
+    numba.extending.overload(function, inline="always", strict=False, jit_options={"_nrt": True})(
+        functools.wraps(function)(lambda *_arguments: function)
+    )
+    return function
+
+
+def define_primitive(
+    get_result_type: Callable[..., object], generate_code: Callable[..., object]
+) -> Callable[[Callable[Parameters, Result]], Callable[Parameters, Result]]:
+    """Return a decorator that gives a Python function an implementation in LLVM IR for kernels.
+
+    `get_result_type` takes the arguments' types. `generate_code` takes Numba's context, the IR
+    builder, the signature and the arguments' values.
+    """
+
+    def register_primitive(function: Callable[Parameters, Result]) -> Callable[Parameters, Result]:
+        def type_call(
+            _template: object, arguments: tuple[object, ...], _keywords: object
+        ) -> object:
+            return templates.signature(get_result_type(*arguments), *arguments)
+
+        attributes = {"key": function, "generic": type_call}
+        template = type(function.__name__, (templates.AbstractTemplate,), attributes)
+        templates.infer_global(function, numba.types.Function(template))
+        numba.extending.lower_builtin(function, numba.types.VarArg(numba.types.Any))(generate_code)
+        return function
+
+    return register_primitive
+
+
 def register_functions(module: ModuleType) -> None:
     """Let kernels call the plain functions of `module`, which then need not import Numba."""
     for _, function in inspect.getmembers(module, inspect.isfunction):
-        numba.extending.register_jitable(_nrt=False, forceinline=True)(function)
+        if function.__module__ == module.__name__:
+            numba.extending.register_jitable(_nrt=False, forceinline=True)(function)
 
 
 def _create_subroutine(

@@ -118,6 +118,7 @@ class KernelCache(caching.NullCache):  # type: ignore[misc]
         target_hash = _hash_values(
             list(map(str, signature)),
             codegen.magic_tuple(),
+            bool(numba.config.BOUNDSCHECK),
             numba.__version__,
             llvmlite.__version__,
         )

@@ -19,9 +19,7 @@ from cerise.jit import compile_loop_kernel
 extending: Any = untyped_extending
 _Tuple = TypeVar("_Tuple", bound=tuple[Any, ...])
 
-_MAX_WORD_COUNT = 512
-# Any other item of a tuple is a nested tuple.
-_LEAF_TYPES = (types.Array, types.Record)
+_MAX_WORD_COUNT = 1024
 
 
 class _ReferenceType(types.Type):  # type: ignore[misc]
@@ -35,31 +33,52 @@ class _ReferenceType(types.Type):  # type: ignore[misc]
         return f"Reference{self.target.instance_class.__name__}", ()
 
 
+# Any other field is a named tuple, which is stored in place.
+_LOADED_TYPES = (types.Array, types.Record, _ReferenceType)
 _types_by_class: dict[type, _ReferenceType] = {}
 
 
 class _Reference:
     def __init__(self, target: tuple[Any, ...]) -> None:
-        # The descriptors hold bare addresses, so this keeps the arrays alive.
-        self._target = target
         self._descriptors = np.empty(_MAX_WORD_COUNT, np.int64)
         if type(target) not in _types_by_class:
             _types_by_class[type(target)] = _ReferenceType(numba.typeof(target))
         self._numba_type_ = _types_by_class[type(target)]
-        self.address = self._descriptors.ctypes.data
-        _store_descriptors(self, target)
+        self._address = self._descriptors.ctypes.data
+        update_reference(self, target)
 
 
 def create_reference(target: _Tuple) -> _Tuple:
-    """Return an argument that kernels use like `target`. Python cannot read its fields."""
+    """Return an argument that kernels use like `target`, and whose fields Python can read.
+
+    A field is an array, a record, another named tuple or another reference.
+    """
     return cast(_Tuple, _Reference(target))
 
 
-def update_reference(reference: _Tuple, target: _Tuple) -> None:
-    """Point `reference` at other arrays of the same types. No kernel may be running on it."""
-    instance = cast(_Reference, reference)
-    _store_descriptors(instance, target)
-    instance._target = target
+def update_reference(reference: Any, target: tuple[Any, ...]) -> None:
+    """Point `reference` at the arrays of `target`. No kernel may be using it.
+
+    Its address stays, so the stages and references that contain it see the new arrays too.
+    """
+    if numba.config.DISABLE_JIT:
+        target = _convert_to_record_arrays(target)
+    else:
+        _store_descriptors(reference, target)
+    # The descriptors hold bare addresses, so this also keeps the arrays alive.
+    vars(reference).update(cast(Any, target)._asdict())
+
+
+def get_reference_address(reference: Any) -> int:
+    """Return the pointer that a kernel receives for `reference`."""
+    return int(reference._address)
+
+
+def _convert_to_record_arrays(field: Any) -> Any:
+    """Let uncompiled kernels use the fields of records as attributes."""
+    if isinstance(field, tuple):
+        return type(field)(*map(_convert_to_record_arrays, field))
+    return field.view(np.recarray) if type(field) is np.ndarray and field.dtype.names else field
 
 
 class _ReferenceModel(extending.models.PrimitiveModel):  # type: ignore[misc]
@@ -72,14 +91,14 @@ class _ReferenceAttributes(AttributeTemplate):  # type: ignore[misc]
 
     def generic_resolve(self, reference: _ReferenceType, name: str) -> Any:
         field = reference.target[reference.target.fields.index(name)]
-        return field if isinstance(field, _LEAF_TYPES) else _ReferenceType(field)
+        return field if isinstance(field, _LOADED_TYPES) else _ReferenceType(field)
 
 
 def _load_field(context: Any, builder: Any, reference: Any, pointer: Any, name: str) -> Any:
     target, index = reference.target, reference.target.fields.index(name)
     fields = builder.bitcast(pointer, context.get_value_type(target).as_pointer())
     field_pointer = cgutils.gep_inbounds(builder, fields, 0, index)
-    if not isinstance(target[index], _LEAF_TYPES):
+    if not isinstance(target[index], _LOADED_TYPES):
         return builder.bitcast(field_pointer, pointer.type)
     descriptor = builder.load(field_pointer)
     # No kernel changes a descriptor, so the compiler may keep it in registers.
@@ -88,7 +107,7 @@ def _load_field(context: Any, builder: Any, reference: Any, pointer: Any, name: 
 
 
 def _unbox_reference(_reference: Any, instance: Any, unboxer: Any) -> Any:
-    address = unboxer.pyapi.object_getattr_string(instance, "address")
+    address = unboxer.pyapi.object_getattr_string(instance, "_address")
     pointer = unboxer.pyapi.long_as_voidptr(address)
     unboxer.pyapi.decref(address)
     return extending.NativeValue(pointer)
