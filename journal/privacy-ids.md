@@ -74,7 +74,12 @@ The random test had found this (seed 174), and had been narrowed to exclude it.
 The ledger now links merged keys, and a round combines the sites whose keys are linked. The encrypted copy grows from 164 to 197 kB.
 A wrong merge can no longer be undone once a round has recorded it, which costs training data but no privacy.
 Entering only one ID (considered) brings back the second budget of an old backup, and equal first rounds (considered) say nothing, since sites start together.
-The links are missing while the ledger is lost everywhere, so the daily rounds of that state rely on the registry alone.
+
+The links are missing while the ledger is lost everywhere. If the registry was lost too, both former IDs registered, and each trained in the daily rounds.
+The operator cannot tell those from two meters, but it knows that it cannot: it lacks a current ledger. So each round with one now copies its groups of IDs into the
+registry, and without one only those groups train, and IDs declared with `--new`. The copy takes the write lock only if that is free, since a round must not wait for an import.
+Trusting the entries of the local, outdated ledger instead (considered) needs no new state, but stops every site when only `ledger.json` is lost.
+A backup from before two *training* IDs were merged brings back their two budgets. That meter already trained under two IDs, which the guarantee excludes.
 
 ## Without a ledger
 An operator whose ledger was lost everywhere used to send only noise for ever. Daily rounds belong to every first

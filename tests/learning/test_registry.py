@@ -333,6 +333,61 @@ def test_former_ids_of_one_meter_share_a_sample_after_the_registry_lost_them(
     assert [(each.state, each.unit_count) for each in operator.charged.budgets] == [("eligible", 1)]
 
 
+def lose_ledger_everywhere(operator):
+    get_ledger_path(operator.directory).unlink()
+    operator.confirmation.is_current = False
+
+
+@pytest.mark.parametrize(
+    ("loss", "expected_ids"),
+    [("wipe", set()), ("backup", {"depot-7"}), ("wipe before a round", {"depot-7"})],
+)
+def test_former_ids_of_one_meter_get_one_sample_after_ledger_and_registry_are_lost(
+    operator, tmp_path, loss, expected_ids
+):
+    history_path = operator.store.path.parent
+    backup = shutil.copytree(history_path, tmp_path / "backup")
+    operator.confirm("depot-7", privacy_id=MALO)
+    operator.run_round()
+    wipe_history(operator)
+    if loss == "backup":
+        shutil.copytree(backup, history_path)
+    if loss != "wipe before a round":
+        lose_ledger_everywhere(operator)
+
+    operator.forward(create_month("depot-7"), create_month(MALO, 1))
+    operator.confirm("depot-7", MALO)
+    if loss == "wipe before a round":
+        operator.run_round()
+        lose_ledger_everywhere(operator)
+
+    assert operator.run_round(288) == expected_ids
+
+
+def test_meters_train_without_ledger_and_registry_once_declared_distinct(operator):
+    wipe_history(operator)
+    lose_ledger_everywhere(operator)
+    operator.forward(create_month("depot-7"), create_month("harbour", meter=1))
+    operator.confirm("depot-7", "harbour")
+    assert operator.run_round(288) == set()
+
+    operator.confirm("depot-7", "harbour", is_new=True)
+
+    assert operator.run_round(576) == {"depot-7", "harbour"}
+
+
+def test_round_after_a_registration_does_not_wait_for_an_import(operator):
+    operator.forward(create_month("harbour", meter=1))
+    operator.confirm("harbour")
+
+    with operator.store.edit_history():
+        assert operator.list_eligible() == {"depot-7", "harbour"}
+
+    operator.run_round()
+    lose_ledger_everywhere(operator)
+    assert operator.run_round(288) == {"depot-7", "harbour"}
+
+
 @pytest.mark.parametrize("seed", [*range(30), 174])
 def test_no_sequence_of_commands_and_lost_files_exceeds_a_budget(tmp_path, seed):
     """One meter has all names and IDs, but only one ID at a time. Nothing declares it new."""

@@ -52,6 +52,8 @@ class _Content(msgspec.Struct):
     # By the ledger key of each ID of a removed site: the key of its metering-point ID, or "".
     removed_keys: dict[str, str] = {}
     may_have_rejoined: bool = False
+    # The IDs of each budget in the last round that had a current ledger.
+    charged_id_groups: list[list[str]] = []
 
 
 def exclude_unreviewed_names(connection: sqlite3.Connection) -> None:
@@ -107,6 +109,14 @@ class Registry:
 
     def record_possible_rejoin(self) -> None:
         self._content.may_have_rejoined = True
+
+    @property
+    def charged_id_groups(self) -> list[list[str]]:
+        """The IDs of each budget that a current ledger showed to be distinct from the others."""
+        return self._content.charged_id_groups
+
+    def set_charged_id_groups(self, groups: list[list[str]]) -> None:
+        self._content.charged_id_groups = groups
 
     def get_privacy_id(self, name: str) -> str | None:
         return site.privacy_id if (site := self._site_by_name.get(name)) else None

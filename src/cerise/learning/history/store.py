@@ -164,10 +164,12 @@ class HistoryStore:
             yield Transaction(connection)
 
     @contextmanager
-    def edit_history(self, is_forwarded: bool = False) -> Iterator[Transaction]:
+    def edit_history(
+        self, is_forwarded: bool = False, *, waits_for_lock: bool = True
+    ) -> Iterator[Transaction]:
         """Yield one write transaction, which is durable at the end or changes nothing."""
         self._create_file()
-        with self._open_transaction("IMMEDIATE") as connection:
+        with self._open_transaction("IMMEDIATE", waits_for_lock=waits_for_lock) as connection:
             transaction = Transaction(connection, is_forwarded)
             yield transaction
             transaction.save_registry()
@@ -368,9 +370,11 @@ class HistoryStore:
 
     @contextmanager
     def _open_transaction(
-        self, mode: str, database: Path | str = ""
+        self, mode: str, database: Path | str = "", *, waits_for_lock: bool = True
     ) -> Iterator[sqlite3.Connection]:
         with self._open_connection(database or self.path) as connection:
+            if not waits_for_lock:
+                connection.execute("PRAGMA busy_timeout = 0")
             connection.execute(f"BEGIN {mode}")
             yield connection
             connection.execute("COMMIT")

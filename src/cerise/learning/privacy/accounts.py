@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from cerise.config.cluster_version import MAX_CLUSTER_VERSION
 from cerise.config.version_rules import converts_block_unit
-from cerise.errors import InputError
+from cerise.errors import InputError, StorageError
 from cerise.files import write_file_atomically
 from cerise.learning.history.registry import FirstRounds
 from cerise.learning.history.series import SeriesKind
@@ -47,6 +47,8 @@ class RegisteredSite(NamedTuple):
     privacy_id: str
     ledger_names: list[str]
     spans: list[Span]
+    # Whether a current ledger or the administrator has shown that no other site is this meter.
+    is_distinct: bool = True
 
     @property
     def has_start_history(self) -> bool:
@@ -59,6 +61,7 @@ class Fleet(NamedTuple):
     sites: list[RegisteredSite]
     site_capacity: int
     unregistered_count: int
+    charged_id_groups: list[list[str]]
 
     def compute_budget(self, schedule: PrivacySchedule, round_number: int) -> list[CohortBudget]:
         ids_of_sites = [site.ledger_names for site in self.sites if site.spans]
@@ -80,34 +83,42 @@ class ChargedRound(NamedTuple):
     budgets: list[CohortBudget] | None = None
 
 
-def load_fleet(store: HistoryStore, schedule: PrivacySchedule) -> Fleet:
+def load_fleet(store: HistoryStore, schedule: PrivacySchedule, is_current: bool = True) -> Fleet:
+    """`is_current` says whether `schedule` is from a ledger that has every merge of IDs."""
     with store.read_history() as transaction:
         registry, summaries = transaction.registry, transaction.list_series(SeriesKind.LOAD)
     spans = {
         summary.name: conversion.exclude_blocks(schedule, Span.from_summary(summary))
         for summary in summaries
     }
+    groups = registry.charged_id_groups
+    charged_ids = {privacy_id for group in groups for privacy_id in group}
     sites = [
         RegisteredSite(
             site.privacy_id,
             registry.list_ledger_names(site, schedule.first_round_by_site),
             [spans.pop(name) for name in site.series_names if name in spans],
+            site.is_declared_new or not charged_ids.isdisjoint(site.ledger_names),
         )
         for site in registry.sites
     ]
-    return Fleet(_merge_sites(sites, schedule), registry.site_capacity, len(spans))
+    sites = _merge_sites(sites, schedule, [] if is_current else groups)
+    return Fleet(sites, registry.site_capacity, len(spans), groups)
 
 
-def _merge_sites(sites: list[RegisteredSite], schedule: PrivacySchedule) -> list[RegisteredSite]:
+def _merge_sites(
+    sites: list[RegisteredSite], schedule: PrivacySchedule, id_groups: list[list[str]]
+) -> list[RegisteredSite]:
     """Combine the sites whose IDs were one site's before a removal or a loss of the registry."""
     parents, site_by_root = dict(schedule.parent_by_site), dict[str, RegisteredSite]()
-    for site in sites:
-        merge_keys(parents, list(map(compute_site_id, site.ledger_names)))
+    for privacy_ids in (*id_groups, *(site.ledger_names for site in sites)):
+        merge_keys(parents, list(map(compute_site_id, privacy_ids)))
     for site in sites:
         root = find_root_key(parents, compute_site_id(site.ledger_names[0]))
-        merged = site_by_root.setdefault(root, RegisteredSite(site.privacy_id, [], []))
+        merged = site_by_root.setdefault(root, RegisteredSite(site.privacy_id, [], [], False))
         merged.ledger_names.extend(site.ledger_names)
         merged.spans.extend(site.spans)
+        site_by_root[root] = merged._replace(is_distinct=merged.is_distinct or site.is_distinct)
     return list(site_by_root.values())
 
 
@@ -180,7 +191,7 @@ class SiteAccounts:
         if is_open and is_current:
             schedule = conversion.convert_schedule(schedule, round_number)
             self._adopt_history(schedule.first_round_by_site)
-        fleet = load_fleet(self._store, schedule)
+        fleet = load_fleet(self._store, schedule, is_current)
         if is_open and is_current:
             schedule = self._charge_ledger(schedule, round_number, fleet)
             budgets = fleet.compute_budget(schedule, round_number)
@@ -231,6 +242,13 @@ class SiteAccounts:
             schedule = replace(schedule, opt_in_round=round_number)
         save_ledger(self._data_directory, Ledger(schedule=schedule, last_round=round_number))
         path.unlink(missing_ok=True)
+        if (groups := [site.ledger_names for site in fleet.sites]) != fleet.charged_id_groups:
+            # A round must not wait for an import. The next one tries again.
+            with (
+                contextlib.suppress(StorageError),
+                self._store.edit_history(waits_for_lock=False) as transaction,
+            ):
+                transaction.registry.set_charged_id_groups(groups)
         return schedule
 
     def _charge_daily_round(
@@ -245,7 +263,14 @@ class SiteAccounts:
         if not self._daily_round_path.exists():
             self._daily_round_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             write_file_atomically(self._daily_round_path, b"%d" % round_number)
-        keys = (compute_site_id(site.privacy_id) for site in fleet.sites if site.has_start_history)
+        sites = [site for site in fleet.sites if site.is_distinct]
+        if len(sites) < len(fleet.sites):
+            _logger.warning(
+                "without the ledger, some privacy IDs may be one meter's, so they do not train",
+                id_count=len(fleet.sites) - len(sites),
+                correction="restore the ledger, or confirm distinct meters with `--new`",
+            )
+        keys = (compute_site_id(site.privacy_id) for site in sites if site.has_start_history)
         return replace(schedule, first_round_by_site=dict.fromkeys(keys, first_round))
 
     def _adopt_history(self, first_rounds: FirstRounds) -> None:
