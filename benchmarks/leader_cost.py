@@ -30,7 +30,7 @@ from cerise.protocol.records import REQUEST_DTYPE, RESPONSE_DTYPE, copy_prefixes
 from cerise.protocol.replica_wire import FrameKind
 from cerise.raft.core.clock import ClockReading
 from cerise.raft.interface import Entry
-from cerise.reservations.leader.leader import TICK_SECONDS
+from cerise.reservations.host import TICK_SECONDS
 from cerise.reservations.node.allocator import retain_freed_memory
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.precompile import load_kernels

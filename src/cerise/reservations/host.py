@@ -4,6 +4,8 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Literal, Protocol, TypeVar
 
+TICK_SECONDS = 0.01
+
 Result = TypeVar("Result")
 Payload = bytes | memoryview
 # A long job must not delay those of another kind, so each kind has its own threads.

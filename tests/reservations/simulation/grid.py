@@ -147,7 +147,7 @@ class SimulatedGrid:
         for id_low in responses["id_low"][responses["status"] == Status.ACCEPTED].tolist():
             shift = self.history.shifts[id_low]
             if not shift.response_time_ms:
-                shift.response_time_ms = replica.leader.get_time_ms()
+                shift.response_time_ms = replica.leader.status.get_time_ms()
                 self.handle_acceptance(shift)
 
     def check_agreement(self, replica):

@@ -4,7 +4,7 @@ import random
 
 from cerise.protocol.records import RESPONSE_DTYPE, view_records
 from cerise.protocol.replica_wire import FrameKind
-from cerise.reservations.leader.leader import TICK_SECONDS
+from cerise.reservations.host import TICK_SECONDS
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.state.batch import decode_batch
@@ -100,7 +100,7 @@ class SimulatedReplica(Replica):
         if grid.has_early_responses and self.leader is not None:
             first_leader = grid.first_leader_by_region.setdefault(self.machine.region, self.leader)
             grid.writes_version_4 &= first_leader is self.leader
-            self.leader._entry_version = (
+            self.leader.status.entry_version = (
                 4 if grid.writes_version_4 else self.alliance.active_version
             )
         payload = super().take_proposal()

@@ -14,8 +14,8 @@ from cerise.protocol.changes import ClosureChange, encode_change
 from cerise.protocol.codes import Status
 from cerise.protocol.control import ChangeResult, SetClosed, SetLimit, SetQuota
 from cerise.protocol.lines import describe_result
-from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.leader.peer_channel import PeerChannel
+from cerise.reservations.leader.peer_streams import PeerStreams
 from cerise.reservations.node import line_receipts
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.state.line_replication import LineReplication
@@ -106,7 +106,7 @@ def test_change_does_not_wait_for_an_unreachable_region(version):
 def test_waiting_change_is_answered_when_leadership_ends(monkeypatch):
     grid, results = SimulatedGrid(0), []
     monkeypatch.setattr(line_receipts, "MAX_PEER_WAIT_TICK_COUNT", 200)
-    monkeypatch.setattr(RegionLeader, "is_reachable", lambda *_: True)
+    monkeypatch.setattr(PeerStreams, "is_reachable", lambda *_: True)
     isolate_replicas(grid, CENTRAL)
     node = grid.groups[CENTRAL].get_leader()
     change = create_change(SetLimit, limit_kw=100)

@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from cerise.protocol.codes import Kind
-from cerise.reservations.leader import cold_messages, leader, peer_channel
+from cerise.reservations.leader import cold_messages, peer_channel, proposal
 from cerise.reservations.leader.cold_messages import ColdMessages
 from cerise.reservations.leader.stored_rows import RowReader
 from cerise.reservations.state.deferral import MESSAGE_SIZE, get_last_kind
@@ -57,7 +57,7 @@ def force_deferrals(monkeypatch):
     monkeypatch.setattr(Streams, "reset_stream", count_dropped_units)
     monkeypatch.setattr(RowReader, "read_rows", read_slowly)
     monkeypatch.setattr(peer_channel, "_MAX_CHUNK_MESSAGE_COUNT", _CHUNK_MESSAGE_COUNT)
-    monkeypatch.setattr(leader, "FULL_CHUNK_BYTE_COUNT", _CHUNK_MESSAGE_COUNT * MESSAGE_SIZE)
+    monkeypatch.setattr(proposal, "FULL_CHUNK_BYTE_COUNT", _CHUNK_MESSAGE_COUNT * MESSAGE_SIZE)
     return counts
 
 

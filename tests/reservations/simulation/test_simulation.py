@@ -271,7 +271,7 @@ def plant_acceptance_without_votes(monkeypatch):
     def accept_holds(leader, batch, results):
         responses = convert_to_public(leader._machine.select_pending_shifts(), RESPONSE_DTYPE)
         responses["status"] = Status.ACCEPTED
-        leader._send_records(0, FrameKind.ANSWERS, responses)
+        leader.delivery.send_records(0, FrameKind.ANSWERS, responses)
         deliver_results(leader, batch, results)
 
     monkeypatch.setattr(RegionLeader, "deliver_results", accept_holds)

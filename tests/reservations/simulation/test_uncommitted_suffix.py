@@ -86,7 +86,7 @@ def test_later_uncommitted_acceptance_of_a_paused_leader_changes_no_export(grid)
     shift = request_running_shift(grid)
     wait_until_prepare_is_sent(grid)
     survivor = partition_leader(grid)
-    leader = survivor.application.leader
+    leader = survivor.application
     take_proposal = leader.take_proposal
     # The pause falls between closing the batch with the vote and appending it.
     payloads = []
@@ -216,9 +216,9 @@ def test_listed_acceptance_survives_a_recovery_just_after_the_listing(grid):
     wait_until_prepare_is_sent(grid)
     grid.simulation.run_until(lambda: replica.machine.get_register("accepted_count"))
     grid.simulation.network.partition([leader.name], [x.name for x in grid.groups[CENTRAL].nodes])
-    take_proposal, replica.leader.take_proposal = replica.leader.take_proposal, lambda: None
+    take_proposal, replica.take_proposal = replica.take_proposal, lambda: None
     handle_call(replica, ListShifts(), pages.append)
-    leader.call_later(0.3, setattr, replica.leader, "take_proposal", take_proposal)
+    leader.call_later(0.3, setattr, replica, "take_proposal", take_proposal)
     grid.simulation.run_until(lambda: pages)
     leader.crash()
 

@@ -21,7 +21,7 @@ from cerise.protocol.records import REQUEST_DTYPE, Records, view_bytes, view_rec
 from cerise.protocol.replica_wire import CONTINUES_BATCH_MASK, FrameKind
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
-from cerise.reservations.leader.intake import reject_requests, split_by_gateway
+from cerise.reservations.leader.request_queue import reject_requests, split_by_gateway
 from cerise.reservations.leader.stored_rows import ReadResult, RowReader
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.table import residency

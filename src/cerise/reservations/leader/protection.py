@@ -20,8 +20,8 @@ from cerise.protocol.records import (
     view_records,
 )
 from cerise.reservations.leader.bulk_work import create_directives
-from cerise.reservations.leader.intake import split_by_gateway
 from cerise.reservations.leader.peer_channel import PeerChannel
+from cerise.reservations.leader.request_queue import split_by_gateway
 from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.state.batch import Chunk, Directive
 from cerise.reservations.state.state_machine import StateMachine

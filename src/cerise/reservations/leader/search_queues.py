@@ -13,8 +13,8 @@ from numpy.typing import NDArray
 from cerise.protocol.codes import SITE_INDEX_BITS, Kind
 from cerise.protocol.records import REQUEST_DTYPE, Records, view_bytes
 from cerise.reservations.host import ReplicaHost
-from cerise.reservations.leader.intake import reject_requests
 from cerise.reservations.leader.planning import estimate_work
+from cerise.reservations.leader.request_queue import reject_requests
 from cerise.reservations.state.state_machine import StateMachine
 
 # A token bucket of estimated CPU time. It refills in one tick, and its size bounds an entry.

@@ -54,7 +54,9 @@ def serve_line_export(
         if awaited_keys and tick_count % _TICKS_PER_OUTCOME_SCAN == 0:
             awaited_keys.intersection_update(list_keys())
         complete_ms_by_source = leader.find_lagging_peers(start_seconds)
-        may_catch_up = not has_timed_out and any(map(leader.is_reachable, complete_ms_by_source))
+        may_catch_up = not has_timed_out and any(
+            map(leader.peers.is_reachable, complete_ms_by_source)
+        )
         if awaited_keys or may_catch_up:
             leader.call_at_next_tick(partial(check_progress, tick_count + 1))
         else:

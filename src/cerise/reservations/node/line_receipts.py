@@ -57,7 +57,7 @@ def reply_after_receipts(
 
     def check_progress(tick_count: int, is_leading: bool) -> None:
         receivers, has_quorum = check_receipts()
-        is_complete = not any(map(leader.is_reachable, leader.channels.keys() - receivers))
+        is_complete = not any(map(leader.peers.is_reachable, leader.channels.keys() - receivers))
         if not is_leading:
             reply(UnavailableError(LEADER_CHANGED))
         elif is_complete or tick_count == MAX_PEER_WAIT_TICK_COUNT:

@@ -36,7 +36,9 @@ def serve_line_report(
             if is_read:
                 report = report_lines(machine, leader.curtailed_sites, call)
                 has_time = leader.clock_state not in UNUSABLE_CLOCK_STATES
-                result = replace(report, current_time_ms=leader.get_time_ms() if has_time else None)
+                result = replace(
+                    report, current_time_ms=leader.status.get_time_ms() if has_time else None
+                )
         except InputError as error:
             result = error
         reply(result)

@@ -48,7 +48,7 @@ def check_not_invalid(
         raise InputError(
             f"change_id={change.change_id!r} names a change that was invalid; use a new ID"
         )
-    if change in leader.list_unapplied_invalid_changes():
+    if change in leader.commands.list_unapplied_invalid_changes():
         raise UnavailableError("an earlier change is being committed; repeat the call")
 
 
@@ -59,7 +59,7 @@ def prepare_change(
     is_partial = isinstance(change, RangeChange) and (
         change.start_offset_ms > 0 or change.has_partial_end
     )
-    for other in () if change.preview else leader.list_unapplied_changes():
+    for other in () if change.preview else leader.commands.list_unapplied_changes():
         # `other` may yet be refused, take the ID, or alter the limit that decides the rounding.
         is_copy = other.change_id == change.change_id and (
             other != change or (isinstance(change, control.SetLimit) and not change.curtail)
@@ -70,7 +70,7 @@ def prepare_change(
         # Otherwise it would describe the recorded change that has the same ID.
         change = replace(change, change_id=_PREVIEW_CHANGE_ID)
     if isinstance(change, RangeChange):
-        change = round_range(change, machine.lines, leader.get_time_ms())
+        change = round_range(change, machine.lines, leader.status.get_time_ms())
     check_change(change, machine.lines)
     return change
 
@@ -130,7 +130,7 @@ def _commit_change(
         leader.queries.add_query(Caller((None, change.direction)), lambda: count_shifts, reply)
 
     is_repetition = change.change_id in machine.lines.records
-    leader.submit_change(change, count_victims)
+    leader.commands.submit_change(change, count_victims)
 
 
 def _report_fitting_change(

@@ -2,7 +2,7 @@
 
 A request's path: `handle_requests` adds it to the leader's open batch, `RaftLoop` takes the batch
 with `take_proposal` and commits it, and `apply_entries` decides it and sends the prepares. The
-votes come back through `handle_stream_frame`, and `take_proposal` responds. Requests and messages
+votes come back through `handle_stream_frame`, and `deliver_results` responds. Requests and messages
 that name sealed shifts first wait on the leader, until it has read their rows.
 """
 
@@ -20,9 +20,9 @@ from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind, Lead
 from cerise.raft.core.health import Dependency
 from cerise.raft.interface import Entry, Snapshot
 from cerise.raft.member.member import RaftMember
-from cerise.reservations.host import ReplicaHost
+from cerise.reservations.host import TICK_SECONDS, ReplicaHost
 from cerise.reservations.leader.inbox import Inbox
-from cerise.reservations.leader.leader import TICK_SECONDS, RegionLeader
+from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.state.batch import (
     FAILOVER_NOTICE,
     decode_batch,
@@ -76,7 +76,7 @@ class Replica:
                 f"records of {REQUEST_DTYPE.itemsize} bytes"
             )
         if self.leader is not None:
-            self.leader.add_requests(gateway_index, payload)
+            self.leader.admission.add_requests(gateway_index, payload)
 
     def handle_stream_frame(self, peer: int, slot: int, payload: bytes) -> None:
         """Take a frame whose sender's certificate names the replica `slot` of the region `peer`."""
@@ -122,7 +122,7 @@ class Replica:
             serve_fetch(self.machine, self.host, request, reply)
 
     def take_proposal(self) -> bytes | None:
-        return None if self.leader is None else self.leader.take_proposal()
+        return None if self.leader is None else self.leader.proposer.take_proposal()
 
     def apply_entries(self, entries: Sequence[Entry]) -> None:
         if self.leader is not None and entries[-1].term != self.leader.term:
@@ -186,7 +186,7 @@ class Replica:
         """Bring a gateway up to date, after it has connected or the leader has changed."""
         self._announce_leadership(gateway_index)
         if self.leader is not None:
-            self.leader.send_revocations(gateway_index)
+            self.leader.revocations.synchronize_gateway(gateway_index)
 
     def get_peer_leader_slot(self, peer: int) -> int:
         return self._inboxes[peer].leader_slot

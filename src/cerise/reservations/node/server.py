@@ -27,8 +27,7 @@ from cerise.protocol.control import ControlCall
 from cerise.protocol.replica_wire import CONFIRM_LOG_METHOD, CONTROL_CALL_METHOD, FrameKind
 from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
 from cerise.raft.driver.node import create_driver
-from cerise.reservations.host import THREAD_COUNTS, JobQueue, Payload, Result
-from cerise.reservations.leader.leader import TICK_SECONDS
+from cerise.reservations.host import THREAD_COUNTS, TICK_SECONDS, JobQueue, Payload, Result
 from cerise.reservations.node.allocator import retain_freed_memory
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.metrics import (

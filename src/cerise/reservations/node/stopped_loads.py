@@ -65,7 +65,7 @@ def report_invalid_change(
     if change.preview:
         reply(error)
     else:
-        leader.submit_invalid_change(
+        leader.commands.submit_invalid_change(
             change, lambda is_done: reply(error if is_done else UnavailableError(LEADER_CHANGED))
         )
 
@@ -118,7 +118,7 @@ def attest_for_site(
         if not is_leading:
             reply(UnavailableError(LEADER_CHANGED))
         elif tick_count < MAX_PEER_WAIT_TICK_COUNT and any(
-            map(leader.is_reachable, complete_ms_by_source)
+            map(leader.peers.is_reachable, complete_ms_by_source)
         ):
             leader.call_at_next_tick(partial(check_progress, tick_count + 1))
         else:
@@ -187,16 +187,16 @@ def _commit_directives(
         if not is_committed:
             reply(UnavailableError(LEADER_CHANGED))
         elif (directive := next(remaining, None)) is not None:
-            leader.submit_directive(directive, submit_next)
+            leader.commands.submit_directive(directive, submit_next)
         else:
             handle_commit()
 
     if directives:
         # The change commits with the first directive, or earlier if that waits for its rows.
-        leader.submit_change(change, lambda _result: None)
+        leader.commands.submit_change(change, lambda _result: None)
         submit_next(is_committed=True)
     else:
-        leader.submit_change(change, lambda result: submit_next(result is not None))
+        leader.commands.submit_change(change, lambda result: submit_next(result is not None))
 
 
 def _search_shifts(

@@ -41,7 +41,7 @@ def reject_requests(host: ReplicaHost, region: int, payload: bytes | memoryview)
 _MIN_CALLER_TIME_SECONDS = 10**9
 
 
-class Intake:
+class RequestQueue:
     """Tracks requests from their arrival until their entry is applied."""
 
     def __init__(self, host: ReplicaHost, max_delay_seconds: float) -> None:

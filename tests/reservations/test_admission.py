@@ -6,7 +6,7 @@ import numpy as np
 
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import REQUEST_DTYPE
-from cerise.reservations.leader.intake import Intake
+from cerise.reservations.leader.request_queue import RequestQueue
 
 
 def encode_requests(kinds):
@@ -16,15 +16,15 @@ def encode_requests(kinds):
 
 
 def test_urgent_requests_are_rejected_last():
-    intake = Intake(mock.Mock(), max_delay_seconds=0.1)
+    queue = RequestQueue(mock.Mock(), max_delay_seconds=0.1)
     urgent_kinds = [Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION]
     payload = encode_requests([Kind.RESERVE, *urgent_kinds, Kind.LOOKUP])
-    intake.add_requests(0, payload, now=0.0)
+    queue.add_requests(0, payload, now=0.0)
 
-    assert intake.split_excess(payload, now=0.05) == (payload, b"")
-    assert intake.split_excess(payload, now=0.15) == (
+    assert queue.split_excess(payload, now=0.05) == (payload, b"")
+    assert queue.split_excess(payload, now=0.15) == (
         encode_requests(urgent_kinds),
         encode_requests([Kind.RESERVE, Kind.LOOKUP]),
     )
-    intake.add_requests(0, payload * 2**15, now=0.15)
-    assert intake.split_excess(payload, now=0.15) == (b"", payload)
+    queue.add_requests(0, payload * 2**15, now=0.15)
+    assert queue.split_excess(payload, now=0.15) == (b"", payload)

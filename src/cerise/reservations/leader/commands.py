@@ -1,0 +1,90 @@
+"""The leader's own commands and the line changes, from their submission until they are applied."""
+
+from collections import deque
+from collections.abc import Callable
+
+from cerise.protocol.control import ChangeResult, LineChange
+from cerise.raft.member.member import RaftMember
+from cerise.reservations.state.batch import Batch, Directive
+
+# Called with the result, or with None if leadership ends before the change is known to commit.
+ChangeCallback = Callable[[ChangeResult | None], None]
+# Called with False if leadership ends before the command is known to commit.
+CommitCallback = Callable[[bool], None]
+
+
+class CommandQueue:
+    """Belongs to one term."""
+
+    def __init__(self, raft: RaftMember) -> None:
+        self._raft = raft
+        self._term = raft.term
+        # These three await the next entry.
+        self.directives: list[Directive] = []
+        self.changes: list[LineChange] = []
+        self.invalid_changes: list[LineChange] = []
+        self._proposed_directives: deque[Directive] = deque()
+        # By the `id` of an unapplied directive.
+        self._directive_callbacks: dict[int, CommitCallback] = {}
+        self._change_callbacks: deque[tuple[LineChange, ChangeCallback]] = deque()
+        self._invalid_callbacks: deque[tuple[LineChange, CommitCallback]] = deque()
+
+    def submit_directive(self, directive: Directive, callback: CommitCallback) -> None:
+        """Commit `directive` once its rows are read."""
+        if not self._is_leading():
+            callback(False)
+            return
+        self.directives.append(directive)
+        self._directive_callbacks[id(directive)] = callback
+        self._raft.request_proposal()
+
+    def submit_change(self, change: LineChange, callback: ChangeCallback) -> None:
+        if not self._is_leading():
+            callback(None)
+            return
+        self.changes.append(change)
+        self._change_callbacks.append((change, callback))
+        self._raft.request_proposal()
+
+    def submit_invalid_change(self, change: LineChange, callback: CommitCallback) -> None:
+        """Commit that `change` is invalid."""
+        self.invalid_changes.append(change)
+        self._invalid_callbacks.append((change, callback))
+        self._raft.request_proposal()
+
+    def list_unapplied_changes(self) -> list[LineChange]:
+        return [change for change, _ in self._change_callbacks]
+
+    def list_unapplied_invalid_changes(self) -> list[LineChange]:
+        return [change for change, _ in self._invalid_callbacks]
+
+    def take_directives(self) -> list[Directive]:
+        directives, self.directives = self.directives, []
+        return directives
+
+    def record_proposal(self, directives: list[Directive]) -> None:
+        """Note that an entry has `directives`, and all waiting changes."""
+        self._proposed_directives += directives
+        self.changes, self.invalid_changes = [], []
+
+    def report_results(self, batch: Batch, change_results: list[ChangeResult]) -> None:
+        """Call back the submitters of what `batch`, which has just been applied, contains."""
+        for result in change_results:
+            self._change_callbacks.popleft()[1](result)
+        for _ in batch.invalid_changes:
+            self._invalid_callbacks.popleft()[1](True)
+        for _ in batch.directives:
+            directive = self._proposed_directives.popleft()
+            if callback := self._directive_callbacks.pop(id(directive), None):
+                callback(True)
+
+    def close(self) -> None:
+        for _, callback in self._change_callbacks:
+            callback(None)
+        for _, report_commit in self._invalid_callbacks:
+            report_commit(False)
+        for report_commit in self._directive_callbacks.values():
+            report_commit(False)
+
+    def _is_leading(self) -> bool:
+        return self._raft.is_leader and self._raft.term == self._term
