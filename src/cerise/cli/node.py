@@ -6,15 +6,14 @@ import stat
 import sys
 import time
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import click
 import msgspec
 
 from cerise.cli.common import LocalPath, format_option, format_table, print_result
 from cerise.cluster.admin_client import fetch_node_status
-from cerise.cluster.backup import BackupIndex, create_backup, restore_backup, verify_backup
 from cerise.cluster.preflight import run_preflight
-from cerise.cluster.recovery import confirm_group_time, recover_group, resume_group
 from cerise.cluster.roles import load_role
 from cerise.config.alliance import Role, load_alliance
 from cerise.config.layout import NodeDirectory
@@ -22,6 +21,10 @@ from cerise.config.units import format_time, parse_duration_seconds, parse_time_
 from cerise.config.version_rules import takes_epochs_from_manifest
 from cerise.errors import CeriseError, InputError, UnavailableError
 from cerise.runtime.process import run_node
+
+# Each command imports these modules itself, because `node run` must import NumPy after `load_role`.
+if TYPE_CHECKING:
+    from cerise.cluster.backup import BackupIndex
 
 _PATH = LocalPath(file_okay=False, resolve_path=True)
 
@@ -79,7 +82,7 @@ def check_machine(directory: NodeDirectory) -> None:
     sys.exit(0 if has_passed else CeriseError.exit_code)
 
 
-def _print_backup(index: BackupIndex, action: str) -> None:
+def _print_backup(index: "BackupIndex", action: str) -> None:
     created = format_time(index.time_seconds)
     print_result(
         {
@@ -105,6 +108,8 @@ def _interrupt_on_termination() -> None:
 @format_option
 def back_up_node(directory: NodeDirectory, backup: Path) -> None:
     """Copy the node in DIRECTORY, with its private keys, to the new directory BACKUP."""
+    from cerise.cluster.backup import create_backup
+
     _interrupt_on_termination()
     _print_backup(create_backup(directory, backup), "Created")
 
@@ -114,6 +119,8 @@ def back_up_node(directory: NodeDirectory, backup: Path) -> None:
 @format_option
 def check_backup(backup: Path) -> None:
     """Check every file of BACKUP."""
+    from cerise.cluster.backup import verify_backup
+
     _print_backup(verify_backup(backup), "Verified")
 
 
@@ -123,6 +130,8 @@ def check_backup(backup: Path) -> None:
 @format_option
 def restore_node(backup: Path, directory: Path) -> None:
     """Verify BACKUP and restore it to DIRECTORY, which is new or has no data."""
+    from cerise.cluster.backup import restore_backup
+
     _interrupt_on_termination()
     _print_backup(restore_backup(backup, NodeDirectory(directory)), "Verified and restored")
 
@@ -136,6 +145,8 @@ def confirm_time(directory: NodeDirectory, current_time: str) -> None:
 
     Take TIME, in RFC 3339, from an independent source. Time that is confirmed cannot be taken back.
     """
+    from cerise.cluster.recovery import confirm_group_time
+
     time_seconds = parse_time_seconds(current_time)
     confirm_group_time(directory, time_seconds)
     time_text = format_time(time_seconds)
@@ -154,6 +165,8 @@ def resume_after_power_loss(directory: NodeDirectory) -> None:
     Nothing is deleted. Run it only if the absent members are stopped, not merely cut off, and no
     running member's disk was rolled back to a copy, such as a snapshot of its machine.
     """
+    from cerise.cluster.recovery import resume_group
+
     has_resumed = resume_group(directory)
     print_result(
         {"resumed": has_resumed},
@@ -176,6 +189,8 @@ def force_recovery(directory: NodeDirectory, confirm: bool, discard_log: bool) -
 
     It is for the aggregators. From cluster version 6, use `cerise region recover` for a region.
     """
+    from cerise.cluster.recovery import recover_group
+
     alliance = load_alliance(directory.path)
     node = alliance.get_node(directory.load_settings().name)
     if node.role is Role.REPLICA and takes_epochs_from_manifest(alliance.active_version):
