@@ -37,10 +37,19 @@ An acknowledgement means that the peer's majority has committed it, and the runn
 **Added regions.** A change may have been applied under more regions than the old log knows, and the manifest is on the same old disk. Frames therefore carry the
 sender's region count, and the quorum must hold for every count from the log's to the highest known.
 
-**What is served meanwhile.** Line changes, because a control room must be able to curtail. Lookups, listings and exports would show the old state, so they wait too.
+**What is served meanwhile.** Limits, closures and quotas, because a control room must be able to curtail. Lookups, listings and exports would show the old state, so they wait too.
 
 **Other regions' line exports wait too,** as they do for a source that is cut off. An old copy revoked a shift whose cancellation only a witness had, a transit line exported that
-ending, and the recovery then replaced it (1 of 330 region-loss seeds). So an unconfirmed leader echoes no peer's time, like a rebuilding one. A shift that it has also released is still exported.
+ending, and the recovery then replaced it (1 of 330 region-loss seeds). So an unconfirmed leader echoes no peer's time, like a rebuilding one.
+
+**An unconfirmed log releases nothing.** At first it took every line change, the two declarations included, and expired revocations. That had three wrong results in the simulator:
+
+- An operator's acknowledgement of a curtailed base refused its undecided replacement, which the lost entries had accepted.
+- A transit line exported that release, since an export waits only for shifts that hold capacity. The recovery then replaced it.
+- An attestation read `applied` and freed nothing: the curtailment of an undecided shift waits for the confirmation, so its revocation was later than the attestation.
+
+Now acknowledgements and attestations get the same retryable error as listings, which names the awaited regions, and expiry waits. Refusing limits and closures too (considered only) is a
+simpler rule, but a control room could then not curtail while any one region is down. Another region's attestation is still committed, since the shift stays unacknowledged and exports keep waiting for it.
 
 **The override is `cerise node resume`.** It already asks for the same statement, so a new command (considered only) would add nothing.
 

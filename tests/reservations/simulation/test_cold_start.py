@@ -4,20 +4,29 @@ import pytest
 from msgspec.structs import replace
 
 from cerise.errors import UnavailableError
-from cerise.protocol.codes import Kind, Reason, Status
-from cerise.protocol.control import ListLines, ScanShifts, SetLimit, ShiftFilter
+from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
+from cerise.protocol.control import (
+    AcknowledgeSite,
+    AttestStopped,
+    ListLines,
+    ScanShifts,
+    SetLimit,
+    ShiftFilter,
+)
+from cerise.raft.core.clock import MAX_TIME_ERROR_MS
 from cerise.reservations.leader import peer_channel
 from cerise.reservations.node.control_service import get_status
 from cerise.reservations.node.metrics import describe_replica
 from cerise.reservations.state.batch import ReceiverState
 from tests.reservations.exports import read_export
-from tests.reservations.simulation.grid import SimulatedGrid
+from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
 from tests.reservations.simulation.test_line_changes import call_leader
 from tests.reservations.support import (
     CENTRAL,
     CENTRAL_TO_SOUTH,
     CHAIN,
     NORTH,
+    NORTH_TO_CENTRAL,
     SOUTH,
     create_change,
 )
@@ -62,6 +71,10 @@ def roll_back_central(grid, disks):
 def lower_limit(grid):
     change = create_change(SetLimit, CENTRAL_TO_SOUTH, limit_kw=100_000)
     assert call_leader(grid, change).status == "applied"
+
+
+def create_attestation(direction):
+    return create_change(AttestStopped, direction, operator_index=0, site_index=None)
 
 
 def get_rejection_cause(grid, region=CENTRAL):
@@ -167,7 +180,8 @@ def test_acceptance_whose_rollback_no_peer_can_show_is_derived(has_base, is_curt
         assert (base_row.reason, base_row.ended_ms) == (Reason.REPLACED, row.decided_ms)
 
 
-def test_line_exports_no_revocation_that_a_lost_cancellation_precedes():
+@pytest.mark.parametrize("declaration_type", [None, AcknowledgeSite, AttestStopped])
+def test_line_exports_no_revocation_that_a_lost_cancellation_precedes(declaration_type):
     grid = SimulatedGrid(0, lines=(*CHAIN, (SOUTH, EAST)))
     grid.acknowledges_revocations = False
     south_to_east = CENTRAL_TO_SOUTH + 2
@@ -186,11 +200,96 @@ def test_line_exports_no_revocation_that_a_lost_cancellation_precedes():
     change = create_change(SetLimit, south_to_east, limit_kw=0, curtail=True)
     call_leader(grid, change, region=SOUTH)
     grid.simulation.run_for(0.5)
+    if declaration_type is AcknowledgeSite:
+        call_leader(grid, create_change(AcknowledgeSite, site_key=shift.site_key))
+    elif declaration_type is AttestStopped:
+        call_leader(grid, create_attestation(south_to_east), region=SOUTH)
+    grid.simulation.run_for(0.5)
 
     call = ScanShifts(filter=ShiftFilter(direction=south_to_east))
     result = call_leader(grid, call, region=SOUTH)
 
     assert isinstance(result, UnavailableError) and "awaits the outcome" in str(result)
+
+
+def test_acknowledgement_refuses_no_replacement_that_the_lost_log_has_accepted():
+    grid = SimulatedGrid(0)
+    grid.acknowledges_revocations = False
+    base = request_shift(grid)
+    shift, disks = hold_shift(grid, replaces=base.request)
+    shift.base = base
+    grid.simulation.run_for(0.1)
+    assert shift.statuses == {Status.ACCEPTED}
+    roll_back_central(grid, disks)
+    call_leader(grid, create_change(SetLimit, CENTRAL_TO_SOUTH, limit_kw=0, curtail=True))
+    grid.simulation.run_for(0.5)
+    grid.history.stop_load(base)
+
+    call_leader(grid, create_change(AcknowledgeSite, site_key=base.site_key))
+    grid.simulation.network.heal()
+    grid.simulation.run_for(1)
+
+    row = read_export(grid.get_machine(CENTRAL))[shift.request["id_low"].item()]
+    assert row.status == Status.REVOKED and row.decided_ms > 0
+
+
+@pytest.mark.parametrize(
+    ("owner", "direction"), [(NORTH, NORTH_TO_CENTRAL), (CENTRAL, CENTRAL_TO_SOUTH)]
+)
+def test_applied_attestation_frees_a_shift_that_was_curtailed_in_a_cold_start(owner, direction):
+    grid = SimulatedGrid(0, lines=STAR)
+    grid.acknowledges_revocations = False
+    shift = grid.request_shift(NORTH, SOUTH, 300_000)
+    grid.simulation.run_for(0.01)
+    grid.simulation.network.partition(grid.groups[NORTH].node_names, grid.groups[EAST].node_names)
+    restart_regions(grid, NORTH)
+    limit = create_change(SetLimit, direction, limit_kw=0, curtail=True)
+    call_leader(grid, limit, region=owner)
+    grid.simulation.run_for(0.5)
+    grid.history.stop_load(shift)
+    attestation = create_attestation(direction)
+
+    first_result = call_leader(grid, attestation, region=owner)
+    grid.simulation.network.heal()
+    for _ in range(3):
+        grid.simulation.run_for(1)
+        result = call_leader(grid, attestation, region=owner)
+
+    assert (result.status, call_leader(grid, limit, region=owner).status) == ("applied", "applied")
+    if owner == NORTH:
+        assert isinstance(first_result, UnavailableError)
+    else:
+        assert first_result.status == "pending"
+
+
+def test_revocation_expires_only_after_the_confirmation():
+    grid = SimulatedGrid(0, start_seconds=INTERVAL_MS / 1000 - 5)
+    grid.acknowledges_revocations = False
+    grid.request_shift(CENTRAL, SOUTH, 300_000, START_INTERVAL)
+    grid.simulation.run_for(0.2)
+    call_leader(grid, create_change(SetLimit, CENTRAL_TO_SOUTH, limit_kw=0, curtail=True))
+    cut_off_central(grid, NORTH)
+    restart_regions(grid, CENTRAL)
+
+    grid.simulation.run_for(4 + MAX_TIME_ERROR_MS / 1000)
+    open_count = grid.get_machine(CENTRAL).get_register("open_count")
+    grid.simulation.network.heal()
+    grid.simulation.run_for(2)
+
+    assert (open_count, grid.get_machine(CENTRAL).get_register("open_count")) == (1, 0)
+
+
+def test_status_and_errors_name_the_awaited_regions():
+    grid = SimulatedGrid(0, lines=STAR)
+    cut_off_central(grid, NORTH, WEST)
+    restart_regions(grid, CENTRAL)
+    expected_names = [grid.alliance.topology.regions[peer].name for peer in (NORTH, WEST)]
+
+    status = describe_replica(grid.groups[CENTRAL].get_leader().application)
+    error = call_leader(grid, ScanShifts())
+
+    assert status["awaited_regions"] == expected_names
+    assert status["action"] == str(error) and ", ".join(expected_names) in str(error)
 
 
 def test_lost_message_that_a_peer_has_only_buffered_halts_no_stream():

@@ -89,7 +89,15 @@ class ColdStart:
             self._is_probing, self._probed_epochs = False, list(streams.epochs)
             self._end_sequences = [streams.get_positions(x)[1] for x in range(len(streams.epochs))]
 
+    def get_awaited_mask(self) -> int:
+        """Return a bit for each other region that has not acknowledged this term's marker."""
+        return ~sum(
+            1 << region for region in (self._machine.region, *self._list_confirming_peers())
+        )
+
     def _list_confirming_peers(self) -> list[int]:
+        if self._probed_epochs != self._machine.streams.epochs:
+            return []
         return [
             peer
             for peer, channel in self._channels.items()

@@ -8,6 +8,7 @@ from cerise.protocol.replica_wire import REBUILDING_PAYLOAD, FrameKind
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.records import ROW_DTYPE, convert_to_public
 from cerise.reservations.recovery.losses import compute_unexpirable_id_time_ms
+from cerise.reservations.recovery.phases import Phase
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import MIN_KEY, Key, UnreadableFileError
 from cerise.reservations.store.view import StoreView
@@ -127,6 +128,9 @@ class Revocations:
 
     def take_ended_rows(self) -> Records:
         """Return the next shifts for a Kind.TIME_OUT directive. Each interval starts a pass."""
+        if self._machine.recovery.phase == Phase.COLD_START:
+            # Lost entries may have released the shift earlier, or accepted its replacement.
+            return _NO_ROWS
         interval = compute_first_unfinished_interval(self._machine.register_array)
         if self._expiry is None:
             if interval == self._checked_interval:

@@ -31,11 +31,30 @@ from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.validation import check_regions_restored
 
 _REBUILD_CAUSE = "the region is rebuilding its bookings from the other regions"
-COLD_START_ACTION = (
-    "the region has restarted, and waits for every other region to confirm its log; start or "
-    "reconnect them or, if no replica's disk was rolled back to a copy, run "
-    "`cerise node resume NODE`"
-)
+# The calls that read or release shifts. An unconfirmed log may lack their latest state.
+_SHIFT_CALLS = Query | control.AcknowledgeSite | control.AttestStopped
+
+
+def list_awaited_regions(replica: Replica) -> list[str]:
+    """Return the names of the regions that a rebuild or a cold start awaits."""
+    machine, leader = replica.machine, replica.leader
+    if machine.streams.get_own_epoch() < replica.raft.epoch:
+        awaited_mask = ~(1 << machine.region)
+    elif leader is not None and leader.is_log_unconfirmed():
+        awaited_mask = leader.cold_start.get_awaited_mask()
+    else:
+        awaited_mask = machine.recovery.awaited_mask
+    regions = replica.alliance.topology.regions
+    return [region.name for index, region in enumerate(regions) if awaited_mask >> index & 1]
+
+
+def describe_cold_start(replica: Replica) -> str:
+    """Return the action for a leader whose log is unconfirmed."""
+    names = ", ".join(list_awaited_regions(replica)) or "every other region"
+    return (
+        f"the region has restarted, and waits for {names} to confirm its log; start or reconnect "
+        "them or, if no replica's disk was rolled back to a copy, run `cerise node resume NODE`"
+    )
 
 
 def describe_rollback(alliance: Alliance, region: int) -> str:
@@ -57,7 +76,7 @@ def handle_call(replica: Replica, call: control.ControlCall, reply: Reply) -> No
             _check_first_batch(replica)
             if replica.leader.is_rolled_back():
                 raise UnavailableError(describe_rollback(replica.alliance, replica.machine.region))
-            _serve_call(replica.machine, replica.leader, call, reply)
+            _serve_call(replica, replica.leader, call, reply)
         except (InputError, UnavailableError) as error:
             reply(error)
 
@@ -125,16 +144,17 @@ def get_status(replica: Replica) -> control.ReplicaStatus:
 
 
 def _serve_call(
-    machine: StateMachine, leader: RegionLeader, call: control.ControlCall, reply: Reply
+    replica: Replica, leader: RegionLeader, call: control.ControlCall, reply: Reply
 ) -> None:
+    machine = replica.machine
     if leader.detect_rollback():
         raise UnavailableError(
             "another region has seen entries that this leader lacks; repeat the call, and see "
             "`cerise node status` if this persists"
         )
     is_listing = isinstance(call, control.ListLines) and call.include_directions
-    if (is_listing or isinstance(call, Query)) and leader.is_log_unconfirmed():
-        raise UnavailableError(COLD_START_ACTION)
+    if (is_listing or isinstance(call, _SHIFT_CALLS)) and leader.is_log_unconfirmed():
+        raise UnavailableError(describe_cold_start(replica))
     if isinstance(call, control.ListLines):
         if call.include_directions:
             _check_rebuilt(machine, "call")

@@ -16,9 +16,10 @@ from prometheus_client.registry import Collector
 
 from cerise.reservations.host import Stage
 from cerise.reservations.node.control_service import (
-    COLD_START_ACTION,
+    describe_cold_start,
     describe_rollback,
     get_status,
+    list_awaited_regions,
 )
 from cerise.reservations.node.replica import Replica
 
@@ -58,19 +59,18 @@ class StageHistograms(Collector):
 def describe_replica(replica: Replica) -> dict[str, object]:
     status, machine = get_status(replica), replica.machine
     rollback_action = describe_rollback(replica.alliance, machine.region)
-    regions = replica.alliance.topology.regions
-    is_new_epoch = machine.streams.get_own_epoch() < replica.raft.epoch
-    awaited_mask = ~(1 << machine.region) if is_new_epoch else machine.recovery.awaited_mask
     return {
         **({} if replica.can_store_shifts() else {"action": _SEALING_ACTION}),
         **({"action": rollback_action} if status.rejection_cause == "rolled_back" else {}),
-        **({"action": COLD_START_ACTION} if status.rejection_cause == "cold_start" else {}),
+        **(
+            {"action": describe_cold_start(replica)}
+            if status.rejection_cause == "cold_start"
+            else {}
+        ),
         "leader": status.is_leader,
         "log_version": machine.log_version,
         "region_epochs": machine.streams.epochs,
-        "awaited_regions": [
-            region.name for index, region in enumerate(regions) if awaited_mask >> index & 1
-        ],
+        "awaited_regions": list_awaited_regions(replica),
         # Whether a recovery may help although the group has a leader.
         "needs_recovery": bool(machine.streams.halted_regions or replica.host.files.corrupt_names)
         or replica.raft.get_clock_state() == "ahead",
