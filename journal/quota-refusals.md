@@ -37,4 +37,15 @@ With these, random bookings, cancellations and quotas without hints still gave `
 So an acceptance forgets them too, which left 0 of 1,050. The cost is one more `contended` for each request whose exclusion the hints omit.
 
 What remains: an allowance that grows between two retries, or within 60 s of abandoned ones, or since the last hint, can be missed. Distrusting old votes was only considered,
-because slow retries would then never end. If one choice is excluded and another is full, the answer stays `contended`, as it does for capacity alone.
+because slow retries would then never end.
+
+## One choice excluded and another full
+
+A `capacity` vote was not remembered, so a request got `contended` for ever if a remote line was full and the request had any other choice. So did one whose
+shortest route was full on its first line while a hint excluded the other route, which the fallback search never tried. 28 of 40 enumerated layouts failed.
+
+Now `capacity` votes are remembered like `quota` votes, and the fallback tries every reachable route. Once votes exclude every choice, the source asks again for one
+that only a quota excluded, so `capacity` still means that every choice is full. The cost is a prepare on a longer route for a request that the source used to refuse by itself.
+
+Only considered: refusing on hints (a source subtracts its own holds from them, so they show full lines that are not), and ignoring `capacity` votes while a hint
+shows room (retries would not end while hints are missing).

@@ -138,8 +138,7 @@ def test_requests_between_two_hints_do_not_choose_the_same_remote_capacity(grid)
     [
         (CENTRAL, {"min_power_kw": 31, "max_delay_intervals": 2}, Reason.CAPACITY),
         (NORTH, {"min_power_kw": 31}, Reason.CAPACITY),
-        # The transit region has checked one start. Only a hint excludes the others.
-        (NORTH, {"max_delay_intervals": 2}, Reason.CONTENDED),
+        (NORTH, {"max_delay_intervals": 2}, Reason.CAPACITY),
     ],
 )
 def test_refusal_is_for_capacity_only_if_bookings_exclude_every_choice(
@@ -270,10 +269,11 @@ def test_starts_back_off_only_while_refusals_contradict_the_hints(grid, is_hint_
 def test_acceptances_lower_the_backoff_so_that_rare_collisions_delay_no_start(grid):
     north, central, south = grid.regions
     grid.book_shift(central, south, 100)
-    for _ in range(8):
+    for site_key in range(2, 10):
         grid.log_hints(north)
         rival = grid.book_shift(central, south, 100, start_interval=START + 1)
-        collision = grid.decide(north, grid.create_request(SOUTH, 1, max_delay_intervals=50))
+        request = grid.create_request(SOUTH, 1, max_delay_intervals=50, site_key=site_key)
+        collision = grid.decide(north, request)
         assert collision["reason"] == Reason.CONTENDED
         grid.decide(central, rival, Kind.CANCEL)
         requests = [grid.create_request(SOUTH, 1, max_delay_intervals=50) for _ in range(80)]

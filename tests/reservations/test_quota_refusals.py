@@ -1,4 +1,4 @@
-"""Flexible requests that a transit line refuses for a quota or share which its hint omits."""
+"""Flexible requests that a transit line refuses for its capacity, a quota or a share."""
 
 import pytest
 
@@ -19,9 +19,10 @@ from tests.reservations.support import (
 from tests.reservations.test_site_hints import DISTANT_INTERVAL, SHARE_KW, create_grid
 
 CONTENDED, QUOTA = (Status.REFUSED, Reason.CONTENDED), (Status.REFUSED, Reason.QUOTA)
+CAPACITY = (Status.REFUSED, Reason.CAPACITY)
 # North reaches south through central, or through a fourth region.
 SQUARE = (*CHAIN, (0, 3), (3, SOUTH))
-FOURTH_TO_SOUTH = 6
+NORTH_TO_FOURTH, FOURTH_TO_SOUTH = 4, 6
 
 
 def create_request(grid, power_kw=SHARE_KW, site_key=1, max_delay_intervals=5, **options):
@@ -234,3 +235,85 @@ def test_votes_before_an_acceptance_do_not_hide_a_raised_quota():
     set_quota(grid, 3, FOURTH_TO_SOUTH, 1)
 
     assert retry_shift(grid, power_kw=10) == 0
+
+
+def fill_line(grid, source, destination, delays=(0,)):
+    """Book the whole line between two adjacent regions for other sites."""
+    for delay in delays:
+        for site_key in range(2, 6):
+            options = {"start_interval": DISTANT_INTERVAL + delay, "site_key": site_key}
+            grid.book_shift(grid.regions[source], grid.regions[destination], SHARE_KW, **options)
+
+
+@pytest.mark.parametrize("has_hints", [False, True])
+@pytest.mark.parametrize(
+    ("used_delays", "full_delays", "expected_outcome"),
+    [
+        ([0], [1], QUOTA),
+        ([1], [0], QUOTA),
+        ([0, 2], [1, 3], QUOTA),
+        ([], [0, 1], CAPACITY),
+    ],
+)
+def test_retries_end_if_each_start_is_full_or_excluded_by_a_share(
+    used_delays, full_delays, expected_outcome, has_hints
+):
+    grid = create_unhinted_grid(used_delays)
+    fill_line(grid, CENTRAL, SOUTH, full_delays)
+    if has_hints:
+        grid.log_hints(grid.regions[NORTH])
+    start_count = len(used_delays) + len(full_delays)
+
+    assert retry_shift(grid, 5, max_delay_intervals=start_count - 1) == expected_outcome
+    assert retry_shift(grid, 5, max_delay_intervals=start_count) == start_count
+
+
+ROUTE_LINES = [
+    [(NORTH, CENTRAL, NORTH_TO_CENTRAL), (CENTRAL, SOUTH, CENTRAL_TO_SOUTH)],
+    [(NORTH, 3, NORTH_TO_FOURTH), (3, SOUTH, FOURTH_TO_SOUTH)],
+]
+
+
+@pytest.mark.parametrize("has_hints", [False, True])
+@pytest.mark.parametrize("has_quota", [False, True])
+@pytest.mark.parametrize("other_hop", [0, 1])
+@pytest.mark.parametrize("full_hop", [0, 1])
+@pytest.mark.parametrize("full_route", [0, 1])
+def test_retries_end_if_one_route_is_full_and_the_other_is_full_or_has_a_quota(
+    full_route, full_hop, other_hop, has_quota, has_hints
+):
+    grid = ScriptedGrid(lines=SQUARE)
+    fill_line(grid, *ROUTE_LINES[full_route][full_hop][:2])
+    owner, importer, direction = ROUTE_LINES[1 - full_route][other_hop]
+    if has_quota:
+        set_quota(grid, owner, direction, 1)
+    else:
+        fill_line(grid, owner, importer)
+    if has_hints:
+        grid.log_hints(grid.regions[NORTH])
+
+    outcomes = [retry_shift(grid, max_delay_intervals=0, min_power_kw=10) for _ in range(2)]
+
+    assert outcomes == [QUOTA if has_quota else CAPACITY] * 2
+
+
+def test_remembered_capacity_vote_refuses_nothing():
+    grid = create_unhinted_grid([])
+    north, central, south = grid.regions
+    fill_line(grid, NORTH, CENTRAL, [1])
+    window = {"start_interval": DISTANT_INTERVAL}
+    rivals = [grid.book_shift(central, south, SHARE_KW, site_key=k, **window) for k in range(2, 6)]
+    assert request_shift(grid, max_delay_intervals=1) == CONTENDED
+
+    grid.decide(central, rivals[0], Kind.CANCEL)
+
+    assert request_shift(grid, max_delay_intervals=1) == 0
+    assert north.get_reserved_kw(NORTH_TO_CENTRAL, DISTANT_INTERVAL) == SHARE_KW
+
+
+def test_entry_of_version_5_replays_a_capacity_vote_to_contended(monkeypatch):
+    monkeypatch.setattr(scripted, "FORMAT_VERSION", 5)
+    grid = create_unhinted_grid([])
+    fill_line(grid, CENTRAL, SOUTH, [0, 1])
+
+    assert retry_shift(grid, max_delay_intervals=1) == CONTENDED

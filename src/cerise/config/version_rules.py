@@ -39,7 +39,7 @@ def confirms_cold_start(version: int) -> bool:
 
 
 def remembers_quota_refusals(version: int) -> bool:
-    """A source avoids the starts that a `quota` vote excludes, and may answer `contended`."""
+    """A source avoids the starts that `quota` and `capacity` votes exclude, on every route."""
     return version >= 6
 
 

@@ -107,8 +107,8 @@ REPLY_MESSAGE_DTYPE = np.dtype(
         ("interval_count", "<u2"),
         ("kind", "u1"),
         ("destination", "u1"),
-        # For a flexible shift, the power that a yes vote holds, or the starts that a `quota` vote
-        # excludes (`capacity/quota_refusals.py`). Otherwise 0.
+        # For a flexible shift, the power that a yes vote holds, or the starts that a `quota` or
+        # `capacity` vote excludes (`capacity/quota_refusals.py`). Otherwise 0.
         ("granted_kw", "<u4"),
         ("reserved", "u1"),
         *_MESSAGE_TAIL,

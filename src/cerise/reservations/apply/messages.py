@@ -195,8 +195,10 @@ def _apply_prepare(state: State, source: int, prepare: Record) -> None:
     reason, limiting_interval, free_kw, granted_kw = check_result
     if not is_flexible(terms):
         granted_kw = 0
-    elif reason == Reason.QUOTA and remembers_quota_refusals(version):
-        granted_kw = encode_excluded_starts(state, direction, prepare, terms, base_index)
+    elif (reason == Reason.QUOTA or reason == Reason.CAPACITY) and remembers_quota_refusals(
+        version
+    ):
+        granted_kw = encode_excluded_starts(state, direction, prepare, terms, base_index, reason)
     check_result = CheckResult(reason, limiting_interval, free_kw, granted_kw)
     send_reply(state, source, prepare, Kind.VOTE.value, check_result)
 

@@ -7,12 +7,19 @@ from enum import IntEnum
 from typing import Any, NamedTuple
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
+from cerise.config.version_rules import remembers_quota_refusals
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import MAX_DESTINATION_COUNT, NO_DIRECTION, Reason
 from cerise.reservations.capacity.availability import CheckResult, check_capacity
 from cerise.reservations.capacity.backoff import draw_delay
 from cerise.reservations.capacity.hints import subtract_hold
-from cerise.reservations.capacity.quota_refusals import forget_route_refusals, has_unrefused_start
+from cerise.reservations.capacity.quota_refusals import (
+    ALL_VOTES,
+    CAPACITY_VOTES,
+    NO_VOTES,
+    forget_route_refusals,
+    has_unrefused_start,
+)
 from cerise.reservations.capacity.windows import (
     Measure,
     Windows,
@@ -38,14 +45,22 @@ _UNDETERMINED_START = -1
 class _Search(IntEnum):
     """The routes that a search considers, and what limits them."""
 
-    # Reachable routes, by their first line, the hints and the remembered `quota` votes.
+    # Reachable routes, by their first line, the hints and the remembered votes.
     HINTED = 0
     # The shortest reachable route to each destination, by its first line and those votes.
-    UNREFUSED = 1
-    # The same routes, by their first line.
-    SHORTEST = 2
-    # All routes, by the confirmed bookings of their first line.
-    UNBOOKED = 3
+    SHORTEST = 1
+    # Reachable routes, by their first line and those votes.
+    UNREFUSED = 2
+    # Reachable routes, by their first line and the `capacity` votes.
+    NOT_FULL = 3
+    # All routes, by the confirmed bookings of their first line and the `capacity` votes.
+    UNBOOKED = 4
+    # Reachable routes, by their first line alone.
+    REACHABLE = 5
+
+
+# The `vote_mask` of each _Search.
+_VOTE_MASKS = (ALL_VOTES, ALL_VOTES, ALL_VOTES, CAPACITY_VOTES, CAPACITY_VOTES, NO_VOTES)
 
 
 class _Choice(NamedTuple):
@@ -111,14 +126,21 @@ def choose_grant(state: State, shift: Record, base_index: int) -> tuple[int, int
     choice = _search_hinted_choices(state, windows)
     expected_kw = choice.power_kw
     flags = HINTED_START_FLAG if expected_kw > 0 and start_count > 1 else 0
-    for search in (_Search.UNREFUSED.value, _Search.SHORTEST.value):
+    tries_every_route = remembers_quota_refusals(state.registers[0].entry_version)
+    last_search = _Search.NOT_FULL.value if tries_every_route else _Search.SHORTEST.value
+    for search in range(_Search.SHORTEST.value, last_search + 1):
         if choice.power_kw == 0:
             choice = _search_choices(state, windows, search)
     if choice.power_kw == 0:
-        reason = _explain_refusal(state, windows)
-        if reason == Reason.QUOTA:
-            forget_refusals(state, shift)
-        return reason, 0
+        unbooked = _search_choices(state, windows, _Search.UNBOOKED.value)
+        if unbooked.power_kw == 0 and tries_every_route:
+            # Remembered votes alone never show that every choice is full.
+            choice = _search_choices(state, windows, _Search.REACHABLE.value)
+        if choice.power_kw == 0:
+            reason = _explain_refusal(state, windows, unbooked)
+            if reason != Reason.CONTENDED:
+                forget_refusals(state, shift)
+            return reason, 0
     shift.power_kw = _try_choice(state, shift, base_index, choice).granted_kw
     subtract_hold(state, shift, base_index, expected_kw)
     return Reason.NONE.value, flags
@@ -156,18 +178,18 @@ def has_other_choice(state: State, shift: Record, full_direction: int) -> bool:
 
 
 @compile_cold_subroutine
-def has_unrefused_choice(state: State, shift: Record) -> bool:
-    """Return whether a flexible shift has a route and start that no `quota` vote has excluded."""
+def has_unrefused_choice(state: State, shift: Record, vote_mask: int) -> bool:
+    """Return whether a flexible shift has a choice that no vote in `vote_mask` excludes."""
     for rank in range(_count_destinations(state, shift)):
         for route in state.routing.routes[shift.destinations[rank]]:
-            if route[0] != NO_DIRECTION and has_unrefused_start(state, shift, route):
+            if route[0] != NO_DIRECTION and has_unrefused_start(state, shift, route, vote_mask):
                 return True
     return False
 
 
 @compile_cold_subroutine
 def forget_refusals(state: State, shift: Record) -> None:
-    """Forget the `quota` votes on every route of a flexible shift."""
+    """Forget the votes on every route of a flexible shift."""
     for rank in range(_count_destinations(state, shift)):
         for route in state.routing.routes[shift.destinations[rank]]:
             forget_route_refusals(state, shift, route)
@@ -201,16 +223,16 @@ def _find_preferred_choice(state: State, shift: Record) -> _Choice:
 
 
 @compile_subroutine
-def _explain_refusal(state: State, windows: Windows) -> int:
+def _explain_refusal(state: State, windows: Windows, unbooked: _Choice) -> int:
     """Name a choice and its limiting line. The reason is CAPACITY only if it is for all choices."""
     shift, base_index = windows.shift, windows.base_index
-    unbooked = _search_choices(state, windows, _Search.UNBOOKED.value)
     check_result = CheckResult(Reason.NONE.value, 0, 0, 0)
     if unbooked.power_kw > 0:
         check_result = _try_choice(state, shift, base_index, unbooked)
     if check_result.reason == Reason.NONE:
         check_result = _try_choice(state, shift, base_index, _find_preferred_choice(state, shift))
-        if not _is_reachable(state, shift.route):
+        # A preferred choice that passes the check is full on a remote line.
+        if not _is_reachable(state, shift.route) or check_result.reason == Reason.NONE:
             return Reason.REGION_UNREACHABLE.value
     set_limiting_line(shift, shift.route[0], check_result.limiting_interval, check_result.free_kw)
     if check_result.reason == Reason.CAPACITY and unbooked.power_kw > 0:
@@ -233,8 +255,9 @@ def _search_choices(state: State, windows: Windows, search: int) -> _Choice:
             required_kw = max(shift.min_power_kw, best.power_kw + (destination != best.destination))
             lines = route[: count_hops(route) if search == _Search.HINTED else 1]
             offered_kw = find_route_power(state, windows, lines, measure, required_kw)
-            if offered_kw > 0 and search <= _Search.UNREFUSED.value:
-                offered_kw = find_unrefused_power(state, windows, route, required_kw)
+            if offered_kw > 0:
+                vote_mask = _VOTE_MASKS[search]
+                offered_kw = find_unrefused_power(state, windows, route, vote_mask, required_kw)
             if offered_kw > 0:
                 power_kw = min(offered_kw, shift.power_kw)
                 start = _choose_start(state, windows, lines, power_kw)
@@ -244,7 +267,7 @@ def _search_choices(state: State, windows: Windows, search: int) -> _Choice:
                 best.power_kw == shift.power_kw
                 and best.start_interval == shift.earliest_start_interval
             )
-            if search == _Search.UNREFUSED or search == _Search.SHORTEST or is_unbeatable:
+            if search == _Search.SHORTEST or is_unbeatable:
                 break
         # A prefix cannot show that the first destination never has the full power.
         if best.power_kw == shift.power_kw or _is_prefix(windows):

@@ -1,8 +1,10 @@
-"""Remembers the starts of a flexible request that a quota or share on a remote line excludes.
+"""Remembers the starts of a flexible request that the quota or capacity of a remote line excludes.
 
-Hints omit some allowances. So a `quota` vote reports the excluded starts around the refused one,
-and the source avoids them when the site repeats the request. Like a hint, they refuse nothing.
-An acceptance or `quota` ends the retries and forgets them, since allowances may grow again.
+Hints omit some allowances, and never refuse a request. So a `quota` or `capacity` vote reports the
+excluded starts around the refused one, and the source avoids them when the site repeats the
+request. An acceptance or a final refusal ends the retries and forgets the votes.
+
+A `vote_mask` has the bit `1 << reason` for each reason whose votes apply.
 """
 
 from typing import Any
@@ -10,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from cerise.jit import compile_cold_subroutine, compile_subroutine
-from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS
+from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS, Reason
 from cerise.reservations.capacity.availability import Account, find_account, measure_free_capacity
 from cerise.reservations.capacity.ledger import clip_to_ring
 from cerise.reservations.table.layout import State
@@ -18,6 +20,10 @@ from cerise.reservations.table.memory import Record, fill_slice, find_maximum, m
 from cerise.reservations.table.shifts import count_hops
 from cerise.reservations.table.source_times import convert_to_offset
 
+_REASONS = (Reason.CAPACITY.value, Reason.QUOTA.value)
+NO_VOTES = 0
+CAPACITY_VOTES = 1 << Reason.CAPACITY.value
+ALL_VOTES = CAPACITY_VOTES | 1 << Reason.QUOTA.value
 _LIFETIME_MS = 60_000
 # A vote has the number of earlier starts above these bits, and that of later starts in them.
 _COUNT_BITS = 16
@@ -25,9 +31,9 @@ _COUNT_BITS = 16
 
 @compile_cold_subroutine
 def encode_excluded_starts(
-    state: State, direction: int, prepare: Record, terms: Record, base_index: int
+    state: State, direction: int, prepare: Record, terms: Record, base_index: int, reason: int
 ) -> Any:
-    """Return the `granted_kw` of a `quota` vote on `prepare`."""
+    """Return the `granted_kw` of a vote on `prepare` whose `reason` is QUOTA or CAPACITY."""
     account = find_account(state, direction, prepare, base_index)
     start, duration = np.int64(prepare.start_interval), np.int64(prepare.interval_count)
     first, end = clip_to_ring(
@@ -35,19 +41,22 @@ def encode_excluded_starts(
     )
     required_kw = terms.min_power_kw + 0
     earlier = (start + duration - 2, first - 1, -1)
-    earlier_count = _count_excluded_starts(account, earlier, duration, required_kw)
-    later_count = _count_excluded_starts(account, (start + 1, end, 1), duration, required_kw)
+    earlier_count = _count_excluded_starts(account, earlier, duration, required_kw, reason)
+    later_count = _count_excluded_starts(
+        account, (start + 1, end, 1), duration, required_kw, reason
+    )
     return earlier_count << _COUNT_BITS | later_count
 
 
 @compile_subroutine
 def _count_excluded_starts(
-    account: Account, intervals: tuple[Any, Any, Any], duration: Any, required_kw: Any
+    account: Account, intervals: tuple[Any, Any, Any], duration: Any, required_kw: Any, reason: int
 ) -> Any:
-    """Count the windows in `range(*intervals)` before the first that the allowance admits."""
+    """Count the windows in `range(*intervals)` before the first that `reason` does not exclude."""
     read_count = allowed_count = 0
     for interval in range(intervals[0], intervals[1], intervals[2]):
-        is_allowed = measure_free_capacity(account, interval)[2] >= required_kw
+        _, unbooked_kw, allowed_kw = measure_free_capacity(account, interval)
+        is_allowed = (allowed_kw if reason == Reason.QUOTA else unbooked_kw) >= required_kw
         allowed_count = allowed_count + 1 if is_allowed else 0
         if allowed_count == duration:
             break
@@ -56,12 +65,14 @@ def _count_excluded_starts(
 
 
 @compile_subroutine
-def _find_bucket(state: State, shift: Record, direction: Any) -> tuple[Any, Any]:
+def _find_bucket(state: State, shift: Record, direction: Any, reason: Any) -> tuple[Any, Any]:
     """Return the key of everything but the start that decides the vote, and the key's bucket."""
     key = mix_word(mix_word(shift.site_key, shift.min_power_kw), shift.replaced_id_low)
     key = mix_word(mix_word(key, shift.interval_count), direction)
     buckets = state.routing.quota_refusals
-    return key, buckets[np.int64(key >> np.uint64(32)) % len(buckets)]
+    # The two reasons never share a bucket, where the votes on one request would evict each other.
+    bucket = buckets[(np.int64(key >> np.uint64(32)) + reason) % len(buckets)]
+    return mix_word(key, reason), bucket
 
 
 @compile_subroutine
@@ -81,12 +92,12 @@ def _is_applicable(state: State, refusal: Record, key: Any, shift: Record) -> An
 
 
 @compile_cold_subroutine
-def record_quota_refusal(state: State, shift: Record, excluded_starts: Any) -> bool:
+def record_refusal(state: State, shift: Record, reason: int, excluded_starts: Any) -> bool:
     """Remember the vote of a PENDING shift's limiting line, in place of its bucket's oldest.
 
     Return False if the source already knew of just these starts when it chose one of them.
     """
-    key, bucket = _find_bucket(state, shift, shift.limiting_direction)
+    key, bucket = _find_bucket(state, shift, shift.limiting_direction, reason)
     start = np.int64(shift.start_interval) - (excluded_starts >> _COUNT_BITS)
     end = np.int64(shift.start_interval) + (excluded_starts & (1 << _COUNT_BITS) - 1) + 1
     earliest, latest = np.int64(shift.earliest_start_interval), shift.latest_start_interval
@@ -98,7 +109,7 @@ def record_quota_refusal(state: State, shift: Record, excluded_starts: Any) -> b
                 offset = convert_to_offset(shift, refusal.timestamp)
                 return bool(offset >= shift.acceptance_offset_ms)
             if known[0] <= shift.start_interval < known[1]:
-                # The allowance has changed since this vote.
+                # The allowance or the capacity has changed since this vote.
                 refusal.timestamp = 0
             elif range_count == 0 or refusal.timestamp > newest.timestamp:
                 newest = refusal
@@ -118,28 +129,32 @@ def record_quota_refusal(state: State, shift: Record, excluded_starts: Any) -> b
 @compile_subroutine
 def forget_route_refusals(state: State, shift: Record, route: Any) -> None:
     for hop in range(1, count_hops(route)):
-        key, bucket = _find_bucket(state, shift, route[hop])
-        for refusal in bucket:
-            if _is_applicable(state, refusal, key, shift):
-                refusal.timestamp = 0
+        for reason in _REASONS:
+            key, bucket = _find_bucket(state, shift, route[hop], reason)
+            for refusal in bucket:
+                if _is_applicable(state, refusal, key, shift):
+                    refusal.timestamp = 0
 
 
 @compile_subroutine
-def clear_refused_starts(state: State, shift: Record, route: Any, start_kw: Any) -> None:
+def clear_refused_starts(
+    state: State, shift: Record, route: Any, vote_mask: int, start_kw: Any
+) -> None:
     """Zero the elements of `start_kw`, indexed from the earliest start, that `route` refused."""
     first = np.int64(shift.earliest_start_interval)
-    for hop in range(1, count_hops(route)):
-        key, bucket = _find_bucket(state, shift, route[hop])
-        for refusal in bucket:
-            if _is_current(state, refusal, key):
-                start, end = refusal.start_interval - first, refusal.end_interval - first
-                fill_slice(start_kw[max(start, 0) : max(end, 0)], 0)
+    for reason in _REASONS:
+        for hop in range(1, count_hops(route) if vote_mask >> reason & 1 else 0):
+            key, bucket = _find_bucket(state, shift, route[hop], reason)
+            for refusal in bucket:
+                if _is_current(state, refusal, key):
+                    start, end = refusal.start_interval - first, refusal.end_interval - first
+                    fill_slice(start_kw[max(start, 0) : max(end, 0)], 0)
 
 
 @compile_subroutine
-def has_unrefused_start(state: State, shift: Record, route: Any) -> Any:
+def has_unrefused_start(state: State, shift: Record, route: Any, vote_mask: int) -> Any:
     start_count = np.int64(shift.latest_start_interval) + 1 - shift.earliest_start_interval
     start_kw = state.routing.search.route_kw[:start_count]
     fill_slice(start_kw, 1)
-    clear_refused_starts(state, shift, route, start_kw)
+    clear_refused_starts(state, shift, route, vote_mask, start_kw)
     return find_maximum(start_kw) > 0

@@ -75,9 +75,11 @@ def find_route_power(
 
 
 @compile_subroutine
-def find_unrefused_power(state: State, windows: Windows, route: Any, required_kw: Any) -> Any:
-    """Repeat the last `find_route_power` without the starts that a quota on `route` has refused."""
-    clear_refused_starts(state, windows.shift, route, state.routing.search.route_kw)
+def find_unrefused_power(
+    state: State, windows: Windows, route: Any, vote_mask: int, required_kw: Any
+) -> Any:
+    """Repeat the last `find_route_power` without the starts that votes on `route` have excluded."""
+    clear_refused_starts(state, windows.shift, route, vote_mask, state.routing.search.route_kw)
     return _find_max_power(state, windows, required_kw)
 
 

@@ -20,7 +20,7 @@ from cerise.reservations.capacity.choices import (
     has_unrefused_choice,
 )
 from cerise.reservations.capacity.ledger import load_paired_shift, set_booking, set_status
-from cerise.reservations.capacity.quota_refusals import record_quota_refusal
+from cerise.reservations.capacity.quota_refusals import ALL_VOTES, CAPACITY_VOTES, record_refusal
 from cerise.reservations.table.layout import Key, State
 from cerise.reservations.table.memory import Record
 from cerise.reservations.table.overlaps import measure_row_overlap, set_overlap
@@ -154,12 +154,17 @@ def _refuse_pending_replacement(state: State, base: Record) -> None:
 
 
 @compile_subroutine
-def note_line_refusal(state: State, shift: Record, reason: int) -> int:
-    """Return the reason to refuse a PENDING shift on its limiting line, given its other choices."""
+def _note_collision(state: State, shift: Record, reason: int) -> None:
     if shift.flags & HINTED_START_FLAG and (
         reason == Reason.CAPACITY or reason == Reason.CONTENDED
     ):
         record_collision(state, shift.limiting_direction + 0)
+
+
+@compile_subroutine
+def note_line_refusal(state: State, shift: Record, reason: int) -> int:
+    """Return the reason to refuse a PENDING shift on its limiting line, given its other choices."""
+    _note_collision(state, shift, reason)
     if (
         reason == Reason.CAPACITY
         and is_flexible(shift)
@@ -171,17 +176,22 @@ def note_line_refusal(state: State, shift: Record, reason: int) -> int:
 
 @compile_subroutine
 def note_no_vote(state: State, shift: Record, vote: Record) -> int:
-    """Like `note_line_refusal`. QUOTA becomes CONTENDED while other choices remain to be tried."""
-    if (
-        vote.reason == Reason.QUOTA
+    """Like `note_line_refusal`, but CONTENDED only while other choices remain to be tried."""
+    reason = vote.reason + 0
+    if not (
+        (reason == Reason.QUOTA or reason == Reason.CAPACITY)
         and is_flexible(shift)
         and remembers_quota_refusals(state.registers[0].entry_version)
     ):
-        is_new = record_quota_refusal(state, shift, np.int64(vote.granted_kw))
-        if is_new and has_unrefused_choice(state, shift):
-            return Reason.CONTENDED.value
-        forget_refusals(state, shift)
-    return note_line_refusal(state, shift, vote.reason + 0)
+        return note_line_refusal(state, shift, reason)
+    _note_collision(state, shift, reason)
+    is_new = record_refusal(state, shift, reason, np.int64(vote.granted_kw))
+    # CAPACITY is the answer only if no choice merely lacks a quota.
+    vote_mask = ALL_VOTES if reason == Reason.QUOTA else CAPACITY_VOTES
+    if is_new and has_unrefused_choice(state, shift, vote_mask):
+        return Reason.CONTENDED.value
+    forget_refusals(state, shift)
+    return int(reason)
 
 
 @compile_subroutine
