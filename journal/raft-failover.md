@@ -1,5 +1,7 @@
 # Failover
 
+Superseded in part by [fixed-election-timeout.md](fixed-election-timeout.md): stalls no longer lengthen the election timeout.
+
 ## Problem
 The targets are a gap of 30 ms after a leader is killed and 100 ms after it is paused, with no
 needless election under load, and no election storm when 50 processes share two cores. Short fixed

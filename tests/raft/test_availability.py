@@ -63,6 +63,34 @@ def test_one_long_stall_does_not_delay_the_next_failover(member_count: int) -> N
         )
 
 
+@member_counts
+def test_repeated_stalls_of_leaders_do_not_delay_the_next_failover(member_count: int) -> None:
+    scenario = Scenario(member_count=member_count)
+    scenario.start_load(mean_gap_seconds=0.005)
+    for _ in range(10):
+        stalled = scenario.get_leader()
+        stalled.pause()
+        scenario.simulation.call_later(0.3, stalled.resume)
+        scenario.run_until(scenario.group.get_leader, timeout_seconds=0.06)
+        scenario.run_for(1.0)
+
+
+def test_timeout_backs_off_until_an_election_commits() -> None:
+    scenario = Scenario()
+    base_seconds = scenario.group.options.election_timeout_seconds
+    old_leader, *others = scenario.list_nodes_leader_first()
+    scenario.network.should_hold = lambda packet: isinstance(packet.message, AppendResponse)
+    old_leader.crash()
+    scenario.run_for(3.0)
+    assert all(x.raft.get_status().election_timeout_seconds > 2 * base_seconds for x in others)
+
+    scenario.network.heal()
+    scenario.commit_payload(b"first commit")
+    scenario.run_for(0.02)
+
+    assert {node.raft.get_status().election_timeout_seconds for node in others} == {base_seconds}
+
+
 def test_starved_processes_cause_few_elections() -> None:
     scenario = Scenario()
     random = scenario.simulation.random

@@ -17,7 +17,7 @@ class RaftSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_o
     """Timers of each region's Raft group. Raise them if its replicas are over 5 ms apart."""
 
     heartbeat_ms: Annotated[int, msgspec.Meta(ge=1, le=MAX_HEARTBEAT_MS)] = _DEFAULTS.heartbeat_ms
-    # A follower starts an election after this long without its leader, or longer after stalls.
+    # A follower starts an election after this long without its leader.
     # If it is omitted, it follows `heartbeat_ms`.
     election_timeout_ms: Annotated[int, msgspec.Meta(ge=10, le=1500)] = 0
 

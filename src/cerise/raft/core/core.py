@@ -56,12 +56,10 @@ class RaftCore:
         # When a leader was last heard, and when this member then began to campaign.
         self.leader_contact_time = self.campaign_start_time = state.now
         self._pending_vote: tuple[int, VoteResponse] | None = None
-        # Pre-votes started, and terms entered, since a leader was last heard.
+        # Pre-votes started since a leader was last heard.
         self._attempt_count = 0
-        self._leaderless_term_count = 0
-        self._leader_incarnation_id = 0
-        # Incarnation ID and last contact time of a leader that timed out and may only have stalled.
-        self._silent_leader: tuple[int, float] | None = None
+        # Whether this process has seen the current term begin.
+        self._has_entered_term = False
         # The timeout that was last drawn, and until when a follower reuses it.
         self._timeout_seconds = self._next_draw_time = 0.0
         self._restart_election_timer()
@@ -91,13 +89,9 @@ class RaftCore:
             return False
         contact = state.contact_by_slot[message.slot]
         contact.contact_time, contact.incarnation_id = state.now, message.incarnation_id
-        # The leader that timed out is alive, so the timeout was too short for its stalls.
-        if self._silent_leader is not None and self._silent_leader[0] == message.incarnation_id:
-            state.detector.record_false_positive(state.now, state.now - self._silent_leader[1])
-            self._silent_leader = None
         if message.term > state.hard_state.term:
             self._abandon_role()
-            self._leaderless_term_count += 1
+            self._end_term()
             state.hard_state = replace(state.hard_state, term=message.term, vote=None)
         is_current = message.term == state.hard_state.term
 
@@ -141,7 +135,6 @@ class RaftCore:
     def handle_local_stall(self, duration_seconds: float) -> None:
         """Discount a time in which this process did not run, so its peers only seemed silent."""
         state = self.state
-        state.detector.record_stall(state.now, duration_seconds)
         if self.leader is not None:
             self.leader.extend_deadlines(duration_seconds)
             self.leader.send_appends()
@@ -225,6 +218,12 @@ class RaftCore:
             list_resumable_incarnation_ids(self.state)
         )
 
+    def end_backoff(self) -> None:
+        """Restore the election timeout if the current term has committed an entry."""
+        state = self.state
+        if state.log.get_term(state.commit_index) == state.hard_state.term:
+            state.detector.failed_election_count = 0
+
     def step_down(self) -> None:
         self._abandon_role()
         self._restart_election_timer()
@@ -254,6 +253,11 @@ class RaftCore:
         state.hard_state = HardState(epoch=epoch)
         return True
 
+    def _end_term(self) -> None:
+        self.state.detector.failed_election_count += self._has_entered_term
+        self._has_entered_term = True
+        self.end_backoff()
+
     def _may_accept_transfer(self) -> bool:
         # A recovering member was not chosen, and a vote without a pre-vote establishes a new disk.
         return self.may_campaign and not self.state.is_recovering
@@ -272,17 +276,13 @@ class RaftCore:
                     f"slots {state.slot} and {message.slot} lead term {message.term}"
                 )
             follower = self.follower = Follower(state, message.slot)
-            self._leader_incarnation_id = message.incarnation_id
             state.stopping_member = None
             state.attested_incarnation_ids = ()
-        elif state.now - follower.contact_time > state.options.election_timeout_seconds / 2:
-            # Half of a timeout without a failure warns of a longer stall.
-            state.detector.record_stall(state.now, state.now - follower.contact_time)
         follower.contact_time = self.leader_contact_time = state.now
         # Drawing a timeout costs more than appending an entry, so one serves for a heartbeat.
         if self.leader_slot is None or self._attempt_count or state.now >= self._next_draw_time:
             self.leader_slot, self.campaign = message.slot, None
-            self._attempt_count = self._leaderless_term_count = 0
+            self._attempt_count = 0
             self._next_draw_time = state.now + state.options.heartbeat_seconds
             self._restart_election_timer()
         else:
@@ -351,12 +351,10 @@ class RaftCore:
             self.campaign_start_time = self.state.now
         if is_pre_vote:
             self._attempt_count += 1
-            if self.follower is not None and self.leader_slot is not None:
-                self._silent_leader = self._leader_incarnation_id, self.follower.contact_time
             self.leader_slot = None
         else:
             self._abandon_role()
-            self._leaderless_term_count += 1
+            self._end_term()
             self.election_count += 1
         self.campaign = Campaign(self.state, is_pre_vote, incarnation_id_by_slot)
         self._restart_election_timer()
@@ -374,19 +372,13 @@ class RaftCore:
         state.attested_incarnation_ids = ()
         self.leader = Leader(state, election_result, votes)
         self.leader_slot = state.slot
-        self._attempt_count = self._leaderless_term_count = 0
+        self._attempt_count = 0
         if state.is_stopping:
             self.begin_stop()
 
     def _restart_election_timer(self) -> None:
         state = self.state
         timeout_seconds = state.detector.get_timeout_seconds(state.now)
-        # If writing a vote takes longer than the timeout, only a longer one lets an election end.
-        if self._leaderless_term_count > 1:
-            timeout_seconds = min(
-                timeout_seconds * 1.5 ** min(self._leaderless_term_count - 1, 16),
-                state.options.max_election_timeout_seconds,
-            )
         # Ranks order the first attempt, so it needs little jitter, which would delay a failover.
         jitter = _RETRY_JITTER if self._attempt_count else _FIRST_ATTEMPT_JITTER
         self._timeout_seconds = timeout_seconds * (1 + jitter * state.random_source.random())

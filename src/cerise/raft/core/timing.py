@@ -1,4 +1,4 @@
-"""Timers and size limits of a group, and the failure detector that adapts its election timeout."""
+"""Timers and size limits of a group, and the failure detector with its election timeout."""
 
 import math
 from collections.abc import Callable
@@ -8,12 +8,10 @@ from cerise.config.failover import derive_failover_timers
 
 # A follower that heard its leader within this share of the election timeout refuses pre-votes.
 LEADER_LEASE_FRACTION = 0.7
-_STALL_HALF_LIFE_SECONDS = 5.0
-_STALL_TIMEOUT_FACTOR = 2.0
-# Stalls alone lengthen the timeout by at most this factor, which keeps a failover within the
-# deadline. The limit is lifted by two false positives within the window.
-_OCCASIONAL_STALL_TIMEOUT_FACTOR = 2.0
-_FALSE_POSITIVE_WINDOW_SECONDS = 10.0
+# Each consecutive election that commits nothing lengthens the timeout by this factor
+# (journal/fixed-election-timeout.md).
+_BACKOFF_FACTOR = 1.5
+_MAX_BACKOFF_COUNT = 16
 # Entries are one interval apart for each this many bytes (journal/snapshot-stalls.md).
 _BYTES_PER_ENTRY_INTERVAL = 16 << 10
 _MAX_ENTRY_INTERVAL_FACTOR = 4
@@ -36,7 +34,7 @@ class RaftOptions:
 
     heartbeat_seconds: float = _DEFAULT_TIMERS.heartbeat_ms / 1000
     election_timeout_seconds: float = _DEFAULT_TIMERS.election_timeout_ms / 1000
-    # Upper bound for the election timeout after observed stalls and failed elections.
+    # Upper bound for the election timeout after failed elections.
     max_election_timeout_seconds: float = 1.5
     # The least time between two of the application's entries. An entry costs as much as hundreds
     # of requests, so without it a leader is saturated at any rate (journal/replica-loop.md).
@@ -76,7 +74,7 @@ class RaftOptions:
         """Return the silence after which a leader takes a follower for absent.
 
         No request waits for this, so it outlasts most stalls. `timeout_seconds` is the election
-        timeout after such stalls.
+        timeout after failed elections.
         """
         return max(
             _ABSENCE_TIMEOUT_FACTOR * max(timeout_seconds, self.election_timeout_seconds),
@@ -120,17 +118,12 @@ class EntryPacer:
 
 
 class FailureDetector:
-    """Lengthens the election timeout while live processes are seen to stall.
-
-    A stall is a late local timer, or a silence after which the peer turned out to be alive.
-    """
+    """The election timeout. It is fixed, except after failed elections and during a backlog."""
 
     def __init__(self, options: RaftOptions) -> None:
         self._options = options
-        self._stall_seconds = 0.0
-        self._stall_time = 0.0
-        self._false_positive_time = -math.inf
-        self._is_starved = False
+        # The terms that have ended without a commit, since the last one with a commit.
+        self.failed_election_count = 0
         self._full_entry_count, self._full_entry_time = 0, -math.inf
 
     def record_full_entry(self, now: float) -> None:
@@ -145,34 +138,13 @@ class FailureDetector:
             and now - self._full_entry_time < _BACKLOG_INTERVAL_SECONDS
         )
 
-    def record_false_positive(self, now: float, silence_seconds: float) -> None:
-        """Record that a leader was alive although its silence had exceeded the timeout."""
-        self.record_stall(now, silence_seconds)
-        if silence_seconds <= self._get_max_stall_seconds():
-            self._is_starved |= now - self._false_positive_time < _FALSE_POSITIVE_WINDOW_SECONDS
-            self._false_positive_time = now
-
-    def record_stall(self, now: float, duration_seconds: float) -> None:
-        """Record a stall. One that no timeout would have covered was a failure and is ignored."""
-        stall_seconds = self._get_stall_seconds(now)
-        if _STALL_TIMEOUT_FACTOR * stall_seconds < self._options.election_timeout_seconds:
-            self._is_starved = False
-        if stall_seconds < duration_seconds <= self._get_max_stall_seconds():
-            self._stall_seconds = duration_seconds
-            self._stall_time = now
-
     def get_timeout_seconds(self, now: float) -> float:
-        base_seconds = self._options.election_timeout_seconds
-        timeout_seconds = max(base_seconds, _STALL_TIMEOUT_FACTOR * self._get_stall_seconds(now))
-        if not self._is_starved:
-            timeout_seconds = min(timeout_seconds, _OCCASIONAL_STALL_TIMEOUT_FACTOR * base_seconds)
+        options = self._options
+        # If writing a vote takes longer than the timeout, only a longer one lets an election end.
+        backoff_count = min(self.failed_election_count, _MAX_BACKOFF_COUNT)
+        timeout_seconds = options.election_timeout_seconds * _BACKOFF_FACTOR**backoff_count
         if self._has_backlog(now):
-            max_seconds = self._options.max_election_timeout_seconds
-            return max(timeout_seconds, min(_BACKLOG_TIMEOUT_FACTOR * base_seconds, max_seconds))
-        return timeout_seconds
-
-    def _get_max_stall_seconds(self) -> float:
-        return self._options.max_election_timeout_seconds / _STALL_TIMEOUT_FACTOR
-
-    def _get_stall_seconds(self, now: float) -> float:
-        return self._stall_seconds * math.exp2((self._stall_time - now) / _STALL_HALF_LIFE_SECONDS)
+            backlog_seconds = _BACKLOG_TIMEOUT_FACTOR * options.election_timeout_seconds
+            timeout_seconds = max(timeout_seconds, backlog_seconds)
+        max_seconds = max(options.max_election_timeout_seconds, options.election_timeout_seconds)
+        return min(timeout_seconds, max_seconds)

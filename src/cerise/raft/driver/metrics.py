@@ -19,7 +19,7 @@ _GAUGE_DESCRIPTIONS = {
     "commit_index": "The last log index known to be committed.",
     "applied_index": "The last log index applied to the state machine.",
     "snapshot_index": "The log index of the stored snapshot.",
-    "election_timeout_seconds": "The election timeout, including the allowance for recent stalls.",
+    "election_timeout_seconds": "The election timeout, which grows after failed elections.",
 }
 _COUNTERS = {
     "election_count": ("elections", "Elections started by this member, without pre-votes."),

@@ -256,6 +256,7 @@ class RaftMember:
         """Run the checks that are too slow for every step. Call it from `next_tick_time` on."""
         core, state, now = self.core, self.state, self.state.now
         self.next_tick_time = now + _TICK_HEARTBEATS * self._options.heartbeat_seconds
+        core.end_backoff()
         state.is_disk_stalled = (
             self._write is not None
             and now - self._write_start_time > self._options.disk_stall_seconds
