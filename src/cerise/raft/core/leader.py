@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 
 from cerise.raft.core import fencing
 from cerise.raft.core.health import Health, count_faults, is_healthier
-from cerise.raft.core.log import get_record_size, take_records
+from cerise.raft.core.log import take_records
 from cerise.raft.core.messages import (
     FENCED_INCARNATION_ID,
     Append,
@@ -145,7 +145,9 @@ class Leader:
         self.next_send_time = 0.0
         for progress in self._followers:
             if progress.is_catching_up and not progress.is_probing:
-                progress.credit_bytes += _CATCH_UP_RATE_FACTOR * get_record_size(record)
+                progress.credit_bytes += _CATCH_UP_RATE_FACTOR * state.log.count_bytes_after(
+                    state.log.last_index - 1
+                )
 
     def handle_response(self, message: AppendResponse) -> None:
         state = self._state

@@ -8,6 +8,7 @@ import math
 import random
 from collections.abc import Callable, Collection, Sequence
 
+from cerise.raft.core import ring
 from cerise.raft.core.clock import ClockState, LogClock
 from cerise.raft.core.core import RaftCore
 from cerise.raft.core.health import Dependency, Health
@@ -233,7 +234,7 @@ class RaftMember:
         self._write_count += 1
         self._write_seconds += state.now - self._write_start_time
         state.durable_hard_state = write.hard_state
-        state.log.finish_write(self._options.max_cached_bytes)
+        ring.finish_write(state.log.arrays, self._options.max_cached_bytes)
         if self.core.leader is not None:
             self.core.leader.advance_commit_index()
 
@@ -302,7 +303,8 @@ class RaftMember:
         # A batch stays open until the previous entry is durable here or committed without it.
         if self._write is not None and (
             state.commit_index < state.log.last_index
-            or state.log.unwritten_bytes >= self._options.max_inflight_bytes
+            or state.log.count_bytes_after(state.log.submitted_index)
+            >= self._options.max_inflight_bytes
         ):
             return False
         self._is_proposal_requested = not leader.has_capacity()
@@ -382,7 +384,7 @@ class RaftMember:
         if self._write is None and (
             log.submitted_index < log.last_index or state.hard_state is not state.durable_hard_state
         ):
-            write = self._write = log.take_write(state.hard_state)
+            write = self._write = log.take_write(state.hard_state, 0, state.now)
             self._write_start_time = state.now
         messages, state.outbox = state.outbox, []
         storage_effects: Sequence[StorageEffect] = ()
