@@ -24,8 +24,11 @@ class StatusRegisters(Registers):
     # one once it has applied every entry of earlier terms.
     is_leader: bool
     announced_term: int
+    epoch: int
     commit_index: int
     applied_index: int
+    # After this monotonic time the member hears no leader and could vote for one, or has just won.
+    failover_time: float
     # The application sets it to have its `propose` stage called once.
     is_proposal_requested: bool
     # The result of a step: the monotonic time of the next one, unless input comes first, and
