@@ -11,14 +11,15 @@ COMPILE_BYTECODE := $(BIN)/python -W ignore -m compileall -q -j 0 -x /tests/
 # dp-accounting imports dm-tree only in its own tests, and dm-tree has no wheel for Python 3.15.
 LOCK := uv pip compile pyproject.toml --quiet --universal --python-version 3.11 --no-annotate \
 	--no-emit-package pip --no-emit-package dm-tree --custom-compile-command 'make lock'
+KERNELS := $(addsuffix -kernels,reservations reservations.store transport.engine gateway crypto)
 
-.PHONY: demo test test-lowest lint install lock bytecode reservations-kernels reservations.store-kernels gateway-kernels crypto-kernels
+.PHONY: demo test test-lowest lint install lock bytecode $(KERNELS)
 
 demo: $(INSTALLED)
 	$(BIN)/cerise demo
 
 test: $(INSTALLED)-dev
-	$(MAKE) --no-print-directory --jobs reservations-kernels reservations.store-kernels gateway-kernels crypto-kernels lint
+	$(MAKE) --no-print-directory --jobs $(KERNELS) lint
 	$(BIN)/pytest --numprocesses $(TEST_PROCESS_COUNT) --dist loadfile --durations 15 -m "not exclusive"
 	$(BIN)/pytest -m exclusive
 
@@ -47,7 +48,7 @@ lock:
 bytecode: $(INSTALLED)
 	$(COMPILE_BYTECODE) src
 
-reservations-kernels reservations.store-kernels gateway-kernels crypto-kernels: %-kernels: bytecode
+$(KERNELS): %-kernels: bytecode
 	$(BIN)/python -m cerise.$*.precompile
 
 $(BIN)/pip:

@@ -1,12 +1,12 @@
 """Listeners, links and calls over real TLS connections on loopback."""
 
 import asyncio
-import functools
 import os
 import socket
 import ssl
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import closing
 
 import pytest
 import uvloop
@@ -25,6 +25,9 @@ from cerise.transport import (
     redundant_link,
 )
 from cerise.transport import listener as listener_module
+from cerise.transport.engine.channel import EngineChannel
+from cerise.transport.engine.engine import Engine
+from cerise.transport.event_loop import EngineEventLoop
 from cerise.transport.frames import ProtocolError
 from cerise.transport.sockets import PathStatistics
 from tests.support.clusters import create_cluster
@@ -40,6 +43,8 @@ class Nodes:
     def __init__(self, tmp_path_factory: pytest.TempPathFactory) -> None:
         cluster = create_cluster(tmp_path_factory.mktemp("cluster"))
         self.alliance = cluster.alliance
+        # It takes the connections of `start_listener` and `connect`.
+        self.engine: Engine | None = None
         nodes = self.alliance.nodes[:2]
         self.server, self.client = (get_node_identity(self.alliance, node) for node in nodes)
         self.server_tls, self.client_tls = (
@@ -64,13 +69,20 @@ class Nodes:
         router = Router()
         router.add_frame_handler([ECHO_KIND, INVALID_KIND], handle_frame)
         router.add_call_handler(0, handle_call)
+        router.add_connect_handler(self.attach_connection)
         return Listener(LOOPBACK_HOST, port, lambda: self.server_tls.peer_server, router, limits)
 
     async def connect(
         self, port: int, router: Router | None = None, limits: Limits | None = None
     ) -> Connection:
-        context = self.client_tls.peer_client
+        context, router = self.client_tls.peer_client, router or Router()
+        router.add_connect_handler(self.attach_connection)
         return await open_connection(LOOPBACK_HOST, port, self.server, context, router, limits)
+
+    def attach_connection(self, connection: Connection) -> None:
+        if self.engine is not None:
+            self.engine.attach_connection(connection)
+            assert isinstance(connection.channel, EngineChannel)
 
 
 @pytest.fixture(scope="module")
@@ -78,10 +90,25 @@ def nodes(tmp_path_factory: pytest.TempPathFactory) -> Nodes:
     return Nodes(tmp_path_factory)
 
 
-def run_in_event_loop(test: Callable[[Nodes], Awaitable[None]]) -> Callable[[Nodes], None]:
-    @functools.wraps(test)
-    def run_test(nodes: Nodes) -> None:
-        uvloop.run(asyncio.wait_for(test(nodes), TIMEOUT_SECONDS))
+def run_in_event_loop(test: Callable[[Nodes], Awaitable[None]]) -> Callable[..., None]:
+    """Run `test` without an engine, with one in callbacks, and with one that waits for asyncio."""
+
+    async def run_with_engine(nodes: Nodes) -> None:
+        failures: list[Exception] = []
+        with closing(Engine(1, failures.append)) as nodes.engine:
+            await asyncio.wait_for(test(nodes), TIMEOUT_SECONDS)
+        assert failures == []
+
+    @pytest.mark.parametrize("mode", ["asyncio", "callbacks", "waiter"])
+    def run_test(nodes: Nodes, mode: str) -> None:
+        nodes.engine = None
+        loop_factory = EngineEventLoop if mode == "waiter" else uvloop.new_event_loop
+        with asyncio.Runner(loop_factory=loop_factory) as runner:
+            if mode == "asyncio":
+                runner.run(asyncio.wait_for(test(nodes), TIMEOUT_SECONDS))
+            else:
+                runner.run(run_with_engine(nodes))
+        nodes.engine = None
 
     return run_test
 
@@ -102,7 +129,7 @@ async def test_frames_of_all_sizes_arrive_in_order(nodes: Nodes) -> None:
     for payload in payloads:
         connection.send(ECHO_KIND, payload[:3], memoryview(payload)[3:])
     for payload in [*payloads, b"last"]:
-        connection.queue_frame(ECHO_KIND, payload)
+        connection.send(ECHO_KIND, payload)
     await connection.drain()
 
     assert connection.buffered_byte_count == 0
@@ -289,6 +316,7 @@ def test_redundant_link_sends_twice_only_while_packets_are_lost(
     async def send_frame(link: redundant_link.RedundantLink, payload: bytes = b"") -> None:
         assert link.send(ECHO_KIND, payload)
         await asyncio.sleep(0.01)
+        link.adapt_connections()
 
     async def count_copies(link: redundant_link.RedundantLink, payload: bytes) -> int:
         await send_frame(link, payload)

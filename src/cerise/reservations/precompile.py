@@ -44,7 +44,6 @@ from cerise.reservations.table import scanning
 from cerise.reservations.table.clock import advance_log_time, compute_first_unfinished_interval
 from cerise.reservations.table.source_times import move_times_to_timestamps
 from cerise.reservations.transitions import protection
-from cerise.transport.sender import thread as sender_thread
 
 
 def load_kernels() -> None:
@@ -74,7 +73,6 @@ def load_kernels() -> None:
     protection.mark_withheld_responses(machine.arrays, responses, np.empty(0, np.bool_))
     protection.find_first_outcome(machine.arrays, scanning.Selection(), False)
     protection.find_stalled_releases(machine.arrays, 0, np.empty(0, KEY_DTYPE))
-    sender_thread.load_kernels()
     unpack_records(pack_records(memoryview(bytes(2**16)), 16), 16)
     hints = create_hints(1)
     load_hints(hints, {0: b""}, FORMAT_VERSION)

@@ -13,6 +13,7 @@ from pathlib import Path
 
 import uvloop
 
+from cerise.config.alliance import Role
 from cerise.config.layout import NodeDirectory
 from cerise.errors import CeriseError
 from cerise.runtime.admin import start_admin_server
@@ -22,11 +23,14 @@ from cerise.runtime.lease import create_lease
 from cerise.runtime.lock import claim_data_directory, lock_node_directory, record_listen_address
 from cerise.runtime.logs import configure_logging
 from cerise.runtime.monitor import NodeMonitor
+from cerise.transport.event_loop import EngineEventLoop
 
 RoleFunction = Callable[[NodeContext], Coroutine[None, None, None]]
 
 # A role that has not returned this long after the stop request ends the process with code 1.
 STOP_TIMEOUT_SECONDS = 10
+# These spend their time in compiled stages, which run while the event loop waits.
+_ENGINE_ROLES = (Role.REPLICA,)
 _MAX_FILE_LIMIT = 1 << 20
 # It takes 8 bytes of kernel memory for each descriptor.
 _DESCRIPTOR_TABLE_SIZE = 1 << 16
@@ -71,8 +75,11 @@ def run_node(
         context = NodeContext(directory)
         record_listen_address(lock_file, context.node)
         claim_data_directory(directory)
+        has_engine = context.node.role in _ENGINE_ROLES
+        loop_factory = EngineEventLoop if has_engine else uvloop.new_event_loop
         try:
-            uvloop.run(_serve(context, load_role(context), parent_descriptor))
+            with asyncio.Runner(loop_factory=loop_factory) as runner:
+                runner.run(_serve(context, load_role(context), parent_descriptor))
         except CeriseError:
             raise
         except Exception:

@@ -11,14 +11,13 @@ import structlog
 from cerise.errors import AuthorizationError, CeriseError, InputError
 from cerise.identity.tls import PeerIdentity, check_peer_protocol, get_peer_identity
 from cerise.transport.calls import Buffer, CallTable
-from cerise.transport.connection_group import ConnectionGroup
+from cerise.transport.channel import Channel, LoopChannel
 from cerise.transport.frames import (
     CALL_KIND,
     DEFAULT_MAX_PAYLOAD_BYTES,
     ERROR_KIND,
     KEEPALIVE_KIND,
     RESULT_KIND,
-    FrameParser,
     ProtocolError,
     encode_header,
 )
@@ -30,7 +29,6 @@ CallHandler = Callable[["Connection", bytes], Awaitable[Buffer]]
 ConnectionHandler = Callable[["Connection"], None]
 
 KEEPALIVE_INTERVAL_SECONDS = 0.25
-_MAX_QUEUED_BYTES = 4096
 
 _logger = structlog.get_logger(__name__)
 
@@ -45,6 +43,9 @@ class Limits:
     handshake_timeout_seconds: float = 5.0
     # The connecting side closes after this long without a byte, not counting its own pauses.
     idle_timeout_seconds: float = 2.0
+
+    def describe_overflow(self) -> str:
+        return f"send buffer exceeds max_buffered_bytes={self.max_buffered_bytes}"
 
 
 def describe_peer(peer: PeerIdentity) -> str:
@@ -98,32 +99,19 @@ class Connection:
         self.peer = peer
         self.is_closed = False
         self.close_reason = ""
-        self._stream = stream
-        stream.handle_backlog = self._handle_writable
-        self._descriptor = stream.socket.fileno()
+        self.stream = stream
+        self.limits = limits
+        # A connect handler may close it and put another in its place.
+        self.channel: Channel = LoopChannel(stream, self, limits.max_payload_bytes)
         self._router = router
-        self._limits = limits
         self._idle_timeout_seconds = idle_timeout_seconds
         self._loop = asyncio.get_running_loop()
-        self._parser = FrameParser(limits.max_payload_bytes)
         self._peer_name = describe_peer(peer)
         self._calls = CallTable(self.send, self._peer_name)
         self._idle_seconds = 0.0
         self._checked_fingerprints: object = None
-        self._has_sent = False
-        self._queued_frames = b""
-        self._is_flushing = False
-        self._flushed = asyncio.Event()
         self._closed = asyncio.Event()
         self._schedule_liveness_check()
-        self._poller: asyncio.AbstractEventLoop | ConnectionGroup = self._loop
-        self._poller.add_reader(self._descriptor, self._handle_readable)
-
-    def join_group(self, group: ConnectionGroup) -> None:
-        """Have `group` read this connection from now on."""
-        self._poller.remove_reader(self._descriptor)
-        self._poller = group
-        group.add_reader(self._descriptor, self._handle_readable)
 
     def start(self) -> None:
         """Run the connect handlers, then deliver frames that arrived with the handshake."""
@@ -131,40 +119,33 @@ class Connection:
             for handler in self._router.connect_handlers:
                 handler(self)
         except Exception as error:
-            self._close_after_handler_error(error)
-        else:
-            self._handle_readable()
+            self.close_after_error(error)
+        if not self.is_closed:
+            self.channel.start()
 
     @property
     def buffered_byte_count(self) -> int:
         """Bytes that `send` accepted and the kernel has not."""
-        return self._stream.unsent_byte_count
+        return self.channel.unsent_byte_count
 
     def check_protocol(self) -> None:
         """Raise AuthorizationError if the peer is a node of an incompatible release."""
-        check_peer_protocol(self._stream.tls, self.peer)
+        check_peer_protocol(self.stream.tls, self.peer)
 
     @property
     def idle_seconds(self) -> float:
         """How long no byte has arrived, to a keepalive interval, without this process's pauses."""
-        return self._idle_seconds
+        return 0.0 if self.channel.activity.has_received else self._idle_seconds
 
     def get_peer_host(self) -> str:
         """Return the peer's IP address, for messages."""
         try:
-            return str(self._stream.socket.getpeername()[0])
+            return str(self.stream.socket.getpeername()[0])
         except OSError:
             return "an unknown address"
 
     def read_path_statistics(self) -> PathStatistics:
-        return read_path_statistics(self._stream.socket)
-
-    def queue_frame(self, kind: int, payload: Buffer) -> None:
-        """Have a frame written together with the next one, which saves a packet and a wake-up."""
-        if len(self._queued_frames) + len(payload) > _MAX_QUEUED_BYTES:
-            self.send(kind, payload)
-        else:
-            self._queued_frames += encode_header(kind, len(payload)) + payload
+        return read_path_statistics(self.stream.socket)
 
     def send(self, kind: int, *parts: Buffer) -> bool:
         """Write one frame at once. Return False, and drop it, if the connection is closed.
@@ -174,30 +155,21 @@ class Connection:
         if self.is_closed:
             return False
         payload = b"".join(parts)
-        if len(payload) > self._limits.max_payload_bytes:
+        if len(payload) > self.limits.max_payload_bytes:
             raise InputError(
                 f"frame payload_size={len(payload)} exceeds "
-                f"max_payload_bytes={self._limits.max_payload_bytes}; split the message"
+                f"max_payload_bytes={self.limits.max_payload_bytes}; split the message"
             )
-        stream = self._stream
-        if stream.unsent_byte_count > self._limits.max_buffered_bytes:
-            self.close(f"send buffer exceeds max_buffered_bytes={self._limits.max_buffered_bytes}")
-            return False
-        queued_frames, self._queued_frames = self._queued_frames, b""
-        try:
-            stream.write(queued_frames + encode_header(kind, len(payload)) + payload)
-        except OSError as error:
-            self.close(str(error))
-            return False
-        self._has_sent = True
-        if stream.unsent_byte_count:
-            self._start_flushing()
-        return True
+        if self.channel.unsent_byte_count > self.limits.max_buffered_bytes:
+            self.close(self.limits.describe_overflow())
+        else:
+            self.channel.write(encode_header(kind, len(payload)) + payload)
+        return not self.is_closed
 
     async def drain(self) -> None:
         """Wait until the send buffer is empty or the connection is closed."""
-        while self._is_flushing and not self.is_closed:
-            await self._flushed.wait()
+        while not self.is_closed and self.channel.unsent_byte_count:
+            await self.channel.wait_flushed()
 
     async def call(self, method: int, *parts: Buffer, timeout_seconds: float) -> bytes:
         """Return the result of the peer's handler for `method`, or raise its CeriseError.
@@ -213,11 +185,8 @@ class Connection:
         self.is_closed = True
         self.close_reason = reason
         self._timer.cancel()
-        self._poller.remove_reader(self._descriptor)
-        self._loop.remove_writer(self._descriptor)
-        self._stream.handle_backlog = None
-        self._stream.close()
-        self._flushed.set()
+        self.channel.close()
+        self.stream.close()
         self._calls.fail_calls(reason)
         for handler in self._router.close_handlers:
             self._loop.call_soon(handler, self)
@@ -228,28 +197,23 @@ class Connection:
         await self._closed.wait()
         await asyncio.sleep(0)
 
-    def _handle_readable(self) -> None:
-        if self.is_closed:
-            return
-        self._idle_seconds = 0.0
+    def handle_frame(self, kind: int, payload: bytes) -> None:
+        """Pass a frame from the channel to its handler, whose exception closes the connection."""
+        handler = self._router.frame_handlers.get(kind)
         try:
-            self._stream.receive_ciphertext()
-            plaintext = self._stream.decrypt_received()
-        except (OSError, EOFError) as error:
-            self.close(str(error))
-            return
-        frame_handlers = self._router.frame_handlers
-        try:
-            for kind, payload in self._parser.parse_frames(plaintext):
-                handler = frame_handlers.get(kind)
-                if handler is None:
-                    self._handle_transport_frame(kind, payload)
-                else:
-                    handler(self, kind, payload)
-                if self.is_closed:
-                    return
+            if handler is None:
+                self._handle_transport_frame(kind, payload)
+            else:
+                handler(self, kind, payload)
         except Exception as error:
-            self._close_after_handler_error(error)
+            self.close_after_error(error)
+
+    def close_after_error(self, error: Exception) -> None:
+        if isinstance(error, CeriseError | msgspec.DecodeError):
+            _logger.warning("closing connection", peer=self._peer_name, reason=str(error))
+        else:
+            _logger.error("frame handler failed", peer=self._peer_name, exc_info=error)
+        self.close(str(error))
 
     def _handle_transport_frame(self, kind: int, payload: bytes) -> None:
         if kind == CALL_KIND:
@@ -268,32 +232,6 @@ class Connection:
         except msgspec.DecodeError as error:
             raise InputError(f"invalid request for method={method}: {error}") from None
 
-    def _close_after_handler_error(self, error: Exception) -> None:
-        if isinstance(error, CeriseError | msgspec.DecodeError):
-            _logger.warning("closing connection", peer=self._peer_name, reason=str(error))
-        else:
-            _logger.error("frame handler failed", peer=self._peer_name, exc_info=error)
-        self.close(str(error))
-
-    def _start_flushing(self) -> None:
-        if not self._is_flushing:
-            self._is_flushing = True
-            self._flushed.clear()
-            self._loop.add_writer(self._descriptor, self._handle_writable)
-
-    def _handle_writable(self) -> None:
-        try:
-            self._stream.flush()
-        except OSError as error:
-            self.close(str(error))
-            return
-        if self._stream.unsent_byte_count:
-            self._start_flushing()
-        else:
-            self._is_flushing = False
-            self._loop.remove_writer(self._descriptor)
-            self._flushed.set()
-
     def _schedule_liveness_check(self) -> None:
         # All connections of a process share one phase, so their checks cost one wake-up.
         phase = (self._loop.time() / KEEPALIVE_INTERVAL_SECONDS + os.getpid() / 101) % 1
@@ -302,20 +240,21 @@ class Connection:
 
     def _check_liveness(self) -> None:
         # Counting timer calls instead of reading a clock excludes this process's own pauses.
-        self._idle_seconds += KEEPALIVE_INTERVAL_SECONDS
+        self._idle_seconds = self.idle_seconds + KEEPALIVE_INTERVAL_SECONDS
+        activity = self.channel.activity
         if self._idle_seconds > self._idle_timeout_seconds:
             self.close(f"no data within idle_timeout_seconds={self._idle_timeout_seconds:g}")
             return
         # A new manifest may have replaced the peer's key since the handshake.
-        fingerprints = getattr(self._stream.tls.context, "key_fingerprints", None)
+        fingerprints = getattr(self.stream.tls.context, "key_fingerprints", None)
         if fingerprints is not self._checked_fingerprints:
             self._checked_fingerprints = fingerprints
             try:
-                get_peer_identity(self._stream.tls)
+                get_peer_identity(self.stream.tls)
             except AuthorizationError as error:
-                self._close_after_handler_error(error)
+                self.close_after_error(error)
                 return
         self._schedule_liveness_check()
-        if not self._has_sent and not self._is_flushing:
+        if not activity.has_sent and not self.channel.unsent_byte_count:
             self.send(KEEPALIVE_KIND)
-        self._has_sent = False
+        activity.has_received = activity.has_sent = False

@@ -12,7 +12,7 @@ from cerise.identity.tls import PeerIdentity, get_peer_identity, get_server_name
 from cerise.transport.addresses import connect_socket
 from cerise.transport.calls import Buffer
 from cerise.transport.connection import Connection, Limits, Router, describe_peer
-from cerise.transport.tls_stream import node_stream_factory
+from cerise.transport.tls_stream import TlsStream
 
 # A new attempt is faster than the kernel's exponential SYN retransmission after a partition.
 _TCP_CONNECT_TIMEOUT_SECONDS = 1.0
@@ -38,9 +38,7 @@ async def open_connection(
     try:
         tcp_socket = await connect_socket(host, port, _TCP_CONNECT_TIMEOUT_SECONDS)
         try:
-            stream = node_stream_factory.get()(
-                tcp_socket, tls_context, get_server_name(expected_peer)
-            )
+            stream = TlsStream(tcp_socket, tls_context, get_server_name(expected_peer))
             async with asyncio.timeout(limits.handshake_timeout_seconds):
                 await stream.perform_handshake()
             peer = get_peer_identity(stream.tls)

@@ -12,7 +12,7 @@ from cerise.errors import CeriseError, UnavailableError
 from cerise.identity.tls import check_peer_protocol, get_peer_identity
 from cerise.transport.addresses import create_listening_socket
 from cerise.transport.connection import Connection, Limits, Router
-from cerise.transport.tls_stream import node_stream_factory
+from cerise.transport.tls_stream import TlsStream
 
 MAX_HANDSHAKE_COUNT = 256
 MAX_CONNECTIONS_PER_PEER = 64
@@ -118,7 +118,7 @@ class Listener:
 
     async def _authenticate_peer(self, tcp_socket: socket.socket) -> None:
         try:
-            stream = node_stream_factory.get()(tcp_socket, self._get_tls_context(), None)
+            stream = TlsStream(tcp_socket, self._get_tls_context(), None)
             async with asyncio.timeout(self._limits.handshake_timeout_seconds):
                 await stream.perform_handshake()
             peer = get_peer_identity(stream.tls)

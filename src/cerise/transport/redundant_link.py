@@ -13,7 +13,7 @@ from cerise.transport.connection import Connection
 from cerise.transport.frames import DEFAULT_MAX_PAYLOAD_BYTES
 from cerise.transport.link import Link
 
-_CHECK_SECONDS = 0.05
+CHECK_SECONDS = 0.05
 # Two losses this close together open the spare connections. This long without one closes them.
 _LOSS_WINDOW_SECONDS = 10.0
 _COPY_COUNT = 2
@@ -28,14 +28,17 @@ _MAX_NEW_CONNECTIONS_PER_CHECK = 4
 
 
 class RedundantLink:
-    """For a receiver that accepts duplicated and reordered frames."""
+    """For a receiver that accepts duplicated and reordered frames.
+
+    While there are no `spares`, frames may bypass `send` and go straight to `primary`. The owner
+    calls `adapt_connections` every CHECK_SECONDS.
+    """
 
     def __init__(self, create_link: Callable[[], Link]) -> None:
         self._create_link = create_link
         self.primary = create_link()
         self.spares: deque[Link] = deque()
         self._loop = asyncio.get_running_loop()
-        self._timer: asyncio.TimerHandle | None = None
         # The confirmed count of each connection, and its latest.
         self._loss_counts: dict[Connection, tuple[int, int]] = {}
         self._loss_times = deque([-math.inf] * 2, maxlen=2)
@@ -50,8 +53,6 @@ class RedundantLink:
 
     def send(self, kind: int, payload: bytes) -> bool:
         """Send a frame whose delay matters. Return False if it was dropped."""
-        if self._timer is None:
-            self._timer = self._loop.call_later(_CHECK_SECONDS, self._adapt_connections)
         self._packet_count += len(payload) // self._segment_bytes + 1
         sent_count = 0
         for _ in range(len(self.spares)):
@@ -64,28 +65,24 @@ class RedundantLink:
         return self.primary.send(kind, payload) or sent_count > 0
 
     def close(self) -> None:
-        if self._timer is not None:
-            self._timer.cancel()
         for link in (self.primary, *self.spares):
             link.close()
 
-    def _adapt_connections(self) -> None:
-        self._timer = None
+    def adapt_connections(self) -> None:
+        """Open spare connections after recent losses, and close them after a time without any."""
         now = self._loop.time()
         self._loss_times += [now] * min(self._count_new_losses(), 2)
-        packet_rate, self._packet_count = _COPY_COUNT * self._packet_count / _CHECK_SECONDS, 0
+        packet_rate, self._packet_count = _COPY_COUNT * self._packet_count / CHECK_SECONDS, 0
         if now - self._loss_times[0] < _LOSS_WINDOW_SECONDS:
-            count = min(
-                math.ceil(packet_rate / _PACKETS_PER_CONNECTION_SECOND), _MAX_CONNECTION_COUNT
-            )
+            # Frames that bypassed `send` are not counted, so the first check assumes a low rate.
+            count = math.ceil(packet_rate / _PACKETS_PER_CONNECTION_SECOND)
+            count = min(max(count, _COPY_COUNT), _MAX_CONNECTION_COUNT)
             for _ in range(min(count - len(self.spares), _MAX_NEW_CONNECTIONS_PER_CHECK)):
                 self.spares.append(self._create_link())
         elif now - self._loss_times[1] > _LOSS_WINDOW_SECONDS:
             while self.spares:
                 # What it has already taken is delivered first.
                 self._loop.call_later(1.0, self.spares.pop().close)
-        if self.spares:
-            self._timer = self._loop.call_later(_CHECK_SECONDS, self._adapt_connections)
 
     def _count_new_losses(self) -> int:
         previous, self._loss_counts = self._loss_counts, {}

@@ -11,7 +11,6 @@ import ssl
 import threading
 from collections import deque
 from collections.abc import Callable
-from contextvars import ContextVar
 
 from cerise.transport.sockets import configure_tcp_socket
 
@@ -21,14 +20,15 @@ _MAX_RECORD_SIZE = 16_384
 _MAX_HANDSHAKE_BYTES = 64 * 1024
 
 
-class _ThreadBuffers(threading.local):
-    """Shared by a thread's streams. A new 256 KiB object for each read costs three system calls."""
-
+class _ThreadState(threading.local):
     def __init__(self) -> None:
+        # Shared by the thread's streams. A new 256 KiB for each read costs three system calls.
         self.receive_buffer = memoryview(bytearray(RECEIVE_SIZE))
+        # `engine.sessions` stores each new `SSL *` here.
+        self.last_session_address = 0
 
 
-_thread_buffers = _ThreadBuffers()
+thread_state = _ThreadState()
 
 
 class TlsStream:
@@ -42,21 +42,22 @@ class TlsStream:
         tcp_socket.setblocking(False)
         configure_tcp_socket(tcp_socket)
         self.socket = tcp_socket
-        self._receive_buffer = _thread_buffers.receive_buffer
+        self._receive_buffer = thread_state.receive_buffer
         self._incoming = self.create_buffer()
         self._outgoing = self.create_buffer()
+        thread_state.last_session_address = 0
         self.tls = context.wrap_bio(
             self._incoming,
             self._outgoing,
             server_side=server_name is None,
             server_hostname=server_name,
         )
+        # 0 if kernels cannot use the session.
+        self.session_address = thread_state.last_session_address
         self._unsent_chunks: deque[memoryview] = deque()
         self.unsent_byte_count = 0
         # The peer has sent close_notify.
         self.has_ended = False
-        # Called if output needs a `flush` that `unsent_byte_count` did not show after its `write`.
-        self.handle_backlog: Callable[[], None] | None = None
 
     async def perform_handshake(self) -> None:
         """Complete the TLS handshake. The caller sets the timeout."""
@@ -159,9 +160,3 @@ class TlsStream:
             await ready.wait()
         finally:
             unregister(self.socket.fileno())
-
-
-# Creates the streams of the listeners and links that are started in this context.
-node_stream_factory = ContextVar[Callable[[socket.socket, ssl.SSLContext, str | None], TlsStream]](
-    "node_stream_factory", default=TlsStream
-)

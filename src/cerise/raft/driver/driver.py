@@ -29,7 +29,7 @@ from cerise.raft.storage.segments import append_hard_state, replay_segments
 from cerise.raft.storage.syncer import Syncer
 from cerise.transport import Connection, Limits, Link, ProtocolError, Router
 from cerise.transport.connection import describe_peer
-from cerise.transport.connection_group import ConnectionGroup
+from cerise.transport.engine.engine import Engine
 from cerise.transport.timer import Timer
 
 # The frame kind is the version of the message encoding.
@@ -77,6 +77,9 @@ class RaftDriver:
     `peers` has one item for each slot, including this member's. `router` belongs to the node's
     listener. Two members share one connection, so that TCP's acknowledgements travel with Raft's.
     The lower slot opens it and marks it as Raft's with an empty frame.
+
+    A member's destination in `engine` is its slot. The application may use the higher ones, up to
+    `destination_count`.
     """
 
     def __init__(
@@ -90,6 +93,7 @@ class RaftDriver:
         options: RaftOptions,
         member_names: Sequence[str] = (),
         has_free_disk: Callable[[], bool] = lambda: True,
+        destination_count: int = 0,
         create_syncer: Callable[[], Syncer] = ring_syncer.create_syncer,
     ) -> None:
         self._loop = asyncio.get_running_loop()
@@ -122,10 +126,10 @@ class RaftDriver:
         self.get_clock_offset_ms = offset_saver.get_offset_ms
         self.save_clock_offset = offset_saver.save_offset
         self._timer = Timer(lambda: self._run_guarded(self.raft_loop.handle_timer))
+        self.engine = Engine(max(destination_count, len(peers)), self._scheduler.report_failure)
         # The application adds its connections, which the member reads when it can use their frames.
-        self.input_group = ConnectionGroup()
-        self.set_input_paused = self.input_group.set_paused
-        self.read_input = self.input_group.read_connections
+        self.set_input_paused = self.engine.set_input_paused
+        self.read_input = self.engine.read_input
         self.set_timer = self._timer.set_deadline
         self._log = SegmentedLog(self._directory, create_syncer(), self._log_scheduler)
         try:
@@ -179,7 +183,7 @@ class RaftDriver:
         for connection in (*self._connections.values(), *self._probe_by_connection):
             connection.close()
         self._timer.close()
-        self.input_group.close()
+        self.engine.close()
         self._log.close()
         self._scheduler.close()
         self._log_scheduler.close()
@@ -243,8 +247,13 @@ class RaftDriver:
                 deadline = min(time.monotonic() + timeout_seconds, max_deadline)
 
     def _register_handlers(self, router: Router) -> None:
+        router.add_connect_handler(self._attach_member)
         router.add_frame_handler(_FRAME_KIND, self._handle_frame)
         router.add_close_handler(self._handle_close)
+
+    def _attach_member(self, connection: Connection) -> None:
+        if connection.peer in self._slot_by_identity:
+            self.engine.attach_connection(connection)
 
     def _greet_peer(self, connection: Connection) -> None:
         self._adopt_connection(connection)
@@ -257,6 +266,7 @@ class RaftDriver:
         previous = self._connections.get(slot)
         if previous is None or previous is connection or previous.is_closed:
             self._connections[slot] = connection
+            self.engine.set_destination(slot, connection)
         elif connection not in self._probe_by_connection:
             probe = self._loop.create_task(self._probe_connection(slot, previous, connection))
             self._probe_by_connection[connection] = probe
@@ -291,5 +301,6 @@ class RaftDriver:
         slot = self._slot_by_identity.get(connection.peer)
         if slot is not None and self._connections.get(slot) is connection:
             del self._connections[slot]
+            self.engine.set_destination(slot, None)
             if self._is_started:
                 self._run_guarded(self.raft_loop.handle_disconnect, slot)

@@ -11,10 +11,14 @@ from cerise.raft.driver.driver import RaftDriver, RaftPeer, initialize_storage
 from cerise.raft.driver.metrics import RaftCollector
 from cerise.runtime.context import NodeContext
 from cerise.transport import Router
+from cerise.transport.engine.metrics import EngineCollector
 
 
 def create_driver(
-    context: NodeContext, router: Router, measure_entry: Callable[[bytes], int] = len
+    context: NodeContext,
+    router: Router,
+    measure_entry: Callable[[bytes], int] = len,
+    destination_count: int = 0,
 ) -> RaftDriver:
     """Load this node's log and register Raft's frame handlers on its listener's `router`."""
     settings = context.alliance.topology.raft
@@ -44,6 +48,7 @@ def create_driver(
         options=options,
         member_names=[node.name for node in nodes],
         has_free_disk=lambda: context.has_free_disk,
+        destination_count=destination_count,
     )
 
     def update_addresses(_alliance: Alliance) -> None:
@@ -61,6 +66,7 @@ def create_driver(
 
     context.on_alliance_change(update_addresses)
     context.registry.register(RaftCollector(driver.raft_loop))
+    context.registry.register(EngineCollector(driver.engine))
     context.set_raft_status(get_raft_status)
     identities = [get_node_identity(context.alliance, node) for node in nodes]
     serve_administrator_calls(router, driver.member, identities)

@@ -7,14 +7,13 @@ import sys
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
 from functools import partial
 from typing import get_args
 
 import msgspec
 
 from cerise.concurrency import run_until_first
-from cerise.config.alliance import Alliance, Node, Role
+from cerise.config.alliance import Node, Role
 from cerise.errors import (
     AuthorizationError,
     CeriseError,
@@ -27,6 +26,11 @@ from cerise.protocol.control import ControlCall
 from cerise.protocol.replica_wire import CONFIRM_LOG_METHOD, CONTROL_CALL_METHOD, FrameKind
 from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
 from cerise.raft.driver.node import create_driver
+from cerise.reservations.destinations import (
+    DESTINATION_COUNT,
+    get_gateway_destination,
+    get_peer_destination,
+)
 from cerise.reservations.host import THREAD_COUNTS, TICK_SECONDS, JobQueue, Payload, Result
 from cerise.reservations.node.allocator import retain_freed_memory
 from cerise.reservations.node.control_service import handle_call
@@ -35,6 +39,7 @@ from cerise.reservations.node.metrics import (
     StageHistograms,
     describe_replica,
 )
+from cerise.reservations.node.peer_links import PeerLinks
 from cerise.reservations.node.recovery_service import RecoveryService, enter_manifest_epoch
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.node.shift_changes import ChangePublisher
@@ -45,9 +50,6 @@ from cerise.reservations.store.precompile import load_store_kernels
 from cerise.runtime.connectivity import report_connections
 from cerise.runtime.context import NodeContext
 from cerise.transport import Connection, Link, Listener, Router
-from cerise.transport.redundant_link import RedundantLink
-from cerise.transport.sender.thread import SenderThread
-from cerise.transport.tls_stream import node_stream_factory
 
 _MAX_PEER_BUFFER_BYTE_COUNT = 4 << 20
 _MAX_CALL_BYTE_COUNT = 64 << 10
@@ -69,9 +71,7 @@ async def run_replica(context: NodeContext) -> None:
     load_store_kernels()
     # A full collection of Numba's object graph would pause the loop for tens of milliseconds.
     gc.freeze()
-    with closing(SenderThread()) as sender:
-        node_stream_factory.set(sender.create_stream)
-        await ReplicaServer(context).serve()
+    await ReplicaServer(context).serve()
 
 
 class ReplicaServer:
@@ -82,15 +82,15 @@ class ReplicaServer:
         self._region = context.node.region_index
         self._loop = asyncio.get_running_loop()
         self._router = Router()
-        self._driver = create_driver(context, self._router, measure_entry)
+        self._driver = create_driver(context, self._router, measure_entry, DESTINATION_COUNT)
+        self._engine = self._driver.engine
+        self.frames = self._engine.frames
         self._executors = {
             name: ThreadPoolExecutor(THREAD_COUNTS.get(name, 1), name)
             for name in get_args(JobQueue)
         }
         self._gateways: dict[int, Connection] = {}
-        self._changes = ChangePublisher(self._router, self._gateways)
-        self._peer_links: dict[tuple[int, int], RedundantLink] = {}
-        self._peer_epochs: list[int] = []
+        ChangePublisher(self._router, self._engine, self._gateways)
         self._member_links: dict[int, Link] = {}
         histograms = StageHistograms()
         context.registry.register(histograms)
@@ -101,6 +101,7 @@ class ReplicaServer:
         self.files = DirectoryStorage(self._driver.files_directory)
         member = self._driver.member
         self._replica = Replica(context.alliance, self._region, member, self, context.node.index)
+        self._peer_links = PeerLinks(context, self._engine, self._replica, self._create_link)
 
     async def serve(self) -> None:
         context, router = self._context, self._router
@@ -115,8 +116,8 @@ class ReplicaServer:
         listener = Listener(
             context.listen_host, context.node.port, lambda: context.tls.peer_server, router
         )
-        self._connect_peers(context.alliance)
-        context.on_alliance_change(self._connect_peers)
+        self._peer_links.update_links(context.alliance)
+        context.on_alliance_change(self._peer_links.update_links)
         context.on_alliance_change(self._replica.update_alliance)
         context.set_readiness(self._is_ready)
         context.set_status(lambda: describe_replica(self._replica))
@@ -127,14 +128,14 @@ class ReplicaServer:
                 self._driver.run_until(context.stop_event),
                 report_connections(context, listener, self._update_connections),
                 recovery_service.log_actions(),
+                self._peer_links.watch_losses(),
             )
         except StorageError:
             await recovery_service.restart_if_replaced()
             raise
         finally:
             listener.close()
-            for peer_link in self._peer_links.values():
-                peer_link.close()
+            self._peer_links.close()
             for link in self._member_links.values():
                 link.close()
             for executor in self._executors.values():
@@ -159,25 +160,19 @@ class ReplicaServer:
         )
 
     def send_to_gateway(self, gateway_index: int, kind: int, payload: Payload) -> None:
-        self._changes.record_frame(kind, payload)
-        connection = self._gateways.get(gateway_index)
-        if connection is None:
-            return
-        if kind == FrameKind.REVOCATIONS:
-            # Most entries have a few. They leave with the next answers or leadership announcement.
-            connection.queue_frame(kind, payload)
-        else:
-            connection.send(kind, payload)
+        self._engine.send_frame(get_gateway_destination(gateway_index), kind, payload)
 
     def get_max_frame_bytes(self, region: int, slot: int) -> int:
-        return self._peer_links[region, slot].get_max_payload_bytes()
+        sizes = self.frames.destinations["max_payload_size"]
+        return int(sizes[get_peer_destination(region, slot)])
 
     def send_to_peer(self, region: int, slot: int, payload: bytes) -> bool:
-        link = self._peer_links[region, slot]
-        if link.primary.buffered_byte_count >= _MAX_PEER_BUFFER_BYTE_COUNT:
+        destination = get_peer_destination(region, slot)
+        backlog_size, _, is_connected = self.frames.destinations[destination].item()
+        if not is_connected or backlog_size >= _MAX_PEER_BUFFER_BYTE_COUNT:
             return False
-        is_leader = slot == self._replica.get_peer_leader_slot(region)
-        return (link if is_leader else link.primary).send(STREAM_FRAME_KIND, payload)
+        self._engine.send_frame(destination, STREAM_FRAME_KIND, payload)
+        return True
 
     def call_member(
         self, attempt: int, request: bytes, handle_result: Callable[[bytes | None], None]
@@ -237,57 +232,27 @@ class ReplicaServer:
 
     def _update_connections(self, inbound_names: set[str]) -> None:
         """A stream pair needs a connection in each direction."""
-        unlinked_names = {
-            node.name
-            for node in self._context.alliance.list_nodes(Role.REPLICA)
-            if (link := self._peer_links.get((node.region_index, node.index))) is not None
-            and not link.primary.is_connected
-        }
+        replicas = self._context.alliance.list_nodes(Role.REPLICA)
+        unlinked_names = {node.name for node in replicas if self._peer_links.is_down(node)}
         self._replica.update_connections(inbound_names - unlinked_names)
-
-    def _connect_peers(self, alliance: Alliance) -> None:
-        """Keep a link to every replica of every other region, any of which may come to lead."""
-        context = self._context
-        router = Router()
-        router.add_connect_handler(self._handle_peer_connect)
-        epochs = list(map(alliance.get_region_epoch, range(len(alliance.topology.regions))))
-        for node in alliance.list_nodes(Role.REPLICA):
-            if node.region_index == self._region:
-                continue
-            link = self._peer_links.get((node.region_index, node.index))
-            if (
-                link is not None
-                and epochs[node.region_index] > self._peer_epochs[node.region_index]
-            ):
-                # It may lead to a replaced replica that still runs at the previous address.
-                link.close()
-                link = None
-            if link is None:
-                link = RedundantLink(partial(self._create_link, node, router))
-                self._peer_links[node.region_index, node.index] = link
-            link.primary.host, link.primary.port = context.get_address(node)
-        self._peer_epochs = epochs
 
     def _create_link(self, node: Node, router: Router) -> Link:
         context = self._context
         identity = get_node_identity(context.alliance, node)
         return Link(*context.get_address(node), identity, lambda: context.tls.peer_client, router)
 
-    def _handle_peer_connect(self, connection: Connection) -> None:
-        connection.join_group(self._driver.input_group)
-        self._replica.handle_peer_connected(connection.peer.region_index, connection.peer.index)
-
     def _handle_connect(self, connection: Connection) -> None:
         if connection.peer.role is Role.REPLICA:
             if connection.peer.region_index != self._region:
-                connection.join_group(self._driver.input_group)
+                self._engine.attach_connection(connection, is_input=True)
             return
         self._check_gateway(connection)
-        connection.join_group(self._driver.input_group)
+        self._engine.attach_connection(connection, is_input=True)
         previous = self._gateways.get(connection.peer.index)
         if previous is not None:
             previous.close("replaced by a new connection")
         self._gateways[connection.peer.index] = connection
+        self._engine.set_destination(get_gateway_destination(connection.peer.index), connection)
         self._replica.synchronize_gateway(connection.peer.index)
 
     def _check_gateway(self, connection: Connection) -> None:

@@ -1,0 +1,91 @@
+"""A replica's links to every replica of every other region, any of which may come to lead."""
+
+import asyncio
+from collections.abc import Callable
+from functools import partial
+
+from cerise.config.alliance import Alliance, Node, Role
+from cerise.reservations.destinations import get_peer_destination
+from cerise.reservations.node.replica import Replica
+from cerise.runtime.context import NodeContext
+from cerise.transport import Connection, Link, Router
+from cerise.transport.engine.engine import Engine
+from cerise.transport.redundant_link import CHECK_SECONDS, RedundantLink
+
+
+class PeerLinks:
+    """Keeps the engine's peer destinations. The engine sends their frames while none is lost."""
+
+    def __init__(
+        self,
+        context: NodeContext,
+        engine: Engine,
+        replica: Replica,
+        create_link: Callable[[Node, Router], Link],
+    ) -> None:
+        self._context, self._engine, self._replica = context, engine, replica
+        self._create_link = create_link
+        self._links: dict[tuple[int, int], RedundantLink] = {}
+        self._epochs: list[int] = []
+        self._router = Router()
+        self._router.add_connect_handler(self._handle_connect)
+
+    def update_links(self, alliance: Alliance) -> None:
+        epochs = list(map(alliance.get_region_epoch, range(len(alliance.topology.regions))))
+        for node in alliance.list_nodes(Role.REPLICA):
+            region = node.region_index
+            if region == self._context.node.region_index:
+                continue
+            link = self._links.get((region, node.index))
+            if link is not None and epochs[region] > self._epochs[region]:
+                # It may lead to a replaced replica that still runs at the previous address.
+                link.close()
+                link = None
+            if link is None:
+                link = RedundantLink(partial(self._create_link, node, self._router))
+                self._links[region, node.index] = link
+                self._update_destination(region, node.index)
+            link.primary.host, link.primary.port = self._context.get_address(node)
+        self._epochs = epochs
+
+    def is_down(self, node: Node) -> bool:
+        link = self._links.get((node.region_index, node.index))
+        return link is not None and not link.primary.is_connected
+
+    async def watch_losses(self) -> None:
+        """Make the links between leaders redundant while they lose packets."""
+        while True:
+            await asyncio.sleep(CHECK_SECONDS)
+            for (region, slot), link in self._links.items():
+                had_spares = bool(link.spares)
+                if had_spares or self._links_leaders(region, slot):
+                    link.adapt_connections()
+                    if had_spares or link.spares:
+                        self._update_destination(region, slot)
+
+    def close(self) -> None:
+        for link in self._links.values():
+            link.close()
+
+    def _links_leaders(self, region: int, slot: int) -> bool:
+        replica = self._replica
+        return replica.leader is not None and slot == replica.get_peer_leader_slot(region)
+
+    def _update_destination(self, region: int, slot: int) -> None:
+        link, destination = self._links[region, slot], get_peer_destination(region, slot)
+        self._engine.set_destination(destination, link.primary.connection)
+        queued = self._engine.frames.destinations[destination]
+        queued.max_payload_size = link.get_max_payload_bytes()
+        if link.spares:
+            self._engine.divert_frames(destination, partial(self._send_copies, region, slot))
+            queued.is_connected |= any(spare.is_connected for spare in link.spares)
+
+    def _send_copies(self, region: int, slot: int, kind: int, payload: bytes) -> None:
+        link = self._links[region, slot]
+        (link if self._links_leaders(region, slot) else link.primary).send(kind, payload)
+
+    def _handle_connect(self, connection: Connection) -> None:
+        region, slot = connection.peer.region_index, connection.peer.index
+        self._engine.attach_connection(connection, is_input=True)
+        self._update_destination(region, slot)
+        self._replica.handle_peer_connected(region, slot)

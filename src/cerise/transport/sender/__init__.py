@@ -1,1 +1,0 @@
-"""A thread that encrypts and sends the frames of a busy node."""
