@@ -133,7 +133,7 @@ async def test_connection_that_does_not_answer_is_replaced(group: RealGroup, _: 
         connections[-1].send(2)
     await group.commit_payloads(1)
     # The second one also sends no keepalive, so it needs no probe.
-    connections[1]._timer.cancel()
+    connections[1].channel._timer.cancel()
     await wait_until_true(lambda: group.members[2].driver._connections[0].idle_seconds > 1)
     group.start_members(0)
     await group.wait_converged()

@@ -304,6 +304,18 @@ def test_backlog_is_reported_and_bounded(run_test):
     run_test(check, Limits(max_buffered_bytes=16 << 20))
 
 
+def test_keepalives_need_no_python(run_test):
+    async def check(server):
+        server.client.channel.idle_timeout_seconds = 1.0
+        server.connection.channel.activity.idle_timeout_seconds = 1.0
+        await asyncio.sleep(1.5)
+
+        assert not server.client.is_closed and not server.connection.is_closed
+        assert set(server.engine.call_counts) <= {"timer", "asyncio"}
+
+    run_test(check)
+
+
 def test_diverted_and_copied_frames_reach_python(run_test):
     async def check(server):
         diverted = []
@@ -372,7 +384,6 @@ def test_waiting_engine_passes_frames_without_python_and_yields_to_signals(nodes
         await server.connect()
         # From here on a thread is the client.
         server.client.channel.close()
-        server.client._timer.cancel()
         stream, frame = server.client.stream, b"\1\0\0\0\1\7\0\0x"
         stream.socket.setblocking(True)
 

@@ -6,7 +6,8 @@ from collections.abc import Callable
 from cerise.identity.tls import get_node_identity
 from cerise.runtime.context import NodeContext
 from cerise.transport import Listener
-from cerise.transport.connection import KEEPALIVE_INTERVAL_SECONDS, Limits
+from cerise.transport.connection import Limits
+from cerise.transport.liveness import KEEPALIVE_INTERVAL_SECONDS
 
 
 async def report_connections(

@@ -1,9 +1,11 @@
 """The byte transport below a connection: on the event loop here, or in the engine."""
 
 import asyncio
+import os
 from typing import Protocol
 
-from cerise.transport.frames import FrameParser, ProtocolError
+from cerise.transport.frames import KEEPALIVE_KIND, FrameParser, ProtocolError, encode_header
+from cerise.transport.liveness import KEEPALIVE_INTERVAL_SECONDS, Activity, advance_idle_time
 from cerise.transport.tls_stream import TlsStream
 
 
@@ -16,14 +18,12 @@ class FrameReceiver(Protocol):
 
     def close_after_error(self, error: Exception) -> None: ...
 
+    def close_after_timeout(self) -> None: ...
+
+    def check_peer_key(self) -> None:
+        """The channel calls this once in each keepalive interval."""
+
     def close(self, reason: str) -> None: ...
-
-
-class Activity(Protocol):
-    """What a channel has done since its connection last cleared these."""
-
-    has_received: bool
-    has_sent: bool
 
 
 class Channel(Protocol):
@@ -49,9 +49,16 @@ class Channel(Protocol):
 class LoopChannel:
     """Reads and writes a stream in callbacks of the running event loop."""
 
-    def __init__(self, stream: TlsStream, receiver: FrameReceiver, max_payload_bytes: int) -> None:
+    def __init__(
+        self,
+        stream: TlsStream,
+        receiver: FrameReceiver,
+        max_payload_bytes: int,
+        idle_timeout_seconds: float,
+    ) -> None:
         self.activity = self
         self.has_received = self.has_sent = False
+        self.idle_seconds, self.idle_timeout_seconds = 0.0, idle_timeout_seconds
         self._stream = stream
         self._receiver = receiver
         self._descriptor = stream.socket.fileno()
@@ -59,6 +66,7 @@ class LoopChannel:
         self._flushed = asyncio.Event()
         self._flushed.set()
         self._loop = asyncio.get_running_loop()
+        self._schedule_liveness_check()
 
     @property
     def unsent_byte_count(self) -> int:
@@ -82,6 +90,7 @@ class LoopChannel:
         await self._flushed.wait()
 
     def close(self) -> None:
+        self._timer.cancel()
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
         self._flushed.set()
@@ -116,3 +125,18 @@ class LoopChannel:
         if not self._stream.unsent_byte_count:
             self._loop.remove_writer(self._descriptor)
             self._flushed.set()
+
+    def _schedule_liveness_check(self) -> None:
+        # All connections of a process share one phase, so their checks cost one wake-up.
+        phase = (self._loop.time() / KEEPALIVE_INTERVAL_SECONDS + os.getpid() / 101) % 1
+        delay_seconds = KEEPALIVE_INTERVAL_SECONDS * (1.5 - phase)
+        self._timer = self._loop.call_later(delay_seconds, self._check_liveness)
+
+    def _check_liveness(self) -> None:
+        self._schedule_liveness_check()
+        if advance_idle_time(self):
+            self._receiver.close_after_timeout()
+        self._receiver.check_peer_key()
+        if not (self.has_sent or self.unsent_byte_count or self._receiver.is_closed):
+            self.write(encode_header(KEEPALIVE_KIND, 0))
+        self.has_sent = False

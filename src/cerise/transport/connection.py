@@ -1,7 +1,6 @@
 """An authenticated connection that carries frames and calls."""
 
 import asyncio
-import os
 from collections.abc import Awaitable, Callable, Iterable
 from dataclasses import dataclass
 
@@ -21,14 +20,13 @@ from cerise.transport.frames import (
     ProtocolError,
     encode_header,
 )
+from cerise.transport.liveness import get_idle_seconds
 from cerise.transport.sockets import PathStatistics, read_path_statistics
 from cerise.transport.tls_stream import TlsStream
 
 FrameHandler = Callable[["Connection", int, bytes], None]
 CallHandler = Callable[["Connection", bytes], Awaitable[Buffer]]
 ConnectionHandler = Callable[["Connection"], None]
-
-KEEPALIVE_INTERVAL_SECONDS = 0.25
 
 _logger = structlog.get_logger(__name__)
 
@@ -102,16 +100,15 @@ class Connection:
         self.stream = stream
         self.limits = limits
         # A connect handler may close it and put another in its place.
-        self.channel: Channel = LoopChannel(stream, self, limits.max_payload_bytes)
+        self.channel: Channel = LoopChannel(
+            stream, self, limits.max_payload_bytes, idle_timeout_seconds
+        )
         self._router = router
-        self._idle_timeout_seconds = idle_timeout_seconds
         self._loop = asyncio.get_running_loop()
         self._peer_name = describe_peer(peer)
         self._calls = CallTable(self.send, self._peer_name)
-        self._idle_seconds = 0.0
         self._checked_fingerprints: object = None
         self._closed = asyncio.Event()
-        self._schedule_liveness_check()
 
     def start(self) -> None:
         """Run the connect handlers, then deliver frames that arrived with the handshake."""
@@ -135,7 +132,7 @@ class Connection:
     @property
     def idle_seconds(self) -> float:
         """How long no byte has arrived, to a keepalive interval, without this process's pauses."""
-        return 0.0 if self.channel.activity.has_received else self._idle_seconds
+        return get_idle_seconds(self.channel.activity)
 
     def get_peer_host(self) -> str:
         """Return the peer's IP address, for messages."""
@@ -184,7 +181,6 @@ class Connection:
             return
         self.is_closed = True
         self.close_reason = reason
-        self._timer.cancel()
         self.channel.close()
         self.stream.close()
         self._calls.fail_calls(reason)
@@ -215,6 +211,20 @@ class Connection:
             _logger.error("frame handler failed", peer=self._peer_name, exc_info=error)
         self.close(str(error))
 
+    def close_after_timeout(self) -> None:
+        timeout_seconds = self.channel.activity.idle_timeout_seconds
+        self.close(f"no data within idle_timeout_seconds={timeout_seconds:g}")
+
+    def check_peer_key(self) -> None:
+        """Close if a new manifest has replaced the peer's key since the handshake."""
+        fingerprints = getattr(self.stream.tls.context, "key_fingerprints", None)
+        if fingerprints is not self._checked_fingerprints and not self.is_closed:
+            self._checked_fingerprints = fingerprints
+            try:
+                get_peer_identity(self.stream.tls)
+            except AuthorizationError as error:
+                self.close_after_error(error)
+
     def _handle_transport_frame(self, kind: int, payload: bytes) -> None:
         if kind == CALL_KIND:
             self._calls.handle_call(payload, self._run_call_handler)
@@ -231,30 +241,3 @@ class Connection:
             return await handler(self, request)
         except msgspec.DecodeError as error:
             raise InputError(f"invalid request for method={method}: {error}") from None
-
-    def _schedule_liveness_check(self) -> None:
-        # All connections of a process share one phase, so their checks cost one wake-up.
-        phase = (self._loop.time() / KEEPALIVE_INTERVAL_SECONDS + os.getpid() / 101) % 1
-        delay_seconds = KEEPALIVE_INTERVAL_SECONDS * (1.5 - phase)
-        self._timer = self._loop.call_later(delay_seconds, self._check_liveness)
-
-    def _check_liveness(self) -> None:
-        # Counting timer calls instead of reading a clock excludes this process's own pauses.
-        self._idle_seconds = self.idle_seconds + KEEPALIVE_INTERVAL_SECONDS
-        activity = self.channel.activity
-        if self._idle_seconds > self._idle_timeout_seconds:
-            self.close(f"no data within idle_timeout_seconds={self._idle_timeout_seconds:g}")
-            return
-        # A new manifest may have replaced the peer's key since the handshake.
-        fingerprints = getattr(self.stream.tls.context, "key_fingerprints", None)
-        if fingerprints is not self._checked_fingerprints:
-            self._checked_fingerprints = fingerprints
-            try:
-                get_peer_identity(self.stream.tls)
-            except AuthorizationError as error:
-                self.close_after_error(error)
-                return
-        self._schedule_liveness_check()
-        if not activity.has_sent and not self.channel.unsent_byte_count:
-            self.send(KEEPALIVE_KIND)
-        activity.has_received = activity.has_sent = False

@@ -7,8 +7,8 @@ from cerise.errors import CeriseError
 from cerise.identity.tls import PeerIdentity
 from cerise.transport import Limits
 from cerise.transport.calls import CallTable
-from cerise.transport.connection import KEEPALIVE_INTERVAL_SECONDS
 from cerise.transport.frames import CALL_KIND
+from cerise.transport.liveness import KEEPALIVE_INTERVAL_SECONDS
 from tests.rounds.simulation.event_loop import SimulatedLoop
 
 if TYPE_CHECKING:

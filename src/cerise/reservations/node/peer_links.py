@@ -12,6 +12,8 @@ from cerise.transport import Connection, Link, Router
 from cerise.transport.engine.engine import Engine
 from cerise.transport.redundant_link import CHECK_SECONDS, RedundantLink
 
+_FOLLOWER_CHECK_SECONDS = 0.25
+
 
 class PeerLinks:
     """Keeps the engine's peer destinations. The engine sends their frames while none is lost."""
@@ -55,7 +57,10 @@ class PeerLinks:
     async def watch_losses(self) -> None:
         """Make the links between leaders redundant while they lose packets."""
         while True:
-            await asyncio.sleep(CHECK_SECONDS)
+            is_idle = self._replica.leader is None and not any(
+                link.spares for link in self._links.values()
+            )
+            await asyncio.sleep(_FOLLOWER_CHECK_SECONDS if is_idle else CHECK_SECONDS)
             for (region, slot), link in self._links.items():
                 had_spares = bool(link.spares)
                 if had_spares or self._links_leaders(region, slot):

@@ -86,6 +86,8 @@ class EngineChannel:
         elif failure == layout.MALFORMED_FRAME:
             error = ProtocolError(f"a frame of kind={self.activity.failed_kind} is malformed")
             connection.close_after_error(error)
+        elif failure == layout.TIMEOUT:
+            connection.close_after_timeout()
         elif failure == layout.OUTPUT_OVERFLOW:
             connection.close(connection.limits.describe_overflow())
         else:

@@ -53,7 +53,7 @@ def release_endpoint(state: EngineState, index: int) -> None:
     free_buffer(state.received_buffers[index])
     free_buffer(state.plaintext_buffers[index])
     free_buffer(state.ciphertext_buffers[index])
-    state.tasks[index] = 0
+    state.tasks[index] = state.endpoints[index].session = 0
 
 
 @compile_subroutine

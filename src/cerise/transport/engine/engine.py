@@ -23,6 +23,7 @@ from cerise.transport.engine.layout import NO_DESTINATION, NO_ENDPOINT, ByteBuff
 from cerise.transport.engine.sessions import watch_sessions
 from cerise.transport.engine.state import create_state
 from cerise.transport.event_loop import EngineEventLoop
+from cerise.transport.liveness import KEEPALIVE_INTERVAL_SECONDS
 
 # Takes a frame's kind and payload.
 FrameSender = Callable[[int, bytes], object]
@@ -74,8 +75,9 @@ class Engine:
         self._add_event_source(timer, select.EPOLLIN | select.EPOLLET, layout.TIMER_EVENT)
         self._add_event_source(input_poller, select.EPOLLIN, layout.INPUT_EVENT)
         self._add_event_source(output_poller, select.EPOLLIN, layout.OUTPUT_EVENT)
-        self.state.statistics.wake_time_ns = time.monotonic_ns()
+        self.state.statistics.wake_time_ns = self._control.check_time_ns = time.monotonic_ns()
         loop = self._loop = asyncio.get_running_loop()
+        self._check_peer_keys()
         self._selector = None
         if isinstance(loop, EngineEventLoop) and loop.selector.waiter is None:
             self._selector, loop.selector.waiter = loop.selector, self._run_while_waiting
@@ -108,6 +110,7 @@ class Engine:
             session=stream.session_address,
             max_payload_size=limits.max_payload_bytes,
             max_buffered_size=limits.max_buffered_bytes,
+            idle_timeout_seconds=connection.channel.activity.idle_timeout_seconds,
         )
         index = self._add_endpoint(endpoint, is_input)
         connection.channel.close()
@@ -220,9 +223,9 @@ class Engine:
         if self._is_closed:
             return
         self.unbind_stages()
-        for owner in list(self._owners.values()):
-            if isinstance(owner, EngineChannel):
-                owner.connection.close()
+        for connection in self._list_connections():
+            connection.close()
+        self._key_timer.cancel()
         self._is_closed = True
         if self._selector is None:
             self._loop.remove_reader(self._pollers[layout.MAIN_POLLER].fileno())
@@ -233,6 +236,14 @@ class Engine:
             poller.close()
         os.close(self._control.timer_descriptor)
         kernels.free_frame_buffers(self._reference)
+
+    def _list_connections(self) -> list[Connection]:
+        return [each.connection for each in self._owners.values() if type(each) is EngineChannel]
+
+    def _check_peer_keys(self) -> None:
+        self._key_timer = self._loop.call_later(KEEPALIVE_INTERVAL_SECONDS, self._check_peer_keys)
+        for connection in self._list_connections():
+            connection.check_peer_key()
 
     def _get_index(self, connection: Connection | None) -> int:
         if connection is None or connection.is_closed:

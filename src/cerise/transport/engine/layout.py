@@ -42,7 +42,7 @@ SEND = 32
 PYTHON_TASKS = DELIVER | CLOSE | NOTIFY
 
 # Why an endpoint has failed. A positive value is an `errno`.
-END_OF_STREAM, TLS_FAILURE, INVALID_HEADER, MALFORMED_FRAME, OUTPUT_OVERFLOW = range(-5, 0)
+END_OF_STREAM, TLS_FAILURE, INVALID_HEADER, MALFORMED_FRAME, OUTPUT_OVERFLOW, TIMEOUT = range(-6, 0)
 
 # struct epoll_event, which is packed only on x86-64.
 EVENT_DTYPE = np.dtype([("mask", "<u4"), ("data", "<i8")], align=platform.machine() != "x86_64")
@@ -81,9 +81,11 @@ class Endpoint(Registers):
     # It is in the output poller.
     is_blocked: bool
     is_drain_awaited: bool
-    # The liveness check clears these.
+    # `liveness.Activity`.
     has_received: bool
     has_sent: bool
+    idle_seconds: float
+    idle_timeout_seconds: float
 
 
 @define_registers
@@ -97,6 +99,9 @@ class Control(Registers):
     wall_offset_ns: int
     # When the main poller or the last step returned.
     now_ns: int
+    # When the next round of liveness checks begins, and the endpoint with which it continues.
+    check_time_ns: int
+    check_index: int
     is_input_paused: bool
     # The next run must poll before its first step.
     is_poll_due: bool

@@ -1,5 +1,6 @@
 """The engine's loop. A pass polls, calls the frame stages, calls the step stage, and sends."""
 
+import math
 from time import CLOCK_BOOTTIME
 
 from cerise.jit import compile_cold_subroutine, compile_subroutine
@@ -9,6 +10,7 @@ from cerise.native.stages import NEEDS_PYTHON, call_stage, is_stage_bound
 from cerise.transport.engine import system
 from cerise.transport.engine.byte_buffers import get_size
 from cerise.transport.engine.endpoints import READABLE, control_poller, find_task
+from cerise.transport.engine.keepalives import check_liveness
 from cerise.transport.engine.layout import (
     CLOSE,
     DISPATCH,
@@ -33,7 +35,6 @@ from cerise.transport.engine.sending import flush_output, unblock_endpoint
 _SECOND_NS, _MILLISECOND_NS = 1_000_000_000, 1_000_000
 # A scrape at this interval misses no long iteration.
 _WINDOW_NS = 30 * _SECOND_NS
-_MAX_DEADLINE_SECONDS = 1e9
 # It keeps the rounding of float seconds from waking the step just before its deadline.
 _TIMER_MARGIN_NS = 1000
 
@@ -109,8 +110,10 @@ def _poll_endpoints(state: EngineState, end_ns: int) -> None:
 
 @compile_subroutine
 def _set_timer(state: EngineState, deadline_seconds: float) -> None:
-    deadline_seconds = min(max(deadline_seconds, 0.0), _MAX_DEADLINE_SECONDS)
-    control, deadline_ns = state.control, int(deadline_seconds * _SECOND_NS) + _TIMER_MARGIN_NS
+    """Wake the engine at the step's deadline, or for the next liveness checks."""
+    control, deadline_ns = state.control, state.control.check_time_ns
+    if deadline_seconds * _SECOND_NS < deadline_ns:
+        deadline_ns = int(max(deadline_seconds, 0.0) * _SECOND_NS) + _TIMER_MARGIN_NS
     if deadline_ns != control.timer_ns:
         control.timer_ns, setting = deadline_ns, state.timer_setting
         setting[2], setting[3] = divmod(deadline_ns, _SECOND_NS)
@@ -146,14 +149,14 @@ def _finish_pass(state: EngineState) -> None:
     has_step = is_stage_bound(state.stages, STEP_STAGE)
     if has_step:
         _run_step(state)
+    check_liveness(state)
     flush_output(state)
     if not state.control.is_step_unfinished:
+        deadline_seconds = math.inf
         if has_step:
             pause_input_group(state, state.steps[0].is_input_paused)
-        if _retry_frames(state):
-            _set_timer(state, 0.0)
-        elif has_step:
-            _set_timer(state, state.steps[0].deadline)
+            deadline_seconds = state.steps[0].deadline
+        _set_timer(state, 0.0 if _retry_frames(state) else deadline_seconds)
 
 
 @compile_subroutine

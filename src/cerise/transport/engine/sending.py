@@ -41,14 +41,14 @@ _MSG_NOSIGNAL = int(socket.MSG_NOSIGNAL)
 
 
 @compile_subroutine
-def _get_unsent_size(state: EngineState, index: int) -> int:
+def get_unsent_size(state: EngineState, index: int) -> int:
     return get_size(state.plaintext_buffers[index]) + get_size(state.ciphertext_buffers[index])
 
 
 @compile_subroutine
 def admit_output(state: EngineState, index: int) -> bool:
     """Return whether a frame may be added to a connection's plaintext, and if so plan its send."""
-    if _get_unsent_size(state, index) > state.endpoints[index].max_buffered_size:
+    if get_unsent_size(state, index) > state.endpoints[index].max_buffered_size:
         fail_endpoint(state, index, OUTPUT_OVERFLOW)
     if state.tasks[index] & CLOSE:
         return False
@@ -57,8 +57,8 @@ def admit_output(state: EngineState, index: int) -> bool:
     return True
 
 
-@compile_subroutine
-def _add_frame(state: EngineState, index: int, kind: int, payload: Any) -> None:
+@compile_cold_subroutine
+def add_frame(state: EngineState, index: int, kind: int, payload: Any) -> None:
     if admit_output(state, index):
         buffer = state.plaintext_buffers[index]
         space = view_address(reserve_bytes(buffer, HEADER_SIZE), HEADER_SIZE)
@@ -83,8 +83,8 @@ def route_frames(state: EngineState) -> None:
             append_bytes(state.diverted_frames, frame)
         elif index != NO_ENDPOINT:
             payload = frame[QUEUED_HEADER_SIZE : QUEUED_HEADER_SIZE + header.size]
-            _add_frame(state, index, header.kind, payload)
-        backlog_size = 0 if index == NO_ENDPOINT else _get_unsent_size(state, index)
+            add_frame(state, index, header.kind, payload)
+        backlog_size = 0 if index == NO_ENDPOINT else get_unsent_size(state, index)
         queue.destinations[header.destination].backlog_size = backlog_size
         offset += len(frame)
     queue.used_sizes[0] = 0
@@ -126,7 +126,7 @@ def _send_output(state: EngineState, index: int) -> None:
                 fail_endpoint(state, index, error_number)
             break
         ciphertext.start += sent_size
-        if _get_unsent_size(state, index) == 0:
+        if get_unsent_size(state, index) == 0:
             state.tasks[index] |= NOTIFY * endpoint.is_drain_awaited
             return
         if sent_size < size:
@@ -148,7 +148,7 @@ def flush_output(state: EngineState) -> None:
                 _send_output(state, index)
             if endpoint.destination != NO_DESTINATION:
                 destination = state.frames.destinations[endpoint.destination]
-                destination.backlog_size = _get_unsent_size(state, index)
+                destination.backlog_size = get_unsent_size(state, index)
 
 
 @compile_subroutine
