@@ -14,7 +14,7 @@ from cerise.config.sharing import SharingSettings
 from cerise.protocol.codes import INTERVAL_MS, Kind
 from cerise.protocol.control import SetClosed, SetLimit, SetQuota
 from cerise.reservations.leader.bulk_work import create_directives
-from cerise.reservations.state.batch import encode_batch
+from cerise.reservations.state.entry_codec import encode_batch
 from cerise.reservations.state.state_machine import StateMachine
 from tests.reservations.exports import read_export
 from tests.reservations.recovery import confirm_direction, resend_records
@@ -84,7 +84,7 @@ def create_random_change(generator, direction):
 
 
 def main():
-    StateMachine.apply_batch = record_entry
+    StateMachine.apply_batch, StateMachine.schedule_check = record_entry, lambda *_: None
     generator = random.Random(0)
     sharing = SharingSettings(operator_percent=60, site_percent=50, beyond_hours=0.5)
     grid = ScriptedGrid(lines=(*TRIANGLE, (2, 3)), limit_kw=1000, sharing=sharing)

@@ -25,7 +25,7 @@ NEXT_VERSION = MAX_CLUSTER_VERSION + 1
 NEXT_RELEASE = f"{cerise.__version__}+next"
 MAX_OPERATOR_PERCENT = 75
 
-_CONVERSIONS = f"""
+_RESIZE_RECORDS = """
 def resize_records(data, old_size, new_size):
     import numpy as np
 
@@ -34,7 +34,8 @@ def resize_records(data, old_size, new_size):
     resized[:, : min(old_size, new_size)] = records[:, :new_size]
     return memoryview(resized.tobytes())
 
-
+"""
+_CONVERSIONS = f"""{_RESIZE_RECORDS}
 def resize_messages(frame, old_padding, new_padding):
     size, messages = MESSAGE_DTYPE.itemsize, frame.chunk.messages
     if frame.log_version < {NEXT_VERSION} or not messages:
@@ -44,17 +45,18 @@ def resize_messages(frame, old_padding, new_padding):
 
 
 def _convert_chunk("""
-_ENCODE_BATCH = "\n    return encode_message(_convert_batch("
+_ENCODE_BATCH = "\n    return encode_message(_convert_records("
 _ENCODE_REQUESTS = f"""
     if batch.format_version >= {NEXT_VERSION} and batch.requests:
         size = REQUEST_DTYPE.itemsize
         requests = resize_records(batch.requests, size, size + 8)
         return encode_message(replace(batch, requests=requests))"""
-_DECODE_BATCH = "\n    if FIRST_CLUSTER_VERSION <= batch.format_version <= FORMAT_VERSION:"
+_DECODE_BATCH = "\n    if batch.format_version >= FIRST_CLUSTER_VERSION:"
 _DECODE_REQUESTS = f"""
     if batch.format_version == {NEXT_VERSION} and batch.requests:
         size = REQUEST_DTYPE.itemsize
         return replace(batch, requests=resize_records(batch.requests, size + 8, size))"""
+_IS_LEGACY_ENTRY = "not has_fixed_entry_header(entry.item(1))"
 _ENCODE_FRAME = "\n    return encode_message(_convert_frame("
 _ENCODE_MESSAGES = f"""
     if frame.log_version >= {NEXT_VERSION}:
@@ -88,10 +90,17 @@ PATCHES = {
     },
     "reservations/state/batch.py": {
         "\ndef _convert_chunk(": _CONVERSIONS,
-        _ENCODE_BATCH: _ENCODE_REQUESTS + _ENCODE_BATCH,
-        _DECODE_BATCH: _DECODE_REQUESTS + _DECODE_BATCH,
         _ENCODE_FRAME: _ENCODE_MESSAGES + _ENCODE_FRAME,
         _DECODE_FRAME: f"resize_messages({_DECODE_FRAME}, 8, 0)",
+    },
+    "reservations/legacy/entries.py": {
+        "\ndef _join_chunks(": _RESIZE_RECORDS + "\ndef _join_chunks(",
+        _ENCODE_BATCH: _ENCODE_REQUESTS + _ENCODE_BATCH,
+        _DECODE_BATCH: _DECODE_REQUESTS + _DECODE_BATCH,
+    },
+    # The entries that Python proposes have that MessagePack format again.
+    "reservations/state/entry_codec.py": {
+        _IS_LEGACY_ENTRY: f"{_IS_LEGACY_ENTRY} or entry.item(1) >= {NEXT_VERSION}",
     },
     "reservations/state/snapshots.py": {
         "\n    return zlib.compress(": _ENCODE_ROWS,

@@ -25,7 +25,7 @@ from cerise.rounds.log.commands import AddChallenge
 from cerise.runtime.context import NodeContext
 from cerise.transport import ProtocolError
 from tests.reservations.simulation.grid import SimulatedGrid
-from tests.reservations.support import CENTRAL, NORTH, SOUTH
+from tests.reservations.support import CENTRAL, NORTH, SOUTH, disable_apply_stage
 from tests.support.clusters import create_cluster, format_topology, run_cerise
 
 NEXT_VERSION = MAX_CLUSTER_VERSION + 1
@@ -61,6 +61,7 @@ def test_region_logs_no_message_under_an_earlier_version_than_its_sender(
         versions[machine.region] = batch.format_version
         return apply_batch(machine, batch, time_ms)
 
+    disable_apply_stage(monkeypatch)
     monkeypatch.setattr(StateMachine, "apply_batch", check_batch)
     leader = grid.groups[NORTH].get_leader()
     assert create_image(leader.application.machine).format_version == grid.alliance.active_version

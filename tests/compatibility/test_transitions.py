@@ -2,6 +2,7 @@
 
 import lzma
 from pathlib import Path
+from unittest.mock import patch
 
 import msgspec
 import pytest
@@ -9,7 +10,8 @@ import pytest
 from cerise.protocol.codes import Flag
 from cerise.raft.interface import Snapshot
 from cerise.reservations.records import join_rows
-from cerise.reservations.state.batch import decode_batch
+from cerise.reservations.state import entry_codec
+from cerise.reservations.state.entry_codec import decode_batch
 from cerise.reservations.state.snapshots import restore_machine
 from cerise.reservations.state.state_machine import StateMachine
 from tests.compatibility.generate_transitions import RESPONSE_FIELDS
@@ -32,10 +34,36 @@ def sum_revoked_kw(machine):
     return revoked_kw
 
 
+def apply_with_python(machine, batch, time_ms):
+    machine.apply_batch(batch, time_ms)
+    return False
+
+
+def apply_with_stage(machine, batch, time_ms):
+    """Convert `batch` to sections, although its version had none. Return whether that worked."""
+    with patch.object(entry_codec, "has_fixed_entry_header", lambda _: True):
+        payload = entry_codec.encode_batch(batch)
+    machine.schedule_check(time_ms + 1)
+    is_applied = machine.try_entry(payload, 0, time_ms)
+    return is_applied or apply_with_python(machine, decode_batch(payload), time_ms)
+
+
 @pytest.mark.parametrize("path", RECORDING_PATHS, ids=lambda path: path.name)
 def test_replay_gives_the_same_messages_answers_and_settlement(path):
+    replay_recording(path, apply_with_python)
+
+
+def test_apply_stage_gives_the_results_of_release_0_4_0():
+    path = Path(__file__).with_name("transitions-0.4.0.msgpack.xz")
+
+    assert replay_recording(path, apply_with_stage) > 1000
+
+
+def replay_recording(path, apply_entry):
+    """Return the number of entries for which `apply_entry` has returned True."""
     steps, expected_exports = msgspec.msgpack.decode(lzma.decompress(path.read_bytes()))
     machines, restored_revoked_kw = list(map(StateMachine, range(len(expected_exports)))), 0
+    count = 0
 
     for step in steps:
         region = step["region"]
@@ -45,7 +73,7 @@ def test_replay_gives_the_same_messages_answers_and_settlement(path):
             restored_revoked_kw += sum_revoked_kw(machines[region])
         else:
             machines[region].set_gateway_count(1)
-            machines[region].apply_batch(decode_batch(step["entry"]), step["time_ms"])
+            count += apply_entry(machines[region], decode_batch(step["entry"]), step["time_ms"])
             streams = machines[region].streams.outboxes.streams.tolist()
             assert streams == list(map(tuple, step["streams"]))
             # The recording of 0.1.0 has no answers.
@@ -57,3 +85,4 @@ def test_replay_gives_the_same_messages_answers_and_settlement(path):
     assert restored_revoked_kw > 0 < sum(map(sum_revoked_kw, machines))
     for machine, expected in zip(machines, expected_exports, strict=True):
         assert {key: list(row) for key, row in read_export(machine).items()} == expected
+    return count

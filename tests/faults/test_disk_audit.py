@@ -5,7 +5,8 @@ import pytest
 
 from cerise.bench.checker import disks
 from cerise.protocol.records import REQUEST_DTYPE, view_bytes
-from cerise.reservations.state.batch import FORMAT_VERSION, Batch, encode_batch
+from cerise.reservations.state.batch import FORMAT_VERSION, Batch
+from cerise.reservations.state.entry_codec import encode_batch
 
 MARKER = 0x9E3779B9
 

@@ -20,7 +20,7 @@ from cerise.crypto.serialization import add_checksum, encode_record
 from cerise.errors import CeriseError, InputError, StorageError
 from cerise.raft.core import log, messages
 from cerise.raft.storage import segment_format, snapshots
-from cerise.reservations.state import batch
+from cerise.reservations.state import batch, entry_codec
 from cerise.rounds import certificates, protocol
 from cerise.rounds.keys import EpochCertificate, KeyGenerationError
 from cerise.rounds.keys.messages import EpochStatement, KeyRequest, decode_message
@@ -36,6 +36,7 @@ from tests.fuzz.gateway_targets import (
     create_site_protocol_parser,
 )
 from tests.fuzz.identity_targets import create_identity_parsers
+from tests.reservations.entries import create_full_batch
 from tests.rounds import log_commands
 from tests.rounds.keys.network import KeyNetwork
 
@@ -122,13 +123,12 @@ def create_raft_manifest_target() -> Target:
 
 
 def create_reservation_entry_target() -> Target:
-    records = memoryview(bytes(64))
-    chunk = batch.Chunk(1, (1, 1), 0, 0, 0, 7, records)
-    directive = batch.Directive(1, 2, records)
-    entry = batch.Batch(batch.FORMAT_VERSION, 1, None, 0, [chunk], [directive], [], records)
-    packed = msgspec.structs.replace(entry, requests=memoryview(bytes([1, 2, 0, 0]) * 1024))
-    seeds = [batch.encode_batch(entry), batch.encode_batch(packed)]
-    return Target(batch.decode_batch, seeds, (CeriseError, *DECODE_ERRORS))
+    seeds = [
+        entry_codec.encode_batch(create_full_batch(version, record_count))
+        for version in (5, batch.FORMAT_VERSION)
+        for record_count in (1, 70)
+    ]
+    return Target(entry_codec.decode_batch, seeds, (CeriseError, *DECODE_ERRORS))
 
 
 def create_round_call_target() -> Target:

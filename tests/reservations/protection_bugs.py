@@ -8,6 +8,7 @@ from cerise.reservations.state.outcome_queue import UnprotectedOutcomes
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.streams import Streams
 from cerise.reservations.table.layout import RING_MASK
+from tests.reservations.support import disable_apply_stage
 
 
 def plant_unprotected_responses(monkeypatch):
@@ -43,6 +44,7 @@ def plant_unheld_releases(monkeypatch):
                 _free_capacity(machine.lines.ledger, outcome)
         return results
 
+    disable_apply_stage(monkeypatch)
     monkeypatch.setattr(StateMachine, "apply_batch", apply_and_free)
 
 

@@ -11,6 +11,7 @@ from cerise.protocol.records import (
 )
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.state.batch import FORMAT_VERSION, Batch, Chunk, create_configuration
+from cerise.reservations.state.entry_codec import decode_batch, encode_batch
 from cerise.reservations.state.hints import encode_hints
 from cerise.reservations.state.snapshots import restore_machine
 from cerise.reservations.state.snapshotter import Snapshotter
@@ -93,10 +94,9 @@ class ScriptedRegion:
             dict(hints),
             responsive_peers=bytes(responsive_peers),
         )
-        self._snapshotter.reserve_rows(0, batch)
         if not self.grid.has_time_steps:
             self.machine.registers["log_time_ms"] = self.grid.time_ms
-        results = self.machine.apply_batch(batch, self.grid.time_ms)
+        results = self.apply_entry(encode_batch(batch))
         outputs = self.machine.outputs
         for gateway_index in range(len(outputs.responses)):
             self.responses += list(
@@ -108,6 +108,14 @@ class ScriptedRegion:
         outputs.response_counts.fill(0)
         outputs.counts.fill(0)
         return results
+
+    def apply_entry(self, payload):
+        self.machine.schedule_check(self.grid.time_ms + 1)
+        if self.machine.try_entry(payload, 0, self.grid.time_ms):
+            return []
+        batch = decode_batch(payload)
+        self._snapshotter.reserve_rows(0, batch)
+        return self.machine.apply_batch(batch, self.grid.time_ms)
 
     def submit(self, request, kind=Kind.RESERVE, hint_mask=ALL_ROUTES, **options):
         """Commit one request, and return its answer if it has one yet."""

@@ -21,6 +21,7 @@ from cerise.protocol.records import (
     REQUEST_DTYPE,
 )
 from cerise.reservations.state import packing, streams
+from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store import compaction, retention, row_files, shift_store, totals, view
 from cerise.reservations.store.directory import DirectoryStorage
 
@@ -100,6 +101,11 @@ def change_fields(request, **values):
     for name, value in values.items():
         changed[name] = value
     return changed
+
+
+def disable_apply_stage(monkeypatch):
+    """Have `StateMachine.apply_batch` apply every entry, so that a test can wrap it."""
+    monkeypatch.setattr(StateMachine, "schedule_check", lambda *_: None)
 
 
 @contextmanager

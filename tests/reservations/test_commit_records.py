@@ -4,14 +4,8 @@ import pytest
 
 from cerise.raft.core.messages import Record
 from cerise.raft.storage.force_recovery import force_recover
-from cerise.reservations.state.batch import (
-    FORMAT_VERSION,
-    Batch,
-    create_configuration,
-    decode_batch,
-    decode_commit_record,
-    encode_batch,
-)
+from cerise.reservations.state.batch import FORMAT_VERSION, Batch, create_configuration
+from cerise.reservations.state.entry_codec import decode_batch, decode_commit_record, encode_batch
 from cerise.reservations.state.state_machine import StateMachine
 from tests.raft.storage import SynchronousLog, flip_bit
 from tests.reservations.support import NORTH, SOUTH, create_alliance, create_request

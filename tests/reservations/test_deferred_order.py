@@ -13,7 +13,8 @@ def test_shifts_that_share_a_part_of_their_key_are_read_together():
     messages = np.zeros(4, MESSAGE_DTYPE)
     messages["kind"] = Kind.RELEASE
     messages["id_high"], messages["site_key"] = (1, 2, 2, 2), (1, 1, 2, 2)
-    streams = Mock(deferred_units=[dict(enumerate(each.tobytes() for each in messages))])
+    units = dict(enumerate(each.tobytes() for each in messages))
+    streams = Mock(get_deferred_units=Mock(return_value=units))
     reader = Mock(find_message_rows=Mock(return_value=([], [])))
 
     ColdMessages(streams, 0, reader, Mock()).handle_tick(0)

@@ -11,13 +11,11 @@ from cerise.reservations.state.batch import (
     Batch,
     Chunk,
     StreamFrame,
-    decode_batch,
     decode_stream_frame,
-    encode_batch,
     encode_message,
     encode_stream_frame,
-    measure_entry,
 )
+from cerise.reservations.state.entry_codec import decode_batch, encode_batch, measure_entry
 from cerise.reservations.state.packing import pack_records, unpack_records
 
 RECORD_SIZES = [dtype.itemsize for dtype in (MESSAGE_DTYPE, REQUEST_DTYPE, ROW_DTYPE)]
@@ -75,18 +73,19 @@ def test_packed_records_with_another_length_or_size_are_refused():
             unpack_records(memoryview(data), 48)
 
 
-def test_entry_is_packed_and_is_measured_by_its_records():
+@pytest.mark.parametrize("version", [5, FORMAT_VERSION])
+def test_entry_is_packed_and_is_measured_by_its_records(version):
     chunks = [Chunk(peer, (0, 0), 1, 2, 3, 4, create_records(48, 70**peer)) for peer in range(3)]
     rows = memoryview((7).to_bytes(8, "little") + create_records(144, 100))
-    batch = Batch(FORMAT_VERSION, 0, None, 0, chunks, [], [], create_records(64, 500), {}, rows)
+    batch = Batch(version, 0, None, 0, chunks, [], [], create_records(64, 500), {}, rows)
 
     payload = encode_batch(batch)
 
     plain_size = len(encode_message(batch))
     assert decode_batch(payload) == batch
     assert len(payload) < 0.6 * plain_size
-    # The length prefixes of MessagePack differ.
-    assert measure_entry(payload) == pytest.approx(plain_size, abs=8)
+    # The headers and length prefixes differ.
+    assert measure_entry(payload) == pytest.approx(plain_size, abs=8 if version == 5 else 256)
 
 
 def test_stream_frame_is_packed():

@@ -19,7 +19,8 @@ from cerise.protocol.control import ReadEvents, ScanShifts, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE
 from cerise.reservations.queries import events
 from cerise.reservations.queries.jobs import create_job
-from cerise.reservations.state.batch import create_configuration, decode_batch, encode_message
+from cerise.reservations.state.batch import create_configuration, encode_message
+from cerise.reservations.state.entry_codec import decode_batch
 from cerise.reservations.store.directory import DirectoryStorage
 from cerise.reservations.store.kernels.pages import PAGE_SIZE
 from cerise.reservations.table.scanning import Selection
@@ -218,7 +219,7 @@ def test_file_that_cannot_be_opened_is_not_taken_for_corrupt(grid, tmp_path):
 
     resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
     try:
-        with pytest.raises(OSError, match="open files"):
+        with pytest.raises(OSError, match="cannot be read"):
             north.submit(request)
     finally:
         resource.setrlimit(resource.RLIMIT_NOFILE, limits)

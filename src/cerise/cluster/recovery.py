@@ -112,7 +112,7 @@ def recover_group(
     if discard_log and node.role is not Role.REPLICA:
         raise InputError(f"no other group can rebuild the log of {node.name}; omit --discard-log")
     # It imports Numba, which would delay the other `cerise node` commands.
-    from cerise.reservations.state.batch import decode_commit_record
+    from cerise.reservations.state.entry_codec import decode_commit_record
     from cerise.reservations.state.line_salvage import salvage_line_changes
 
     with lock_node_directory(directory):

@@ -8,6 +8,11 @@ recompiles every kernel of a region.
 # Version 6. Nodes also run version 5, which lacks these.
 
 
+def has_fixed_entry_header(version: int) -> bool:
+    """A region's log entry is a header and sections, which kernels write and apply."""
+    return version >= 6
+
+
 def stores_line_changes_at_peers(version: int) -> bool:
     """Streams carry each line change, and `applied` awaits half of the peers."""
     return version >= 6

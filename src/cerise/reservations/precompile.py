@@ -9,15 +9,14 @@ import numpy as np
 from numba import int64, typeof
 
 from cerise.native.reference import create_reference
+from cerise.native.stages import NO_DATA
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import (
     REQUEST_DTYPE,
     RESPONSE_DTYPE,
     view_records,
 )
-from cerise.reservations.apply.directives import apply_directives
-from cerise.reservations.apply.messages import apply_messages, receive_messages
-from cerise.reservations.apply.requests import apply_requests
+from cerise.reservations.apply.entries import apply_received_messages
 from cerise.reservations.capacity.hints import RUN_DTYPE, encode_runs
 from cerise.reservations.capacity.site_hints import encode_site_ranges
 from cerise.reservations.capacity.site_recount import add_site_usage, subtract_site_overlaps
@@ -27,6 +26,7 @@ from cerise.reservations.legacy.unverified_endings import send_unverified_ending
 from cerise.reservations.records import (
     KEY_DTYPE,
     MESSAGE_DTYPE,
+    ROW_DTYPE,
     VICTIM_DTYPE,
 )
 from cerise.reservations.recovery.decisions import decide_shifts_in_doubt
@@ -35,15 +35,51 @@ from cerise.reservations.recovery.rebuilding import (
     put_holds_in_doubt,
     send_messages,
 )
-from cerise.reservations.state.batch import FORMAT_VERSION
-from cerise.reservations.state.hints import create_hints, load_hints
+from cerise.reservations.state.batch import (
+    FORMAT_VERSION,
+    READ_TIMESTAMP_SIZE,
+    Batch,
+    Chunk,
+    Configuration,
+    Directive,
+    Resumption,
+)
+from cerise.reservations.state.entry_codec import decode_batch, encode_batch
+from cerise.reservations.state.hints import create_hints, is_valid_hint, load_hints
 from cerise.reservations.state.packing import pack_records, unpack_records
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.view import select_rows, sort_current_rows
 from cerise.reservations.table import scanning
-from cerise.reservations.table.clock import advance_log_time, compute_first_unfinished_interval
+from cerise.reservations.table.clock import compute_first_unfinished_interval
 from cerise.reservations.table.source_times import move_times_to_timestamps
 from cerise.reservations.transitions import protection
+
+
+def _load_entry_kernels() -> None:
+    """Write, read and apply an entry that has every kind of section."""
+    machine, no_data = StateMachine(region=0), memoryview(b"")
+    chunk = Chunk(1, (0, 0), 0, 0, 0, 0, no_data)
+    batch = Batch(
+        FORMAT_VERSION,
+        0,
+        Configuration(0, routes=((), ())),
+        0,
+        [chunk],
+        [Directive(Kind.TIME_OUT, 0, no_data)],
+        [],
+        memoryview(bytes(REQUEST_DTYPE.itemsize)),
+        {0: b""},
+        memoryview(bytes(READ_TIMESTAMP_SIZE + ROW_DTYPE.itemsize)),
+        {1: []},
+        [Resumption(1, (0, 0), [])],
+    )
+    payload = encode_batch(batch)
+    machine.try_entry(payload, 1, 0)
+    machine.lacks_rows(0)
+    machine.apply_batch(decode_batch(payload), 0)
+    no_sequences = np.empty(0, np.int64)
+    apply_received_messages(machine.applier, 1, NO_DATA, no_sequences)
+    is_valid_hint(b"")
 
 
 def load_kernels() -> None:
@@ -51,13 +87,9 @@ def load_kernels() -> None:
     machine = StateMachine(region=0)
     machine.streams.add_regions(1)
     machine.refresh_arrays()
-    operations, keys = view_records(b"", REQUEST_DTYPE), np.empty(0, REQUEST_DTYPE)
-    advance_log_time(machine.register_array, 0, 0, 0, 0)
+    keys = np.empty(0, REQUEST_DTYPE)
+    _load_entry_kernels()
     compute_first_unfinished_interval(machine.register_array)
-    apply_requests(machine.arrays, operations)
-    receive_messages(machine.arrays, 0, view_records(b"", MESSAGE_DTYPE), np.uint64(0))
-    apply_messages(machine.arrays, 0, view_records(b"", MESSAGE_DTYPE))
-    apply_directives(machine.arrays, int(Kind.TIME_OUT), 0, view_records(b"", KEY_DTYPE))
     inherit_holds(machine.arrays)
     put_holds_in_doubt(machine.arrays)
     rows = sort_current_rows(select_rows(machine.store.live_rows, scanning.Selection()))
@@ -67,7 +99,6 @@ def load_kernels() -> None:
     send_final_markers(machine.arrays)
     send_change_markers(machine.arrays)
     move_times_to_timestamps(rows)
-    protection.remove_protected_outcomes(machine.arrays)
     protection.void_sequences(machine.arrays, 0)
     responses = view_records(b"", RESPONSE_DTYPE)
     protection.mark_withheld_responses(machine.arrays, responses, np.empty(0, np.bool_))

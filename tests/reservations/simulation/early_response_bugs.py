@@ -90,17 +90,18 @@ def plant_late_acceptance_time(monkeypatch):
 
 def plant_unrestored_hold(monkeypatch):
     def apply_chunk(original, machine, *arguments):
-        def apply_messages(apply, arrays, peer, messages):
+        def apply_messages(apply, applier, peer, data, deferrals):
+            messages = data.view(MESSAGE_DTYPE)
             outcomes, changed = messages.view(OUTCOME_MESSAGE_DTYPE), messages.copy()
             is_undecided = (outcomes["kind"] == Kind.RESTORE) & ~outcomes[
                 "acceptance_offset_ms"
             ].astype(bool)
             if machine.get_register("rebuilding_mask") != 0:
                 changed["kind"][is_undecided] = 0
-            apply(arrays, peer, view_records(changed.tobytes(), MESSAGE_DTYPE))
+            apply(applier, peer, changed.view(np.uint8), deferrals)
 
         with monkeypatch.context() as context:
-            _wrap_function(context, state_machine, "apply_messages", apply_messages)
+            _wrap_function(context, state_machine, "apply_received_messages", apply_messages)
             original(machine, *arguments)
 
     _wrap_function(monkeypatch, StateMachine, "_apply_chunk", apply_chunk)

@@ -14,7 +14,7 @@ from cerise.protocol.codes import INTERVAL_MS, Kind, Status
 from cerise.reservations.records import (
     join_rows,
 )
-from cerise.reservations.state.batch import decode_commit_record
+from cerise.reservations.state.entry_codec import decode_commit_record
 from cerise.reservations.store.sealed_file import SealedFile, UnreadableFileError
 from tests.reservations.exports import check_totals
 from tests.reservations.recovery import record_recovery
@@ -214,7 +214,9 @@ class SimulatedGrid:
                         "unfinished_mask",
                     )
                 )
-                and not any(any(machine.streams.deferred_units) for machine in machines)
+                and not any(
+                    x.streams.outboxes.deferred_ranges["waiting_count"].any() for x in machines
+                )
                 and all(machine.unprotected.is_empty for machine in machines)
                 and all(
                     first.streams.get_positions(second.region)[1]

@@ -7,7 +7,7 @@ from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.host import TICK_SECONDS
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.replica import Replica
-from cerise.reservations.state.batch import decode_batch
+from cerise.reservations.state.entry_codec import decode_batch
 from tests.reservations.simulation.last_votes import predict_acceptances
 from tests.reservations.support import MemoryStorage
 

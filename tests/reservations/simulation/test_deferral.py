@@ -37,7 +37,7 @@ def force_deferrals(monkeypatch):
         return sequences
 
     def count_dropped_units(streams, peer):
-        counts["dropped"] += len(streams.deferred_units[peer])
+        counts["dropped"] += len(streams.get_deferred_units(peer))
         reset_stream(streams, peer)
 
     def read_slowly(reader, rows, callback):

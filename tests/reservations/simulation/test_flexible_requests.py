@@ -12,6 +12,7 @@ from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.state.state_machine import StateMachine
 from tests.reservations.simulation.clients import History
 from tests.reservations.simulation.scenario import run_random_scenario
+from tests.reservations.support import disable_apply_stage
 
 
 @pytest.mark.parametrize("seeds", [range(5), range(5, 10), (19, 29)])
@@ -32,6 +33,7 @@ def alter_rows_after_each_entry(monkeypatch, alter_rows):
         machine.registers["open_count"] += count_open_partners(rows)
         return results
 
+    disable_apply_stage(monkeypatch)
     monkeypatch.setattr(StateMachine, "apply_batch", apply_and_alter)
 
 

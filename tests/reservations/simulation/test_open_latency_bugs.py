@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from cerise.protocol.codes import Status
-from cerise.reservations.state.batch import measure_entry
+from cerise.reservations.state.entry_codec import measure_entry
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.nodes import SimulatedHost
 from tests.reservations.simulation.test_open_stall_bugs import expect_failure

@@ -50,6 +50,9 @@ class Flood:
             return apply_batch(batch, time_ms)
 
         replica.host.send_to_gateway, replica.machine.apply_batch = record_responses, record_entry
+        # The apply stage leaves every further entry to `apply_batch`.
+        replica.machine.schedule_check(0)
+        replica.machine.schedule_check = lambda _: None
 
     def submit_requests(self, count):
         time_ms, start = self._grid.get_time_ms(), self._grid.get_current_interval() + 2

@@ -31,6 +31,7 @@ from tests.reservations.support import (
     SOUTH,
     TRIANGLE,
     change_fields,
+    disable_apply_stage,
 )
 from tests.simulation.faults import DAY_MS
 
@@ -288,6 +289,7 @@ def plant_double_release(monkeypatch):
             cells["booked_kw"] -= (booked_kw - cells["booked_kw"]).clip(0)
         return results
 
+    disable_apply_stage(monkeypatch)
     monkeypatch.setattr(StateMachine, "apply_batch", release_twice)
 
 
@@ -301,6 +303,7 @@ def plant_routing_on_local_state(monkeypatch):
             machine, batch if is_leader else replace(batch, unreachable_mask=0), time_ms
         )
 
+    disable_apply_stage(monkeypatch)
     monkeypatch.setattr(StateMachine, "apply_batch", use_own_view)
 
 

@@ -8,7 +8,7 @@ from cerise.protocol.control import ListShifts, SetLimit
 from cerise.protocol.records import SHIFT_DTYPE, view_records
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.line_service import serve_change
-from cerise.reservations.state.batch import decode_commit_record
+from cerise.reservations.state.entry_codec import decode_commit_record
 from tests.reservations.exports import read_export
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
 from tests.reservations.support import (

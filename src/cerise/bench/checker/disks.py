@@ -13,7 +13,8 @@ import numpy as np
 from cerise.bench.load.record import STORED_DTYPE, Rows, concatenate_rows, select_rows
 from cerise.protocol.codes import Status
 from cerise.reservations.inspection import iterate_stored_shifts
-from cerise.reservations.state.batch import decode_batch, encode_message
+from cerise.reservations.state.batch import encode_message
+from cerise.reservations.state.entry_codec import decode_batch
 
 _SEGMENT_HEADER_SIZE = 4096
 _SALT = slice(28, 36)

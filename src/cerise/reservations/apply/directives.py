@@ -5,13 +5,15 @@ The leader only nominates shifts. Whether a directive changes anything depends o
 
 from cerise.config.version_rules import attests_curtailing_shifts
 from cerise.jit import compile_loop_kernel, compile_subroutine
+from cerise.native.buffers import view_records
+from cerise.native.stages import OK
 from cerise.protocol.codes import Kind, Reason
-from cerise.protocol.records import Records
 from cerise.reservations.capacity.availability import CheckResult, find_excess_interval
 from cerise.reservations.capacity.ledger import (
     find_owned_direction,
     set_status,
 )
+from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.recovery.decisions import decide_confirmed_hold
 from cerise.reservations.recovery.markers import finish_resend
 from cerise.reservations.recovery.rebuilding import (
@@ -23,6 +25,7 @@ from cerise.reservations.table.clock import compute_first_unfinished_interval
 from cerise.reservations.table.index import load_row
 from cerise.reservations.table.layout import State
 from cerise.reservations.table.memory import Record
+from cerise.reservations.table.packing import Bytes
 from cerise.reservations.table.shifts import (
     CURTAILING_FLAG,
     awaits_confirmation,
@@ -42,11 +45,13 @@ from cerise.reservations.transitions.outcomes import (
 )
 from cerise.reservations.transitions.witnesses import replace_witness
 
+_KEY_SIZE = KEY_DTYPE.itemsize
+
 
 @compile_loop_kernel
-def apply_directives(state: State, kind: int, region: int, keys: Records) -> None:
-    """Apply the directive `kind` to each key. `region` is the source, or a resend's peer."""
-    for key in keys:
+def apply_directives(state: State, data: Bytes, kind: int, region: int) -> int:
+    """The stage that applies `kind` to each key. `region` is the source, or a resend's peer."""
+    for key in view_records(data, 0, len(data) // _KEY_SIZE, KEY_DTYPE):
         if kind == Kind.TIME_OUT:
             _time_out(state, key)
         elif kind == Kind.ACKNOWLEDGE_REVOCATION:
@@ -67,6 +72,7 @@ def apply_directives(state: State, kind: int, region: int, keys: Records) -> Non
             decide_confirmed_hold(state, key)
         elif kind == Kind.FINISH_RESEND:
             finish_resend(state, region)
+    return OK
 
 
 @compile_subroutine

@@ -13,8 +13,9 @@ from cerise.config.version_rules import (
     verifies_peer_messages,
 )
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
+from cerise.native.buffers import view_records
+from cerise.native.stages import OK
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
-from cerise.protocol.records import Records
 from cerise.reservations.capacity.availability import (
     CheckResult,
     check_capacity,
@@ -27,7 +28,7 @@ from cerise.reservations.legacy.inheritance import (
     follow_inheritance,
     repeat_lost_vote,
 )
-from cerise.reservations.records import REPEATED_OUTCOME_FLAG
+from cerise.reservations.records import MESSAGE_DTYPE, REPEATED_OUTCOME_FLAG
 from cerise.reservations.recovery.markers import apply_marker
 from cerise.reservations.recovery.rebuilding import (
     apply_refusal_report,
@@ -40,6 +41,7 @@ from cerise.reservations.table.clock import compute_first_unfinished_interval
 from cerise.reservations.table.index import find_live_row, insert_row, load_row
 from cerise.reservations.table.layout import State
 from cerise.reservations.table.memory import Record, clear_record, copy_prefix
+from cerise.reservations.table.packing import Bytes
 from cerise.reservations.table.prefetching import prefetch_lookups
 from cerise.reservations.table.shifts import (
     CURTAILING_FLAG,
@@ -56,7 +58,6 @@ from cerise.reservations.table.shifts import (
 from cerise.reservations.table.source_times import unpack_window
 from cerise.reservations.transitions.attestation import apply_attestation_message
 from cerise.reservations.transitions.effects import (
-    hash_message,
     send_message,
     send_reply,
     view_as_outcome,
@@ -97,23 +98,13 @@ from cerise.reservations.transitions.witnesses import (
     restore_witness,
 )
 
-
-@compile_loop_kernel
-def receive_messages(state: State, peer: int, messages: Records, expected_hash: Any) -> bool:
-    """Advance the stream of `peer` over its next messages, or return False if the hash differs."""
-    stream = state.outboxes.streams[peer]
-    running_hash = stream.received_hash
-    for message in messages:
-        running_hash = hash_message(running_hash, message)
-    if running_hash != expected_hash:
-        return False
-    stream.received_hash = running_hash
-    stream.received_sequence += len(messages)
-    return True
+_MESSAGE_SIZE = MESSAGE_DTYPE.itemsize
 
 
 @compile_loop_kernel
-def apply_messages(state: State, peer: int, messages: Records) -> None:
+def apply_messages(state: State, data: Bytes, peer: int) -> int:
+    """The stage that applies the MESSAGE_DTYPE records in `data`."""
+    messages = view_records(data, 0, len(data) // _MESSAGE_SIZE, MESSAGE_DTYPE)
     terms = state.outboxes.received_terms[peer]
     for message_index, message in enumerate(messages):
         prefetch_lookups(state.table, messages, message_index)
@@ -155,6 +146,7 @@ def apply_messages(state: State, peer: int, messages: Records) -> None:
         elif message.kind == Kind.RESEND_FINISHED or message.kind == Kind.REPORTS_FINISHED:
             apply_marker(state, peer, message)
         clear_record(terms)
+    return OK
 
 
 @compile_subroutine

@@ -10,6 +10,8 @@ from cerise.config.version_rules import (
     withholds_endings_in_rebuild,
 )
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
+from cerise.native.buffers import view_records
+from cerise.native.stages import OK
 from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,
     INTERVAL_MS,
@@ -19,13 +21,14 @@ from cerise.protocol.codes import (
     Reason,
     Status,
 )
-from cerise.protocol.records import Records
+from cerise.protocol.records import REQUEST_DTYPE
 from cerise.reservations.capacity.choices import choose_grant, choose_route
 from cerise.reservations.capacity.ledger import set_status
 from cerise.reservations.legacy.unverified_endings import has_unverified_ending
 from cerise.reservations.table.index import insert_row, load_row
 from cerise.reservations.table.layout import State
 from cerise.reservations.table.memory import Record
+from cerise.reservations.table.packing import Bytes
 from cerise.reservations.table.prefetching import prefetch_lookups
 from cerise.reservations.table.shifts import (
     REPEAT_FLAG,
@@ -66,9 +69,13 @@ from cerise.reservations.transitions.terms import (
 )
 from cerise.reservations.transitions.witnesses import insert_tombstone, protect_tombstone
 
+_REQUEST_SIZE = REQUEST_DTYPE.itemsize
+
 
 @compile_loop_kernel
-def apply_requests(state: State, requests: Records) -> None:
+def apply_requests(state: State, data: Bytes) -> int:
+    """The stage that applies the REQUEST_DTYPE records in `data`."""
+    requests = view_records(data, 0, len(data) // _REQUEST_SIZE, REQUEST_DTYPE)
     registers = state.registers[0]
     region, version = registers.region, registers.entry_version
     is_rebuilding = registers.rebuilding_mask != 0 and takes_epochs_from_manifest(version)
@@ -86,6 +93,7 @@ def apply_requests(state: State, requests: Records) -> None:
             _apply_to_known_shift(state, request, state.table.rows[row_index])
         else:
             _apply_to_unseen_id(state, request)
+    return OK
 
 
 @compile_subroutine

@@ -81,7 +81,7 @@ def _encode_row(state: State, direction: int, row: int, ceiling_kw: Any, runs: R
     return count
 
 
-@compile_loop_kernel
+@compile_subroutine
 def load_runs(free_kw: Any, has_allowance: Any, allowed_kw: Any, runs: Records) -> None:
     """Replace one direction's part of each array of Hints. `runs` must have been validated."""
     fill_slice(free_kw, MAX_POWER_KW)

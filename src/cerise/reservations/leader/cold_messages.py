@@ -75,7 +75,7 @@ class ColdMessages:
         self._job_count = 0
         self._is_read_due = False
         self._retry_seconds = 0.0
-        for sequence, data in streams.deferred_units[peer].items():
+        for sequence, data in streams.get_deferred_units(peer).items():
             self._add_unit(sequence, data)
 
     @property

@@ -24,8 +24,8 @@ from cerise.reservations.state.batch import (
     Configuration,
     Resumption,
     create_configuration,
-    encode_batch,
 )
+from cerise.reservations.state.entry_codec import encode_batch
 from cerise.reservations.state.state_machine import StateMachine
 
 # Even an idle region commits this often, to advance log time and record acknowledgements.

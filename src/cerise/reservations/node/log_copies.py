@@ -30,7 +30,7 @@ from cerise.raft.storage.force_recovery import MAX_CACHED_BYTES, CommitRecord, c
 from cerise.raft.storage.inspection import read_storage
 from cerise.raft.storage.segments import append_hard_state, append_write, replay_segments
 from cerise.raft.storage.snapshots import SnapshotStore, UnsupportedVersionError
-from cerise.reservations.state.batch import decode_commit_record
+from cerise.reservations.state.entry_codec import decode_commit_record
 from cerise.runtime.copying import create_directory_atomically
 
 # A running replica can retire a file while it is read.

@@ -23,12 +23,8 @@ from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import TICK_SECONDS, ReplicaHost
 from cerise.reservations.leader.inbox import Inbox
 from cerise.reservations.leader.leader import RegionLeader
-from cerise.reservations.state.batch import (
-    FAILOVER_NOTICE,
-    decode_batch,
-    decode_stream_frame,
-    encode_message,
-)
+from cerise.reservations.state.batch import FAILOVER_NOTICE, decode_stream_frame, encode_message
+from cerise.reservations.state.entry_codec import decode_batch
 from cerise.reservations.state.repair import serve_fetch
 from cerise.reservations.state.snapshot_repair import INDEX_REQUEST, SnapshotRepairer
 from cerise.reservations.state.snapshots import restore_machine
@@ -38,6 +34,8 @@ from cerise.reservations.state.validation import check_stream_frame, restores_un
 from cerise.transport import ProtocolError
 
 _TICKS_PER_ANNOUNCEMENT = 2
+# In log time, how often `apply_entries` gets an entry even if the apply stage could take it.
+_CHECK_PERIOD_MS = 100
 # After this silence of a peer region, any of its replicas may be its leader.
 _PEER_LEADER_TIMEOUT_SECONDS = 1.0
 
@@ -56,7 +54,6 @@ class Replica:
         self.host = host
         self.machine = StateMachine(region)
         self.leader: RegionLeader | None = None
-        self.applied_index = 0
         raft.snapshot_store.can_request_offer = True
         raft.snapshot_store.request_snapshot_repair = self._start_snapshot_repair
         self._snapshot_repairer: SnapshotRepairer | None = None
@@ -67,6 +64,10 @@ class Replica:
         self._inboxes: dict[int, Inbox] = defaultdict(Inbox)
         self._tick_count = 0
         self._corrupt_names: list[str] = []
+
+    @property
+    def applied_index(self) -> int:
+        return self.machine.applied_index
 
     def handle_requests(self, gateway_index: int, payload: bytes) -> None:
         request_count, remainder = divmod(len(payload), REQUEST_DTYPE.itemsize)
@@ -127,16 +128,13 @@ class Replica:
     def apply_entries(self, entries: Sequence[Entry]) -> None:
         if self.leader is not None and entries[-1].term != self.leader.term:
             self._end_leadership()
+        self.machine.schedule_check(entries[-1].time_ms + _CHECK_PERIOD_MS)
         for entry in entries:
             if entry.is_cold_start:
                 self.machine.recovery.begin_cold_start()
             if entry.payload:
-                batch = decode_batch(entry.payload)
-                self._snapshotter.reserve_rows(self.applied_index, batch)
-                change_results = self.machine.apply_batch(batch, entry.time_ms)
-                if self.leader is not None:
-                    self.leader.deliver_results(batch, change_results)
-            self.applied_index = entry.log_index
+                self._apply_entry(entry)
+            self.machine.applied_index = entry.log_index
         if self.leader is not None:
             self.leader.send_stream_messages()
         self._report_storage()
@@ -144,6 +142,17 @@ class Replica:
             self._snapshotter.repair_files()
         interval_seconds = self.alliance.topology.reservations.snapshot_interval_seconds
         self._snapshotter.start_snapshot_if_due(self.applied_index, interval_seconds)
+
+    def _apply_entry(self, entry: Entry) -> None:
+        if self.machine.try_entry(entry.payload, entry.log_index, entry.time_ms):
+            if self.leader is not None:
+                self.leader.deliver_results(decode_batch(entry.payload), [])
+            return
+        batch = decode_batch(entry.payload)
+        self._snapshotter.reserve_rows(self.applied_index, batch)
+        change_results = self.machine.apply_batch(batch, entry.time_ms)
+        if self.leader is not None:
+            self.leader.deliver_results(batch, change_results)
 
     def restore_snapshot(self, snapshot: Snapshot) -> None:
         self._end_leadership()
@@ -153,7 +162,7 @@ class Replica:
         self.machine = restore_machine(
             self.machine.region, snapshot, self.host.files, self.alliance.start_time_seconds
         )
-        self.applied_index = snapshot.log_index
+        self.machine.applied_index = snapshot.log_index
         self._snapshotter.close()
         self._snapshotter = Snapshotter(self.machine, self.raft, self.host, self._snapshot_phase)
 

@@ -44,7 +44,8 @@ from cerise.reservations.node.recovery_service import RecoveryService, enter_man
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.node.shift_changes import ChangePublisher
 from cerise.reservations.precompile import load_kernels
-from cerise.reservations.state.batch import STREAM_FRAME_KIND, encode_message, measure_entry
+from cerise.reservations.state.batch import STREAM_FRAME_KIND, encode_message
+from cerise.reservations.state.entry_codec import measure_entry
 from cerise.reservations.store.directory import DirectoryStorage
 from cerise.reservations.store.precompile import load_store_kernels
 from cerise.runtime.connectivity import report_connections

@@ -64,9 +64,12 @@ class Phase(StrEnum):
 
 
 class _Streams(Protocol):
-    epochs: list[int]
-    halted_regions: set[int]
-
+    @property
+    def epochs(self) -> list[int]: ...
+    @property
+    def halted_regions(self) -> frozenset[int]: ...
+    def set_epoch(self, region: int, epoch: int) -> None: ...
+    def set_halted(self, region: int, is_halted: bool) -> None: ...
     def get_own_epoch(self) -> int: ...
     def halt_all_streams(self) -> None: ...
     def reset_stream(self, peer: int) -> None: ...
@@ -211,14 +214,14 @@ class Recovery:
         """Drop the earlier epochs of `peer`, if the manifest or its frame has a new `epoch`."""
         machine = self._machine
         if epoch > machine.streams.epochs[peer]:
-            machine.streams.epochs[peer] = epoch
+            machine.streams.set_epoch(peer, epoch)
             self.restart_stream(peer)
 
     def halt(self, peer: int | None = None) -> None:
         """Call if the log has lost entries, with the `peer` whose stream has shown that."""
         machine = self._machine
         if peer is not None and not detects_rollbacks(machine.entry_version):
-            machine.streams.halted_regions.add(peer)
+            machine.streams.set_halted(peer, True)
             return
         machine.streams.halt_all_streams()
         if takes_epochs_from_manifest(machine.entry_version):
@@ -249,8 +252,8 @@ class Recovery:
             is_in_manifest = len(epochs) > 0 and epochs[region] == epoch
             registers["is_rebuild_exact"] = is_prefix and is_in_manifest
             registers["was_halted"] = region in streams.halted_regions
-        streams.epochs[region] = epoch
-        streams.halted_regions.discard(region)
+        streams.set_epoch(region, epoch)
+        streams.set_halted(region, False)
         open_loss(registers, previous_interval)
         if registers["rebuilding_mask"] == 0:
             self.accepted_shifts = self.accepted_shifts[:0]

@@ -1,4 +1,4 @@
-"""The payload of a log entry, and the frame that regions exchange. Both are MessagePack arrays."""
+"""A log entry as Python sees it (`entry_codec.py`), and the frame that regions exchange."""
 
 from collections.abc import Callable
 
@@ -11,28 +11,23 @@ from cerise.config.reservations import MIN_VOTE_DELAY_BOUND_MS
 from cerise.config.routes import Route, compute_routes
 from cerise.config.sharing import SharingSettings
 from cerise.config.version_rules import takes_epochs_from_manifest
-from cerise.errors import CeriseError
 from cerise.protocol.control import LineChange
 from cerise.protocol.records import (
     REQUEST_DTYPE,
 )
 from cerise.raft.core.clock import ClockReading
-from cerise.raft.storage.force_recovery import CommitRecord
-from cerise.reservations.legacy import version_2
+from cerise.reservations.entry.layout import count_operations
 from cerise.reservations.records import (
     KEY_DTYPE,
     MESSAGE_DTYPE,
     ROW_DTYPE,
 )
-from cerise.reservations.state.packing import get_unpacked_size, pack_records, unpack_records
+from cerise.reservations.state.packing import pack_records, unpack_records
 
 # An entry or snapshot has the cluster version of its log. This is the newest.
 FORMAT_VERSION = MAX_CLUSTER_VERSION
-_MIN_READABLE_FORMAT = 2
 # Kinds 32 and 33 carried the messages of earlier versions.
 STREAM_FRAME_KIND = 34
-# One record can change a shift, the shift that it replaces, and a paired shift of each.
-_OPERATIONS_PER_RECORD = 4
 # In place of a StreamFrame, from a follower: its region is about to elect a leader.
 FAILOVER_NOTICE = b""
 READ_TIMESTAMP_SIZE = 8
@@ -217,16 +212,11 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
             record_count += len(resumption.sequences)
         for directive in self.directives:
             record_count += len(directive.keys) // KEY_DTYPE.itemsize
-        return _OPERATIONS_PER_RECORD * record_count + len(self.stored_rows) // ROW_DTYPE.itemsize
-
-
-class _VersionPrefix(msgspec.Struct, array_like=True):
-    format_version: int
+        return count_operations(record_count, len(self.stored_rows) // ROW_DTYPE.itemsize)
 
 
 encode_message = msgspec.msgpack.Encoder().encode
 _decode_stream_frame = msgspec.msgpack.Decoder(StreamFrame).decode
-_decode_batch = msgspec.msgpack.Decoder(Batch).decode
 
 
 def _convert_chunk(chunk: Chunk, convert: _Conversion) -> Chunk:
@@ -239,80 +229,9 @@ def _convert_frame(frame: StreamFrame, convert: _Conversion) -> StreamFrame:
     return frame if chunk is frame.chunk else replace(frame, chunk=chunk)
 
 
-def _convert_batch(batch: Batch, convert: _Conversion) -> Batch:
-    stored_rows = batch.stored_rows
-    if stored_rows:
-        rows = convert(stored_rows[READ_TIMESTAMP_SIZE:], ROW_DTYPE.itemsize)
-        stored_rows = memoryview(b"".join([stored_rows[:READ_TIMESTAMP_SIZE], rows]))
-    return replace(
-        batch,
-        chunks=[_convert_chunk(chunk, convert) for chunk in batch.chunks],
-        requests=convert(batch.requests, REQUEST_DTYPE.itemsize),
-        stored_rows=stored_rows,
-    )
-
-
 def encode_stream_frame(frame: StreamFrame) -> bytes:
     return encode_message(_convert_frame(frame, pack_records))
 
 
 def decode_stream_frame(payload: bytes) -> StreamFrame:
     return _convert_frame(_decode_stream_frame(payload), unpack_records)
-
-
-def encode_batch(batch: Batch) -> bytes:
-    return encode_message(_convert_batch(batch, pack_records))
-
-
-def measure_entry(payload: bytes) -> int:
-    """Return the size of the entry `payload` with its records unpacked, which shows its work."""
-    try:
-        batch = _decode_batch(payload)
-    except msgspec.DecodeError:
-        # It is one of Raft's empty entries, or `decode_batch` reports it.
-        return len(payload)
-    arrays = [chunk.messages for chunk in batch.chunks]
-    arrays += [batch.requests, batch.stored_rows[READ_TIMESTAMP_SIZE:]]
-    return len(payload) + sum(get_unpacked_size(data) - len(data) for data in arrays)
-
-
-def check_format_version(data: bytes, description: str) -> None:
-    """Refuse an encoded array whose first element is not a version that this release reads."""
-    version = msgspec.msgpack.decode(data, type=_VersionPrefix).format_version
-    if not _MIN_READABLE_FORMAT <= version <= FORMAT_VERSION:
-        # Not a StorageError, which would have the data replaced as corrupt.
-        raise CeriseError(
-            f"{description} has format_version={version}, and this release reads "
-            f"{_MIN_READABLE_FORMAT} to {FORMAT_VERSION}; upgrade cerise"
-        )
-
-
-def decode_batch(payload: bytes) -> Batch:
-    try:
-        batch = _decode_batch(payload)
-    except msgspec.ValidationError:
-        check_format_version(payload, "a log entry")
-        raise
-    if FIRST_CLUSTER_VERSION <= batch.format_version <= FORMAT_VERSION:
-        return _convert_batch(batch, unpack_records)
-    check_format_version(payload, "a log entry")
-    # The batch keeps its version, which selects the rules under which it was first applied.
-    if batch.format_version > 2:
-        return batch
-    directives = [
-        replace(each, keys=version_2.convert_keys(each.keys)) for each in batch.directives
-    ]
-    return replace(
-        batch, requests=version_2.convert_requests(batch.requests), directives=directives
-    )
-
-
-def decode_commit_record(payload: bytes) -> CommitRecord | None:
-    """Return what a forced recovery needs of the entry `payload`, if it has a commit index."""
-    batch = decode_batch(payload)
-    if batch.commit_index == 0:
-        return None
-    # The dropped entries may include the first one with the epoch or the configuration.
-    header = batch.format_version, batch.epoch, batch.configuration, batch.unreachable_mask
-    empty_batch = Batch(*header, [], [], [], memoryview(b""), commit_index=batch.commit_index)
-    return CommitRecord(batch.commit_index, encode_batch(empty_batch))

@@ -1,9 +1,4 @@
-"""Takes messages out of a stream's order, so that one whose row is slow to read delays no other.
-
-A deferred message is replicated state. It counts as received, and has its effect in a later entry.
-"""
-
-from collections.abc import Sequence
+"""The bytes of a *unit*: a message after its TERMS message, if it has one (`table/deferral.py`)."""
 
 from cerise.protocol.codes import Kind
 from cerise.reservations.records import MESSAGE_DTYPE
@@ -26,14 +21,3 @@ def get_unit(data: bytes, index: int) -> bytes:
     """Return the message at `index`, after its TERMS message if it has one."""
     has_terms = index > 0 and data[(index - 1) * MESSAGE_SIZE + KIND_OFFSET] == _TERMS
     return data[(index - has_terms) * MESSAGE_SIZE : (index + 1) * MESSAGE_SIZE]
-
-
-def split_units(data: bytes, indexes: Sequence[int]) -> tuple[bytes, list[bytes]]:
-    """Return `data` without the units at the ascending `indexes`, and those units."""
-    units = [get_unit(data, index) for index in indexes]
-    parts, start = [], 0
-    for index, unit in zip(indexes, units, strict=True):
-        end = (index + 1) * MESSAGE_SIZE
-        parts.append(data[start : end - len(unit)])
-        start = end
-    return b"".join([*parts, data[start:]]), units

@@ -6,23 +6,19 @@ import numpy as np
 
 from cerise.config.cluster_version import MIN_CLUSTER_VERSION
 from cerise.config.topology import MAX_OPERATOR_COUNT
-from cerise.config.version_rules import tracks_site_shares
+from cerise.native.buffers import copy_to_array
 from cerise.protocol.codes import MAX_POWER_KW
-from cerise.protocol.records import view_bytes, view_records
+from cerise.protocol.records import view_bytes
+from cerise.reservations.capacity import received_hints
 from cerise.reservations.capacity.hints import (
     MAX_RUN_COUNT,
     RUN_DTYPE,
-    TABLE_SIZE,
     encode_runs,
-    load_runs,
 )
 from cerise.reservations.capacity.site_hints import MAX_SITE_RANGE_COUNT, encode_site_ranges
 from cerise.reservations.table.layout import RING_LENGTH, SITE_RANGE_DTYPE, Hints, State
 
 _FIRST_RUN_LENGTH_FORMAT = 4
-# If a hint has site ranges, a run with this index separates them from the runs before.
-_SEPARATOR_INDEX = 0xFFFF
-_SEPARATOR = np.array([(_SEPARATOR_INDEX, 0)], RUN_DTYPE).tobytes()
 
 
 def create_hints(direction_count: int) -> Hints:
@@ -44,40 +40,19 @@ def encode_hints(state: State, directions: Iterable[int], operator_count: int) -
     for direction in directions:
         hints[direction] = runs[: encode_runs(state, direction, operator_count, runs)].tobytes()
         if range_count := encode_site_ranges(state, direction, ranges):
-            hints[direction] += _SEPARATOR + ranges[:range_count].tobytes()
+            hints[direction] += received_hints.SEPARATOR + ranges[:range_count].tobytes()
     return hints
 
 
-def _split_hint(hint: bytes, format_version: int) -> tuple[bytes, bytes]:
-    """Return the runs and the site ranges of `hint`."""
-    indexes = np.frombuffer(hint, RUN_DTYPE, len(hint) // RUN_DTYPE.itemsize)["index"]
-    offsets = np.flatnonzero(indexes == _SEPARATOR_INDEX) * RUN_DTYPE.itemsize
-    if not tracks_site_shares(format_version) or len(offsets) == 0:
-        return hint, b""
-    return hint[: offsets[0]], hint[offsets[0] + len(_SEPARATOR) :]
-
-
 def is_valid_hint(hint: bytes, format_version: int = MIN_CLUSTER_VERSION) -> bool:
-    hint, ranges = _split_hint(hint, format_version)
-    range_count, remainder = divmod(len(ranges), SITE_RANGE_DTYPE.itemsize)
-    if remainder or range_count > MAX_SITE_RANGE_COUNT:
-        return False
-    if len(hint) % RUN_DTYPE.itemsize or len(hint) > MAX_RUN_COUNT * RUN_DTYPE.itemsize:
-        return False
-    indexes = np.frombuffer(hint, RUN_DTYPE)["index"]
-    return not hint or bool(indexes[-1] < TABLE_SIZE and (indexes[:-1] < indexes[1:]).all())
+    return received_hints.is_valid_hint(copy_to_array(hint), format_version)
 
 
 def load_hints(hints: Hints, encoded: Mapping[int, bytes], format_version: int) -> None:
     for direction, hint in encoded.items():
-        if direction >= len(hints.free_kw):
-            continue
         if format_version >= _FIRST_RUN_LENGTH_FORMAT:
-            free_kw, has_allowance, allowed_kw = (array[direction] for array in hints[:3])
-            runs, ranges = _split_hint(hint, format_version)
-            load_runs(free_kw, has_allowance, allowed_kw, view_records(runs, RUN_DTYPE))
-            load_site_ranges(hints, direction, ranges)
-        else:
+            received_hints.load_hint(hints, direction, copy_to_array(hint), format_version)
+        elif direction < len(hints.free_kw):
             hints.free_kw[direction] = np.frombuffer(hint, "<i4")
 
 

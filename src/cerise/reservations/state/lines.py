@@ -37,6 +37,7 @@ from cerise.reservations.state.line_settings import (
 )
 from cerise.reservations.state.refused_limits import RefusedLimits
 from cerise.reservations.state.step_function import NO_VERSION, UNBOUNDED_INTERVAL, Step
+from cerise.reservations.table.clock import compute_first_unfinished_interval
 from cerise.reservations.table.layout import (
     CELL_DTYPE,
     CLOSED_BIT,
@@ -60,12 +61,13 @@ class OwnedLines:
     takes no new shifts until its owner commits a ConfirmLimits.
     """
 
-    def __init__(self, region: int, get_recovery_epoch: Callable[[], int]) -> None:
+    def __init__(
+        self, region: int, get_recovery_epoch: Callable[[], int], register_array: Records
+    ) -> None:
         self._region = region
         self.get_recovery_epoch = get_recovery_epoch
-        self.current_interval = self.log_time_ms = 0
-        # From here to `current_interval`, intervals may have passed only by a wrong clock.
-        self.first_unfinished_interval = 0
+        self._register_array = register_array
+        self.current_interval = 0
         # By direction, in the order of the ledger's arrays.
         self.initial_limits_kw: dict[int, int] = {}
         self.settings = LineSettings()
@@ -76,6 +78,11 @@ class OwnedLines:
         self.unsent_updates: list[LineUpdate] = []
         self.refused_limits = RefusedLimits()
         self.ledger = self._create_ledger()
+
+    @property
+    def first_unfinished_interval(self) -> int:
+        """From here to `current_interval`, intervals may have passed only by a wrong clock."""
+        return compute_first_unfinished_interval(self._register_array)
 
     @property
     def records(self) -> dict[str, VersionedRecord]:
@@ -308,7 +315,7 @@ class OwnedLines:
             self.settings.unconfirmed_epoch, self.is_replicated = unconfirmed_epoch, True
         self.settings.merge_update(report)
         # The lost log's clock may have been ahead. A declaration must cover no later revocation.
-        timestamp = self.log_time_ms - 1 << TIMESTAMP_COUNTER_BITS
+        timestamp = self._register_array["log_time_ms"].item() - 1 << TIMESTAMP_COUNTER_BITS
         for record in list(self.records.values()):
             is_declaration = isinstance(record.change, AcknowledgeSite | AttestStopped)
             if is_declaration and record.timestamp > timestamp:

@@ -6,15 +6,16 @@ import msgspec
 import numpy as np
 
 from cerise.config.topology import MAX_REGION_COUNT
+from cerise.native.buffers import create_sparse_array
 from cerise.protocol.codes import NO_REGION
 from cerise.protocol.records import Records, view_bytes
+from cerise.reservations.entry.layout import MAX_ENTRY_RECORD_COUNT, OPERATIONS_PER_RECORD
 from cerise.reservations.table.layout import OUTCOME_DTYPE, QUEUE_HEADER_DTYPE, OutcomeQueue
 from cerise.reservations.transitions.protection import index_outcomes
 
-MIN_QUEUE_CAPACITY = 2**12
+MIN_QUEUE_CAPACITY = 2 * OPERATIONS_PER_RECORD * MAX_ENTRY_RECORD_COUNT
 # Sites whose hashes collide only wait for each other's releases.
 _SITE_HASH_COUNT = 2**14
-_NO_PEERS = bytes([NO_REGION])
 
 
 class QueueImage(msgspec.Struct, frozen=True, array_like=True):
@@ -48,10 +49,6 @@ class UnprotectedOutcomes:
         return self._header_values[2]
 
     @property
-    def is_sweep_due(self) -> bool:
-        return self._header_values[3] != 0
-
-    @property
     def sweep_count(self) -> int:
         return self._header_values[4]
 
@@ -59,25 +56,13 @@ class UnprotectedOutcomes:
         outcomes = self.queue.outcomes[self._header_values[0] : self._header_values[1]]
         return outcomes.compress(outcomes["status"] != 0)
 
-    def reserve_capacity(self, outcome_count: int) -> bool:
-        """Make room for `outcome_count` more outcomes. Return whether `queue` is new."""
-        is_full = self._header_values[1] + outcome_count > len(self.queue.outcomes)
-        if is_full:
-            self._allocate_queue(self.list_outcomes(), outcome_count)
-        return is_full
-
-    def set_responsive_peers(self, peers: bytes) -> None:
-        self._responsive_peers.data[:] = peers.ljust(MAX_REGION_COUNT, _NO_PEERS)
+    def grow_queue(self, outcome_count: int) -> None:
+        """Replace `queue` by one with room for `outcome_count` more outcomes."""
+        self._allocate_queue(self.list_outcomes(), outcome_count)
 
     def get_applied_sequence(self, peer: int) -> int:
         sequence: int = self._applied_sequences.item(peer)
         return sequence
-
-    def record_applied_sequence(self, peer: int, sequence: int) -> None:
-        """Record that `peer` has applied this region's messages before `sequence`."""
-        if sequence > self.get_applied_sequence(peer):
-            self._applied_sequences[peer] = sequence
-            self._header_values[3] = int(not self.is_empty)
 
     def create_image(self) -> QueueImage:
         outcomes = bytes(view_bytes(self.list_outcomes()))
@@ -90,8 +75,8 @@ class UnprotectedOutcomes:
         self._header["release_count"] = np.count_nonzero(outcomes["is_release"])
         self.queue = OutcomeQueue(
             self._header,
-            np.empty(capacity, OUTCOME_DTYPE),
-            np.full(capacity, -1, np.int32),
+            create_sparse_array(capacity, OUTCOME_DTYPE),
+            np.full(capacity // 4, -1, np.int32),
             np.empty(capacity, np.int32),
             self._blocking_sweeps,
             self._applied_sequences,

@@ -18,7 +18,7 @@ from cerise.raft.interface import Entry, Snapshot
 from cerise.raft.member.member import RaftMember
 from cerise.raft.storage.snapshots import CORRUPTION_SUFFIX, READ_ERROR_SUFFIX
 from cerise.reservations.host import FileStorage, Payload, ReplicaHost
-from cerise.reservations.state.batch import decode_batch
+from cerise.reservations.state.entry_codec import decode_batch
 from cerise.reservations.state.repair import Repairer, Steps, serve_fetch
 from cerise.reservations.state.snapshots import restore_machine
 from cerise.reservations.state.snapshotter import FrozenState, freeze_state, seal_state
@@ -163,7 +163,7 @@ class SnapshotRepairer(Repairer):
             for entry in entries[: end_index - self._position[1]]:
                 try:
                     self._frozen_states += replay_entry(self._machine, entry)
-                except (StorageError, UnreadableFileError):
+                except (StorageError, OSError, UnreadableFileError):
                     self._position, self._failed_index = None, entry.log_index
                     return False
                 self._position = (raft.epoch, entry.log_index)

@@ -14,7 +14,8 @@ from cerise.reservations.host import FileStorage
 from cerise.reservations.legacy import version_2
 from cerise.reservations.legacy.version_2_files import OldFileInfo, convert_files
 from cerise.reservations.records import BOOKING_DTYPE, ROW_DTYPE
-from cerise.reservations.state.batch import Configuration, check_format_version
+from cerise.reservations.state.batch import Configuration
+from cerise.reservations.state.entry_codec import check_format_version
 from cerise.reservations.state.hints import (
     dump_allowances,
     dump_site_ranges,

@@ -72,6 +72,7 @@ class Snapshotter:
         """`phase`, from 0 to 1, is the point in each interval of log time to take a snapshot at."""
         self._phase = phase
         self._machine = machine
+        machine.set_free_row_share(_MAX_FREE_ROW_SHARE * phase)
         self._raft = raft
         self._host = host
         self._queue: deque[FrozenState] = deque()
@@ -88,9 +89,8 @@ class Snapshotter:
 
     def reserve_rows(self, log_index: int, batch: Batch) -> None:
         """Snapshot the state after `log_index` if the next `batch` might not fit the live table."""
-        store, operation_count = self._machine.store, self._machine.count_operations(batch)
-        margin_count = _MAX_FREE_ROW_SHARE * self._phase * len(store.table.rows)
-        if operation_count + margin_count > store.free_row_count:
+        operation_count = self._machine.count_operations(batch)
+        if self._machine.lacks_rows(operation_count):
             self.start_snapshot(log_index, operation_count)
 
     def start_snapshot_if_due(self, log_index: int, interval_seconds: float) -> None:

@@ -4,41 +4,65 @@ Applying reads nothing but the batch and its log time, so every replica reaches 
 """
 
 import math
+from collections import Counter
+from functools import cached_property
 
 import numpy as np
 
 from cerise.config.cluster_version import MIN_CLUSTER_VERSION
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.sharing import UNLIMITED_PERCENT
+from cerise.config.topology import MAX_REGION_COUNT
 from cerise.config.version_rules import (
     accepts_at_hold_time,
     answers_after_commit,
     detects_rollbacks,
-    protects_outcomes,
     stores_line_changes_at_peers,
-    takes_epochs_from_manifest,
     tracks_site_shares,
 )
+from cerise.native.buffers import copy_to_array, create_sparse_array
+from cerise.native.reference import create_reference, update_reference
+from cerise.native.stages import OK, Stage, StageTable, is_stage_bound
 from cerise.protocol.codes import (
     INTERVAL_MS,
     NO_DIRECTION,
+    NO_REGION,
     TIMESTAMP_COUNTER_BITS,
     Kind,
     Status,
 )
 from cerise.protocol.control import ChangeResult
 from cerise.protocol.records import (
-    REQUEST_DTYPE,
     RESPONSE_DTYPE,
     Records,
     join_records,
     view_bytes,
     view_records,
 )
+from cerise.reservations.apply.chunks import CONTRADICTED, receive_chunk
 from cerise.reservations.apply.directives import apply_directives
-from cerise.reservations.apply.messages import apply_messages, receive_messages
+from cerise.reservations.apply.entries import (
+    CONTROL_DTYPE,
+    Applier,
+    Cause,
+    Rule,
+    apply_entry,
+    apply_received_messages,
+    load_rows,
+    resume_messages,
+    set_peers,
+    sweep_outcomes,
+)
+from cerise.reservations.apply.messages import apply_messages
 from cerise.reservations.apply.requests import apply_requests
+from cerise.reservations.apply.room import Shortage, find_shortages, lacks_rows
 from cerise.reservations.capacity.windows import Measure
+from cerise.reservations.entry.layout import (
+    ENTRY_MARKER,
+    EPOCHS_DTYPE,
+    MAX_ENTRY_RECORD_COUNT,
+    OPERATIONS_PER_RECORD,
+)
 from cerise.reservations.legacy.inheritance import inherit_holds
 from cerise.reservations.records import (
     KEY_DTYPE,
@@ -54,9 +78,8 @@ from cerise.reservations.state.batch import (
     Chunk,
     Configuration,
     Directive,
-    Resumption,
 )
-from cerise.reservations.state.deferral import MESSAGE_SIZE, split_units
+from cerise.reservations.state.entry_codec import create_chunk_record
 from cerise.reservations.state.hints import create_hints, load_hints
 from cerise.reservations.state.line_replication import LineReplication
 from cerise.reservations.state.lines import OwnedLines
@@ -74,7 +97,7 @@ from cerise.reservations.store.shift_store import (
     create_table,
 )
 from cerise.reservations.store.view import select_rows
-from cerise.reservations.table.clock import advance_log_time, compute_first_unfinished_interval
+from cerise.reservations.table.clock import advance_log_time
 from cerise.reservations.table.layout import (
     BACKOFF_DTYPE,
     OUTPUT_COUNTS_DTYPE,
@@ -83,23 +106,29 @@ from cerise.reservations.table.layout import (
     QUOTA_REFUSALS_SHAPE,
     REGISTERS_DTYPE,
     RING_LENGTH,
+    SETTINGS_DTYPE,
     Outputs,
     Routing,
     SearchCache,
     State,
-    create_references,
 )
-from cerise.reservations.table.residency import load_stored_rows
 from cerise.reservations.table.scanning import Selection
-from cerise.reservations.transitions.protection import remove_protected_outcomes
 
 _REGISTER_INDEXES = {name: field[1] // 8 for name, field in (REGISTERS_DTYPE.fields or {}).items()}
 
 
-def _create_outputs(gateway_count: int, capacity: int) -> Outputs:
+_MIN_OUTPUT_CAPACITY = OPERATIONS_PER_RECORD * MAX_ENTRY_RECORD_COUNT
+_ENTRY_BUFFER_SIZE = 4 << 20
+_MESSAGE_BUFFER_COUNT = 1025
+_NO_SEQUENCES = np.empty(0, np.int64)
+_NO_PEER = bytes([NO_REGION])
+
+
+def _create_outputs(gateway_count: int, capacity: int = _MIN_OUTPUT_CAPACITY) -> Outputs:
+    responses = create_sparse_array((gateway_count + 1) * capacity, RESPONSE_DTYPE)
     return Outputs(
-        np.empty((gateway_count, capacity), RESPONSE_DTYPE),
-        np.empty(capacity, RESPONSE_DTYPE),
+        responses[capacity:].reshape(gateway_count, capacity),
+        responses[:capacity],
         np.empty(capacity, KEY_DTYPE),
         np.zeros(gateway_count, np.int64),
         np.zeros(1, OUTPUT_COUNTS_DTYPE),
@@ -124,11 +153,22 @@ def _create_routing(configuration: Configuration) -> Routing:
     )
     backoffs = np.zeros(len(importers), BACKOFF_DTYPE)
     refusals = np.zeros(QUOTA_REFUSALS_SHAPE, QUOTA_REFUSAL_DTYPE)
-    return Routing(importers, routes, create_hints(direction_count), backoffs, refusals, search)
+    settings = np.zeros(1, SETTINGS_DTYPE)
+    settings[0] = (
+        configuration.admission_window_seconds,
+        configuration.refusal_retention_seconds,
+        configuration.retention_seconds,
+        round(3_600_000 * configuration.sharing.beyond_hours),
+    )
+    hints = create_hints(direction_count)
+    return Routing(importers, routes, hints, backoffs, refusals, search, settings)
 
 
 class StateMachine:
-    """Kernels take `arrays` or `table`. Call `refresh_arrays` after replacing any array."""
+    """Kernels take `arrays` or `table`, whose addresses never change.
+
+    Call `refresh_arrays` after replacing any array.
+    """
 
     def __init__(self, region: int) -> None:
         self.region = region
@@ -143,18 +183,32 @@ class StateMachine:
         # By peer, the latest directive of a resend, from which a new leader continues. Snapshots
         # omit it, because repeating a part of a resend costs only time.
         self.last_resends: dict[int, Directive] = {}
-        self.lines = OwnedLines(region, self.streams.get_own_epoch)
+        self.lines = OwnedLines(region, self.streams.get_own_epoch, self.register_array)
         self.line_replication = LineReplication(region, self.lines, self.send_messages)
         # The bound on the messages to one peer that the current entry has reserved room for.
         self._operation_count = 0
         self.store = ShiftStore(np.empty(0, ROW_DTYPE), FileSet())
         self.routing = _create_routing(self.configuration)
-        self.outputs = _create_outputs(0, 0)
+        self.outputs = _create_outputs(0)
         self.recovery = Recovery(self)
-        self.refresh_arrays()
+        self.arrays = create_reference(self._collect_arrays())
+        self.table = create_reference(self.store.table)
+        self._control = np.zeros(1, CONTROL_DTYPE)
+        self._rules = StageTable(len(Rule))
+        # By the name of its Cause, the entries that Python has seen.
+        self.python_entry_counts: Counter[str] = Counter()
+        self.applier = create_reference(
+            Applier(
+                self.arrays,
+                self._control,
+                self._rules,
+                create_sparse_array(_ENTRY_BUFFER_SIZE, np.uint8),
+                np.empty(_MESSAGE_BUFFER_COUNT, MESSAGE_DTYPE),
+            )
+        )
 
-    def refresh_arrays(self) -> None:
-        self._arrays = State(
+    def _collect_arrays(self) -> State:
+        return State(
             self.register_array,
             self.store.table,
             self.lines.ledger,
@@ -163,19 +217,57 @@ class StateMachine:
             self.unprotected.queue,
             self.outputs,
         )
-        self.arrays, self.table = create_references(self._arrays)
+
+    def refresh_arrays(self) -> None:
+        update_reference(self.arrays, self._collect_arrays())
+        update_reference(self.table, self.store.table)
+
+    @cached_property
+    def apply_stage(self) -> Stage:
+        """Raft's `apply` stage. It takes no entry before the first `schedule_check`."""
+        self._bind_rules()
+        return Stage(apply_entry, self.applier)
+
+    def _bind_rules(self) -> None:
+        """Load the largest kernels, which a machine that is only read does not need."""
+        if not is_stage_bound(self._rules, Rule.REQUESTS):
+            self._rules.bind(Rule.REQUESTS, Stage(apply_requests, self.arrays))
+            self._rules.bind(Rule.MESSAGES, Stage(apply_messages, self.arrays))
+            self._rules.bind(Rule.COMMANDS, Stage(apply_directives, self.arrays))
+
+    @property
+    def applied_index(self) -> int:
+        """The log index of the last entry. Whoever calls `apply_batch` keeps it current."""
+        return int(self._control["applied_index"].item())
+
+    @applied_index.setter
+    def applied_index(self, log_index: int) -> None:
+        self._control["applied_index"] = log_index
+
+    def schedule_check(self, time_ms: int) -> None:
+        """Have the stage leave the first entry with at least the log time `time_ms` to Python."""
+        self._control["next_check_time_ms"] = time_ms
+
+    def try_entry(self, payload: bytes, log_index: int, time_ms: int) -> bool:
+        """Apply an entry with the stage, or return False if it needs `apply_batch`."""
+        # The stage would refuse an entry of version 5 at its first byte.
+        data = copy_to_array(payload if payload[0] == ENTRY_MARKER else b"")
+        is_applied = self.apply_stage(data, log_index, time_ms) == OK
+        self.python_entry_counts[Cause(self._control["cause"].item()).name.lower()] += 1
+        return is_applied
+
+    def set_free_row_share(self, share: float) -> None:
+        """Have `lacks_rows` keep this share of the live table free."""
+        self._control["free_row_share"] = share
+
+    def lacks_rows(self, operation_count: int) -> bool:
+        """Return whether the live table must be frozen before `operation_count` operations."""
+        return lacks_rows(self.table, operation_count, self._control["free_row_share"].item())
 
     def set_gateway_count(self, gateway_count: int) -> None:
         """Record answers for this many gateways in `outputs`, which the caller must empty."""
-        self.outputs = _create_outputs(gateway_count, 0)
+        self.outputs = _create_outputs(gateway_count)
         self.refresh_arrays()
-
-    def reserve_outputs(self, record_count: int) -> None:
-        """Make room for `record_count` records in `outputs`, which must be empty."""
-        outputs = self.outputs
-        if record_count > len(outputs.new_holds):
-            self.outputs = _create_outputs(len(outputs.responses), 2 * record_count)
-            self.refresh_arrays()
 
     def get_register(self, name: str) -> int:
         return self._register_values[_REGISTER_INDEXES[name]]
@@ -228,10 +320,10 @@ class StateMachine:
     def serve_reads(self, requests: Records, rows: Records) -> Records:
         """Return the answers to `requests`, which change nothing, from their current `rows`."""
         table = create_table(len(rows))
-        load_stored_rows(table, view_records(view_bytes(rows), ROW_DTYPE), 0)
-        outputs = _create_outputs(len(self.outputs.responses), len(requests))
-        arrays, _ = create_references(self._arrays._replace(table=table, outputs=outputs))
-        apply_requests(arrays, view_records(view_bytes(requests), REQUEST_DTYPE))
+        outputs = _create_outputs(len(self.outputs.responses), len(requests) + 1)
+        arrays = create_reference(self._collect_arrays()._replace(table=table, outputs=outputs))
+        load_rows(arrays, copy_to_array(view_bytes(rows)), 0)
+        apply_requests(arrays, copy_to_array(view_bytes(requests)))
         counts = enumerate(outputs.response_counts.tolist())
         return join_records(
             [outputs.responses[index, :count] for index, count in counts], RESPONSE_DTYPE
@@ -257,36 +349,31 @@ class StateMachine:
 
         The live table must have `count_operations(batch)` free rows.
         """
+        self._bind_rules()
         operation_count = self.count_operations(batch)
         self._apply_header(batch, time_ms)
         self._operation_count = operation_count
-        if self._operation_count > 0:
-            self._reserve_capacity(self._operation_count)
+        self._reserve_capacity(operation_count)
         load_hints(self.routing.hints, batch.hints, batch.format_version)
-        if batch.stored_rows:
-            rows = view_records(batch.stored_rows[READ_TIMESTAMP_SIZE:], ROW_DTYPE)
+        if rows := batch.stored_rows[READ_TIMESTAMP_SIZE:]:
             read_timestamp = int.from_bytes(batch.stored_rows[:READ_TIMESTAMP_SIZE], "little")
-            load_stored_rows(self.store.table, rows, read_timestamp)
-        try:
-            for resumption in batch.resumptions:
-                self._resume_messages(resumption)
-            for chunk in batch.chunks:
-                self._apply_chunk(chunk, batch.deferred_sequences.get(chunk.sender))
-            self.recovery.finish_messages(time_ms)
-            if stores_line_changes_at_peers(batch.format_version):
-                self._send_line_settings()
-            for directive in batch.directives:
-                if directive.epochs in (None, self.streams.get_epochs(directive.region)):
-                    self._apply_directive(directive)
-            self.recovery.finish_directives()
-            if self.unprotected.is_sweep_due:
-                remove_protected_outcomes(self.arrays)
-            results = self._apply_changes(batch, time_ms)
-            if batch.requests:
-                apply_requests(self.arrays, view_records(batch.requests, REQUEST_DTYPE))
-        except OSError:
-            self.store.discard_corrupt_file()
-            raise
+            load_rows(self.arrays, copy_to_array(rows), read_timestamp)
+        for resumption in batch.resumptions:
+            epochs = np.array([resumption.epochs], EPOCHS_DTYPE)[0]
+            sequences = np.array(resumption.sequences, np.int64)
+            resume_messages(self.applier, resumption.peer, epochs, sequences)
+        for chunk in batch.chunks:
+            self._apply_chunk(chunk, batch.deferred_sequences.get(chunk.sender))
+        self.recovery.finish_messages(time_ms)
+        if stores_line_changes_at_peers(batch.format_version):
+            self._send_line_settings()
+        for directive in batch.directives:
+            self._apply_directive(directive)
+        self.recovery.finish_directives()
+        sweep_outcomes(self.arrays)
+        results = self._apply_changes(batch, time_ms)
+        if batch.requests:
+            apply_requests(self.arrays, copy_to_array(batch.requests))
         return results
 
     def _apply_header(self, batch: Batch, time_ms: int) -> None:
@@ -319,12 +406,8 @@ class StateMachine:
         )
         if batch.is_rolled_back:
             self.recovery.halt()
-        unreachable_mask = batch.unreachable_mask
-        if self.streams.halted_regions and takes_epochs_from_manifest(batch.format_version):
-            # The log may have lost a limit, and its recovery would accept a hold that peers have.
-            unreachable_mask |= sum(1 << peer for peer in self.streams.halted_regions)
-        self._set_register("unreachable_mask", unreachable_mask)
-        self.unprotected.set_responsive_peers(batch.responsive_peers)
+        peers = copy_to_array(batch.responsive_peers.ljust(MAX_REGION_COUNT, _NO_PEER))
+        set_peers(self.arrays, batch.unreachable_mask, peers)
 
     def _apply_changes(self, batch: Batch, time_ms: int) -> list[ChangeResult]:
         for change in batch.invalid_changes:
@@ -347,7 +430,9 @@ class StateMachine:
 
     def send_messages(self, peer: int, messages: Records) -> None:
         """Append `messages` to the stream of `peer`, beyond those that the entry has room for."""
-        if self.streams.reserve_capacity(len(messages) + self._operation_count):
+        message_count = len(messages) + self._operation_count
+        if find_shortages(self.arrays, message_count) & Shortage.OUTBOXES:
+            self.streams.grow_outboxes(message_count)
             self.refresh_arrays()
         send_messages(self.arrays, peer, messages)
 
@@ -359,20 +444,7 @@ class StateMachine:
         return math.inf
 
     def advance_time(self, time_ms: int) -> None:
-        settings = self.configuration
-        advance_log_time(
-            self.register_array,
-            time_ms,
-            settings.admission_window_seconds,
-            settings.refusal_retention_seconds,
-            settings.retention_seconds,
-        )
-        self.lines.log_time_ms = time_ms
-        self.lines.first_unfinished_interval = compute_first_unfinished_interval(
-            self.register_array
-        )
-        shared_time_ms = time_ms + round(3_600_000 * settings.sharing.beyond_hours)
-        self._set_register("first_shared_interval", shared_time_ms // INTERVAL_MS + 1)
+        advance_log_time(self.register_array, self.routing.settings, time_ms)
         if time_ms // INTERVAL_MS > self.lines.current_interval:
             floor_interval = min(
                 self.get_register("retention_floor_interval"),
@@ -382,17 +454,21 @@ class StateMachine:
             self.line_replication.drop_history(floor_interval)
 
     def _reserve_capacity(self, operation_count: int) -> None:
-        if self.streams.reserve_capacity(operation_count):
+        shortages = find_shortages(self.arrays, operation_count)
+        if shortages & (Shortage.OUTBOXES | Shortage.DEFERRED_MESSAGES):
+            self.streams.grow_outboxes(operation_count)
+        if shortages & Shortage.OUTCOMES:
+            self.unprotected.grow_queue(operation_count)
+        if shortages & Shortage.SITE_ROWS:
+            self.lines.reserve_site_rows(operation_count)
+        if shortages & Shortage.OUTPUTS:
+            self.outputs = _create_outputs(len(self.outputs.responses), 2 * operation_count)
+        if shortages:
             self.refresh_arrays()
-        if self.unprotected.reserve_capacity(operation_count):
-            self.refresh_arrays()
-        has_site_share = self.configuration.sharing.site_percent < UNLIMITED_PERCENT
-        if has_site_share and self.lines.reserve_site_rows(operation_count):
-            self.refresh_arrays()
-        self.reserve_outputs(operation_count)
 
     def _apply_directive(self, directive: Directive) -> None:
-        if not self.recovery.permits_directive(directive.kind):
+        is_current = directive.epochs in (None, self.streams.get_epochs(directive.region))
+        if not (is_current and self.recovery.permits_directive(directive.kind)):
             return
         if directive.page_key is not None:
             self.last_resends[directive.region] = directive
@@ -405,52 +481,25 @@ class StateMachine:
         elif directive.kind == Kind.CONFIRM_LOG:
             self.recovery.cold_region_count = 0
         else:
-            keys = view_records(directive.keys, KEY_DTYPE)
-            apply_directives(self.arrays, directive.kind, directive.region, keys)
-
-    def _resume_messages(self, resumption: Resumption) -> None:
-        streams, peer = self.streams, resumption.peer
-        if resumption.epochs == streams.get_epochs(peer):
-            # A sequence is missing if its chunk has halted the stream.
-            units, terms = streams.deferred_units[peer], streams.get_received_terms(peer)
-            data = b"".join([units.pop(sequence, b"") for sequence in resumption.sequences])
-            streams.set_received_terms(peer, b"")
-            apply_messages(self.arrays, peer, view_records(data, MESSAGE_DTYPE))
-            streams.set_received_terms(peer, terms)
+            keys = copy_to_array(directive.keys)
+            apply_directives(self.arrays, keys, int(directive.kind), directive.region)
 
     def _apply_chunk(self, chunk: Chunk, deferred_sequences: list[int] | None) -> None:
-        streams, peer = self.streams, chunk.sender
+        peer, data = chunk.sender, copy_to_array(chunk.messages)
         self.recovery.adopt_epoch(peer, chunk.epochs[0])
-        if chunk.epochs != streams.get_epochs(peer) or peer in streams.halted_regions:
-            return
-        acknowledged_sequence, next_sequence, received_sequence = streams.get_positions(peer)
-        # The peer has seen more than this log holds, so this log has lost committed entries.
-        if chunk.exceeds_positions(next_sequence, received_sequence):
+        new_size = receive_chunk(self.arrays, peer, create_chunk_record(chunk), data)
+        if new_size == CONTRADICTED:
             self.recovery.halt(peer)
+        if new_size <= 0:
             return
-        if chunk.received_sequence > acknowledged_sequence:
-            streams.trim_outbox(peer, chunk.received_sequence)
-        if protects_outcomes(self.entry_version):
-            applied_sequence = min(chunk.applied_sequence, next_sequence)
-            self.unprotected.record_applied_sequence(peer, applied_sequence)
-        if chunk.first_sequence <= received_sequence < chunk.end_sequence:
-            data = chunk.get_messages_from(received_sequence)
-            messages = view_records(data, MESSAGE_DTYPE)
-            if not receive_messages(self.arrays, peer, messages, np.uint64(chunk.running_hash)):
-                streams.halted_regions.add(peer)
-                return
-            # Line fragments take effect on receipt, so none is ever deferred.
-            if not self.line_replication.receive_messages(
-                peer, data, len(streams.epochs), self.recovery.restoring_mask
-            ):
-                streams.halted_regions.add(peer)
-                return
-            if deferred_sequences:
-                terms = streams.get_received_terms(peer)
-                first_sequence = received_sequence - len(terms) // MESSAGE_SIZE
-                indexes = [sequence - first_sequence for sequence in deferred_sequences]
-                remainder, units = split_units(terms + data, indexes)
-                streams.set_received_terms(peer, b"")
-                streams.deferred_units[peer].update(zip(deferred_sequences, units, strict=True))
-                messages = view_records(remainder, MESSAGE_DTYPE)
-            apply_messages(self.arrays, peer, messages)
+        data, region_count = data[-new_size:], len(self.streams.epochs)
+        # Line fragments take effect on receipt, so none is ever deferred.
+        if self.line_replication.receive_messages(
+            peer, data.data, region_count, self.recovery.restoring_mask
+        ):
+            deferrals = (
+                np.array(deferred_sequences, np.int64) if deferred_sequences else _NO_SEQUENCES
+            )
+            apply_received_messages(self.applier, peer, data, deferrals)
+        else:
+            self.streams.set_halted(peer, True)

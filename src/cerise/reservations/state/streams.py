@@ -8,6 +8,8 @@ from operator import attrgetter
 import msgspec
 import numpy as np
 
+from cerise.native.buffers import create_sparse_array
+from cerise.protocol.codes import Kind
 from cerise.protocol.records import (
     Records,
     view_bytes,
@@ -20,13 +22,21 @@ from cerise.reservations.records import (
 from cerise.reservations.state.deferral import MESSAGE_SIZE, get_trailing_terms
 from cerise.reservations.store.outbox_files import OutboxSegment
 from cerise.reservations.store.sealed_file import SealedFile
-from cerise.reservations.table.layout import STREAM_DTYPE, Outboxes
+from cerise.reservations.table.layout import (
+    DEFERRED_DTYPE,
+    DEFERRED_RANGE_DTYPE,
+    STREAM_DTYPE,
+    Outboxes,
+)
 
 MIN_OUTBOX_CAPACITY = 2**15
 # At a snapshot, a longer backlog moves from the ring to a file.
 MAX_RING_BACKLOG_COUNT = 2**14
 # A peer's first segments, and those that follow the one being sent, are in memory.
 _LOADED_SEGMENT_COUNT = 2
+# Twice what a leader defers of one stream, and an entry.
+_MIN_DEFERRED_CAPACITY = 2**15
+_NONE: frozenset[int] = frozenset()
 
 
 class StreamImage(msgspec.Struct, frozen=True, array_like=True):
@@ -54,40 +64,58 @@ class Streams:
 
     def __init__(self, region: int) -> None:
         self._region = region
-        # The highest group epoch of each region that this log has seen, its own included.
-        self.epochs: list[int] = []
-        # A halted stream has lost or altered messages, and carries none until an epoch rises.
-        # If this region is included, its own log lost entries, and only its own epoch counts.
-        self.halted_regions: set[int] = set()
-        # By peer and sequence, in order, the received messages that are not applied yet.
-        self.deferred_units: list[dict[int, bytes]] = []
         # By peer, the unacknowledged messages that precede those in the ring.
         self._segments: dict[int, deque[OutboxSegment]] = defaultdict(deque)
         self._unwritten_segments: list[tuple[int, OutboxSegment]] = []
-        # Every ring has room for at least this many more messages.
-        self._spare_count = 0
-        self._allocate_outboxes(0, MIN_OUTBOX_CAPACITY)
+        self._allocate_outboxes(0, MIN_OUTBOX_CAPACITY, _MIN_DEFERRED_CAPACITY)
 
-    def _allocate_outboxes(self, region_count: int, capacity: int) -> None:
+    def _allocate_outboxes(self, region_count: int, capacity: int, deferred_capacity: int) -> None:
         shape = (region_count, capacity)
+        deferred = create_sparse_array(max(region_count, 1) * deferred_capacity, DEFERRED_DTYPE)
         self.outboxes = outboxes = Outboxes(
             np.zeros(region_count, STREAM_DTYPE),
             np.empty(shape, MESSAGE_DTYPE),
             np.empty(shape, np.uint64),
             np.zeros(region_count, TERMS_MESSAGE_DTYPE),
             np.zeros(region_count, np.int64),
+            np.zeros(region_count, np.int64),
+            np.zeros(1, np.int64),
+            deferred.reshape(-1, deferred_capacity)[:region_count],
+            np.zeros(region_count, DEFERRED_RANGE_DTYPE),
         )
-        # Views that every entry uses.
-        self._acknowledged_sequences = outboxes.streams["acknowledged_sequence"]
         self._ring_bytes = [view_bytes(ring) for ring in outboxes.messages]
+
+    @property
+    def epochs(self) -> list[int]:
+        """A copy of the highest group epoch that this log has seen of each region, and its own."""
+        epochs: list[int] = self.outboxes.epochs.tolist()
+        return epochs
+
+    @property
+    def halted_regions(self) -> frozenset[int]:
+        """A halted stream has lost or altered messages, and carries none until an epoch rises.
+
+        If this region is included, its own log lost entries, and only its own epoch counts.
+        """
+        mask: int = self.outboxes.halted_mask.item()
+        return frozenset(x for x in range(mask.bit_length()) if mask >> x & 1) if mask else _NONE
+
+    def set_epoch(self, region: int, epoch: int) -> None:
+        self.outboxes.epochs[region] = epoch
+
+    def set_halted(self, region: int, is_halted: bool) -> None:
+        mask = self.outboxes.halted_mask
+        mask[0] = mask[0] & ~(1 << region) | is_halted << region
 
     def get_own_epoch(self) -> int:
         """Return 0, or the epoch of the region's last forced recovery that this log has applied."""
-        return self.epochs[self._region] if self.epochs else 0
+        epochs = self.epochs
+        return epochs[self._region] if epochs else 0
 
     def get_epochs(self, peer: int) -> tuple[int, int]:
         """Return the epochs that a current Chunk from `peer` carries."""
-        return self.epochs[peer], self.epochs[self._region]
+        epochs = self.epochs
+        return epochs[peer], epochs[self._region]
 
     def get_positions(self, peer: int) -> tuple[int, int, int]:
         """Return the stream's (acknowledged_sequence, next_sequence, received_sequence)."""
@@ -96,7 +124,28 @@ class Streams:
 
     def get_applied_sequence(self, peer: int) -> int:
         """Return the sequence before which no message of `peer` is deferred."""
-        return next(iter(self.deferred_units[peer]), self.get_positions(peer)[2])
+        first_index, _, waiting_count = self.outboxes.deferred_ranges.item(peer)
+        if waiting_count == 0:
+            return self.get_positions(peer)[2]
+        return int(self.outboxes.deferred["sequence"].item(peer, first_index))
+
+    def get_deferred_units(self, peer: int) -> dict[int, bytes]:
+        """Return the received messages that are not applied yet, by ascending sequence."""
+        first_index, end_index, _ = self.outboxes.deferred_ranges.item(peer)
+        units = self.outboxes.deferred[peer, first_index:end_index]
+        units = units.compress(units["is_waiting"])
+        # A record ends with its TERMS message and the message.
+        sizes = MESSAGE_SIZE * (1 + (units["terms"]["kind"] == Kind.TERMS))
+        records = units.view(f"V{DEFERRED_DTYPE.itemsize}").tolist()
+        fields = zip(units["sequence"].tolist(), records, sizes.tolist(), strict=True)
+        return {sequence: record[-size:] for sequence, record, size in fields}
+
+    def _load_deferred_units(self, peer: int, units: dict[int, bytes]) -> None:
+        records = self.outboxes.deferred[peer, : len(units)]
+        size = DEFERRED_DTYPE.itemsize
+        view_bytes(records)[:] = b"".join(data.rjust(size, b"\0") for data in units.values())
+        records["sequence"], records["is_waiting"] = list(units), 1
+        self.outboxes.deferred_ranges[peer] = (0, len(units), len(units))
 
     def get_received_hash(self, peer: int) -> int:
         running_hash: int = self.outboxes.streams["received_hash"].item(peer)
@@ -104,7 +153,7 @@ class Streams:
 
     def halt_all_streams(self) -> None:
         """Call if this log has lost entries. They may have changed any of the region's lines."""
-        self.halted_regions.update(range(len(self.epochs)))
+        self.outboxes.halted_mask[0] = (1 << len(self.epochs)) - 1
 
     def get_received_terms(self, peer: int) -> bytes:
         """Return the TERMS message that belongs to the next message of `peer`, or nothing."""
@@ -120,36 +169,29 @@ class Streams:
         )
         self.load_images(self.create_images() + new_streams)
 
-    def reserve_capacity(self, message_count: int) -> bool:
-        """Make room for `message_count` more messages to each peer. Return whether it grew."""
-        self._spare_count -= message_count
-        if self._spare_count < 0:
-            backlog = max(end - start for start, end in self._list_ring_ranges())
-            self._spare_count = self.outboxes.messages.shape[1] - backlog - message_count
-        if self._spare_count >= 0:
-            return False
+    def grow_outboxes(self, message_count: int) -> None:
+        """Make room for `message_count` more messages to and from each peer."""
         self.load_images(self.create_images(), message_count)
-        return True
 
-    def trim_outbox(self, peer: int, acknowledged_sequence: int) -> None:
-        self._acknowledged_sequences[peer] = acknowledged_sequence
+    def _drop_segments(self, peer: int, acknowledged_sequence: int) -> None:
         segments = self._segments[peer]
         while segments and segments[0].end_sequence <= acknowledged_sequence:
             segments.popleft().is_obsolete = True
 
     def reset_stream(self, peer: int) -> None:
-        self.trim_outbox(peer, self.get_positions(peer)[1])
+        self._drop_segments(peer, self.get_positions(peer)[1])
         self.outboxes.spilled_sequences[peer] = 0
         self.outboxes.streams[peer] = self.outboxes.received_terms[peer] = 0
         if self._region not in self.halted_regions:
-            self.halted_regions.discard(peer)
+            self.set_halted(peer, False)
         # Like messages in flight, they have had no effect, and the rebuild replaces them.
-        self.deferred_units[peer] = {}
+        self.outboxes.deferred_ranges[peer] = 0
 
     def spill_outboxes(self) -> list[tuple[OutboxSegment, ...]]:
         """Move long backlogs out of the rings. Return each peer's segments."""
         outboxes = self.outboxes
         for peer, (start, end) in enumerate(self._list_ring_ranges()):
+            self._drop_segments(peer, self.get_positions(peer)[0])
             if end - start > MAX_RING_BACKLOG_COUNT:
                 content = tuple(
                     np.frombuffer(bytearray().join(_split_ring(ring[peer], start, end)), ring.dtype)
@@ -164,6 +206,7 @@ class Streams:
         """Free the segments whose files have been written, unless they are next to be sent."""
         segments, self._unwritten_segments = self._unwritten_segments, []
         for peer, segment in segments:
+            self._drop_segments(peer, self.get_positions(peer)[0])
             if segment.file is None:
                 self._unwritten_segments.append((peer, segment))
             elif segment not in islice(self._segments[peer], _LOADED_SEGMENT_COUNT):
@@ -180,6 +223,7 @@ class Streams:
         """Return whether `read_messages` can start at `start`. Have later segments read ahead."""
         if start >= self.outboxes.spilled_sequences[peer]:
             return True
+        self._drop_segments(peer, self.get_positions(peer)[0])
         segments = self._find_segments(peer, start)
         for segment in segments:
             segment.start_loading(host)
@@ -220,7 +264,7 @@ class Streams:
             )
             is_halted = peer in self.halted_regions
             terms = self.outboxes.received_terms[peer].tobytes()
-            units = self.deferred_units[peer].copy()
+            units = self.get_deferred_units(peer)
             images.append(
                 StreamImage(self.epochs[peer], is_halted, positions, messages, hashes, terms, units)
             )
@@ -229,12 +273,13 @@ class Streams:
     def load_images(self, images: list[StreamImage], spare_count: int = 0) -> None:
         backlog = max((len(image.hashes) // 8 for image in images), default=0)
         capacity = 1 << (max(2 * (backlog + spare_count), MIN_OUTBOX_CAPACITY) - 1).bit_length()
-        self._allocate_outboxes(len(images), capacity)
-        self._spare_count = 0
-        self.epochs = [image.epoch for image in images]
-        self.deferred_units = [image.deferred_units.copy() for image in images]
-        self.halted_regions = {peer for peer, image in enumerate(images) if image.is_halted}
+        deferred_count = max((len(image.deferred_units) for image in images), default=0)
+        deferred_capacity = max(2 * deferred_count + spare_count, _MIN_DEFERRED_CAPACITY)
+        self._allocate_outboxes(len(images), capacity, deferred_capacity)
         for peer, image in enumerate(images):
+            self.set_epoch(peer, image.epoch)
+            self.set_halted(peer, image.is_halted)
+            self._load_deferred_units(peer, image.deferred_units)
             self.outboxes.streams[peer] = image.positions
             self.set_received_terms(peer, image.received_terms)
             start, end = image.positions[1] - len(image.hashes) // 8, image.positions[1]

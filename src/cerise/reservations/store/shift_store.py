@@ -10,7 +10,9 @@ from functools import partial
 from typing import NamedTuple
 
 import numpy as np
+import structlog
 
+from cerise.errors import StorageError
 from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS
 from cerise.protocol.records import Records
 from cerise.reservations.records import ROW_DTYPE, TOTAL_MESSAGE_DTYPE
@@ -37,6 +39,8 @@ _MAX_SEALED_TABLE_COUNT = 8
 _Callback = ctypes.PYFUNCTYPE(ctypes.c_int64, ctypes.c_int64, ctypes.c_int64)
 # While this many frozen tables wait for the disk, new requests would only add to memory.
 _MAX_FROZEN_TABLE_COUNT = 4
+
+_logger = structlog.get_logger(__name__)
 
 
 class FrozenTable(NamedTuple):
@@ -95,7 +99,6 @@ class ShiftStore:
         self._site_key_count = 0
         # The next live table. In a virtual machine, its page faults take up to 5 ms a megabyte.
         self._spare_table: Table | None = None
-        self._read_error: UnreadableFileError | None = None
         store = weakref.proxy(self)
         self._callback = _Callback(lambda *arguments: store._handle_kernel_call(*arguments))
         self._start_table(2 * len(open_rows), 0, file_set.sealed_timestamp)
@@ -172,11 +175,6 @@ class ShiftStore:
     def set_spare_table(self, table: Table) -> None:
         self._spare_table = table
 
-    def discard_corrupt_file(self) -> None:
-        """Raise StorageError if an entry has needed a row that could not be read."""
-        if self._read_error is not None:
-            self._read_error.file.discard_corrupt()
-
     def create_view(self, selection: Selection) -> StoreView:
         """Return the selected shifts as they are now. Only matching live rows are copied."""
         live_rows = self._select_live_rows(widen_selection(selection))
@@ -247,7 +245,7 @@ class ShiftStore:
         acceptances = np.frombuffer(self._superseded_acceptances.copy(), ROW_DTYPE)
         return TableRecords(self._start_timestamp, rows, superseded_rows, messages, acceptances)
 
-    def _handle_kernel_call(self, call: int, argument: int) -> bool:
+    def _handle_kernel_call(self, call: int, argument: int) -> int:
         if call == kernels.StoreCall.RECORD_SUPERSEDED_ROW:
             self._superseded_rows += ctypes.string_at(argument, ROW_DTYPE.itemsize)
         elif call == kernels.StoreCall.RECORD_SUPERSEDED_ACCEPTANCE:
@@ -259,12 +257,23 @@ class ShiftStore:
             np.frombuffer(message, TOTAL_MESSAGE_DTYPE)["has_rows"] = 1
             self._total_messages += message
         else:
-            self.blocking_read_count += 1
+            return self._read_row(argument)
+        return kernels.StoreResult.DONE
+
+    def _read_row(self, row_index: int) -> int:
+        """Fill a live row from the files. Any other result than DONE stops the replica."""
+        self.blocking_read_count += 1
+        try:
             try:
-                self.file_set.rows.fill_rows(self.table.rows[argument : argument + 1])
+                self.file_set.rows.fill_rows(self.table.rows[row_index : row_index + 1])
             except UnreadableFileError as error:
-                self._read_error = error
-        return self._read_error is None
+                error.file.discard_corrupt()
+        except (StorageError, UnreadableFileError, OSError) as error:
+            # No exception can pass through the kernel, which raises one of its own.
+            _logger.error("an entry needs a row that cannot be read", error=str(error))
+            is_damaged = isinstance(error, StorageError)
+            return kernels.StoreResult.DAMAGED if is_damaged else kernels.StoreResult.UNREADABLE
+        return kernels.StoreResult.DONE
 
     def _start_table(self, min_row_count: int, usual_row_count: int, timestamp: int) -> None:
         table, self._spare_table = self._spare_table, None

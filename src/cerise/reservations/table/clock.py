@@ -18,14 +18,11 @@ _VERSION_3_MAX_LAG_SECONDS = 86_400
 
 
 @compile_loop_kernel
-def advance_log_time(
-    register_array: Records,
-    time_ms: int,
-    admission_window_seconds: int,
-    refusal_retention_seconds: int,
-    retention_seconds: int,
-) -> None:
-    registers = register_array[0]
+def advance_log_time(register_array: Records, settings_array: Records, time_ms: int) -> None:
+    registers, settings = register_array[0], settings_array[0]
+    admission_window_seconds = settings.admission_window_seconds
+    refusal_retention_seconds = settings.refusal_retention_seconds
+    retention_seconds = settings.retention_seconds
     gap_ms = time_ms - registers.log_time_ms
     # A running region commits twice a second, and a running clock makes no shorter step.
     is_step, lag_duration_ms = gap_ms > AGREEMENT_MS, _STEP_LAG_MS
@@ -42,6 +39,7 @@ def advance_log_time(
     deletion_time_ms = time_ms - registers.deletion_lag_ms
     registers.log_time_ms = time_ms
     registers.current_interval = time_ms // INTERVAL_MS
+    registers.first_shared_interval = (time_ms + settings.share_delay_ms) // INTERVAL_MS + 1
     registers.timestamp = max(registers.timestamp, time_ms << TIMESTAMP_COUNTER_BITS)
     registers.admission_ceiling_ms = time_ms + 1000 * admission_window_seconds
     registers.admission_floor_ms = max(

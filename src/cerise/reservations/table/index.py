@@ -5,6 +5,7 @@ from typing import Any
 
 import numpy as np
 
+from cerise.errors import StorageError
 from cerise.jit import (
     compile_cold_subroutine,
     compile_kernel,
@@ -58,9 +59,20 @@ class StoreCall(IntEnum):
     IMPORT_TOTAL_WITHOUT_LOSS = 4
 
 
+class StoreResult(IntEnum):
+    # The file may be intact. ctypes also returns this if the callback has raised an exception.
+    UNREADABLE = 0
+    DONE = 1
+    # The file has been set aside.
+    DAMAGED = 2
+
+
 @compile_subroutine
 def call_store(table: Table, call: int, argument: Any) -> None:
-    if call_address(table.header[0].callback_address, call, argument) != 1:
+    result = call_address(table.header[0].callback_address, call, argument)
+    if result == StoreResult.DAMAGED:
+        raise StorageError("a sealed file is damaged; the replica restores it from a peer on start")
+    if result != StoreResult.DONE:
         raise OSError("a sealed file cannot be read")
 
 

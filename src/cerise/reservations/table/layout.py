@@ -6,9 +6,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
-from cerise.native.reference import create_reference
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT
 from cerise.protocol.records import BOOKING_FIELDS, Records
+from cerise.reservations.records import MESSAGE_DTYPE
 
 # Each line direction has a ring of cells: PAST_INTERVAL_COUNT past intervals, then future ones.
 # The margins on both sides of the booking horizon absorb clock differences between regions.
@@ -110,6 +110,30 @@ STREAM_DTYPE = np.dtype(
         ("received_sequence", "<i8"),
         ("sent_hash", "<u8"),
         ("received_hash", "<u8"),
+    ]
+)
+
+# A received message that is not applied yet, with the TERMS message before it, or zeros.
+DEFERRED_DTYPE = np.dtype(
+    [
+        ("sequence", "<i8"),
+        ("is_waiting", "<i8"),
+        ("terms", MESSAGE_DTYPE),
+        ("message", MESSAGE_DTYPE),
+    ]
+)
+DEFERRED_RANGE_DTYPE = np.dtype(
+    [("first_index", "<i8"), ("end_index", "<i8"), ("waiting_count", "<i8")]
+)
+
+# The fields of `Configuration` that every entry needs.
+SETTINGS_DTYPE = np.dtype(
+    [
+        ("admission_window_seconds", "<i8"),
+        ("refusal_retention_seconds", "<i8"),
+        ("retention_seconds", "<i8"),
+        # Shares apply to the intervals that start this long after log time.
+        ("share_delay_ms", "<i8"),
     ]
 )
 
@@ -257,6 +281,7 @@ class Routing(NamedTuple):
     backoffs: Records  # [direction]
     quota_refusals: Records  # [bucket, index]
     search: SearchCache
+    settings: Records
 
 
 class Outboxes(NamedTuple):
@@ -269,6 +294,13 @@ class Outboxes(NamedTuple):
     received_terms: Records
     # By peer, the sequence up to which this replica has moved messages out of the ring.
     spilled_sequences: NDArray[np.int64]
+    # By region, this one included, the highest group epoch that the log has seen.
+    epochs: NDArray[np.int64]
+    # One element, with a bit for each of `Streams.halted_regions`.
+    halted_mask: NDArray[np.int64]
+    # See `deferral.py`. By peer, the range of its row of `deferred` that is in use.
+    deferred: Records  # [peer, index]
+    deferred_ranges: Records
 
 
 class OutcomeQueue(NamedTuple):
@@ -307,8 +339,3 @@ class State(NamedTuple):
     outboxes: Outboxes
     queue: OutcomeQueue
     outputs: Outputs
-
-
-def create_references(state: State) -> tuple[State, Table]:
-    """Return `state` and its table in the form that makes a kernel call cheap."""
-    return create_reference(state), create_reference(state.table)

@@ -21,7 +21,7 @@ from cerise.raft.storage.snapshots import SnapshotStore
 from cerise.raft.storage.startup import load_state
 from cerise.reservations.node.control_service import get_status
 from cerise.reservations.node.log_copies import LogCopy
-from cerise.reservations.state.batch import decode_commit_record
+from cerise.reservations.state.entry_codec import decode_commit_record
 from tests.reservations.simulation.grid import compute_digest
 from tests.reservations.simulation.nodes import SimulatedReplica
 from tests.simulation.disk import DiskImage, SimulatedDisk

@@ -9,6 +9,7 @@ from cerise.reservations.node import protected_replies
 from cerise.reservations.recovery import phases
 from cerise.reservations.state.line_replication import LineReplication
 from cerise.reservations.state.state_machine import StateMachine
+from tests.reservations.support import disable_apply_stage
 
 
 def _call_after(monkeypatch, owner, name, function):
@@ -47,6 +48,7 @@ def remove_hold_times(monkeypatch):
         is_own = (rows["source"] == machine.region) & (rows["status"] == Status.PENDING)
         rows["acceptance_offset_ms"][is_own & (rows["awaited_mask"] != 0)] = 0
 
+    disable_apply_stage(monkeypatch)
     _call_after(monkeypatch, StateMachine, "apply_batch", clear_times)
 
 
