@@ -80,6 +80,8 @@ Considered only:
 - **Rows of 128 bytes,** two cache lines instead of three. The profile showed no wait for rows.
 
 ### A sender thread
+Superseded by [the engine's loop](engine-loop.md), which has no such thread.
+
 After a frame of 24 KB, a thread without the GIL encrypts and sends all frames for 20 ms. It uses OpenSSL's public API, which
 also reports the `SSL *` of a connection that the `ssl` module creates. Ciphertext that a socket refuses stays in that connection's buffer, so
 a slow peer blocks no other. Before the loop reads or closes a connection, it runs that connection's remaining jobs itself.

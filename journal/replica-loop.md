@@ -1,5 +1,7 @@
 # The replica's loop
 
+Superseded by [the engine's loop](engine-loop.md). The spacing, the paused input and the lazy follower remain.
+
 ## Problem
 Started as users start it, without pinning, and on a busy host, release 0.1.0 had an acceptance p50 of 56 to 66 ms and a p99
 of 80 to 95 ms, on 12.5 to 14.3 cores. *The floor* is a plain CPython program with the same processes,

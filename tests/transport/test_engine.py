@@ -316,6 +316,16 @@ def test_keepalives_need_no_python(run_test):
     run_test(check)
 
 
+def test_closed_engine_refuses_a_connection(run_test):
+    async def check(server):
+        server.engine.close()
+        await server.connect()
+        assert server.connection.close_reason == "this node is stopping"
+        server.client.close()
+
+    run_test(check)
+
+
 def test_diverted_and_copied_frames_reach_python(run_test):
     async def check(server):
         diverted = []
