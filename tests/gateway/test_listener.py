@@ -1,12 +1,15 @@
 """The listener's limits on clients that do not authenticate."""
 
 import asyncio
+import contextlib
 from pathlib import Path
 
 import pytest
 
 from cerise.identity.tls import NodeTls, create_site_context, get_server_name
 from cerise.transport import tls_server
+from cerise.transport.batch.openssl import create_server_context
+from cerise.transport.batch.server import BatchTlsServer
 from cerise.transport.tls_server import AcceptedStream, TlsServer
 from tests.support.clusters import create_cluster
 from tests.support.event_loop import run_with_idle_clock
@@ -22,6 +25,35 @@ class EchoHandler:
 
     def handle_close(self) -> None:
         pass
+
+
+@pytest.mark.parametrize("group", ["X25519", "prime256v1"])
+@pytest.mark.parametrize("is_native", [False, True])
+def test_client_with_one_key_exchange_group_connects(tmp_path, group, is_native):
+    cluster = create_cluster(tmp_path)
+    node = cluster.alliance.get_node("north-gateway-0")
+    directory = cluster.get_node_directory(node.name)
+    client_context = create_site_context(cluster.alliance)
+    client_context.set_ecdh_curve(group)
+    server_context = (
+        create_server_context(directory.certificate_path, directory.key_path)
+        if is_native
+        else NodeTls(cluster.alliance, directory).public_server
+    )
+
+    async def exchange_bytes():
+        server = (BatchTlsServer if is_native else TlsServer)(
+            node.host, 0, server_context, EchoHandler
+        )
+        with contextlib.closing(server):
+            reader, writer = await asyncio.open_connection(
+                node.host, server.port, ssl=client_context, server_hostname=get_server_name(node)
+            )
+            writer.write(b"token")
+            with contextlib.closing(writer):
+                return await reader.readexactly(5)
+
+    assert asyncio.run(exchange_bytes()) == b"token"
 
 
 def test_silent_clients_are_bounded_and_cannot_lock_others_out(

@@ -121,8 +121,9 @@ def _create_context(alliance: Alliance, *, is_server: bool) -> AllianceContext:
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.load_verify_locations(cadata=alliance.ca_certificate_pem)
     # A system that prefers P-384 makes handshakes ten times slower (journal/identity.md). From 3.5,
-    # OpenSSL prefers a fast post-quantum hybrid, which naming one group would disable.
-    if ssl.OPENSSL_VERSION_INFO < (3, 5):
+    # OpenSSL prefers a fast post-quantum hybrid, which naming one group would disable. A server
+    # takes the client's choice, since Python can name only one group and some clients lack X25519.
+    if not is_server and ssl.OPENSSL_VERSION_INFO < (3, 5):
         # Older Python releases cannot select X25519, and keep the system's order.
         with contextlib.suppress(ssl.SSLError):
             context.set_ecdh_curve("X25519")

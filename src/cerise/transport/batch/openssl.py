@@ -180,7 +180,7 @@ class Context:
         _control_context(address, _CTRL_MODE, _MODE_RELEASE_BUFFERS, None)
         _set_ticket_count(address, 0)
         if ssl.OPENSSL_VERSION_INFO < (3, 5):
-            _control_context(address, _CTRL_SET_GROUPS_LIST, 0, b"X25519")
+            _control_context(address, _CTRL_SET_GROUPS_LIST, 0, b"X25519:P-256")
         if not _control_context(address, _CTRL_SET_MIN_PROTOCOL, ssl.TLSVersion.TLSv1_3, None):
             raise ssl.SSLError(_take_error_reason())
 
