@@ -134,6 +134,14 @@ def test_every_documented_operation_needs_a_token(cluster: LocalCluster) -> None
     assert references == set(document["components"]["schemas"])
 
 
+def test_openapi_document_declares_the_times_of_results(cluster):
+    _, document = call_api(cluster, None, "GET", "/openapi.json")
+
+    properties = document["components"]["schemas"]["Shift"]["properties"]
+    for name in ("start", "end", "interval"):
+        assert properties[name]["anyOf"][0] == {"type": "string", "format": "date-time"}
+
+
 def test_curtailment_over_http(cluster: LocalCluster) -> None:
     site, control = (
         issue_test_token(cluster, site_index=7),

@@ -16,6 +16,7 @@ from cerise.protocol.control import DeletionMark, EventPage, ReadEvents, ShiftFi
 from cerise.protocol.lines import get_timestamp_time, split_site_key
 from cerise.protocol.shifts import Shift, ShiftCodec, get_unix_seconds
 from cerise.protocol.terms import ShiftTerms, decode_terms
+from cerise.protocol.times import AwareTime
 from cerise.protocol.wire import RESPONSE_RECORD, ShiftResponse
 
 _CURSOR_PREFIX = "v1"
@@ -32,7 +33,7 @@ _SHIFT_RECORD = struct.Struct(RESPONSE_RECORD.format + "QQ")
 class ShiftEvent(msgspec.Struct, frozen=True, gc=False):
     """A transition, at the log time of its source. Reading from `cursor` continues after it."""
 
-    time: datetime
+    time: AwareTime
     cursor: str
     operator: str
     site_index: int

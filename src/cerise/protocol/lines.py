@@ -10,6 +10,7 @@ from cerise.errors import InputError
 from cerise.protocol import control
 from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS
 from cerise.protocol.shifts import format_shift_id, get_interval_start
+from cerise.protocol.times import AwareTime
 
 
 class LineInterval(msgspec.Struct, frozen=True, gc=False):
@@ -19,7 +20,7 @@ class LineInterval(msgspec.Struct, frozen=True, gc=False):
     is `pending` while booked and held power exceed it.
     """
 
-    start: datetime
+    start: AwareTime
     limit_kw: int
     booked_kw: int
     held_kw: int
@@ -31,15 +32,15 @@ class LineInterval(msgspec.Struct, frozen=True, gc=False):
 class LineChangeEntry(msgspec.Struct, frozen=True, kw_only=True):
     """A change in the audit trail. Only the line's owner sees `actor` and `reason`."""
 
-    time: datetime
+    time: AwareTime
     action: Literal["set-limit", "close", "open", "set-quota", "confirm", "acknowledge", "attest"]
     actor: str
     reason: str
     pending: bool
     power_kw: int | None = None
     operator: str | None = None
-    start: datetime | None = None
-    end: datetime | None = None
+    start: AwareTime | None = None
+    end: AwareTime | None = None
     site_index: int | None = None
 
 
@@ -74,7 +75,7 @@ class LineListing(msgspec.Struct, frozen=True):
 class ExcessInterval(msgspec.Struct, frozen=True):
     """An interval in which more than the new limit is reserved."""
 
-    start: datetime
+    start: AwareTime
     reserved_kw: int
 
 
@@ -87,8 +88,8 @@ class CurtailedShift(msgspec.Struct, frozen=True, gc=False):
     source: str
     destination: str
     power_kw: int
-    start: datetime
-    end: datetime
+    start: AwareTime
+    end: AwareTime
 
 
 class LineChangeResult(msgspec.Struct, frozen=True):

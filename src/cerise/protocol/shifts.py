@@ -26,6 +26,7 @@ from cerise.protocol.codes import (
     Reason,
     Status,
 )
+from cerise.protocol.times import AwareTime
 from cerise.protocol.wire import (
     FLEXIBLE_REQUEST_RECORD,
     REQUEST_RECORD,
@@ -298,11 +299,11 @@ class Shift(msgspec.Struct, frozen=True, gc=False):
     source: str | None = None
     destination: str | None = None
     power_kw: int | None = None
-    start: datetime | None = None
-    end: datetime | None = None
+    start: AwareTime | None = None
+    end: AwareTime | None = None
     # The line, interval and free capacity that a refusal or revocation names.
     line: str | None = None
-    interval: datetime | None = None
+    interval: AwareTime | None = None
     free_kw: int | None = None
     # The cause and the correction, for people.
     detail: str | None = None
