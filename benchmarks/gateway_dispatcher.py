@@ -3,11 +3,12 @@
 python benchmarks/gateway_dispatcher.py
 """
 
+import sys
 import time
+from pathlib import Path
 
 import numpy as np
 
-from cerise.gateway.dispatcher import Dispatcher
 from cerise.gateway.senders import Sender
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import (
@@ -16,21 +17,24 @@ from cerise.protocol.records import (
 )
 from cerise.protocol.wire import REQUEST_RECORD, RESPONSE_RECORD
 
+sys.path.append(str(Path(__file__).parents[1]))
+from tests.gateway.scripted_dispatcher import ScriptedDispatcher
+
 BATCH_COUNT = 3000
 
 
 def measure_batches(frame_count: int, frame_size: int) -> float:
     """Return the microseconds per request for batches of `frame_count` frames."""
-    dispatcher = Dispatcher(region_index=0, deadline_seconds=0.2, request_tick=lambda: None)
+    dispatcher = ScriptedDispatcher()
     sent: list[bytes] = []
     received: list[bytes] = []
-    dispatcher.set_leader(lambda frame: sent.append(bytes(frame)))
+    dispatcher.connect_leader(sent.append)
     senders = [Sender(index, received.append) for index in range(frame_count)]
     frame = b"".join(
         REQUEST_RECORD.pack(1, tag, tag, 1, 1, 1, Kind.RESERVE, 1) for tag in range(frame_size)
     )
     seconds = 0.0
-    for now in range(BATCH_COUNT):
+    for now in map(float, range(BATCH_COUNT)):
         start_time = time.perf_counter()
         for sender in senders:
             dispatcher.submit_requests(sender, frame, now)
@@ -39,7 +43,7 @@ def measure_batches(frame_count: int, frame_size: int) -> float:
         operations = np.frombuffer(sent.pop(), REQUEST_DTYPE)
         responses = create_responses(operations, 0, Status.ACCEPTED, Reason.NONE).tobytes()
         start_time = time.perf_counter()
-        dispatcher.handle_responses(responses, now)
+        dispatcher.receive_responses(responses, now)
         seconds += time.perf_counter() - start_time
         last_tags = [RESPONSE_RECORD.unpack(each[-RESPONSE_RECORD.size :])[8] for each in received]
         if last_tags != [frame_size - 1] * frame_count:

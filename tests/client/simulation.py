@@ -61,6 +61,7 @@ class Gateway:
         self.node = Node(f"gateway-{index}", Role.GATEWAY, 0, index, host, index, 0, 0, 0)
         self.connections = {}
         self.is_listening = self.has_leader = self.knows_receipts = True
+        self.knows_capacity = True
         self.is_silent = self.refuses_tokens = False
         # Unlike a stalled process, a machine that is down sends no TCP acknowledgements either.
         self.is_machine_down = False
@@ -137,13 +138,17 @@ class Connection:
                 self.send_frame(SiteFrame.ERROR, msgspec.json.encode(failure))
             elif kind == SiteFrame.HELLO:
                 interval_ms = round(1000 * RECEIPT_SECONDS) if gateway.knows_receipts else 0
-                welcome = wire.Welcome("north", 0, 0, interval_ms)
+                welcome = wire.Welcome("north", 0, 0, interval_ms, False, gateway.knows_capacity)
                 self.send_frame(SiteFrame.WELCOME, msgspec.json.encode(welcome))
             elif kind == SiteFrame.RECEIPT:
                 assert gateway.knows_receipts
                 self._has_receipts = True
             elif kind == SiteFrame.REQUESTS:
                 self._decide_requests(payload, now)
+            elif kind == SiteFrame.CAPACITY:
+                assert gateway.knows_capacity
+                if gateway.has_leader and gateway.outcome[1] != Reason.OVERLOADED:
+                    self.send_frame(SiteFrame.CAPACITY)
             elif gateway.has_leader:
                 self.send_frame(SiteFrame.PING)
 

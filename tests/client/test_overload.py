@@ -90,7 +90,6 @@ def test_site_resumes_on_the_other_gateway_after_a_pause(pause_ms, min_accepted_
     assert gateway.frame_counts[SiteFrame.REQUESTS] < 15
 
 
-@pytest.mark.xfail(reason="a pause covers every gateway", raises=AssertionError, strict=True)
 def test_one_overloaded_gateway_rejects_nothing_beside_a_healthy_one():
     network = Network("ab")
     (site,) = network.connect_sites(1)
@@ -103,6 +102,40 @@ def test_one_overloaded_gateway_rejects_nothing_beside_a_healthy_one():
     network.advance_time(0.2)
 
     assert Counter(site.statuses.values()) == {Status.ACCEPTED: 40}
+    assert max(site.latencies.values()) < 0.1
+
+
+def test_rejections_of_earlier_requests_do_not_pause_the_healthy_gateway():
+    network = Network("ab")
+    (site,) = network.connect_sites(1)
+    gateway = site.get_gateways()[0]
+    gateway.outcome, gateway.decision_seconds, gateway.pause_ms = OVERLOADED, 0.01, 500
+
+    for _ in range(40):
+        site.submit_requests()
+        network.advance_time(0.004)
+    network.advance_time(0.2)
+
+    assert Counter(site.statuses.values()) == {Status.ACCEPTED: 40}
+
+
+@pytest.mark.parametrize("knows_capacity", [False, True])
+def test_gateway_that_offers_no_capacity_gets_no_request_during_the_pause(knows_capacity):
+    network = Network("ab")
+    for gateway in network.gateways:
+        gateway.outcome, gateway.decision_seconds, gateway.pause_ms = OVERLOADED, 0.001, 500
+        gateway.knows_capacity = knows_capacity
+    (site,) = network.connect_sites(1)
+    other = site.get_gateways()[1]
+
+    for _ in range(100):
+        site.submit_requests()
+        network.advance_time(0.004)
+
+    assert list(site.statuses.values()) == [Status.REJECTED] * 100
+    assert max(site.latencies.values()) < 0.05
+    assert other.frame_counts[SiteFrame.REQUESTS] == 0
+    assert other.frame_counts[SiteFrame.CAPACITY] == knows_capacity
 
 
 def test_second_overloaded_gateway_gets_no_further_requests():

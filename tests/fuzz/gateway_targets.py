@@ -18,11 +18,9 @@ import msgspec
 import numpy as np
 
 from cerise.errors import CeriseError, InputError, UnavailableError
-from cerise.gateway.dispatcher import Dispatcher
 from cerise.gateway.http.application import create_application
 from cerise.gateway.http.rounds import RoundEndpoints
 from cerise.gateway.senders import Sender
-from cerise.gateway.services import GatewayServices
 from cerise.gateway.site_connection import SiteConnection
 from cerise.gateway.watchers import ShiftWatchers
 from cerise.identity.tokens import TokenRole
@@ -34,12 +32,14 @@ from cerise.protocol.shifts import create_shift_id
 from cerise.runtime.context import NodeContext
 from cerise.transport.batch.segments import SEGMENT_DTYPE, Outcome
 from cerise.transport.streams import StreamHandler
+from tests.gateway.scripted_dispatcher import ScriptedDispatcher, create_services
 from tests.gateway.support import encode_record
 from tests.support.clusters import create_cluster, format_topology, issue_test_token
 
 # Stands for a valid token of the role with this number, which a mutation could never produce.
 _TOKEN_PLACEHOLDERS = {b"token-%d" % index: role for index, role in enumerate(TokenRole)}
 _SITE_TOKEN, _OPERATOR_TOKEN, _CONTROL_TOKEN, _VIEWER_TOKEN = _TOKEN_PLACEHOLDERS
+_PROBES = [wire.encode_frame(kind) for kind in (wire.SiteFrame.PING, wire.SiteFrame.CAPACITY)]
 
 
 class _Replicas:
@@ -104,7 +104,7 @@ class _Gateway:
             }
             context = NodeContext(cluster.get_node_directory("north-gateway-0"))
         with mock.patch("cerise.gateway.services.ReplicaGroup", lambda *_: _Replicas()):
-            self.services = GatewayServices(context, lambda: None, lambda: None)
+            self.services = create_services(context)
         authenticate_token = self.services.authenticate_token
         cast(Any, self.services).authenticate_token = lambda token: authenticate_token(
             tokens[token].encode() if token in tokens else token
@@ -131,7 +131,7 @@ class _Gateway:
                 stream.handler.handle_data(data[start : start + piece_size])
             # Without a leader, the deadline answers each request. That starts a pipelined one.
             while dispatcher.in_flight_count or len(asyncio.all_tasks()) > 1:
-                dispatcher.handle_tick(time.monotonic() + 1)
+                dispatcher.expire_requests(time.monotonic())
                 tasks = asyncio.all_tasks() - {asyncio.current_task()}
                 for result in await asyncio.gather(*tasks, return_exceptions=True):
                     if isinstance(result, Exception) and not isinstance(result, CeriseError):
@@ -195,8 +195,8 @@ def create_request_kernel_parser() -> tuple[Callable[[bytes], None], list[bytes]
     It raises InputError if they leave the read to Python.
     """
     site_key, forwarded, responses = 3 << 24 | 17, bytearray(), bytearray()
-    dispatcher, sender = Dispatcher(0, 0.2, lambda: None), Sender(site_key, responses.extend)
-    dispatcher.set_leader(forwarded.extend)
+    dispatcher, sender = ScriptedDispatcher(), Sender(site_key, responses.extend)
+    dispatcher.connect_leader(forwarded.extend)
     sender.descriptor = 0
     owner, seconds = dispatcher.senders.register_sender(sender), itertools.count(step=10)
 
@@ -205,10 +205,9 @@ def create_request_kernel_parser() -> tuple[Callable[[bytes], None], list[bytes]
         forwarded.clear()
         responses.clear()
         segments = np.array([(0, owner, 8, len(data), 0, Outcome.RECEIVED)], SEGMENT_DTYPE)
-        words = np.frombuffer(bytes(8) + data + bytes(-len(data) % 4), np.uint32)
-        other_count = dispatcher.submit_segments(segments, words, 1, now)
+        other_count = dispatcher.submit_segments(segments, bytes(8) + data, now)
         dispatcher.flush_requests()
-        records = _parse_request_records(data)
+        records = [] if data in _PROBES else _parse_request_records(data)
         assert other_count == (records is None)
         assert bytes(forwarded[:32]) == b"".join(
             each[:16] + site_key.to_bytes(4, "little") + each[20:32] for each in (records or [])[:1]
@@ -223,7 +222,7 @@ def create_request_kernel_parser() -> tuple[Callable[[bytes], None], list[bytes]
         noise = np.frombuffer(data[: len(data) // 64 * 64], np.uint8).reshape(-1, 64)
         replies = create_responses(requests[: len(noise)], 0, Status.ACCEPTED, 0)
         replies.view(np.uint8).reshape(-1, 64)[:, 36:] = noise[: len(replies), 36:]
-        dispatcher.handle_responses(replies.tobytes() + noise.tobytes(), now)
+        dispatcher.receive_responses(replies.tobytes() + noise.tobytes(), now)
         for delay_seconds in (0.1, 0.16, 0.2):
             dispatcher.handle_tick(now + delay_seconds)
         received = np.frombuffer(bytes(responses), RESPONSE_DTYPE)[["id_high", "id_low", "tag"]]
@@ -236,7 +235,7 @@ def create_request_kernel_parser() -> tuple[Callable[[bytes], None], list[bytes]
     plain = wire.encode_frame(wire.SiteFrame.REQUESTS, encode_record())
     batch = wire.encode_frame(wire.SiteFrame.REQUESTS, encode_record(kind=Kind.CANCEL) * 3)
     flexible = wire.encode_frame(wire.SiteFrame.FLEXIBLE_REQUESTS, encode_record() * 4)
-    return parse, [plain, batch + plain, flexible + plain + flexible]
+    return parse, [plain, batch + plain, flexible + plain + flexible, *_PROBES]
 
 
 def create_http_parser() -> tuple[Callable[[bytes], None], list[bytes]]:

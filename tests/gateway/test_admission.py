@@ -1,5 +1,6 @@
 """Priorities, pauses and the window's reaction to latency and socket delay, in simulated time."""
 
+import os
 import select
 import socket
 from contextlib import ExitStack
@@ -7,14 +8,15 @@ from contextlib import ExitStack
 import numpy as np
 import pytest
 
-from cerise.gateway.admission import REGION_HEADROOM, AdmissionWindow
 from cerise.gateway.kernels.admission import MAX_PAUSE_SECONDS, SUSPENSION_SECONDS
+from cerise.gateway.kernels.window import REGION_HEADROOM, record_responses, record_socket_delay
 from cerise.gateway.senders import Sender
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.overload import PAUSE_FIELD, PAUSE_OFFSET
 from cerise.protocol.wire import REQUEST_RECORD, SiteFrame, encode_frame
+from cerise.transport.batch.delay import create_delay_probes, measure_delay
 from cerise.transport.batch.segments import SEGMENT_DTYPE, Outcome
-from cerise.transport.socket_delay import SocketDelayProbe
+from tests.gateway.scripted_dispatcher import ScriptedDispatcher
 from tests.gateway.test_dispatcher import SITE_KEY, Harness
 
 
@@ -133,11 +135,11 @@ def test_socket_delay_rejects_only_while_most_connections_obey_their_pauses(
             sender.descriptor = 900_000
             segment["owner"] = dispatcher.senders.register_sender(sender)
         segments["size"], segments["outcome"] = len(frame), Outcome.RECEIVED
-        dispatcher.submit_segments(segments, np.frombuffer(frame, np.uint32), len(segments), now)
+        dispatcher.submit_segments(segments, frame, now)
 
     # Without any throughput so far, a lasting socket delay admits one request.
     for offset_seconds in (-0.2, 0.0):
-        window.record_socket_delay(0.04, harness.now + offset_seconds)
+        record_socket_delay(window, 0.04, harness.now + offset_seconds)
     read_connections(senders[::-1], harness.now)
     for _ in range(2):
         read_connections(senders[:careless_count], harness.now + 0.1)
@@ -147,16 +149,49 @@ def test_socket_delay_rejects_only_while_most_connections_obey_their_pauses(
     assert dispatcher.in_flight_count - in_flight_count == is_admitted
 
 
+@pytest.mark.parametrize(
+    ("condition", "expected_kinds"),
+    [
+        ("idle", [SiteFrame.PING, SiteFrame.CAPACITY]),
+        ("half full", [SiteFrame.PING]),
+        ("delayed", [SiteFrame.PING]),
+        ("recently shedding", [SiteFrame.PING]),
+        ("no leader", []),
+    ],
+)
+def test_gateway_returns_the_probes_that_its_state_permits(condition, expected_kinds):
+    harness, frames = Harness(), []
+    dispatcher, sender = harness.dispatcher, harness.add_site(SITE_KEY + 1)
+    sender.descriptor, sender.send_empty_frame = 9, frames.append
+    if condition == "half full":
+        harness.submit_requests(range(REGION_HEADROOM // 2))
+    elif condition == "delayed":
+        record_socket_delay(dispatcher.window, 0.02, harness.now)
+    elif condition == "recently shedding":
+        for _ in range(3):
+            harness.submit_requests(range(4096))
+        harness.advance_time(0.2)
+    elif condition == "no leader":
+        dispatcher.set_leader(None)
+
+    for kind in (SiteFrame.PING, SiteFrame.CAPACITY):
+        segment = (9, dispatcher.senders.register_sender(sender), 0, 8, 0, Outcome.RECEIVED)
+        segments = np.array([segment], SEGMENT_DTYPE)
+        assert dispatcher.submit_segments(segments, encode_frame(kind), harness.now) == 0
+
+    assert frames == list(map(encode_frame, expected_kinds))
+
+
 def run_window(window, start_time, duration_seconds, latency_seconds, delay_seconds=0.0):
     """Decide 10,000 requests a second."""
     for step in range(round(100 * duration_seconds)):
         now = start_time + step / 100
-        window.record_socket_delay(delay_seconds, now)
-        window.record_responses(100, 100, latency_seconds, now)
+        record_socket_delay(window, delay_seconds, now)
+        record_responses(window, 100, 100, latency_seconds, now)
 
 
 def test_window_covers_the_measured_latency():
-    window = AdmissionWindow(deadline_seconds=0.2)
+    window = ScriptedDispatcher().window
 
     run_window(window, 0, 1, latency_seconds=0.12)
 
@@ -165,7 +200,7 @@ def test_window_covers_the_measured_latency():
 
 
 def test_queue_under_overload_does_not_raise_the_target():
-    window = AdmissionWindow(deadline_seconds=0.2)
+    window = ScriptedDispatcher().window
     run_window(window, 0, 1, latency_seconds=0.04)
 
     for step in range(400):
@@ -176,34 +211,42 @@ def test_queue_under_overload_does_not_raise_the_target():
 
 
 def test_only_a_lasting_socket_delay_lowers_the_limit_below_the_load():
-    window, in_flight_count = AdmissionWindow(deadline_seconds=0.2), 400
+    dispatcher, in_flight_count = ScriptedDispatcher(), 400
+    window = dispatcher.window
     run_window(window, 0, 1, 0.04)
 
     run_window(window, 1, 0.05, 0.04, delay_seconds=0.06)
-    assert window.limit > 2 * in_flight_count
+    assert dispatcher.admission_limit > 2 * in_flight_count
     run_window(window, 1.05, 0.3, 0.04, delay_seconds=0.06)
-    assert window.limit < in_flight_count
+    assert dispatcher.admission_limit < in_flight_count
     run_window(window, 1.35, 0.6, 0.04)
-    assert window.limit > 2 * in_flight_count
+    assert dispatcher.admission_limit > 2 * in_flight_count
 
 
 def test_probe_measures_the_wait_behind_the_ready_sockets():
     with ExitStack() as stack:
         poller = stack.enter_context(select.epoll())
-        probe, readers = SocketDelayProbe(poller), {}
-        stack.callback(probe.close)
+        probes, readers = create_delay_probes(poller), {}
+        stack.callback(os.close, probes["descriptor"][0])
         for _ in range(100):
             reader, writer = map(stack.enter_context, socket.socketpair())
             writer.send(b"x")
             poller.register(reader, select.EPOLLIN)
             readers[reader.fileno()] = reader
 
+        def poll_sockets(now):
+            descriptors = [descriptor for descriptor, _ in poller.poll(0, 10)]
+            segments = np.zeros(len(descriptors), SEGMENT_DTYPE)
+            segments["descriptor"] = descriptors
+            delay_seconds = measure_delay(probes, segments, len(segments), float(now))
+            others = segments["descriptor"][: len(segments) - probes["has_returned"][0]]
+            assert set(others) == readers.keys() & descriptors
+            return delay_seconds
+
         # Each poll takes a second, and its sockets stay readable.
-        polls = (poller.poll(0, 10) for _ in range(25))
-        delays = [probe.measure_delay(each, len(each), now) for now, each in enumerate(polls)]
+        delays = list(map(poll_sockets, range(25)))
         for reader in readers.values():
             reader.recv(1)
-        events = poller.poll(0, 10)
 
         assert delays[-1] in (10, 11)
-        assert probe.measure_delay(events, len(events), 25) == 0
+        assert poll_sockets(25) == 0

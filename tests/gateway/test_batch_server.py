@@ -50,11 +50,12 @@ class EchoServer:
         self.max_batch_size = 0
         directory = cluster.get_node_directory(GATEWAY_NAME)
         context = create_server_context(directory.certificate_path, directory.key_path)
-        self.server = BatchTlsServer(
-            self.node.host, 0, context, Handler, self._echo_reads, lambda: None, lambda *_: None
-        )
+        self.server = BatchTlsServer(self.node.host, 0, context, Handler)
+        asyncio.get_running_loop().add_reader(self.server.poller.fileno(), self._echo_reads)
 
-    def _echo_reads(self, segments, words, count, _now):
+    def _echo_reads(self):
+        table = self.server.table
+        segments, words, count = table.segments, table.words, table.read_streams()
         is_received = segments[:count]["outcome"] == Outcome.RECEIVED
         others, writes = segments[:count][~is_received], segments[:count][is_received]
         writes = np.array(writes[writes["size"] > 0], SEGMENT_DTYPE)
@@ -67,7 +68,7 @@ class EchoServer:
                 self.server.streams[descriptor].write(data.tobytes()[offset : offset + size])
         self.max_batch_size = max(self.max_batch_size, len(writes))
         segments[: len(others)] = others
-        return len(others)
+        self.server.finish_reads(len(others))
 
     async def open_stream(self):
         tcp_socket = socket.create_connection((self.node.host, self.server.port))

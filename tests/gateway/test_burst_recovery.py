@@ -6,6 +6,7 @@ from functools import partial
 
 import pytest
 
+from cerise.gateway.kernels.window import record_socket_delay
 from cerise.gateway.senders import Sender
 from cerise.protocol.codes import Status
 from cerise.protocol.overload import PAUSE_FIELD, PAUSE_OFFSET
@@ -50,7 +51,7 @@ def measure_timely_share(obeys_pauses):
         if any(start <= send_time < end for start, end in pause_periods[tag % SITE_COUNT]):
             continue
         harness.now = max(harness.now + REQUEST_SECONDS, send_time)
-        harness.dispatcher.window.record_socket_delay(harness.now - send_time, harness.now)
+        record_socket_delay(harness.dispatcher.window, harness.now - send_time, harness.now)
         harness.submit_requests(range(tag, tag + 1), sender=senders[tag % SITE_COUNT])
         if len(harness.sent) > len(decision_times):
             decision_times.append(harness.now + DECISION_SECONDS)

@@ -9,12 +9,13 @@ import msgspec
 import pytest
 
 from cerise.errors import UnavailableError
-from cerise.gateway.services import MAX_CONCURRENT_SITE_CALL_COUNT, GatewayServices
+from cerise.gateway.call_slots import MAX_CONCURRENT_CALL_COUNT, MAX_CONCURRENT_SITE_CALL_COUNT
 from cerise.gateway.site_connection import SiteConnection
 from cerise.identity.principal import TokenRole
 from cerise.protocol.control import LineReport, ListLines, ReadEvents
 from cerise.protocol.wire import SiteFrame, encode_frame
 from cerise.runtime.context import NodeContext
+from tests.gateway.scripted_dispatcher import create_services
 from tests.support.clusters import create_cluster, issue_test_token
 from tests.support.event_loop import run_in_loop, wait_until_true
 
@@ -24,7 +25,7 @@ async def test_abandoned_calls_count_against_their_own_site_only(tmp_path):
     cluster = create_cluster(tmp_path)
     with mock.patch("cerise.gateway.services.ReplicaGroup"):
         context = NodeContext(cluster.get_node_directory("north-gateway-0"))
-        services = GatewayServices(context, lambda: None, lambda: None)
+        services = create_services(context)
     result = services.replicas.call_leader.return_value = asyncio.Future()
     poller, other = (
         services.verifier.verify_signature(issue_test_token(cluster, site_index=index))
@@ -46,12 +47,37 @@ async def test_abandoned_calls_count_against_their_own_site_only(tmp_path):
 
 
 @run_in_loop
+async def test_sites_wait_for_their_operators_slots_in_order(tmp_path):
+    cluster = create_cluster(tmp_path)
+    with mock.patch("cerise.gateway.services.ReplicaGroup"):
+        services = create_services(NodeContext(cluster.get_node_directory("north-gateway-0")))
+    principal = services.verifier.verify_signature(issue_test_token(cluster))
+    site_keys, running_counts = [], [0]
+
+    async def call_leader(call):
+        site_keys.append(call.filter.site_key)
+        running_counts.append(running_counts[-1] + 1)
+        await asyncio.sleep(0)
+        running_counts.append(running_counts[-1] - 1)
+        return b"page"
+
+    services.replicas.call_leader = call_leader
+    sites = [msgspec.structs.replace(principal, site_index=index) for index in range(650)]
+    results = await asyncio.gather(*(services.execute_call(each, ReadEvents()) for each in sites))
+
+    assert results == [b"page"] * 650
+    assert site_keys == sorted(site_keys)
+    assert max(running_counts) == MAX_CONCURRENT_CALL_COUNT
+
+
+@run_in_loop
 async def test_one_sites_frames_delay_no_other_site(tmp_path):
     cluster = create_cluster(tmp_path)
     with mock.patch("cerise.gateway.services.ReplicaGroup"):
         context = NodeContext(cluster.get_node_directory("north-gateway-0"))
-        services = GatewayServices(context, lambda: None, lambda: None)
+        services = create_services(context)
     services.authenticate_token = lambda token: services.verifier.verify_signature(token.decode())
+    services.dispatcher.set_leader(0)
     connections, site_indexes = [], []
 
     def write_slowly(site_index, _data):
@@ -77,7 +103,7 @@ async def test_line_report_requests_sites_only_for_roles_that_see_them(tmp_path,
     cluster = create_cluster(tmp_path)
     with mock.patch("cerise.gateway.services.ReplicaGroup"):
         context = NodeContext(cluster.get_node_directory("north-gateway-0"))
-        services = GatewayServices(context, lambda: None, lambda: None)
+        services = create_services(context)
     call_leader = mock.AsyncMock(return_value=msgspec.msgpack.encode(LineReport(0, 0, [])))
     services.replicas.call_leader = call_leader
     principal = services.verifier.verify_signature(issue_test_token(cluster))

@@ -6,16 +6,18 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from cerise.gateway.admission import REGION_HEADROOM
-from cerise.gateway.dispatcher import TICK_SECONDS, Dispatcher
+from cerise.gateway.kernels import responses as response_kernels
 from cerise.gateway.kernels.admission import SITE_REQUESTS_PER_SECOND
 from cerise.gateway.kernels.layout import SLOT_COUNT
+from cerise.gateway.kernels.responses import TICK_SECONDS
+from cerise.gateway.kernels.window import REGION_HEADROOM, record_responses
 from cerise.gateway.senders import Sender
 from cerise.protocol.codes import Flag, InvalidField, Kind, Reason, Status
 from cerise.protocol.records import REQUEST_DTYPE, RESPONSE_DTYPE, Records, create_responses
 from cerise.protocol.replica_wire import CONTINUES_BATCH_MASK
 from cerise.protocol.wire import REQUEST_RECORD, RESPONSE_RECORD, ShiftResponse
 from cerise.transport.batch.segments import NO_DESCRIPTOR, NO_OWNER
+from tests.gateway.scripted_dispatcher import LEADER_SLOT, ScriptedDispatcher
 
 SITE_KEY = 3 << 24 | 17
 
@@ -24,9 +26,7 @@ class Harness:
     """A dispatcher with one site, and what it has sent to leaders and to the site."""
 
     def __init__(self, *, has_leader: bool = True) -> None:
-        self.dispatcher = Dispatcher(
-            region_index=1, deadline_seconds=0.2, request_tick=lambda: None
-        )
+        self.dispatcher = ScriptedDispatcher(region_index=1)
         self.now = 0.0
         self.sent: list[Records] = []
         self.responses: list[ShiftResponse] = []
@@ -43,7 +43,7 @@ class Harness:
         return Sender(site_key, receive_responses)
 
     def elect_leader(self) -> None:
-        self.dispatcher.set_leader(
+        self.dispatcher.connect_leader(
             lambda frame: self.sent.append(np.frombuffer(bytes(frame), REQUEST_DTYPE))
         )
 
@@ -60,7 +60,7 @@ class Harness:
         responses = create_responses(operations, 1, status, reason)
         for name, value in fields.items():
             responses[name] = value
-        self.dispatcher.handle_responses(responses.tobytes(), self.now)
+        self.dispatcher.receive_responses(responses.tobytes(), self.now)
 
     def advance_time(self, seconds: float) -> None:
         for _ in range(round(seconds / TICK_SECONDS)):
@@ -95,11 +95,12 @@ def test_site_key_comes_from_the_token_and_the_tag_returns() -> None:
 def test_receipts_cover_slow_requests_only_while_the_leader_is_heard() -> None:
     harness = Harness()
     receipt_times = []
-    harness.sender.send_receipt = lambda: receipt_times.append(harness.now)
+    harness.sender.has_receipts = True
+    harness.sender.send_empty_frame = lambda _: receipt_times.append(harness.now)
 
     def advance_with_leader(seconds: float) -> None:
         for _ in range(round(seconds / TICK_SECONDS)):
-            harness.dispatcher.leader_time = harness.now
+            harness.dispatcher.state.leader_time = harness.now
             harness.advance_time(TICK_SECONDS)
 
     harness.submit_requests(range(2))
@@ -206,7 +207,7 @@ def test_answers_have_the_same_effect_in_one_frame_as_one_by_one(seed: int) -> N
                 responses["status"], [Status.PENDING, Status.CANCELLING]
             )
             for frame in responses.reshape(-1, frame_size):
-                harness.dispatcher.handle_responses(frame.tobytes(), harness.now)
+                harness.dispatcher.receive_responses(frame.tobytes(), harness.now)
         harness.advance_time(0.2)
         return sorted((each.tag, each.status) for each in harness.responses), sum(
             map(len, harness.sent)
@@ -250,7 +251,7 @@ def test_answer_with_the_tag_of_another_id_is_ignored(count: int) -> None:
 def test_site_that_floods_the_store_is_limited(
     kind: Kind, status: Status, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr("cerise.gateway.admission.MAX_SITE_BURST", 2000)
+    monkeypatch.setattr("cerise.gateway.dispatcher.MAX_SITE_BURST", 2000)
     harness = Harness()
 
     for _ in range(200):
@@ -267,7 +268,7 @@ def test_site_that_floods_the_store_is_limited(
 
 
 def test_lookups_do_not_use_the_budget_for_cancellations(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("cerise.gateway.admission.MAX_SITE_BURST", 200)
+    monkeypatch.setattr("cerise.gateway.dispatcher.MAX_SITE_BURST", 200)
     harness = Harness()
     for _ in range(10):
         harness.submit_requests(range(100), Kind.LOOKUP)
@@ -316,9 +317,9 @@ def test_admission_limit_follows_the_throughput_and_bounds_the_total() -> None:
     assert REGION_HEADROOM < dispatcher.in_flight_count <= 2 * REGION_HEADROOM
 
     # The rate is measured over 0.2 s, so this is 20,000 decisions in the target latency of 0.1 s.
-    dispatcher.window.record_responses(40_000, 40_000, 0.1, now=1.0)
+    record_responses(dispatcher.window, 40_000, 40_000, 0.1, 1.0)
     assert admit_requests(0, 4096)
-    dispatcher.window.record_responses(1, 1, 0.1, now=3.0)
+    record_responses(dispatcher.window, 1, 1, 0.1, 3.0)
     assert not admit_requests(0, 1)
 
 
@@ -402,6 +403,22 @@ def test_answer_for_a_closed_connection_is_not_written_to_its_descriptor() -> No
 
     assert descriptors == [NO_DESCRIPTOR, 9]
     assert (harness.sender.index, successor.index) == (NO_OWNER, 1)
+
+
+def test_unwritten_answer_keeps_its_sender_from_the_next_connection() -> None:
+    harness, senders = Harness(), []
+    dispatcher, harness.sender.descriptor = harness.dispatcher, 9
+    harness.submit_requests(range(1))
+    responses = create_responses(harness.sent[0], 1, Status.ACCEPTED, Reason.NONE)
+    response_kernels.handle_responses(
+        dispatcher.states, responses.view(np.uint32), LEADER_SLOT, 0.0
+    )
+
+    dispatcher.senders.disconnect_sender(harness.sender)
+    dispatcher.senders.register_sender(Sender(SITE_KEY + 1, senders.append))
+    dispatcher.deliver_outputs()
+
+    assert (senders, len(harness.responses)) == ([], 1)
 
 
 def test_only_the_later_requests_of_an_ordered_batch_are_marked() -> None:

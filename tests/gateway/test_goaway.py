@@ -1,5 +1,6 @@
 """A stopping gateway moves its clients without losing a request."""
 
+import http.client
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -8,7 +9,7 @@ import pytest
 
 from cerise.cluster.local import LocalCluster
 from cerise.protocol import wire
-from tests.gateway.support import RawSite, encode_record
+from tests.gateway.support import RawSite, connect_tls, encode_record
 from tests.support.clusters import (
     format_topology,
     issue_test_token,
@@ -32,6 +33,26 @@ def test_connection_is_served_after_goaway_and_then_closed(cluster: LocalCluster
         assert site.read_frame() == (wire.SiteFrame.GOAWAY, b"")
         assert site.exchange_record(encode_record(power_kw=0, tag=7)).tag == 7
         assert site.socket.recv(1) == b""
+        restart.result()
+
+
+def test_busy_http_connection_is_told_of_its_close(cluster: LocalCluster) -> None:
+    connection = http.client.HTTPConnection("gateway")
+    connection.sock = connect_tls(cluster, "http_port")
+    headers = {"authorization": f"Bearer {issue_test_token(cluster)}"}
+
+    def send_request() -> http.client.HTTPResponse:
+        connection.request("GET", "/v1/regions", headers=headers)
+        response = connection.getresponse()
+        response.read()
+        assert response.status == 200
+        return response
+
+    send_request()
+    with ThreadPoolExecutor(1) as executor:
+        restart = executor.submit(cluster.restart_node, "north-gateway-0")
+        while send_request().getheader("connection") != "close":
+            pass
         restart.result()
 
 

@@ -42,6 +42,8 @@ class ServingGateway:
 
     def announce_leader(self, connection):
         payload = msgspec.msgpack.encode(Leadership(0, 1, True, 0))
+        connection.peer.index = 0
+        self.gateway._engine.divert_frames(0, connection.send)
         self.replicas._handle_leadership(connection, FrameKind.LEADERSHIP, payload)
         return connection
 

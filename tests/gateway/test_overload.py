@@ -6,11 +6,11 @@ from collections import Counter, deque
 import numpy as np
 import pytest
 
-from cerise.gateway.dispatcher import Dispatcher
 from cerise.gateway.senders import Sender
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import REQUEST_DTYPE, create_responses
 from cerise.protocol.wire import REQUEST_RECORD, RESPONSE_RECORD, RESPONSE_STATUS_OFFSET
+from tests.gateway.scripted_dispatcher import ScriptedDispatcher
 
 STEP_SECONDS = 0.005
 FRAME_SIZE = 200
@@ -34,10 +34,10 @@ def simulate_load(gateway_count, capacity, rates, duration_seconds=1.5):
         status_bytes = slice(RESPONSE_STATUS_OFFSET, None, RESPONSE_RECORD.size)
         return Sender(index << 24, lambda responses: counts[index].update(responses[status_bytes]))
 
-    dispatchers = [Dispatcher(0, 0.2, lambda: None) for _ in range(gateway_count)]
+    dispatchers = [ScriptedDispatcher() for _ in range(gateway_count)]
     for each in dispatchers:
-        each.window.set_gateway_count(gateway_count)
-        each.set_leader(lambda payload, dispatcher=each: receive_requests(dispatcher, payload))
+        each.set_gateway_count(gateway_count)
+        each.connect_leader(lambda payload, dispatcher=each: receive_requests(dispatcher, payload))
     frame_count = 0
     while (now := now + STEP_SECONDS) < duration_seconds + 0.2:
         while frame_count * FRAME_SIZE < sum(rates) * min(now, duration_seconds):
@@ -46,7 +46,7 @@ def simulate_load(gateway_count, capacity, rates, duration_seconds=1.5):
             generator.choice(dispatchers).submit_requests(create_sender(index), FRAME, now)
         while queue and queue[0][0] <= now:
             _, dispatcher, responses = queue.popleft()
-            dispatcher.handle_responses(responses, now)
+            dispatcher.receive_responses(responses, now)
         for dispatcher in dispatchers:
             dispatcher.flush_requests()
             dispatcher.handle_tick(now)

@@ -32,7 +32,7 @@ def announce_leader(group, epoch):
 
 @pytest.mark.parametrize(("region_index", "is_replaced"), [(0, True), (1, False)])
 def test_new_epoch_ends_the_connections_to_the_old_group(context, region_index, is_replaced):
-    group = ReplicaGroup(context, mock.Mock(), mock.Mock())
+    group = ReplicaGroup(context, mock.Mock(), mock.Mock(), mock.Mock())
     (adopt_alliance,) = context.on_alliance_change.call_args.args
 
     adopt_alliance(replace(context.alliance, recoveries=(RegionRecovery(region_index, EPOCH),)))

@@ -9,10 +9,10 @@ import pytest
 from cerise.errors import UnavailableError
 from cerise.gateway.authorization import get_site_key
 from cerise.gateway.http.revocations import RevocationEndpoints
-from cerise.gateway.services import GatewayServices
 from cerise.protocol.replica_wire import FrameKind, Leadership
 from cerise.runtime.context import NodeContext
 from cerise.transport.http.messages import Request
+from tests.gateway.scripted_dispatcher import create_services
 from tests.gateway.test_revocations import create_records
 from tests.support.clusters import create_cluster, issue_test_token
 from tests.support.event_loop import run_in_loop
@@ -24,13 +24,14 @@ class Gateway:
         context = NodeContext(cluster.get_node_directory("north-gateway-0"))
         context.lease_expiry_seconds = math.inf
         with mock.patch("cerise.gateway.replicas.Link"):
-            self.services = GatewayServices(context, lambda: None, lambda: None)
+            self.services = create_services(context)
         self.services.codec = mock.Mock(decode_responses=lambda records: [0] * bool(records))
         self.principal = self.services.verifier.verify_signature(issue_test_token(cluster))
         self.records = create_records([1], get_site_key(self.principal))
 
     def announce_leader(self, connection, term):
         payload = msgspec.msgpack.encode(Leadership(0, term, True, 0))
+        connection.peer.index = term
         self.services.replicas._handle_leadership(connection, FrameKind.LEADERSHIP, payload)
 
     def send_revocations(self, connection, *payloads):

@@ -86,6 +86,7 @@ class Link:
     __slots__ = (
         "acknowledgement_timeout_seconds",
         "call_count",
+        "capacity_deadline",
         "check_time",
         "gateway",
         "has_silence_timer",
@@ -101,7 +102,9 @@ class Link:
         "receive_time",
         "replace_time",
         "round_trip_seconds",
+        "spare_time",
         "state",
+        "supports_capacity",
         "transport",
         "wait_start_time",
     )
@@ -123,6 +126,9 @@ class Link:
         self.hold_down_end_time = 0.0
         # When it last rejected a request with a pause.
         self.overload_time = -math.inf
+        # Whether the gateway knows CAPACITY, until when one is awaited, and when one last returned.
+        self.supports_capacity = False
+        self.capacity_deadline = self.spare_time = -math.inf
         # Until this time, its silence may be a stall of the whole region.
         self.replace_time = -math.inf
         # The driver's calls in progress, which keep a surplus connection open.

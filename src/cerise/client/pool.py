@@ -110,6 +110,7 @@ class GatewayPool:
 
     def handle_welcome(self, link: Link, welcome: Welcome, now: float) -> None:
         link.state, self._refusal_count = LinkState.UNVERIFIED, 0
+        link.supports_capacity = welcome.supports_capacity
         if interval_seconds := welcome.receipt_interval_ms / 1000:
             link.receipt_timeout_seconds = RECEIPT_TIMEOUT_FACTOR * interval_seconds
             link.acknowledgement_timeout_seconds = max(interval_seconds, _MAX_DELAYED_ACK_SECONDS)
@@ -147,15 +148,17 @@ class GatewayPool:
             link.replace_time = now + _STALL_SECONDS * self._random.uniform(1.0, 2.0)
             self._maintain_links(now)
 
-    def avoid_overloaded_link(self, link: Link, now: float) -> None:
-        """Prefer another link, if one is healthy and was not overloaded recently."""
+    def avoid_overloaded_link(self, link: Link, now: float) -> Link | None:
+        """Prefer and return another link, if one is healthy and was not overloaded recently."""
         link.overload_time = now
         if link is not self.primary or (other := self.select_link(excluded=link)) is None:
-            return
-        if other.is_healthy and now >= other.overload_time + _REPLACE_SECONDS:
-            other.hold_down_end_time = 0.0
-            self._start_hold_down(link, now)
-            self._maintain_links(now)
+            return None
+        if not other.is_healthy or now < other.overload_time + _REPLACE_SECONDS:
+            return None
+        other.hold_down_end_time = 0.0
+        self._start_hold_down(link, now)
+        self._maintain_links(now)
+        return other
 
     def fail_link(self, link: Link, error: CeriseError, now: float) -> None:
         """Close `link`, and try the other gateways before its own."""

@@ -46,6 +46,12 @@ _MAX_SILENT_ATTEMPT_COUNT = 4
 # A token bucket limits how often silence makes the session send its open requests a second time.
 _MAX_FAILOVER_BURST = 5.0
 _FAILOVERS_PER_SECOND = 0.5
+# A gateway with spare capacity returns CAPACITY within this time and a round trip.
+_CAPACITY_TIMEOUT_SECONDS = 0.02
+# Requests wait this much longer, so that they see the result.
+_CAPACITY_MARGIN_SECONDS = 0.005
+# For this long after it, rejections from the previous gateway are of earlier requests.
+_SPARE_SECONDS = 0.5
 # The kernel reports the age of an acknowledgement in ticks of up to this length.
 _KERNEL_TICK_SECONDS = 0.01
 _RESPONSE_SIZE = wire.RESPONSE_RECORD.size
@@ -208,6 +214,10 @@ class SiteSession:
             self.pool.mark_responsive(link, now)
         elif kind == SiteFrame.PING:
             self.pool.handle_ping(link, now)
+        elif kind == SiteFrame.CAPACITY:
+            if link is self.pool.primary and now < link.capacity_deadline:
+                link.spare_time = now
+                self.throttle.cancel_pause()
         elif kind == SiteFrame.GOAWAY:
             self.pool.handle_goaway(link, now)
         elif kind == SiteFrame.ERROR:
@@ -273,13 +283,15 @@ class SiteSession:
         reasons = responses[RESPONSE_REASON_OFFSET::_RESPONSE_SIZE]
         if (index := reasons.rfind(_OVERLOADED)) < 0:
             return False
-        if self._retries_overload:
+        primary = self.pool.primary or link
+        has_moved = primary is not link and now < primary.spare_time + _SPARE_SECONDS
+        if self._retries_overload and not has_moved:
             rejection = responses[index * _RESPONSE_SIZE : (index + 1) * _RESPONSE_SIZE]
             is_rejected = map(_OVERLOADED.__eq__, reasons)
             kinds = bytes(itertools.compress(responses[KIND_OFFSET::_RESPONSE_SIZE], is_rejected))
             self.throttle.start_pause(rejection, kinds, now)
             if now < self.throttle.pause_end_time and not self.throttle.can_wait(1):
-                self.pool.avoid_overloaded_link(link, now)
+                self._leave_overloaded_link(link, now)
             if self.throttle.can_wait(len(self._retries) + len(kinds)):
                 for frame in filter(None, frames):
                     frame.is_persistent = True
@@ -291,6 +303,18 @@ class SiteSession:
                 or any(frame.is_persistent for frame in frames if frame)
             )
         )
+
+    def _leave_overloaded_link(self, link: Link, now: float) -> None:
+        """Change gateways after the pause, or at once if the other has spare capacity."""
+        other = self.pool.avoid_overloaded_link(link, now)
+        if other is None or not other.supports_capacity:
+            return
+        other.capacity_deadline = now + other.round_trip_seconds + _CAPACITY_TIMEOUT_SECONDS
+        end_time = other.capacity_deadline + _CAPACITY_MARGIN_SECONDS
+        if end_time < self.throttle.pause_end_time:
+            self.throttle.defer_pause(end_time)
+            self._driver.call_at(other.capacity_deadline, lambda _now: self.throttle.resume_pause())
+            other.transport.write(encode_frame(SiteFrame.CAPACITY))
 
     def _resolve_responses(
         self, link: Link, responses: bytes, frames: list[SentFrame | None], now: float

@@ -28,11 +28,20 @@ class Throttle:
     has the kind byte of each request.
     """
 
-    __slots__ = ("_budget", "_random", "lookup_pause_end_time", "pause_end_time", "rejection")
+    __slots__ = (
+        "_budget",
+        "_deferred_end_time",
+        "_random",
+        "lookup_pause_end_time",
+        "pause_end_time",
+        "rejection",
+    )
 
     def __init__(self, random: Random) -> None:
         # `lookup_pause_end_time` is never the earlier one.
         self.pause_end_time = self.lookup_pause_end_time = -math.inf
+        # The end of the pause that `resume_pause` starts, or None.
+        self._deferred_end_time: float | None = None
         self._random = random
         self._budget = _MAX_RETRY_BUDGET
         # The last `overloaded` answer.
@@ -52,10 +61,26 @@ class Throttle:
             seconds = _MIN_PAUSE_SECONDS if self._budget >= 1 else self._draw_delay_seconds()
         seconds *= self._random.uniform(1, _MAX_JITTER_FACTOR)
         end_time = now + min(seconds, _MAX_PAUSE_SECONDS)
-        self.lookup_pause_end_time = max(self.lookup_pause_end_time, end_time)
-        if kinds.strip(_LOOKUP):
-            self.pause_end_time = max(self.pause_end_time, end_time)
         self.rejection = rejection
+        if self._deferred_end_time is not None:
+            self._deferred_end_time = max(self._deferred_end_time, end_time)
+        else:
+            self._extend_pause(end_time, covers_all=bool(kinds.strip(_LOOKUP)))
+
+    def defer_pause(self, end_time: float) -> None:
+        """Shorten the pause to `end_time`, for which requests wait, until `resume_pause`."""
+        self._deferred_end_time = max(self.pause_end_time, self._deferred_end_time or 0.0)
+        self.pause_end_time = self.lookup_pause_end_time = end_time
+
+    def resume_pause(self) -> None:
+        """Let a deferred pause have its full length."""
+        if self._deferred_end_time is not None:
+            self._extend_pause(self._deferred_end_time, covers_all=True)
+            self._deferred_end_time = None
+
+    def cancel_pause(self) -> None:
+        self._deferred_end_time = None
+        self.pause_end_time = self.lookup_pause_end_time = -math.inf
 
     def is_pause_short(self, kinds: bytes, now: float) -> bool:
         """Return whether requests can wait for the end of their pause and still be timely."""
@@ -84,6 +109,11 @@ class Throttle:
     def create_rejections(self, records: bytes, record_size: int) -> bytes:
         """Return `overloaded` answers to requests that are not sent because of the pause."""
         return copy_response(self.rejection, records, record_size)
+
+    def _extend_pause(self, end_time: float, covers_all: bool) -> None:
+        self.lookup_pause_end_time = max(self.lookup_pause_end_time, end_time)
+        if covers_all:
+            self.pause_end_time = max(self.pause_end_time, end_time)
 
     def _draw_delay_seconds(self) -> float:
         return self._random.uniform(*_EXHAUSTED_DELAY_RANGE_SECONDS)

@@ -12,7 +12,7 @@ from cerise.errors import CeriseError
 
 _PACKAGES_BY_ROLE = {
     Role.REPLICA: ["reservations", "reservations.store", "transport.engine"],
-    Role.GATEWAY: ["gateway"],
+    Role.GATEWAY: ["gateway", "transport.engine"],
     Role.AGGREGATOR: ["crypto", "transport.engine"],
     Role.OPERATOR: ["crypto"],
 }

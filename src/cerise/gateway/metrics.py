@@ -7,6 +7,7 @@ from typing import Any
 from prometheus_client.core import CounterMetricFamily, HistogramMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from cerise.gateway.kernels.layout import RepeatOrigin
 from cerise.protocol.codes import Reason, Status
 from cerise.protocol.health import LATENCY_BOUNDS_SECONDS
 
@@ -48,20 +49,22 @@ class ResponseStatistics:
             if reason is not Reason.NONE
         }
 
+    def get_repeat_counts(self) -> dict[str, int]:
+        """Return the number of repeated requests by the name of their RepeatOrigin."""
+        counts = self._states["repeat_counts"][0]
+        return {origin.name.lower(): int(counts[origin]) for origin in RepeatOrigin}
+
     def collect_metrics(self) -> Iterator[Metric]:
         """Yield the Prometheus form."""
-        responses = CounterMetricFamily(
-            "cerise_gateway_answers", "Answers to admitted requests.", labels=["status"]
-        )
-        for status_name, count in self.get_response_counts().items():
-            responses.add_metric([status_name], count)
-        yield responses
-        reasons = CounterMetricFamily(
-            "cerise_gateway_answer_reasons", "Refusals and rejections.", labels=["reason"]
-        )
-        for reason_name, count in self.get_reason_counts().items():
-            reasons.add_metric([reason_name], count)
-        yield reasons
+        for name, description, label, counts in (
+            ("answers", "Answers to admitted requests.", "status", self.get_response_counts()),
+            ("answer_reasons", "Refusals and rejections.", "reason", self.get_reason_counts()),
+            ("repeats", "Further copies of requests.", "origin", self.get_repeat_counts()),
+        ):
+            family = CounterMetricFamily(f"cerise_gateway_{name}", description, labels=[label])
+            for value, count in counts.items():
+                family.add_metric([value], count)
+            yield family
         yield CounterMetricFamily(
             "cerise_gateway_shed_requests", "Requests rejected at admission.", self.shed_count
         )

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import time
 
 import msgspec
@@ -23,7 +22,10 @@ from cerise.protocol.replica_wire import (
 )
 from cerise.runtime.context import NodeContext
 from cerise.transport import Connection, Link, Router
+from cerise.transport.engine.engine import Engine
 
+# A replica's slot is its destination in the engine, and the source of its frames.
+DESTINATION_COUNT = 8
 CALL_TIMEOUT_SECONDS = 4.0
 _CALL_RETRY_SECONDS = 0.02
 # A leader that refuses this often has a lasting cause, which the client should learn.
@@ -39,9 +41,14 @@ class ReplicaGroup:
     """Follows the leader, and connects it to the dispatcher and the revocation registry."""
 
     def __init__(
-        self, context: NodeContext, dispatcher: Dispatcher, revocations: RevocationRegistry
+        self,
+        context: NodeContext,
+        engine: Engine,
+        dispatcher: Dispatcher,
+        revocations: RevocationRegistry,
     ) -> None:
         self._context = context
+        self._engine = engine
         self._dispatcher = dispatcher
         self._revocations = revocations
         self._leader: Connection | None = None
@@ -61,6 +68,7 @@ class ReplicaGroup:
             (FrameKind.REVOCATIONS, FrameKind.RESET_REVOCATIONS), self._handle_revocations
         )
         router.add_frame_handler(FrameKind.SHIFT_CHANGES, self.watchers.handle_changes)
+        router.add_connect_handler(self._handle_connect)
         router.add_close_handler(self._handle_close)
         self._nodes = context.alliance.list_nodes(Role.REPLICA, context.node.region_index)
         self._links = [
@@ -102,7 +110,7 @@ class ReplicaGroup:
             return
         if leader.buffered_byte_count > _MAX_BUFFERED_BYTES:
             leader.close()
-        elif now - self._dispatcher.leader_time > _LEADER_SILENCE_SECONDS:
+        elif now - self._dispatcher.state.leader_time > _LEADER_SILENCE_SECONDS:
             self._drop_leader(leader)
 
     async def call_leader(self, call: ControlCall) -> bytes:
@@ -168,11 +176,15 @@ class ReplicaGroup:
             if self._min_epoch > previous_epoch and link.connection is not None:
                 link.connection.close("the region has a new epoch")
 
+    def _handle_connect(self, connection: Connection) -> None:
+        self._engine.attach_connection(connection)
+        self._engine.set_source(connection, [FrameKind.ANSWERS], connection.peer.index)
+        self._engine.set_destination(connection.peer.index, connection)
+
     def _handle_responses(self, connection: Connection, _kind: int, payload: bytes) -> None:
-        now = time.monotonic()
-        if connection is self._leader:
-            self._dispatcher.leader_time = now
-        self._dispatcher.handle_responses(payload, now)
+        """Take the frames of a connection that the engine could not attach."""
+        self._dispatcher.handle_responses(payload, connection.peer.index, time.monotonic())
+        self._engine.request_pass()
 
     def _handle_leadership(self, connection: Connection, _kind: int, payload: bytes) -> None:
         leadership = self._leadership_decoder.decode(payload)
@@ -197,7 +209,7 @@ class ReplicaGroup:
             elif connection is not self._revocation_source:
                 connection.close("its revocations were ignored; reconnecting for all of them")
                 return
-            self._dispatcher.leader_time = time.monotonic()
+            self._dispatcher.state.leader_time = time.monotonic()
             if connection is not self._leader or term != self._leader_term:
                 self._leader_term = term
                 self._set_leader(connection)
@@ -208,6 +220,8 @@ class ReplicaGroup:
     def _handle_revocations(self, connection: Connection, kind: int, payload: bytes) -> None:
         if not self.check_lease() or connection is not self._revocation_source:
             return
+        # An acceptance that preceded its revocation reaches the site first.
+        self._dispatcher.deliver_outputs()
         if kind == FrameKind.REVOCATIONS:
             self._revocations.apply_revocations(payload)
         else:
@@ -225,6 +239,6 @@ class ReplicaGroup:
         self._leader = leader
         while self._call_deadlines:
             self._call_deadlines.pop().reschedule(0)
-        send = None if leader is None else functools.partial(leader.send, FrameKind.REQUESTS)
-        self._dispatcher.set_leader(send)
+        self._dispatcher.set_leader(None if leader is None else leader.peer.index)
+        self._engine.request_pass()
         self.watchers.set_leader(leader)

@@ -6,16 +6,19 @@ from typing import Any
 
 from cerise.transport.batch.segments import NO_DESCRIPTOR, NO_OWNER
 
+_GENERATION_MASK = (1 << 32) - 1
+
 
 class Sender:
     """A connection, or one HTTP request, whose requests act as `site_key`."""
 
     __slots__ = (
         "descriptor",
+        "has_receipts",
         "index",
         "last_pause",
         "receive_responses",
-        "send_receipt",
+        "send_empty_frame",
         "site_key",
         "suspend_reading",
     )
@@ -23,8 +26,10 @@ class Sender:
     def __init__(self, site_key: int, receive_responses: Callable[[bytes], None]) -> None:
         self.site_key = site_key
         self.receive_responses = receive_responses
+        # Takes a whole RECEIPT, PING or CAPACITY frame that no kernel could write.
+        self.send_empty_frame: Callable[[bytes], None] | None = None
         # A change of the next three takes effect with `SenderTable.register_sender`.
-        self.send_receipt: Callable[[], None] | None = None
+        self.has_receipts = False
         # Stops reading from the connection for this many seconds.
         self.suspend_reading: Callable[[float], None] | None = None
         # The socket to which a kernel may write this sender's frames.
@@ -57,10 +62,11 @@ class SenderTable:
                 index = sender.index = len(self._senders)
                 self._senders.append(sender)
             fields["site_key"][index], fields["violation_time"][index] = sender.site_key, -math.inf
+            fields["generation"][index] = fields["generation"][index] + 1 & _GENERATION_MASK
             start_times, end_times, priorities = self._pause_fields
             start_times[index], end_times[index], priorities[index] = sender.last_pause
         fields["descriptor"][index] = sender.descriptor
-        fields["has_receipts"][index] = sender.send_receipt is not None
+        fields["has_receipts"][index] = sender.has_receipts
         fields["can_suspend"][index] = sender.suspend_reading is not None
         return index
 
@@ -72,8 +78,8 @@ class SenderTable:
 
     def release_if_idle(self, sender: Sender) -> None:
         """Free the sender's record unless it has a descriptor or an unanswered request."""
-        fields, index = self._fields, sender.index
-        if index == NO_OWNER or sender.descriptor != NO_DESCRIPTOR or fields["open_count"][index]:
+        index = sender.index
+        if index == NO_OWNER or sender.descriptor != NO_DESCRIPTOR or self.get_open_count(sender):
             return
         start_times, end_times, priorities = self._pause_fields
         sender.last_pause = start_times[index], end_times[index], priorities[index]
@@ -85,8 +91,11 @@ class SenderTable:
         return self._senders[index]
 
     def get_open_count(self, sender: Sender) -> int:
-        """Return the number of the sender's unanswered requests."""
-        return 0 if sender.index == NO_OWNER else int(self._fields["open_count"][sender.index])
+        """Return the number of the sender's requests whose answer has not been written."""
+        fields, index = self._fields, sender.index
+        if index == NO_OWNER:
+            return 0
+        return int(fields["open_count"][index] + fields["response_count"][index])
 
 
 _NO_SENDER = Sender(0, lambda _responses: None)

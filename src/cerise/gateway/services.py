@@ -10,6 +10,7 @@ import msgspec
 from cerise.config.alliance import Alliance, Node
 from cerise.errors import UnavailableError
 from cerise.gateway import authorization
+from cerise.gateway.call_slots import CallSlots
 from cerise.gateway.dispatcher import Dispatcher
 from cerise.gateway.replicas import ReplicaGroup
 from cerise.gateway.revocations import RevocationRegistry
@@ -19,12 +20,8 @@ from cerise.protocol.control import Change, ControlCall, GetStatus, LineReport, 
 from cerise.protocol.health import RegionHealth
 from cerise.protocol.shifts import ShiftCodec
 from cerise.runtime.context import NodeContext
+from cerise.transport.engine.engine import Engine
 from cerise.transport.scheduler import CallerScheduler
-
-# For each operator and token role, so that an operator's sites cannot block its control room.
-MAX_CONCURRENT_CALL_COUNT = 8
-# So that one site cannot block its operator's other sites.
-MAX_CONCURRENT_SITE_CALL_COUNT = 2
 
 
 def identify_caller(principal: Principal) -> tuple[int, TokenRole, int]:
@@ -42,12 +39,9 @@ class GatewayServices:
     """Authentication, the request path and control-room calls."""
 
     def __init__(
-        self,
-        context: NodeContext,
-        request_tick: Callable[[], None],
-        request_flush: Callable[[], None],
+        self, context: NodeContext, engine: Engine, request_tick: Callable[[], None]
     ) -> None:
-        """`request_flush` follows a submission that may have been made outside a socket read."""
+        """`request_tick` is that of the RevocationRegistry."""
         self.context = context
         topology = context.alliance.topology
         self.region_index = context.node.region_index
@@ -55,21 +49,22 @@ class GatewayServices:
         self.codec = ShiftCodec(topology)
         context.on_alliance_change(self._update_alliance)
         self.dispatcher = Dispatcher(
-            self.region_index, topology.reservations.deadline_ms / 1000, request_tick
+            self.region_index, topology.reservations.deadline_ms / 1000, engine.frames
         )
-        self.dispatcher.window.set_gateway_count(topology.regions[self.region_index].gateway_count)
+        self.dispatcher.set_gateway_count(topology.regions[self.region_index].gateway_count)
         self.revocations = RevocationRegistry(request_tick)
-        self.replicas = ReplicaGroup(context, self.dispatcher, self.revocations)
-        self.request_flush = request_flush
+        self.replicas = ReplicaGroup(context, engine, self.dispatcher, self.revocations)
+        # It follows a submission from Python.
+        self.request_step = engine.request_pass
         self.verifier = TokenVerifier(context.alliance, self.replicas.clock.get_time_seconds)
         # For the reads of the binary protocol that the kernel does not take.
         self.scheduler = CallerScheduler()
         self.site_connection_count = 0
         # Closed binary connections by FailureCode.
         self.failure_counts: Counter[str] = Counter()
-        # The site index of each call in progress. GetStatus has its own limit, because it must
-        # succeed in an outage, in which the calls that await a leader fill the other.
-        self._callers: dict[tuple[int, TokenRole, bool], list[int]] = defaultdict(list)
+        # GetStatus has its own slots, because it must succeed in an outage, in which the calls that
+        # await a leader fill the others.
+        self._call_slots: dict[tuple[int, TokenRole, bool], CallSlots] = defaultdict(CallSlots)
 
     def authenticate_token(self, token: bytes) -> Principal:
         """Return the principal of `token`, or raise AuthorizationError or UnavailableError."""
@@ -96,24 +91,16 @@ class GatewayServices:
         """Authorize `call` and return its result in MessagePack."""
         if not isinstance(call, GetStatus):
             self.require_lease()
-        callers = self._callers[
-            principal.operator_index, principal.role, isinstance(call, GetStatus)
-        ]
-        if len(callers) >= MAX_CONCURRENT_CALL_COUNT:
-            raise UnavailableError(
-                f"this operator has {len(callers)} calls in progress; retry later"
-            )
-        own_count = callers.count(principal.site_index)
-        if principal.role is TokenRole.SITE and own_count >= MAX_CONCURRENT_SITE_CALL_COUNT:
-            raise UnavailableError(f"this site has {own_count} calls in progress; retry later")
+        key = principal.operator_index, principal.role, isinstance(call, GetStatus)
+        slots = self._call_slots[key]
+        await slots.acquire_slot(principal)
 
         def finish_call(task: asyncio.Task[bytes]) -> None:
-            callers.remove(principal.site_index)
+            slots.release_slot(principal)
             if not task.cancelled():
                 task.exception()
 
-        # The leader works on a call even if its caller disconnects, so it keeps counting.
-        callers.append(principal.site_index)
+        # The leader works on a call even if its caller disconnects, so it keeps its slot.
         task = asyncio.create_task(self._forward_call(principal, call))
         task.add_done_callback(finish_call)
         return await asyncio.shield(task)
@@ -122,7 +109,7 @@ class GatewayServices:
         self.verifier.update_alliance(alliance)
         self.codec = ShiftCodec(alliance.topology)
         region = alliance.topology.regions[self.region_index]
-        self.dispatcher.window.set_gateway_count(region.gateway_count)
+        self.dispatcher.set_gateway_count(region.gateway_count)
 
     async def _forward_call(self, principal: Principal, call: ControlCall) -> bytes:
         topology = self.context.alliance.topology

@@ -9,9 +9,10 @@ import msgspec
 from cerise.config.alliance import read_manifest
 from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
 from cerise.gateway.authorization import get_site_key
+from cerise.gateway.call_slots import MAX_CONCURRENT_CALL_COUNT
 from cerise.gateway.revocations import Subscription
 from cerise.gateway.senders import Sender
-from cerise.gateway.services import MAX_CONCURRENT_CALL_COUNT, GatewayServices, identify_caller
+from cerise.gateway.services import GatewayServices, identify_caller
 from cerise.identity.principal import Principal, TokenRole
 from cerise.protocol import wire
 from cerise.protocol.control import ControlCall
@@ -20,7 +21,6 @@ from cerise.protocol.wire import FailureCode, SiteFrame, encode_frame
 from cerise.transport.batch.segments import NO_OWNER
 from cerise.transport.batch.server import BatchStream
 
-_RECEIPT_FRAME = encode_frame(SiteFrame.RECEIPT)
 _RESPONSES = SiteFrame.ANSWERS.value
 _pack_header = wire.FRAME_HEADER.pack
 _call_decoder: msgspec.msgpack.Decoder[ControlCall] = msgspec.msgpack.Decoder(ControlCall)
@@ -31,6 +31,7 @@ _LIMITS_AFTER_HELLO = {
     **{kind: wire.MAX_RECORDS_PER_FRAME * size for kind, size in wire.REQUEST_SIZES.items()},
     SiteFrame.CALL.value: wire.MAX_CALL_BYTES,
     SiteFrame.PING.value: 0,
+    SiteFrame.CAPACITY.value: 0,
     SiteFrame.RECEIPT.value: 0,
     SiteFrame.WATCH.value: 0,
     SiteFrame.MANIFEST.value: wire.MANIFEST_REQUEST.size,
@@ -40,7 +41,7 @@ _LIMITS_AFTER_HELLO = {
 class SiteConnection:
     """Parses frames and timestamps the token's site on every request. Any error closes it.
 
-    A read that holds only whole request frames goes to the dispatcher's kernel instead.
+    A read that holds only whole request frames, or one probe, goes to the kernels instead.
     """
 
     __slots__ = (
@@ -93,7 +94,7 @@ class SiteConnection:
         try:
             self._stream.set_reading_paused(False)
             self._services.scheduler.run_step(caller, self._process_data)
-            self._services.request_flush()
+            self._services.request_step()
         except Exception as error:
             self._stream.abort()
             context = {"message": "site connection failed", "exception": error}
@@ -195,10 +196,10 @@ class SiteConnection:
     def _handle_frame(self, kind: int, payload: bytes) -> None:
         if self._principal is None:
             self._handle_hello(payload)
-        elif kind == SiteFrame.PING:
-            # Without a leader no revocation arrives, so the site should try another gateway.
-            if self._services.replicas.has_leader:
-                self._stream.write(encode_frame(SiteFrame.PING))
+        elif kind in (SiteFrame.PING, SiteFrame.CAPACITY):
+            dispatcher = self._services.dispatcher
+            if dispatcher.should_return_probe(kind == SiteFrame.CAPACITY, time.monotonic()):
+                self._stream.write(encode_frame(kind))
         elif kind == SiteFrame.CALL:
             self._handle_call(self._principal, payload)
         elif kind == SiteFrame.MANIFEST:
@@ -209,7 +210,7 @@ class SiteConnection:
             if self._subscription is not None:
                 self._services.replicas.watchers.add_watcher(site_key, self._send_change)
         elif self._sender is not None:
-            self._sender.send_receipt = self._send_receipt
+            self._sender.has_receipts = True
             self._services.dispatcher.senders.register_sender(self._sender)
 
     def _handle_hello(self, token: bytes) -> None:
@@ -223,13 +224,15 @@ class SiteConnection:
             services.region_name,
             site_key,
             services.context.alliance.revision,
-            round(1000 * services.dispatcher.receipt_seconds),
+            round(1000 * services.dispatcher.state.receipt_seconds),
             supports_watch=True,
+            supports_capacity=True,
         )
         self._stream.write(encode_frame(SiteFrame.WELCOME, msgspec.json.encode(welcome)))
         if site_key is not None and not self._stream.is_closed:
             services.site_connection_count += 1
             self._sender = Sender(site_key, self._send_responses)
+            self._sender.send_empty_frame = self._stream.write
             self._sender.suspend_reading = self._suspend_reading
             self._sender.descriptor = self._stream.descriptor
             services.dispatcher.senders.register_sender(self._sender)
@@ -282,9 +285,6 @@ class SiteConnection:
     def _suspend_reading(self, seconds: float) -> None:
         self._stream.set_reading_paused(True)
         asyncio.get_running_loop().call_later(seconds, self._stream.set_reading_paused, False)
-
-    def _send_receipt(self) -> None:
-        self._stream.write(_RECEIPT_FRAME)
 
     def _send_change(self, change: int) -> None:
         self._stream.write(encode_frame(SiteFrame.WATCH, bytes([change])))

@@ -89,6 +89,8 @@ class SiteFrame(IntEnum):
     RECEIPT = 14
     # Client: empty, to watch the site's shifts. Gateway: one byte, a ShiftChange.
     WATCH = 15
+    # Client: empty. The gateway returns it if it has capacity for another gateway's sites.
+    CAPACITY = 16
 
 
 class ShiftChange(IntFlag):
@@ -163,6 +165,8 @@ class Welcome(msgspec.Struct, frozen=True):
     receipt_interval_ms: int = 0
     # False from a gateway that does not know WATCH.
     supports_watch: bool = False
+    # False from a gateway that does not know CAPACITY.
+    supports_capacity: bool = False
 
 
 def encode_frame(kind: int, payload: bytes = b"") -> bytes:

@@ -1,5 +1,6 @@
 """The services that a role receives from its process."""
 
+import array
 import asyncio
 import math
 import os
@@ -68,7 +69,7 @@ class NodeContext:
         # False while the data directory's file system is nearly full. Refreshed twice a second.
         self.has_free_disk = True
         # By `get_boot_seconds`. `runtime.lease` sets it, on gateways and replicas.
-        self.lease_expiry_seconds = -math.inf
+        self.lease_expiry = array.array("d", [-math.inf])
         # The calls of the manifest port.
         self.manifest_router = Router()
         self._alliance_callbacks: list[Callable[[Alliance], None]] = []
@@ -88,6 +89,15 @@ class NodeContext:
         if not is_ip_address(self.node.host):
             return ALL_ADDRESSES
         return "::" if ":" in self.node.host else "0.0.0.0"
+
+    @property
+    def lease_expiry_seconds(self) -> float:
+        """The one element of `lease_expiry`, which a gateway's kernels read too."""
+        return self.lease_expiry[0]
+
+    @lease_expiry_seconds.setter
+    def lease_expiry_seconds(self, seconds: float) -> None:
+        self.lease_expiry[0] = seconds
 
     @property
     def has_lease(self) -> bool:

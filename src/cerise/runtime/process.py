@@ -30,7 +30,7 @@ RoleFunction = Callable[[NodeContext], Coroutine[None, None, None]]
 # A role that has not returned this long after the stop request ends the process with code 1.
 STOP_TIMEOUT_SECONDS = 10
 # These spend their time in compiled stages, which run while the event loop waits.
-_ENGINE_ROLES = (Role.REPLICA,)
+_ENGINE_ROLES = (Role.REPLICA, Role.GATEWAY)
 _MAX_FILE_LIMIT = 1 << 20
 # It takes 8 bytes of kernel memory for each descriptor.
 _DESCRIPTOR_TABLE_SIZE = 1 << 16

@@ -10,6 +10,8 @@ _TCP_THIN_LINEAR_TIMEOUTS = 16
 _TCP_RTO_MIN_US = 45
 _TCP_DELACK_MAX_US = 46
 _TIMER_MICROSECONDS = 20_000
+# A client with Linux's defaults delays an acknowledgement by 40 ms and a timer tick.
+_PUBLIC_RETRANSMISSION_MICROSECONDS = 50_000
 # Of struct tcp_info: snd_mss, unacked, snd_cwnd, total_retrans, notsent_bytes and dsack_dups.
 _TCP_INFO = struct.Struct("=16xI4xI52xI16xI40xI68xI")
 # Of the same: unacked and last_ack_recv.
@@ -62,3 +64,11 @@ def configure_tcp_socket(tcp_socket: socket.socket) -> None:
         tcp_socket.setsockopt(socket.IPPROTO_TCP, _TCP_THIN_LINEAR_TIMEOUTS, 1)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, _TIMER_MICROSECONDS)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, _TCP_DELACK_MAX_US, _TIMER_MICROSECONDS)
+
+
+def permit_delayed_acknowledgements(tcp_socket: socket.socket) -> None:
+    """Retransmit later, for a peer that may not have called `configure_tcp_socket`."""
+    with contextlib.suppress(OSError):
+        tcp_socket.setsockopt(
+            socket.IPPROTO_TCP, _TCP_RTO_MIN_US, _PUBLIC_RETRANSMISSION_MICROSECONDS
+        )

@@ -14,7 +14,7 @@ from collections.abc import Callable
 
 from cerise.errors import UnavailableError
 from cerise.transport.addresses import create_listening_socket
-from cerise.transport.socket_delay import SocketDelayProbe
+from cerise.transport.sockets import permit_delayed_acknowledgements
 from cerise.transport.streams import StreamHandler
 from cerise.transport.tls_stream import TlsStream
 
@@ -207,12 +207,7 @@ class AcceptedStream:
 
 
 class TlsServer:
-    """Listens from its construction until `close`.
-
-    `finish_poll` is called after each group of reads, so that the application can forward what
-    they produced as one batch. `record_delay(seconds, now)` precedes each group, with the time that
-    authenticated clients' data waits to be read.
-    """
+    """Listens from its construction until `close`."""
 
     def __init__(
         self,
@@ -220,8 +215,6 @@ class TlsServer:
         port: int,
         tls_context: ssl.SSLContext,
         create_handler: Callable[[AcceptedStream], StreamHandler],
-        finish_poll: Callable[[], None] = lambda: None,
-        record_delay: Callable[[float, float], None] = lambda _seconds, _now: None,
     ) -> None:
         try:
             self._listener = create_listening_socket(host, port, _LISTEN_BACKLOG)
@@ -243,9 +236,6 @@ class TlsServer:
         # Holds the listener and the unauthenticated streams.
         self.setup_poller = select.epoll()
         self.setup_poller.register(self._listener, select.EPOLLIN)
-        self._finish_poll = finish_poll
-        self._record_delay = record_delay
-        self._delay_probe = SocketDelayProbe(self.poller)
         self._setup_end_time = time.monotonic()
         self._loop = asyncio.get_running_loop()
         self._loop.add_reader(self.poller.fileno(), self._serve_authenticated)
@@ -270,15 +260,11 @@ class TlsServer:
         self.stop_reading()
         for stream in list(self.streams.values()):
             stream.abort()
-        self._delay_probe.close()
         self.poller.close()
         self.setup_poller.close()
 
     def _serve_authenticated(self) -> None:
-        events, now = self.poller.poll(0, _MAX_EVENTS_PER_POLL), time.monotonic()
-        self._record_delay(self._delay_probe.measure_delay(events, len(events), now), now)
-        self._dispatch_events(events)
-        self._finish_poll()
+        self._dispatch_events(self.poller.poll(0, _MAX_EVENTS_PER_POLL))
 
     def _serve_unauthenticated(self) -> None:
         now = time.monotonic()
@@ -291,7 +277,6 @@ class TlsServer:
                 self._dispatch_events(events)
             if time.monotonic() >= end_time:
                 break
-        self._finish_poll()
         self._setup_end_time = time.monotonic()
 
     def _dispatch_events(self, events: list[tuple[int, int]]) -> None:
@@ -310,7 +295,9 @@ class TlsServer:
         self._loop.call_exception_handler({"message": "stream handler failed", "exception": error})
 
     def _create_stream(self, tcp_socket: socket.socket) -> AcceptedStream:
-        return AcceptedStream(self, TlsStream(tcp_socket, self.tls_context, None))
+        tls = TlsStream(tcp_socket, self.tls_context, None)
+        permit_delayed_acknowledgements(tcp_socket)
+        return AcceptedStream(self, tls)
 
     def _accept_connections(self) -> None:
         for _ in range(_ACCEPTS_PER_EVENT):

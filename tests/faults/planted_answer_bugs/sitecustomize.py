@@ -10,18 +10,21 @@ from cerise.protocol.codes import Kind, Reason, Status
 
 def _expire_lookups():
     from cerise.gateway.dispatcher import Dispatcher
+    from cerise.transport.engine.engine import Engine
 
     handle_responses = Dispatcher.handle_responses
 
-    def handle_altered_responses(dispatcher, records, now):
+    def handle_altered_responses(dispatcher, records, source, now):
         data = bytearray(records)
         for offset in range(0, len(data), 64):
             if (data[offset + 30], data[offset + 48]) == (Kind.LOOKUP, Status.ACCEPTED):
                 data[offset + 48], data[offset + 37] = Status.REFUSED, Reason.EXPIRED
                 Path(os.environ["MARKER_DIRECTORY"], "lookup-expired").touch()
-        handle_responses(dispatcher, bytes(data), now)
+        handle_responses(dispatcher, bytes(data), source, now)
 
     Dispatcher.handle_responses = handle_altered_responses
+    # Without a stage, Python gets every frame.
+    Engine.bind_frame_stage = lambda *_: None
 
 
 def _inflate_totals():

@@ -305,7 +305,7 @@ class ShiftEndpoints:
         self._services.dispatcher.submit_requests(
             sender, records, time.monotonic(), REQUEST_SIZES[kind], is_ordered=True
         )
-        self._services.request_flush()
+        self._services.request_step()
 
     def _create_response(self, response: ShiftResponse) -> Response:
         shift = self._services.codec.decode_response(response)

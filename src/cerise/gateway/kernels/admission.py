@@ -14,15 +14,22 @@ import numpy as np
 from numba import int64
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
-from cerise.gateway.kernels.checked import compile_checked_subroutine
+from cerise.gateway.kernels.checked import compile_checked_kernel, compile_checked_subroutine
 from cerise.gateway.kernels.layout import (
     BUDGET_SET_BITS,
     BUDGET_WAY_COUNT,
     MAX_OPEN_COUNT,
+    NO_LEADER,
     Record,
     State,
 )
 from cerise.gateway.kernels.outputs import add_segment
+from cerise.gateway.kernels.window import (
+    LOOKUP_PRIORITY,
+    RESERVATION_PRIORITY,
+    TARGET_DELAY_SECONDS,
+    URGENT_PRIORITY,
+)
 from cerise.protocol.codes import SITE_INDEX_BITS, Kind
 from cerise.protocol.overload import URGENT_KINDS
 from cerise.transport.batch.segments import NO_DESCRIPTOR
@@ -50,10 +57,10 @@ CARELESS_SECONDS = 60.0
 _MAX_CARELESS_SHARE = 0.3
 
 # How long after its own rejection a gateway takes the leader's rejections for load too.
-SHEDDING_SECONDS = 0.5
+_SHEDDING_SECONDS = 0.5
 
-# The priority of a frame: of lookups alone, of urgent requests alone, or of any other.
-LOOKUP_PRIORITY, RESERVATION_PRIORITY, URGENT_PRIORITY = map(np.int64, range(3))
+# A gateway offers capacity to another's sites only while this share of its window is in use.
+_MAX_SPARE_WINDOW_SHARE = 0.5
 
 # By kind. Only what a site's budget can block is charged to it, or the debt would be unbounded.
 IS_URGENT = np.isin(np.arange(256), list(URGENT_KINDS))
@@ -91,10 +98,13 @@ def are_pauses_ignored(state: State) -> Any:
 
 
 @compile_checked_subroutine
-def admit_frame(state: State, sender: Record, count: int, urgent_count: int, priority: Any) -> bool:
+def admit_frame(
+    state: State, sender: Record, count: int, urgent_count: int, priority: Any, now: float
+) -> bool:
     """Add `count` requests, `urgent_count` of them urgent, to the usage if the window has room."""
     operator, total_count = _get_operator(state, sender), state.open_count + count
-    limits = (state.region_limits if are_pauses_ignored(state) else state.limits)[priority]
+    window = state.window
+    limits = (window.region_limits if are_pauses_ignored(state) else window.limits)[priority]
     low_limit, high_limit = limits[0], limits[1]
     if total_count > MAX_OPEN_COUNT:
         return False
@@ -102,12 +112,30 @@ def admit_frame(state: State, sender: Record, count: int, urgent_count: int, pri
         usage = operator.urgent_usage if priority == URGENT_PRIORITY else operator.usage
         weight = (1 - usage / max(1.0, state.max_usage)) ** 2
         if total_count > low_limit + weight * (high_limit - low_limit):
-            state.has_shed |= priority != LOOKUP_PRIORITY
+            if priority != LOOKUP_PRIORITY:
+                window.has_shed = True
+                if state.leader_destination != NO_LEADER:
+                    state.shedding_end_time = now + _SHEDDING_SECONDS
             return False
     operator.usage += count
     operator.urgent_usage += urgent_count
     state.max_usage = max(state.max_usage, operator.usage)
     return True
+
+
+@compile_checked_kernel
+def should_return_probe(states: Any, asks_for_capacity: bool, now: float) -> bool:
+    """Return whether to return a site's PING or CAPACITY frame."""
+    state = states[0]
+    # Without a leader no revocation arrives, so the site should try another gateway.
+    if state.leader_destination == NO_LEADER:
+        return False
+    return not asks_for_capacity or bool(
+        now >= state.shedding_end_time
+        and state.window.socket_delay_seconds < TARGET_DELAY_SECONDS
+        and state.open_count
+        < _MAX_SPARE_WINDOW_SHARE * state.window.limits[RESERVATION_PRIORITY, 0]
+    )
 
 
 @compile_checked_subroutine
@@ -130,13 +158,13 @@ def pause_sender(state: State, sender_index: int, count: int, priority: Any, now
         operator.pause_start_time, operator.pause_seconds = now, seconds
         sender.pause_start_time, sender.pause_end_time = now, now + seconds
     elif (
-        now - sender.pause_start_time > _PAUSE_GRACE_SECONDS + state.socket_delay_seconds
+        now - sender.pause_start_time > _PAUSE_GRACE_SECONDS + state.window.socket_delay_seconds
         and now - sender.violation_time >= SUSPENSION_SECONDS
         and not is_urgent
     ):
         sender.violation_time = now
         # A longer socket delay already spaces the reads.
-        if sender.can_suspend and state.socket_delay_seconds < 2 * SUSPENSION_SECONDS:
+        if sender.can_suspend and state.window.socket_delay_seconds < 2 * SUSPENSION_SECONDS:
             add_segment(state, sender_index, int64(NO_DESCRIPTOR), int64(0))
     return sender.pause_end_time - now
 

@@ -5,14 +5,15 @@ are its slot, and the low 32 are its tag at the leader. Sequence order is theref
 Most of the record is never touched, and so takes no memory.
 """
 
+from enum import IntEnum
 from typing import Any
 
 import numpy as np
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
+from cerise.gateway.kernels.window import WINDOW_DTYPE
 from cerise.protocol.health import LATENCY_BOUNDS_SECONDS
 from cerise.protocol.records import REQUEST_DTYPE, RESPONSE_DTYPE
-from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME
 from cerise.protocol.wire import FRAME_HEADER, PROTOCOL_VERSION, SiteFrame
 from cerise.transport.batch.segments import SEGMENT_DTYPE
 
@@ -28,9 +29,11 @@ TAG_MASK = (1 << 32) - 1
 MAX_OPEN_COUNT = SLOT_COUNT * 7 // 8
 # One for each connection, and for each open request whose connection has closed.
 _SENDER_COUNT = 2 * SLOT_COUNT
-# One call can answer every open request, or reject all that one poll has read.
+# One step can answer every open request, and reject all that one poll has read.
 MAX_RESPONSE_COUNT = 1 << 20
 BUDGET_SET_BITS, BUDGET_WAY_COUNT = 12, 4
+EXPIRED_INDEX_BITS = 20
+NO_LEADER = -1
 
 HEADER_WORD_COUNT = FRAME_HEADER.size // 4
 REQUEST_WORD_COUNT = REQUEST_DTYPE.itemsize // 4
@@ -66,17 +69,43 @@ REQUESTS_HEADER, FLEXIBLE_REQUESTS_HEADER, RESPONSES_HEADER, RECEIPT_HEADER = (
     )
 )
 
+PING_HEADER, CAPACITY_HEADER = (
+    PROTOCOL_VERSION << 16 | kind for kind in (SiteFrame.PING, SiteFrame.CAPACITY)
+)
+
+
+class RepeatOrigin(IntEnum):
+    """Why a request reached the gateway or the leader more than once."""
+
+    # The site repeated it after its deadline, and it waits for the first copy's answer.
+    MERGED = 0
+    # The site repeated it after its deadline, and it was sent.
+    SITE = 1
+    LEADER_CHANGE = 2
+    # The leader asked for a repeat, or its rejection did not hold for another copy.
+    LEADER = 3
+
+
 _REQUEST_DTYPE = np.dtype(
     [
         ("arrival_time", "<f8"),
         # When to send it again, or infinity.
         ("repeat_time", "<f8"),
+        # Its sequence number if it has expired and the leader still owes its answer, or 0. That
+        # answer is for the request with `successor_sequence`, if this is open and merged.
+        ("expired_sequence", "<i8"),
+        ("successor_sequence", "<i8"),
+        # The sender's `generation` and the state's `leader_number` when it expired.
+        ("sender_generation", "<u4"),
+        ("leader_number", "<u4"),
         ("sender_index", "<i4"),
         ("client_tag", "<u4"),
         # The number of leaders that it was sent to, and of repeats that it was given.
         ("send_count", "<u2"),
         ("repeat_count", "<u2"),
         ("has_cancelling_response", "?"),
+        # Whether it was not sent, because it repeats an expired request.
+        ("is_merged", "?"),
         # Whether the slot is in `repeat_slots`. This outlives the request.
         ("is_listed", "?"),
     ],
@@ -91,6 +120,8 @@ SENDER_DTYPE = np.dtype(
         # When it was last rejected for ignoring its pause, and its reads were suspended.
         ("violation_time", "<f8"),
         ("site_key", "<u4"),
+        # The number of senders that have had this record.
+        ("generation", "<u4"),
         # The connection's socket, or NO_DESCRIPTOR.
         ("descriptor", "<i4"),
         ("open_count", "<i4"),
@@ -126,20 +157,27 @@ STATE_DTYPE = np.dtype(
         ("early_seconds", "<f8"),
         ("timeout_seconds", "<f8"),
         ("budget_seconds", "<f8"),
-        # Copies of the attributes of AdmissionWindow.
-        ("limits", "<f8", (3, 2)),
-        ("region_limits", "<f8", (3, 2)),
-        ("socket_delay_seconds", "<f8"),
-        ("congested_seconds", "<f8"),
-        ("has_leader", "<i8"),
-        # The results of the call in progress.
-        ("has_shed", "<i8"),
+        ("flush_interval_seconds", "<f8"),
+        ("window", WINDOW_DTYPE),
+        # The leader's destination or NO_LEADER, a count of its changes, and its last frame's time.
+        ("leader_destination", "<i8"),
+        ("leader_number", "<i8"),
+        ("leader_time", "<f8"),
+        # The admitted requests that wait for the next frame. Sites are not read until the time.
+        ("queued_count", "<i8"),
+        ("input_pause_end_time", "<f8"),
+        # When `handle_deadlines` next has work.
+        ("tick_time", "<f8"),
+        # No request can be merged after this.
+        ("merge_end_time", "<f8"),
+        # The outputs that `collect_outputs` has yet to return.
         ("response_count", "<i8"),
         ("answered_sender_count", "<i8"),
-        ("timely_count", "<i8"),
-        ("call_latency_seconds", "<f8"),
         ("segment_count", "<i8"),
         ("output_word_count", "<i8"),
+        # The results of the ANSWERS frame in progress.
+        ("timely_count", "<i8"),
+        ("call_latency_seconds", "<f8"),
         # Each cursor is the first sequence number that has not reached its stage.
         ("next_sequence", "<i8"),
         ("send_cursor", "<i8"),
@@ -161,6 +199,7 @@ STATE_DTYPE = np.dtype(
         # Statistics. The last latency bucket has no upper bound.
         ("receipt_count", "<i8"),
         ("shed_count", "<i8"),
+        ("repeat_counts", "<i8", (len(RepeatOrigin),)),
         ("latency_sum_seconds", "<f8"),
         ("latency_counts", "<i8", (len(LATENCY_BOUNDS_SECONDS) + 1,)),
         ("status_counts", "<i8", (256,)),
@@ -170,7 +209,8 @@ STATE_DTYPE = np.dtype(
         ("response_template", "<u4", (RESPONSE_WORD_COUNT,)),
         ("operators", _OPERATOR_DTYPE, (MAX_OPERATOR_COUNT,)),
         ("budgets", _BUDGET_DTYPE, (BUDGET_WAY_COUNT << BUDGET_SET_BITS,)),
-        ("leader_frame", "<u4", (MAX_REQUESTS_PER_FRAME, REQUEST_WORD_COUNT)),
+        # By a hash of the sender and its tag, the slot of the last such request that expired.
+        ("expired_slots", "<i4", (1 << EXPIRED_INDEX_BITS,)),
         # By slot. The sequence number of a free slot is 0.
         ("sequences", "<i8", (SLOT_COUNT,)),
         ("requests", _REQUEST_DTYPE, (SLOT_COUNT,)),
@@ -179,11 +219,11 @@ STATE_DTYPE = np.dtype(
         ("repeat_slots", "<i4", (SLOT_COUNT,)),
         ("senders", SENDER_DTYPE, (_SENDER_COUNT,)),
         ("slow_senders", "<i4", (_SENDER_COUNT,)),
-        # The call's answers in the order in which they arose, and their senders.
+        # The pending answers in the order in which they arose, and their senders.
         ("responses", "<u4", (MAX_RESPONSE_COUNT, RESPONSE_WORD_COUNT)),
         ("response_senders", "<i4", (MAX_RESPONSE_COUNT,)),
         ("answered_senders", "<i4", (_SENDER_COUNT,)),
-        # The call's frames for senders. An empty segment asks to suspend its owner's reads.
+        # The pending frames for senders. An empty segment asks to suspend its owner's reads.
         ("segments", SEGMENT_DTYPE, (2 * _SENDER_COUNT,)),
         (
             "output_words",

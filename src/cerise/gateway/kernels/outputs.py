@@ -1,11 +1,11 @@
-"""Collects a call's answers, and gives each sender one frame of them."""
+"""Collects a step's answers, and gives each sender one frame of them."""
 
 from typing import Any
 
 import numpy as np
 from numba import int64
 
-from cerise.gateway.kernels.checked import compile_checked_subroutine
+from cerise.gateway.kernels.checked import compile_checked_kernel, compile_checked_subroutine
 from cerise.gateway.kernels.layout import (
     HEADER_WORD_COUNT,
     REASON_OFFSET,
@@ -29,13 +29,6 @@ def get_byte(record: Words, offset: int) -> Any:
 def add_to_field(record: Words, offset: int, value: int) -> None:
     """Store `value` at the byte `offset`, in a field that is 0."""
     record[offset // 4] |= value << 8 * (offset % 4)
-
-
-@compile_checked_subroutine
-def start_call(state: State) -> None:
-    state.has_shed = state.response_count = state.answered_sender_count = state.timely_count = 0
-    state.segment_count = state.output_word_count = 0
-    state.call_latency_seconds = 0.0
 
 
 @compile_checked_subroutine
@@ -89,9 +82,13 @@ def add_frame(state: State, sender_index: int, header: int, payload_word_count: 
     return position + HEADER_WORD_COUNT
 
 
-@compile_checked_subroutine
-def group_responses(state: State) -> None:
-    """Move the call's answers into one frame for each sender, in their order."""
+@compile_checked_kernel
+def collect_outputs(states: Any) -> int:
+    """Give each sender one frame of its pending answers, and return the number of `segments`.
+
+    They are valid until the next output.
+    """
+    state = states[0]
     for index in range(state.answered_sender_count):
         sender_index = int64(state.answered_senders[index])
         sender = state.senders[sender_index]
@@ -104,3 +101,7 @@ def group_responses(state: State) -> None:
         sender.output_position += RESPONSE_WORD_COUNT
         for word_index in range(RESPONSE_WORD_COUNT):
             state.output_words[position + np.uint64(word_index)] = response[word_index]
+    segment_count = int(state.segment_count)
+    state.response_count = state.answered_sender_count = 0
+    state.segment_count = state.output_word_count = 0
+    return segment_count

@@ -1,4 +1,4 @@
-"""From a client's records to the frames for the leader."""
+"""From a client's records to admitted requests."""
 
 import math
 from typing import Any
@@ -8,23 +8,23 @@ from numba import int64
 from cerise.gateway.kernels.admission import (
     IS_CHARGED,
     IS_URGENT,
-    LOOKUP_PRIORITY,
-    RESERVATION_PRIORITY,
-    SHEDDING_SECONDS,
-    URGENT_PRIORITY,
     admit_frame,
     are_pauses_ignored,
     count_read,
     decay_usages,
     is_budget_empty,
     pause_sender,
+    should_return_probe,
 )
 from cerise.gateway.kernels.checked import compile_checked_kernel, compile_checked_subroutine
 from cerise.gateway.kernels.layout import (
+    CAPACITY_HEADER,
     FLEXIBLE_REQUESTS_HEADER,
     HEADER_WORD_COUNT,
     KIND_OFFSET,
+    NO_LEADER,
     OPTIONS_OFFSET,
+    PING_HEADER,
     REQUEST_WORD_COUNT,
     REQUESTS_HEADER,
     ROUTE_MASK_OFFSET,
@@ -35,16 +35,12 @@ from cerise.gateway.kernels.layout import (
     State,
     Words,
 )
-from cerise.gateway.kernels.outputs import (
-    add_local_response,
-    add_to_field,
-    get_byte,
-    group_responses,
-    start_call,
-)
+from cerise.gateway.kernels.merging import merge_repeat
+from cerise.gateway.kernels.outputs import add_frame, add_local_response, add_to_field, get_byte
+from cerise.gateway.kernels.window import LOOKUP_PRIORITY, RESERVATION_PRIORITY, URGENT_PRIORITY
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.overload import PAUSE_OFFSET
-from cerise.protocol.replica_wire import CONTINUES_BATCH_MASK, MAX_REQUESTS_PER_FRAME
+from cerise.protocol.replica_wire import CONTINUES_BATCH_MASK
 from cerise.protocol.wire import (
     FLEXIBLE_REQUEST_RECORD,
     MAX_RECORDS_PER_FRAME,
@@ -55,7 +51,6 @@ from cerise.transport.batch.segments import NO_OWNER, Outcome
 
 _PLAIN_WORD_COUNT = REQUEST_RECORD.size // 4
 _FLEXIBLE_WORD_COUNT = FLEXIBLE_REQUEST_RECORD.size // 4
-_MAX_SEND_COUNT = 0xFFFF
 _OPTIONS_MASK = TAG_MASK << 8 * (OPTIONS_OFFSET % 4) & TAG_MASK
 
 
@@ -70,24 +65,29 @@ def _admit_request(state: State, sender_index: int, record: Words, now: float) -
     request, forwarded = state.requests[slot], state.forwarded_records[slot]
     request.arrival_time, request.repeat_time = now, math.inf
     request.sender_index, request.client_tag = sender_index, record[REQUEST_TAG_WORD]
-    request.send_count = request.repeat_count = 0
-    request.has_cancelling_response = False
+    request.send_count = request.repeat_count = request.expired_sequence = 0
+    request.has_cancelling_response = request.is_merged = False
     for index in range(REQUEST_WORD_COUNT):
         forwarded[index] = record[index] if index < len(record) else 0
     forwarded[SITE_KEY_WORD], forwarded[TAG_WORD] = sender.site_key, sequence & TAG_MASK
     forwarded[OPTIONS_OFFSET // 4] &= _OPTIONS_MASK
+    if now < state.merge_end_time:
+        merge_repeat(state, slot, now)
 
     if not sender.open_count:
         sender.quiet_start_time = now
     sender.open_count += 1
     state.open_count += 1
+    state.queued_count += 1
+    state.tick_time = min(state.tick_time, now + state.receipt_seconds)
 
 
-@compile_checked_subroutine
+@compile_checked_kernel
 def _submit_frame(
-    state: State, sender_index: int, words: Words, record_word_count: int, now: float
+    states: Any, sender_index: int, words: Words, record_word_count: int, now: float
 ) -> None:
     """Admit all of the records in `words`, or only the urgent ones, or none. Reject the rest."""
+    state = states[0]
     sender, count = state.senders[sender_index], len(words) // record_word_count
     urgent_count = lookup_count = 0
     has_charged = has_urgent_charged = False
@@ -108,19 +108,17 @@ def _submit_frame(
             or are_pauses_ignored(state)
         )
         and not (is_blocked and has_charged)
-        and admit_frame(state, sender, count, urgent_count, priority)
+        and admit_frame(state, sender, count, urgent_count, priority, now)
     )
     admits_urgent = admits_all or (
         0 < urgent_count < count
         and not (is_blocked and has_urgent_charged)
-        and admit_frame(state, sender, urgent_count, urgent_count, URGENT_PRIORITY)
+        and admit_frame(state, sender, urgent_count, urgent_count, URGENT_PRIORITY, now)
     )
     # Without a leader the window fills at any load, and a pause would outlast the outage.
     reason, pause_seconds = int64(Reason.NO_LEADER.value), 0.0
-    if state.has_leader and not admits_all:
+    if state.leader_destination != NO_LEADER and not admits_all:
         reason = int64(Reason.OVERLOADED.value)
-        if state.has_shed:
-            state.shedding_end_time = now + SHEDDING_SECONDS
         pause_seconds = pause_sender(state, sender_index, count, priority, now)
 
     for index in range(count):
@@ -157,23 +155,31 @@ def _has_only_requests(words: Words) -> bool:
     return position == len(words)
 
 
+@compile_checked_subroutine
+def _answer_probe(states: Any, sender_index: int, header: int, now: float) -> None:
+    if should_return_probe(states, header == CAPACITY_HEADER, now):
+        add_frame(states[0], sender_index, header, int64(0))
+
+
+@compile_checked_subroutine
+def _is_probe(words: Words) -> bool:
+    return bool(
+        len(words) == HEADER_WORD_COUNT
+        and words[0] == 0
+        and (words[1] == PING_HEADER or words[1] == CAPACITY_HEADER)
+    )
+
+
 @compile_checked_kernel
 def submit_segments(
-    states: Any,
-    segments: Any,
-    words: Words,
-    segment_count: int,
-    now: float,
-) -> tuple[int, int, int, bool]:
-    """Submit each read that has an owner and only request frames. Move the others to the front.
+    states: Any, segments: Any, words: Words, segment_count: int, now: float
+) -> int:
+    """Handle each read that has an owner, and only request frames or one probe.
 
-    Return the numbers of other segments, admitted requests and output segments, and whether the
-    window's limit rejected any request.
+    Move the others to the front, and return their number.
     """
-    state = states[0]
-    start_call(state)
+    state, other_count = states[0], 0
     decay_usages(state, now)
-    other_count, open_count = 0, state.open_count
     for index in range(segment_count):
         segment = segments[index]
         read = words[segment.offset // 4 : (segment.offset + segment.size) // 4]
@@ -181,20 +187,22 @@ def submit_segments(
             segment.outcome != Outcome.RECEIVED.value
             or segment.owner == NO_OWNER
             or segment.size != 4 * len(read)
-            or not _has_only_requests(read)
+            or not (_has_only_requests(read) or _is_probe(read))
         ):
             segments[other_count] = segment
             other_count += 1
             continue
         position, owner = 0, int64(segment.owner)
+        if _is_probe(read):
+            _answer_probe(states, owner, int64(read[1]), now)
+            continue
         count_read(state, state.senders[owner], now)
         while position < len(read):
             record_word_count = _get_record_word_count(read[position + 1])
             start = position + HEADER_WORD_COUNT
             position = start + int64(read[position]) // 4
-            _submit_frame(state, owner, read[start:position], record_word_count, now)
-    group_responses(state)
-    return other_count, state.open_count - open_count, state.segment_count, state.has_shed != 0
+            _submit_frame(states, owner, read[start:position], record_word_count, now)
+    return other_count
 
 
 @compile_checked_subroutine
@@ -216,55 +224,11 @@ def submit_records(
     record_word_count: int,
     now: float,
     is_ordered: bool,
-) -> tuple[int, int, bool]:
-    """Submit records as one frame. Return the last three results of `submit_segments`."""
+) -> None:
+    """Submit records as one frame."""
     state = states[0]
-    start_call(state)
     decay_usages(state, now)
-    open_count, first_sequence = state.open_count, state.next_sequence
-    _submit_frame(state, sender_index, words, record_word_count, now)
+    first_sequence = state.next_sequence
+    _submit_frame(states, sender_index, words, record_word_count, now)
     if is_ordered:
         _mark_batch(state, first_sequence)
-    group_responses(state)
-    return state.open_count - open_count, state.segment_count, state.has_shed != 0
-
-
-@compile_checked_subroutine
-def _copy_to_frame(state: State, slot: int, position: int) -> None:
-    source, target = state.forwarded_records[slot], state.leader_frame[position]
-    for index in range(REQUEST_WORD_COUNT):
-        target[index] = source[index]
-
-
-@compile_checked_kernel
-def collect_requests(states: Any) -> int:
-    """Fill `leader_frame` with open requests from `send_cursor` on, and return their number."""
-    state, count = states[0], 0
-    state.send_cursor = max(state.send_cursor, state.timeout_cursor)
-    while state.send_cursor < state.next_sequence and count < MAX_REQUESTS_PER_FRAME:
-        slot = state.send_cursor & SLOT_MASK
-        if state.sequences[slot] == state.send_cursor:
-            request = state.requests[slot]
-            request.send_count = min(request.send_count + 1, _MAX_SEND_COUNT)
-            _copy_to_frame(state, slot, count)
-            count += 1
-        state.send_cursor += 1
-    return count
-
-
-@compile_checked_kernel
-def collect_repeats(states: Any, now: float) -> int:
-    """Fill `leader_frame` with requests whose repeat is due, and return their number."""
-    state, count, listed_count = states[0], 0, 0
-    for index in range(state.repeat_count):
-        slot = int64(state.repeat_slots[index])
-        request = state.requests[slot]
-        if state.sequences[slot] and request.repeat_time <= now and count < MAX_REQUESTS_PER_FRAME:
-            request.repeat_time = math.inf
-            _copy_to_frame(state, slot, count)
-            count += 1
-        request.is_listed = state.sequences[slot] != 0 and request.repeat_time < math.inf
-        state.repeat_slots[listed_count] = slot
-        listed_count += request.is_listed
-    state.repeat_count = listed_count
-    return count

@@ -6,12 +6,12 @@ from typing import Any
 import numpy as np
 from numba import boolean, int64
 
-from cerise.gateway.kernels.admission import IS_CHARGED, URGENT_PRIORITY, charge_site, pause_sender
+from cerise.gateway.kernels.admission import IS_CHARGED, charge_site, pause_sender
 from cerise.gateway.kernels.checked import compile_checked_kernel, compile_checked_subroutine
 from cerise.gateway.kernels.layout import (
     FLAGS_OFFSET,
-    ID_WORD_COUNT,
     KIND_OFFSET,
+    NO_LEADER,
     REASON_OFFSET,
     RECEIPT_HEADER,
     RESPONSE_WORD_COUNT,
@@ -23,20 +23,22 @@ from cerise.gateway.kernels.layout import (
     State,
     Words,
 )
+from cerise.gateway.kernels.merging import find_successor, has_same_id, record_expiry
 from cerise.gateway.kernels.outputs import (
     add_frame,
     add_local_response,
     add_response,
     add_to_field,
     get_byte,
-    group_responses,
-    start_call,
 )
+from cerise.gateway.kernels.window import URGENT_PRIORITY, record_responses
 from cerise.protocol.codes import Flag, Kind, Reason, Status
 from cerise.protocol.health import LATENCY_BOUNDS_SECONDS
 from cerise.protocol.outcomes import DECISIONS, is_final
 from cerise.protocol.overload import PAUSE_OFFSET
 
+# The shortest time between two ticks.
+TICK_SECONDS = 0.005
 # An undecided shift has room for one waiting request, so two copies displace each other. The
 # displaced one waits this long before it asks again, and twice as long the next two times.
 _REPEAT_SECONDS = 0.01
@@ -83,7 +85,7 @@ def _finish_request(state: State, slot: int, response_index: int, now: float) ->
     ):
         state.reason_counts[get_byte(response, int64(REASON_OFFSET))] += 1
     if status != Status.REJECTED.value:
-        state.timely_count += latency_seconds <= state.congested_seconds
+        state.timely_count += latency_seconds <= state.window.congested_seconds
         if IS_CHARGED[kind]:
             charge_site(state, int64(sender.site_key), now)
 
@@ -94,6 +96,7 @@ def _schedule_repeat(state: State, slot: int, now: float) -> None:
     delay_seconds = _REPEAT_SECONDS * (1 << min(request.repeat_count, _MAX_REPEAT_DOUBLING_COUNT))
     request.repeat_time = min(request.repeat_time, now + delay_seconds)
     request.repeat_count = min(request.repeat_count + 1, _MAX_REPEAT_COUNT)
+    state.tick_time = min(state.tick_time, now + TICK_SECONDS)
     if not request.is_listed:
         request.is_listed = True
         state.repeat_slots[state.repeat_count] = slot
@@ -103,15 +106,22 @@ def _schedule_repeat(state: State, slot: int, now: float) -> None:
 @compile_checked_subroutine
 def _handle_response(state: State, response: Words, now: float) -> None:
     slot = int64(response[TAG_WORD]) & SLOT_MASK
-    sequence, request = state.sequences[slot], state.requests[slot]
+    sequence = state.sequences[slot] or state.requests[slot].expired_sequence
     if not sequence or sequence & TAG_MASK != response[TAG_WORD]:
         return
-    for index in range(ID_WORD_COUNT):
-        if response[index] != state.forwarded_records[slot, index]:
-            return
+    if not has_same_id(response, state.forwarded_records[slot]):
+        return
     status = get_byte(response, int64(STATUS_OFFSET))
     reason = get_byte(response, int64(REASON_OFFSET))
     is_rejection = status == Status.REJECTED.value
+    needs_repeat = get_byte(response, int64(FLAGS_OFFSET)) & _REPEAT_FLAG != 0
+    if not state.sequences[slot]:
+        slot = find_successor(state, slot, _IS_DECISION[status] or is_rejection or needs_repeat)
+        if slot < 0:
+            return
+        # This rejection may be older than the repeat, which therefore asks for itself.
+        needs_repeat, is_rejection = needs_repeat or is_rejection, False
+    request = state.requests[slot]
     if _IS_DECISION[status] or (
         is_rejection
         and (
@@ -133,34 +143,23 @@ def _handle_response(state: State, response: Words, now: float) -> None:
         request.has_cancelling_response = True
         for index in range(RESPONSE_WORD_COUNT):
             state.cancelling_responses[slot, index] = response[index]
-    if get_byte(response, int64(FLAGS_OFFSET)) & _REPEAT_FLAG or (
-        is_rejection and reason != Reason.OVERLOADED.value
-    ):
+    if needs_repeat or (is_rejection and reason != Reason.OVERLOADED.value):
         _schedule_repeat(state, slot, now)
 
 
 @compile_checked_kernel
-def handle_responses(
-    states: Any, words: Words, now: float, congested_seconds: float
-) -> tuple[int, int, int, float, bool]:
-    """Process a replica's answers.
-
-    Return the numbers of output segments, finished requests and timely decisions, the sum of the
-    latencies, and whether a repeat is scheduled.
-    """
+def handle_responses(states: Any, words: Words, source: int, now: float) -> None:
+    """Process the answers of the replica whose destination is `source`."""
     state = states[0]
-    start_call(state)
-    state.congested_seconds = congested_seconds
+    if source == state.leader_destination:
+        state.leader_time = now
+    state.timely_count, state.call_latency_seconds, open_count = 0, 0.0, state.open_count
     for start in range(0, len(words), RESPONSE_WORD_COUNT):
         _handle_response(state, words[start : start + RESPONSE_WORD_COUNT], now)
-    group_responses(state)
-    return (
-        state.segment_count,
-        state.response_count,
-        state.timely_count,
-        state.call_latency_seconds,
-        state.repeat_count > 0,
-    )
+    count = open_count - state.open_count
+    if count:
+        latency_seconds = state.call_latency_seconds / count
+        record_responses(state.window, count, state.timely_count, latency_seconds, now)
 
 
 @compile_checked_subroutine
@@ -190,6 +189,7 @@ def _expire_requests(
         sender_index = int64(request.sender_index)
         if request.send_count and is_early:
             continue
+        record_expiry(state, slot)
         if request.has_cancelling_response:
             response_index = add_response(state, sender_index, state.cancelling_responses[slot])
         else:
@@ -217,7 +217,11 @@ def _list_slow_senders(state: State, now: float) -> None:
 
 
 @compile_checked_subroutine
-def _add_receipts(state: State, now: float, is_enabled: bool) -> None:
+def _add_receipts(state: State, now: float) -> None:
+    # Receipts are withheld while the leader is silent, because this gateway may be cut off.
+    is_enabled = (
+        state.leader_destination != NO_LEADER and state.leader_time > now - state.receipt_seconds
+    )
     listed_count = 0
     for index in range(state.slow_sender_count):
         sender_index = int64(state.slow_senders[index])
@@ -234,14 +238,9 @@ def _add_receipts(state: State, now: float, is_enabled: bool) -> None:
 
 
 @compile_checked_kernel
-def handle_tick(states: Any, now: float, sends_receipts: bool) -> tuple[int, bool, float]:
-    """Answer the requests at their deadline, and add the receipts that are due.
-
-    Return the number of output segments, whether a repeat is scheduled, and when the next tick
-    has work besides repeats.
-    """
+def handle_deadlines(states: Any, now: float) -> None:
+    """Answer the requests at their deadline, add the receipts that are due, and set `tick_time`."""
     state = states[0]
-    start_call(state)
     _list_slow_senders(state, now)
     state.early_cursor = _expire_requests(
         state, state.early_cursor, state.early_seconds, boolean(True), now
@@ -249,11 +248,10 @@ def handle_tick(states: Any, now: float, sends_receipts: bool) -> tuple[int, boo
     state.timeout_cursor = _expire_requests(
         state, state.timeout_cursor, state.timeout_seconds, boolean(False), now
     )
-    group_responses(state)
-    _add_receipts(state, now, sends_receipts)
+    _add_receipts(state, now)
     # The oldest open request is at the last cursor.
     tick_time = math.inf
     if state.timeout_cursor < state.next_sequence:
         oldest = state.requests[state.timeout_cursor & SLOT_MASK]
         tick_time = oldest.arrival_time + state.receipt_seconds
-    return state.segment_count, state.repeat_count > 0, tick_time
+    state.tick_time = max(now if state.repeat_count else tick_time, now + TICK_SECONDS)

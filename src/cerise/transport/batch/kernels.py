@@ -48,7 +48,7 @@ _STREAM_DTYPE = np.dtype(
     ]
 )
 # struct epoll_event, which is packed only on x86-64.
-_EVENT_DTYPE = np.dtype([("mask", "<u4"), ("data", "<u8")], align=platform.machine() != "x86_64")
+EVENT_DTYPE = np.dtype([("mask", "<u4"), ("data", "<u8")], align=platform.machine() != "x86_64")
 _THREAD_DTYPE = np.dtype(
     [
         # Two of sem_t.
@@ -69,7 +69,7 @@ TABLE_DTYPE = np.dtype(
         ("data_address", "<i8"),
         ("shard_count", "<i8"),
         ("padding", "<i8"),
-        ("events", _EVENT_DTYPE, (MAX_READ_COUNT,)),
+        ("events", EVENT_DTYPE, (MAX_READ_COUNT,)),
         ("threads", _THREAD_DTYPE, (MAX_THREAD_COUNT,)),
         ("streams", _STREAM_DTYPE, (DESCRIPTOR_COUNT,)),
     ]

@@ -3,12 +3,12 @@
 import os
 import socket
 import ssl
-import time
 from collections.abc import Callable
 from typing import Any, cast
 
+from cerise.transport.batch.delay import create_delay_probes
 from cerise.transport.batch.openssl import Context
-from cerise.transport.batch.segments import NO_OWNER, Outcome, SegmentConsumer
+from cerise.transport.batch.segments import NO_OWNER, Outcome
 from cerise.transport.batch.table import NativeTlsStream, StreamTable
 from cerise.transport.streams import StreamHandler
 from cerise.transport.tls_server import AcceptedStream, TlsServer
@@ -31,13 +31,13 @@ class BatchStream(AcceptedStream):
         super().mark_authenticated()
 
     def set_owner(self, owner: int) -> None:
-        """Label this authenticated stream's future reads with `owner`, for the SegmentConsumer."""
+        """Label this authenticated stream's future reads with `owner`."""
         if owner != self._owner and self._handler is not None:
             self._owner = owner
             self._table.set_owner(self.descriptor, owner)
 
     def finish_read(self, data: bytes, has_ended: bool) -> None:
-        """Handle plaintext that a kernel has read and the SegmentConsumer has left."""
+        """Handle plaintext that a kernel has read and left."""
         if data and self._handler is not None:
             self._handler.handle_data(data)
         if has_ended:
@@ -66,7 +66,7 @@ class BatchStream(AcceptedStream):
 
 
 class BatchTlsServer(TlsServer):
-    """Offers each poll's reads to `consume_segments` first, and to the handlers otherwise."""
+    """Its owner reads the authenticated streams with `table` while `poller` is readable."""
 
     def __init__(
         self,
@@ -74,14 +74,11 @@ class BatchTlsServer(TlsServer):
         port: int,
         tls_context: Context,
         create_handler: Callable[[BatchStream], StreamHandler],
-        consume_segments: SegmentConsumer,
-        finish_poll: Callable[[], None],
-        record_delay: Callable[[float, float], None],
     ) -> None:
-        context = cast(ssl.SSLContext, tls_context)
-        super().__init__(host, port, context, cast(Any, create_handler), finish_poll, record_delay)
-        self._consume_segments = consume_segments
+        super().__init__(host, port, cast(ssl.SSLContext, tls_context), cast(Any, create_handler))
+        self._loop.remove_reader(self.poller.fileno())
         self.table = StreamTable(self.poller, thread_count=len(os.sched_getaffinity(0)))
+        self.delay_probes = create_delay_probes(self.poller)
 
     def set_tls_context(self, tls_context: Context) -> None:
         """Use `tls_context` for new connections."""
@@ -92,36 +89,24 @@ class BatchTlsServer(TlsServer):
 
         The caller writes those itself: their streams are closed or have unsent output.
         """
-        if not (incomplete_count := self.table.write_streams(segments, words, count)):
-            return 0
+        if incomplete_count := self.table.write_streams(segments, words, count):
+            self.finish_writes(segments, count)
+        return incomplete_count
+
+    def finish_writes(self, segments: Any, count: int) -> None:
+        """Handle those of the first `count` segments that were sent partly, or that failed."""
         for descriptor, _, _, _, _, outcome in segments[:count].tolist():
             if outcome == Outcome.PARTIALLY_SENT:
                 cast(BatchStream, self.streams[descriptor]).finish_write()
             elif outcome == Outcome.ENDED and descriptor in self.streams:
                 self.streams[descriptor].abort()
-        return incomplete_count
 
-    def close(self) -> None:
-        super().close()
-        self.table.close()
-
-    def _create_stream(self, tcp_socket: socket.socket) -> AcceptedStream:
-        return BatchStream(self, tcp_socket)
-
-    def _serve_authenticated(self) -> None:
-        now, segments = time.monotonic(), self.table.segments
-        count = self.table.read_streams()
-        other_count = self._consume_segments(segments, self.table.words, count, now)
-        events = self._finish_reads(segments[:other_count].tolist()) if other_count else []
-        self._record_delay(self._delay_probe.measure_delay(events, count, now), now)
-        self._finish_poll()
-
-    def _finish_reads(self, segments: list[tuple[int, ...]]) -> list[tuple[int, int]]:
-        """Give each segment to its stream, and return the events of other descriptors."""
-        events = []
-        for descriptor, _, offset, size, event_mask, outcome in segments:
+    def finish_reads(self, count: int) -> None:
+        """Give the first `count` of the table's segments to their streams."""
+        for descriptor, _, offset, size, event_mask, outcome in self.table.segments[
+            :count
+        ].tolist():
             if (stream := self.streams.get(descriptor)) is None:
-                events.append((descriptor, event_mask))
                 continue
             try:
                 if outcome == Outcome.UNTOUCHED:
@@ -131,4 +116,11 @@ class BatchTlsServer(TlsServer):
                     cast(BatchStream, stream).finish_read(data, outcome == Outcome.ENDED)
             except Exception as error:
                 self._report_handler_error(stream, error)
-        return events
+
+    def close(self) -> None:
+        super().close()
+        self.table.close()
+        os.close(self.delay_probes["descriptor"][0])
+
+    def _create_stream(self, tcp_socket: socket.socket) -> AcceptedStream:
+        return BatchStream(self, tcp_socket)

@@ -38,18 +38,20 @@ class StreamTable:
     def __init__(self, poller: select.epoll, thread_count: int = 1) -> None:
         load_kernels()
         self.segments = np.zeros(kernels.MAX_READ_COUNT, SEGMENT_DTYPE)
-        self._words = create_sparse_array(len(self.segments) * kernels.READ_STRIDE // 4, np.uint32)
-        self.data: memoryview = self._words.data.cast("B").toreadonly()
+        self.writable_words = create_sparse_array(
+            len(self.segments) * kernels.READ_STRIDE // 4, np.uint32
+        )
+        self.data: memoryview = self.writable_words.data.cast("B").toreadonly()
         self.words = np.frombuffer(self.data, np.uint32)
-        self._tables = create_sparse_array(1, kernels.TABLE_DTYPE)
-        self._entries = self._tables["streams"][0]
+        self.tables = create_sparse_array(1, kernels.TABLE_DTYPE)
+        self._entries = self.tables["streams"][0]
         # The reference keeps each stream's addresses valid.
         self._streams: dict[int, NativeTlsStream] = {}
         thread_count = min(thread_count, kernels.MAX_THREAD_COUNT)
-        self._tables["poller"], self._tables["thread_count"] = poller.fileno(), thread_count
-        kernels.initialize_threads(self._tables)
+        self.tables["poller"], self.tables["thread_count"] = poller.fileno(), thread_count
+        kernels.initialize_threads(self.tables)
         self._threads = [
-            threading.Thread(target=kernels.serve_shard, args=(self._tables, index), daemon=True)
+            threading.Thread(target=kernels.serve_shard, args=(self.tables, index), daemon=True)
             for index in range(1, thread_count)
         ]
         for thread in self._threads:
@@ -78,15 +80,15 @@ class StreamTable:
 
     def read_streams(self) -> int:
         """Fill one of `segments` for each ready descriptor, and return their number."""
-        return kernels.read_streams(self._tables, self.segments, self._words)
+        return kernels.read_streams(self.tables, self.segments, self.writable_words)
 
     def write_streams(self, segments: Any, words: Any, count: int) -> int:
         """Write the first `count` of `segments`, and return how many are not COMPLETE."""
-        return kernels.write_streams(self._tables, segments, words, count)
+        return kernels.write_streams(self.tables, segments, words, count)
 
     def close(self) -> None:
-        self._tables["thread_count"] = 1
-        kernels.stop_threads(self._tables)
+        self.tables["thread_count"] = 1
+        kernels.stop_threads(self.tables)
         for thread in self._threads:
             thread.join()
 

@@ -95,7 +95,7 @@ class HttpApplication(Generic[PrincipalT]):
     `authenticate` gets the bearer token of every request to a route that is not public, and raises
     AuthorizationError if it is invalid. `check_route` may then refuse the request too. Both run
     again during a StreamingResponse, which their errors abort.
-    Without `keeps_alive`, a connection gets one response.
+    Without `keeps_alive`, which may change, a connection closes after its next request.
     With `identify_caller`, principals with different results get equal shares of a busy server.
     """
 
