@@ -66,6 +66,7 @@ class SimulatedNode:
 
     is_leader = has_free_disk = True
     term, epoch, snapshot_index = 1, 0, 0
+    state = SimpleNamespace(commit_index=0)
 
     def __init__(self, loop, nodes, alliance, region, directory, entry_seconds):
         self._loop, self._nodes, self._region = loop, nodes, region
@@ -77,6 +78,7 @@ class SimulatedNode:
         self.clock = SimpleNamespace(
             get_time_ms=lambda now: START_TIME_MS + int(1000 * now),
             get_reading=lambda _now: ClockReading(),
+            get_later_wall_time_ms=lambda _now: 0,
             confirm_by_readings=lambda _now, _readings: None,
         )
         self.snapshot_store = SimpleNamespace()
@@ -109,6 +111,9 @@ class SimulatedNode:
 
     def request_read(self, callback):
         self.call_later(COMMIT_SECONDS, "callbacks", callback, True)
+
+    def report_storage(self, _has_storage, _is_degraded):
+        pass
 
     def get_clock_state(self):
         return "synchronized"

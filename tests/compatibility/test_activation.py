@@ -35,6 +35,7 @@ NEXT_VERSION = MAX_CLUSTER_VERSION + 1
 def next_release(monkeypatch):
     for name in (
         "reservations.state.batch.FORMAT_VERSION",
+        "reservations.state.entry_codec.FORMAT_VERSION",
         "reservations.state.validation.MAX_CLUSTER_VERSION",
         "rounds.log.application.MAX_CLUSTER_VERSION",
     ):

@@ -1,10 +1,10 @@
 """Each function removes one rule of `transitions/protection.py`, through pytest's `monkeypatch`."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from cerise.protocol.codes import SITE_INDEX_BITS
 from cerise.reservations.leader import bulk_work, protection
-from cerise.reservations.state.outcome_queue import UnprotectedOutcomes
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.streams import Streams
 from cerise.reservations.table.layout import RING_MASK
@@ -22,7 +22,13 @@ def plant_receipts_of_deferred_messages(monkeypatch):
 
 
 def plant_missing_witnesses(monkeypatch):
-    monkeypatch.setattr(UnprotectedOutcomes, "set_responsive_peers", lambda *_: None)
+    apply_batch = StateMachine.apply_batch
+
+    def apply_without_peers(machine, batch, time_ms):
+        return apply_batch(machine, replace(batch, responsive_peers=b""), time_ms)
+
+    disable_apply_stage(monkeypatch)
+    monkeypatch.setattr(StateMachine, "apply_batch", apply_without_peers)
 
 
 def plant_unrestored_witnesses(monkeypatch):

@@ -219,7 +219,7 @@ def test_file_that_cannot_be_opened_is_not_taken_for_corrupt(grid, tmp_path):
 
     resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
     try:
-        with pytest.raises(OSError, match="cannot be read"):
+        with pytest.raises(OSError, match="open files"):
             north.submit(request)
     finally:
         resource.setrlimit(resource.RLIMIT_NOFILE, limits)

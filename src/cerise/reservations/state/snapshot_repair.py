@@ -163,7 +163,7 @@ class SnapshotRepairer(Repairer):
             for entry in entries[: end_index - self._position[1]]:
                 try:
                     self._frozen_states += replay_entry(self._machine, entry)
-                except (StorageError, OSError, UnreadableFileError):
+                except (StorageError, UnreadableFileError):
                     self._position, self._failed_index = None, entry.log_index
                     return False
                 self._position = (raft.epoch, entry.log_index)

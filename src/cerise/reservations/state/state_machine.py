@@ -252,7 +252,10 @@ class StateMachine:
         """Apply an entry with the stage, or return False if it needs `apply_batch`."""
         # The stage would refuse an entry of version 5 at its first byte.
         data = copy_to_array(payload if payload[0] == ENTRY_MARKER else b"")
-        is_applied = self.apply_stage(data, log_index, time_ms) == OK
+        try:
+            is_applied = self.apply_stage(data, log_index, time_ms) == OK
+        finally:
+            self.store.raise_read_error()
         self.python_entry_counts[Cause(self._control["cause"].item()).name.lower()] += 1
         return is_applied
 
@@ -350,6 +353,12 @@ class StateMachine:
         The live table must have `count_operations(batch)` free rows.
         """
         self._bind_rules()
+        try:
+            return self._apply_steps(batch, time_ms)
+        finally:
+            self.store.raise_read_error()
+
+    def _apply_steps(self, batch: Batch, time_ms: int) -> list[ChangeResult]:
         operation_count = self.count_operations(batch)
         self._apply_header(batch, time_ms)
         self._operation_count = operation_count

@@ -99,6 +99,7 @@ class ShiftStore:
         self._site_key_count = 0
         # The next live table. In a virtual machine, its page faults take up to 5 ms a megabyte.
         self._spare_table: Table | None = None
+        self._read_error: Exception | None = None
         store = weakref.proxy(self)
         self._callback = _Callback(lambda *arguments: store._handle_kernel_call(*arguments))
         self._start_table(2 * len(open_rows), 0, file_set.sealed_timestamp)
@@ -174,6 +175,11 @@ class ShiftStore:
 
     def set_spare_table(self, table: Table) -> None:
         self._spare_table = table
+
+    def raise_read_error(self) -> None:
+        """Raise the cause, if a kernel has failed because a row could not be read."""
+        if self._read_error is not None:
+            raise self._read_error
 
     def create_view(self, selection: Selection) -> StoreView:
         """Return the selected shifts as they are now. Only matching live rows are copied."""
@@ -269,7 +275,8 @@ class ShiftStore:
             except UnreadableFileError as error:
                 error.file.discard_corrupt()
         except (StorageError, UnreadableFileError, OSError) as error:
-            # No exception can pass through the kernel, which raises one of its own.
+            # No exception can pass through the kernel, which raises a less specific one.
+            self._read_error = error
             _logger.error("an entry needs a row that cannot be read", error=str(error))
             is_damaged = isinstance(error, StorageError)
             return kernels.StoreResult.DAMAGED if is_damaged else kernels.StoreResult.UNREADABLE
