@@ -4,15 +4,31 @@ import numpy as np
 from msgspec.structs import replace
 
 from cerise.protocol.codes import SITE_INDEX_BITS
-from cerise.reservations.leader import bulk_work, protection
+from cerise.reservations.leader import bulk_work
+from cerise.reservations.leader.request_path import RequestPath
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.streams import Streams
 from cerise.reservations.table.layout import RING_MASK
+from tests.reservations import scripted
 from tests.reservations.support import disable_apply_stage
 
 
 def plant_unprotected_responses(monkeypatch):
-    monkeypatch.setattr(protection, "mark_withheld_responses", lambda *_: 0)
+    """Hide the unprotected releases from a leader while it sends responses."""
+
+    def hide_releases(send):
+        def send_all(path, *arguments):
+            header = path._machine.unprotected.queue.header
+            release_count, header["release_count"] = header["release_count"].item(), 0
+            send(path, *arguments)
+            header["release_count"] = release_count
+
+        return send_all
+
+    monkeypatch.setattr(RequestPath, "deliver_outputs", hide_releases(RequestPath.deliver_outputs))
+    monkeypatch.setattr(RequestPath, "send_responses", hide_releases(RequestPath.send_responses))
+    # What the tests without a leader call.
+    monkeypatch.setattr(scripted, "shows_unprotected_release", lambda *_: False)
 
 
 def plant_receipts_of_deferred_messages(monkeypatch):

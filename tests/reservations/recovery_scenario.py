@@ -14,9 +14,7 @@ import numpy as np
 
 from cerise.protocol.codes import NO_DIRECTION, Flag, Kind, Reason, Status
 from cerise.protocol.control import SetLimit
-from cerise.protocol.records import RESPONSE_DTYPE
 from cerise.reservations.leader.bulk_work import create_directives
-from cerise.reservations.leader.protection import split_responses
 from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.recovery.phases import Phase
 from cerise.reservations.state.batch import create_configuration
@@ -119,9 +117,9 @@ class RecoveryScenario:
     def submit(self, group, shift, kind):
         options = {"responsive_peers": self.list_responsive_peers(group)}
         response = group.submit(shift.request, kind, **options)
-        if response is not None and response["id_low"] == shift.id_low:
-            for sent in split_responses(group.machine, np.array([response], RESPONSE_DTYPE))[0]:
-                self.record_response(group, shift, sent)
+        is_answered = response is not None and response["id_low"] == shift.id_low
+        if is_answered and not group.is_withheld(response):
+            self.record_response(group, shift, response)
 
     def record_response(self, group, shift, response):
         status = Status(response["status"])

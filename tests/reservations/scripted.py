@@ -10,6 +10,7 @@ from cerise.protocol.records import (
     view_bytes,
 )
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
+from cerise.reservations.leader.stages.responses import shows_unprotected_release
 from cerise.reservations.state.batch import FORMAT_VERSION, Batch, Chunk, create_configuration
 from cerise.reservations.state.entry_codec import decode_batch, encode_batch
 from cerise.reservations.state.hints import encode_hints
@@ -122,6 +123,10 @@ class ScriptedRegion:
         first_index = len(self.responses)
         self.commit([change_fields(request, kind=kind, route_mask=hint_mask)], **options)
         return self.responses[-1] if len(self.responses) > first_index else None
+
+    def is_withheld(self, response):
+        """Return whether a leader would withhold `response` now."""
+        return shows_unprotected_release(self.machine.arrays, response)
 
     def get_status(self, request):
         return Status(self.submit(request, Kind.LOOKUP)["status"])

@@ -1,13 +1,10 @@
 """What a site may be told of an outcome that the votes do not determine, and what a loss leaves."""
 
-import numpy as np
 import pytest
 
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.control import ReadEvents, ScanShifts, SetLimit
-from cerise.protocol.records import RESPONSE_DTYPE
 from cerise.reservations.leader.bulk_work import create_directives
-from cerise.reservations.leader.protection import split_responses
 from cerise.reservations.queries.protection import create_protection_check
 from cerise.reservations.state import outcome_queue
 from cerise.reservations.state.batch import Batch, Resumption
@@ -32,9 +29,8 @@ CONTENDED = Status.REFUSED, Reason.CONTENDED
 
 def get_answer(region, request, kind=Kind.LOOKUP, **options):
     """Return the (status, reason) that a leader would send, or None if it withholds that."""
-    response = np.array([region.submit(request, kind, **options)], RESPONSE_DTYPE)
-    sent, _ = split_responses(region.machine, response)
-    return sent[["status", "reason"]].item() if len(sent) > 0 else None
+    response = region.submit(request, kind, **options)
+    return None if region.is_withheld(response) else response[["status", "reason"]].item()
 
 
 def exchange_chunks(region, *peers):

@@ -4,6 +4,9 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Literal, Protocol, TypeVar
 
+from cerise.native.frames import FrameQueue
+from cerise.reservations.statistics import Statistics
+
 TICK_SECONDS = 0.01
 
 Result = TypeVar("Result")
@@ -13,9 +16,6 @@ JobQueue = Literal[
     "sealing", "tables", "maintenance", "repair", "leader", "open_shifts", "queries", "rows"
 ]
 THREAD_COUNTS: dict[JobQueue, int] = {"open_shifts": 2, "queries": 3, "rows": 8}
-# What a request waits for on the leader: its batch to close, that batch to commit, and a peer to
-# commit a message and acknowledge it.
-Stage = Literal["batch", "commit", "peer"]
 
 
 class FileStorage(Protocol):
@@ -45,17 +45,25 @@ class ReplicaHost(Protocol):
     def files(self) -> FileStorage: ...
 
     @property
+    def frames(self) -> FrameQueue:
+        """Where kernels put their frames, with the destinations of `destinations.py`."""
+
+    @property
+    def statistics(self) -> Statistics: ...
+
+    @property
     def has_free_disk(self) -> bool: ...
 
     def get_monotonic_seconds(self) -> float: ...
-
-    def record_latency(self, stage: Stage, seconds: float) -> None: ...
 
     def get_read_budget(self) -> int:
         """Return the `PageCache` cost of the sealed rows that the event loop may read in 2 ms."""
 
     def schedule_tick(self) -> None:
         """Call `Replica.handle_tick` once after TICK_SECONDS, in place of any earlier request."""
+
+    def flush_frames(self) -> None:
+        """Have the contents of `frames` sent. Python calls it after a kernel."""
 
     def send_to_gateway(self, gateway_index: int, kind: int, payload: Payload) -> None:
         """Send a frame, or drop it if the gateway is not connected."""

@@ -13,7 +13,6 @@ from cerise.native.stages import NO_DATA
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import (
     REQUEST_DTYPE,
-    RESPONSE_DTYPE,
     view_records,
 )
 from cerise.reservations.apply.entries import apply_received_messages
@@ -21,6 +20,7 @@ from cerise.reservations.capacity.hints import RUN_DTYPE, encode_runs
 from cerise.reservations.capacity.site_hints import encode_site_ranges
 from cerise.reservations.capacity.site_recount import add_site_usage, subtract_site_overlaps
 from cerise.reservations.leader import planning
+from cerise.reservations.leader.request_path import load_leader_kernels
 from cerise.reservations.legacy.inheritance import inherit_holds
 from cerise.reservations.legacy.unverified_endings import send_unverified_endings
 from cerise.reservations.records import (
@@ -100,8 +100,6 @@ def load_kernels() -> None:
     send_change_markers(machine.arrays)
     move_times_to_timestamps(rows)
     protection.void_sequences(machine.arrays, 0)
-    responses = view_records(b"", RESPONSE_DTYPE)
-    protection.mark_withheld_responses(machine.arrays, responses, np.empty(0, np.bool_))
     protection.find_first_outcome(machine.arrays, scanning.Selection(), False)
     protection.find_stalled_releases(machine.arrays, 0, np.empty(0, KEY_DTYPE))
     unpack_records(pack_records(memoryview(bytes(2**16)), 16), 16)
@@ -112,14 +110,7 @@ def load_kernels() -> None:
     encode_runs.compile((typeof(machine.arrays), int64, int64, typeof(runs)))  # type: ignore[attr-defined]
     encode_site_ranges(machine.arrays, 0, hints.site_ranges[0])
     planning.add_route_hints(machine.routing.routes, create_reference(hints), keys)
-    planning.estimate_work(machine.routing.routes, keys, np.empty(0, np.int64))
-    planning.find_awaited_regions(
-        machine.table,
-        machine.routing.importers,
-        0,
-        np.empty(0, KEY_DTYPE),
-        np.empty(0, np.int64),
-    )
+    load_leader_kernels(machine)
     for mark_victims in (planning.select_victims, planning.spare_victims):
         mark_victims(np.empty(0, VICTIM_DTYPE), np.empty(0, VICTIM_DTYPE), 0, np.empty(0, np.int64))
     send_unverified_endings(machine.arrays, machine.select_pending_shifts())

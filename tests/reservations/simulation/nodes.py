@@ -2,12 +2,15 @@
 
 import random
 
+from cerise.native.frames import create_frame_queue, take_frames
 from cerise.protocol.records import RESPONSE_DTYPE, view_records
 from cerise.protocol.replica_wire import FrameKind
+from cerise.reservations.destinations import DESTINATION_COUNT, get_gateway_destination
 from cerise.reservations.host import TICK_SECONDS
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.state.entry_codec import decode_batch
+from cerise.reservations.statistics import create_statistics
 from tests.reservations.simulation.last_votes import predict_acceptances
 from tests.reservations.support import MemoryStorage
 
@@ -26,14 +29,13 @@ class SimulatedHost:
         self._generator = random.Random(grid.generator.getrandbits(64))
         self._tick_number = 0
         self.files = MemoryStorage(node.files, self._generator)
+        self.frames = create_frame_queue(DESTINATION_COUNT)
+        self.statistics = create_statistics()
         self.replica = None
         self.member_calls = {}
 
     def get_monotonic_seconds(self):
         return self._node.get_monotonic_seconds()
-
-    def record_latency(self, stage, seconds):
-        assert seconds >= 0, stage
 
     def get_read_budget(self):
         """Nothing, as with a cold cache; one row; or all."""
@@ -44,6 +46,10 @@ class SimulatedHost:
         self._node.call_later(
             TICK_SECONDS, lambda: number == self._tick_number and self.replica.handle_tick()
         )
+
+    def flush_frames(self):
+        for destination, kind, payload in take_frames(self.frames):
+            self.send_to_gateway(destination - get_gateway_destination(0), kind, payload)
 
     def send_to_gateway(self, gateway_index, kind, payload):
         if kind == FrameKind.ANSWERS:

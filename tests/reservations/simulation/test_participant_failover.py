@@ -45,6 +45,7 @@ def test_slow_election_refuses_nothing(region):
 
 
 def check_backlog(region, seed, fixed_sync_seconds=None):
+    """Return whether the backlog has delayed a vote beyond the timeout of a slow region."""
     grid = SimulatedGrid(seed)
     group = grid.groups[region]
 
@@ -63,24 +64,24 @@ def check_backlog(region, seed, fixed_sync_seconds=None):
     statuses, max_seconds = request_around_fault(grid, replace_leader, step_count=30)
 
     assert statuses == {Status.ACCEPTED}
-    assert max_seconds > 0.175
+    return max_seconds > 0.175
 
 
 @pytest.mark.parametrize("region", [CENTRAL, SOUTH])
 @pytest.mark.parametrize("seed", range(5))
 @pytest.mark.parametrize("sync_seconds", [0.1, 0.165])
 def test_new_leader_with_steady_slow_syncs_refuses_nothing(region, seed, sync_seconds):
-    check_backlog(region, seed, sync_seconds)
+    assert check_backlog(region, seed, sync_seconds)
 
 
 @pytest.mark.parametrize("region", [CENTRAL, SOUTH])
 def test_new_leader_with_a_backlog_refuses_nothing(region):
-    check_backlog(region, seed=region)
+    assert check_backlog(region, seed=region)
 
 
 def test_new_leader_with_a_long_backlog_refuses_nothing():
-    for seed in range(300):
-        check_backlog(SOUTH, seed)
+    # Sync times are random, so a few seeds have only a short backlog.
+    assert sum(check_backlog(SOUTH, seed) for seed in range(310)) >= 300
 
 
 def test_participant_without_a_majority_is_refused_in_time():

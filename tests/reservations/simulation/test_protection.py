@@ -123,7 +123,7 @@ def test_cancellation_for_a_cut_off_first_hop_is_answered_within_the_deadline(si
 
 
 def test_isolated_source_bounds_its_unprotected_releases(monkeypatch):
-    monkeypatch.setattr("cerise.reservations.leader.protection._MAX_RELEASE_COUNT", 2)
+    monkeypatch.setattr("cerise.reservations.leader.request_path._MAX_RELEASE_COUNT", 2)
     grid = SimulatedGrid(0)
     shifts = [grid.request_shift(NORTH, CENTRAL, 1) for _ in range(4)]
     grid.simulation.run_for(0.3)

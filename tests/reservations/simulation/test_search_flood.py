@@ -8,9 +8,7 @@ import pytest
 from cerise.protocol.codes import Reason, Status
 from cerise.protocol.records import REQUEST_DTYPE, RESPONSE_DTYPE
 from cerise.protocol.replica_wire import FrameKind
-from cerise.reservations.leader.planning import estimate_work
-from cerise.reservations.leader.search_queues import MAX_WORK_NS, SearchQueues
-from tests.reservations.scripted import ScriptedGrid
+from cerise.reservations.leader.stages.searches import MAX_WORK_NS, estimate_work_ns
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.support import (
     CENTRAL,
@@ -31,6 +29,7 @@ class Flood:
         self._grid = grid
         self._replica = replica = grid.groups[NORTH].get_leader().application
         self.outcomes, self.entry_work_ns, self.sent_count = Counter(), [], 0
+        self.logged_ids = []
         send_to_gateway, apply_batch = replica.host.send_to_gateway, replica.machine.apply_batch
 
         def record_responses(gateway_index, kind, payload):
@@ -43,10 +42,9 @@ class Flood:
 
         def record_entry(batch, time_ms):
             requests = np.frombuffer(bytearray(batch.requests), REQUEST_DTYPE)
-            work_ns = np.empty(len(requests), np.int64)
-            self.entry_work_ns.append(
-                estimate_work(replica.machine.routing.routes, requests, work_ns)
-            )
+            routes = replica.machine.routing.routes
+            self.entry_work_ns.append(sum(estimate_work_ns(routes, each) for each in requests))
+            self.logged_ids += requests["id_low"].tolist()
             return apply_batch(batch, time_ms)
 
         replica.host.send_to_gateway, replica.machine.apply_batch = record_responses, record_entry
@@ -54,11 +52,13 @@ class Flood:
         replica.machine.schedule_check(0)
         replica.machine.schedule_check = lambda _: None
 
-    def submit_requests(self, count):
+    def submit_requests(self, count, **fields):
         time_ms, start = self._grid.get_time_ms(), self._grid.get_current_interval() + 2
         request = create_request(time_ms, SOUTH, 500_000, start, operator_index=1, **LONG_SEARCH)
         ids = np.arange(self.sent_count, self.sent_count + count)
-        self._replica.handle_requests(0, change_fields(request.repeat(count), id_low=ids).tobytes())
+        self._replica.handle_requests(
+            0, change_fields(request.repeat(count), id_low=ids, **fields).tobytes()
+        )
         self.sent_count += count
 
 
@@ -98,11 +98,11 @@ def test_batch_of_long_searches_is_decided_over_several_entries(grid):
     assert np.count_nonzero(flood.entry_work_ns) > 1
 
 
-def test_batch_enters_the_log_in_order():
-    grid = ScriptedGrid()
-    north, _, south = grid.regions
-    requests = [grid.create_request(south.index, 1, interval_count=n) for n in [480] * 999 + [1]]
-    payload = b"".join(request.tobytes() for request in requests)
-    admitted = SearchQueues(north.machine, north, 1).exchange_requests(bytearray(payload), 0)
-    is_in_order = payload.startswith(admitted)
-    assert is_in_order
+def test_batch_enters_the_log_in_order(grid):
+    flood = Flood(grid)
+
+    flood.submit_requests(1000, interval_count=[480] * 999 + [1], max_delay_intervals=0)
+    grid.simulation.run_for(0.1)
+
+    assert np.count_nonzero(flood.entry_work_ns) > 1
+    assert flood.logged_ids == list(range(1000))

@@ -269,11 +269,11 @@ def test_export_is_unavailable_until_the_lost_bookings_are_rebuilt():
 def plant_acceptance_without_votes(monkeypatch):
     deliver_results = RegionLeader.deliver_results
 
-    def accept_holds(leader, batch, results):
+    def accept_holds(leader, *arguments):
         responses = convert_to_public(leader._machine.select_pending_shifts(), RESPONSE_DTYPE)
         responses["status"] = Status.ACCEPTED
-        leader.delivery.send_records(0, FrameKind.ANSWERS, responses)
-        deliver_results(leader, batch, results)
+        leader._host.send_to_gateway(0, FrameKind.ANSWERS, responses.tobytes())
+        deliver_results(leader, *arguments)
 
     monkeypatch.setattr(RegionLeader, "deliver_results", accept_holds)
 

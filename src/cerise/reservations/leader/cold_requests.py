@@ -15,13 +15,18 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cerise.protocol.codes import Kind
+from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.overload import KIND_OFFSET, URGENT_KINDS
-from cerise.protocol.records import REQUEST_DTYPE, Records, view_bytes, view_records
-from cerise.protocol.replica_wire import CONTINUES_BATCH_MASK, FrameKind
+from cerise.protocol.records import (
+    REQUEST_DTYPE,
+    Records,
+    create_responses,
+    view_bytes,
+    view_records,
+)
+from cerise.protocol.replica_wire import CONTINUES_BATCH_MASK
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
-from cerise.reservations.leader.request_queue import reject_requests, split_by_gateway
 from cerise.reservations.leader.stored_rows import ReadResult, RowReader
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.table import residency
@@ -156,14 +161,14 @@ class ColdRequests:
         raft: RaftMember,
         host: ReplicaHost,
         reader: RowReader,
-        withhold_responses: Callable[[Records], Records],
+        send_responses: Callable[[Records], None],
         max_wait_seconds: float,
     ) -> None:
         self._machine = machine
         self._raft = raft
         self._host = host
         self._reader = reader
-        self._withhold_responses = withhold_responses
+        self._send_responses = send_responses
         # Their rows are attached to the next entry.
         self._ready_requests = bytearray()
         self._max_wait_seconds = max_wait_seconds
@@ -237,7 +242,10 @@ class ColdRequests:
 
     def _reject_requests(self, payload: bytes | memoryview) -> None:
         if payload:
-            reject_requests(self._host, self._machine.region, payload)
+            requests, region = view_records(payload, REQUEST_DTYPE), self._machine.region
+            self._send_responses(
+                create_responses(requests, region, Status.REJECTED, Reason.OVERLOADED)
+            )
 
     def handle_tick(self) -> None:
         """Reject the requests that have waited `max_wait_seconds`, and continue reading."""
@@ -309,9 +317,7 @@ class ColdRequests:
             self._reject_requests(view_bytes(group.requests))
         # A row may have changed during the ReadIndex.
         elif reads := self._submit_writes(group):
-            responses = self._machine.serve_reads(reads.requests, reads.rows)
-            for gateway_index, part in split_by_gateway(self._withhold_responses(responses)):
-                self._host.send_to_gateway(gateway_index, FrameKind.ANSWERS, view_bytes(part))
+            self._send_responses(self._machine.serve_reads(reads.requests, reads.rows))
 
     def _submit_writes(self, group: _Group) -> _Group | None:
         """Refresh the rows, and log the requests that may change them. Return any others."""

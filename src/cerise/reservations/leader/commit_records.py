@@ -1,7 +1,8 @@
 """Delays results until a committed entry records the commit index of the entry that produced them.
 
 A recovery drops the entries after the last recorded commit index. From cluster version 6, the peers
-store or can derive every result, so none waits.
+store or can derive every result, so none waits. `stages/responses.py` delays the responses, and
+this module the replies to calls.
 """
 
 from collections import deque
@@ -9,7 +10,7 @@ from collections.abc import Callable
 
 from cerise.config.version_rules import protects_outcomes
 from cerise.raft.member.member import RaftMember
-from cerise.reservations.state.batch import Batch
+from cerise.reservations.leader.stages.state import LeaderRegisters
 from cerise.reservations.state.state_machine import StateMachine
 
 
@@ -23,51 +24,38 @@ def _has_underivable_results(machine: StateMachine) -> bool:
 class CommitRecords:
     """Belongs to one term."""
 
-    def __init__(self, raft: RaftMember, machine: StateMachine) -> None:
+    def __init__(self, raft: RaftMember, machine: StateMachine, registers: LeaderRegisters) -> None:
         self._raft = raft
         self._machine = machine
-        self._is_needed = _has_underivable_results(machine)
-        # A recorded commit index of at least this covers every operation applied so far.
-        self._required_index = raft.state.commit_index if self._is_needed else 0
-        self._proposed_index = self._recorded_index = 0
+        self._registers = registers
+        registers.needs_commit_records = _has_underivable_results(machine)
+        if registers.needs_commit_records:
+            registers.required_index = raft.state.commit_index
         self._callbacks: deque[tuple[int, Callable[[bool], None]]] = deque()
         self._is_closed = False
-
-    @property
-    def is_entry_due(self) -> bool:
-        """Whether a callback awaits a commit index that no proposed entry has."""
-        return bool(self._callbacks) and self._callbacks[-1][0] > self._proposed_index
-
-    @property
-    def is_delaying(self) -> bool:
-        return self._required_index > self._recorded_index or bool(self._callbacks)
 
     def call_after_record(self, callback: Callable[[bool], None]) -> None:
         """Call back with True once a forced recovery would keep every operation applied so far.
 
         Call back with False if leadership ends before that. Callbacks run in order.
         """
-        if not self.is_delaying:
+        registers = self._registers
+        if registers.required_index <= registers.recorded_index and not self._callbacks:
             callback(True)
         elif self._is_closed:
             callback(False)
         else:
-            self._callbacks.append((self._required_index, callback))
-            if self.is_entry_due:
+            self._callbacks.append((registers.required_index, callback))
+            registers.awaited_index = registers.required_index
+            if registers.awaited_index > registers.proposed_index:
                 self._raft.request_proposal()
 
-    def take_commit_index(self) -> int:
-        """Return the commit index for the entry that is being proposed."""
-        self._proposed_index = self._raft.state.commit_index
-        return self._proposed_index
-
-    def handle_batch(self, batch: Batch, has_operations: bool) -> None:
-        """Call after applying `batch`, and before delivering its results."""
-        self._recorded_index = batch.commit_index
-        if has_operations and self._is_needed:
-            self._required_index = self._raft.state.commit_index
-        self._is_needed = self._is_needed and _has_underivable_results(self._machine)
-        while self._callbacks and self._callbacks[0][0] <= self._recorded_index:
+    def run_callbacks(self) -> None:
+        """Call at each tick, and after an entry that Python has delivered."""
+        registers = self._registers
+        if registers.needs_commit_records:
+            registers.needs_commit_records = _has_underivable_results(self._machine)
+        while self._callbacks and self._callbacks[0][0] <= registers.recorded_index:
             self._callbacks.popleft()[1](True)
 
     def close(self) -> None:

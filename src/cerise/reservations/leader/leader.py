@@ -6,17 +6,15 @@ from cerise.config.alliance import Alliance, Role
 from cerise.config.version_rules import answers_after_commit
 from cerise.protocol.codes import Kind
 from cerise.protocol.control import ChangeResult
-from cerise.protocol.records import Records
-from cerise.raft.core.clock import MAX_TIME_ERROR_MS, ClockState
+from cerise.protocol.records import Records, copy_prefixes
+from cerise.raft.core.clock import MAX_TIME_ERROR_MS
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import TICK_SECONDS, ReplicaHost
-from cerise.reservations.leader.admission import Admission
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
 from cerise.reservations.leader.cold.rows import ColdRows
 from cerise.reservations.leader.cold_start import ColdStart
 from cerise.reservations.leader.commands import CommandQueue
 from cerise.reservations.leader.commit_records import CommitRecords
-from cerise.reservations.leader.delivery import Delivery
 from cerise.reservations.leader.inbox import Inbox
 from cerise.reservations.leader.log_status import LogStatus
 from cerise.reservations.leader.peer_channel import is_awaited
@@ -24,12 +22,13 @@ from cerise.reservations.leader.peer_clocks import PeerClocks
 from cerise.reservations.leader.peer_streams import PeerStreams
 from cerise.reservations.leader.proposal import Proposer
 from cerise.reservations.leader.protection import Protection
-from cerise.reservations.leader.request_queue import RequestQueue
+from cerise.reservations.leader.request_path import RequestPath
 from cerise.reservations.leader.revocations import Revocations
-from cerise.reservations.leader.search_queues import SearchQueues
+from cerise.reservations.leader.stages.holds import add_holds
 from cerise.reservations.leader.timeouts import Timeouts
 from cerise.reservations.queries.curtailed_sites import CurtailedSites
 from cerise.reservations.queries.scheduler import QueryScheduler
+from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.state.batch import Batch, StreamFrame
 from cerise.reservations.state.state_machine import StateMachine
 
@@ -54,62 +53,43 @@ class RegionLeader:
             machine, raft, host, alliance, inboxes, lambda peer: self._cold_rows.reset_stream(peer)
         )
         self.peer_clocks = PeerClocks(machine.region, raft, host)
-        self.status = status = LogStatus(machine, raft, host, peers)
+        inherited_keys = copy_prefixes(machine.select_pending_shifts(), KEY_DTYPE)
+        self.path = path = RequestPath(machine, raft, host, settings, len(inherited_keys))
+        # Inherited prepares are sent again, so their time starts again.
+        add_holds(path.state, inherited_keys, now)
+        self.status = status = LogStatus(machine, raft, host, peers, path.registers)
         self.commands = commands = CommandQueue(raft)
-        self.commit_records = CommitRecords(raft, machine)
+        self.commit_records = CommitRecords(raft, machine, path.registers)
         self.cold_start = ColdStart(machine, peers.channels, inboxes, commands.submit_directive)
         self.queries = QueryScheduler(host)
         self.curtailed_sites = CurtailedSites(machine, host)
-        self._timeouts = Timeouts(machine, settings.prepare_timeout_ms / 1000, now)
+        self._timeouts = Timeouts(machine, path, settings.prepare_timeout_ms / 1000)
         self._scans = BulkWork(machine, host)
         self.revocations = Revocations(machine, host)
         self._protection = protection = Protection(
             machine,
             peers.channels,
             commands.submit_directive,
-            host.get_monotonic_seconds,
             settings.deadline_ms / 1000,
         )
         self._cold_rows: ColdRows = ColdRows(
-            machine, raft, host, protection.withhold_responses, settings.max_wait_seconds
+            machine, raft, host, path.send_responses, settings.max_wait_seconds
         )
-        queue = RequestQueue(host, settings.max_wait_seconds)
-        self.admission = Admission(machine.region, raft, host, status, queue, protection)
         self.proposer = Proposer(
             machine,
             raft,
             host,
             status=status,
-            queue=queue,
-            searches=SearchQueues(machine, host, settings.max_wait_seconds),
+            path=path,
             cold_rows=self._cold_rows,
             peers=peers,
             commands=commands,
             protection=protection,
-            commit_records=self.commit_records,
         )
-        self.delivery = Delivery(
-            machine,
-            host,
-            status=status,
-            queue=queue,
-            timeouts=self._timeouts,
-            protection=protection,
-            commit_records=self.commit_records,
-        )
-        self.channels = peers.channels
-        self.detect_rollback, self.is_rolled_back = status.detect_rollback, status.is_rolled_back
-        self.get_time_ms = status.get_time_ms
-        self.is_log_unconfirmed = status.is_unconfirmed
-        self.is_overloaded = self.admission.is_overloaded
         self._tick_callbacks: list[Callable[[bool], None]] = []
         # No line export whose pages this leader serves has started later.
         self.export_start_seconds = now
         self.update_alliance(alliance)
-
-    @property
-    def clock_state(self) -> ClockState:
-        return self.status.clock_state
 
     def update_alliance(self, alliance: Alliance) -> None:
         self._alliance = alliance
@@ -118,6 +98,7 @@ class RegionLeader:
         self._machine.set_gateway_count(len(gateways))
         self.peers.update_alliance(alliance)
         self.proposer.update_alliance(alliance)
+        self.status.refresh_registers()
 
     def close(self) -> None:
         self._machine.set_gateway_count(0)
@@ -158,6 +139,15 @@ class RegionLeader:
         """Call back with True at the next tick, or with False if leadership ends before it."""
         self._tick_callbacks.append(callback)
 
+    def admit_requests(self, gateway_index: int, payload: bytes) -> int:
+        """Return the status of the admission stage."""
+        self.status.refresh_registers()
+        return self.path.admit_requests(gateway_index, payload)
+
+    def is_overloaded(self) -> bool:
+        self.status.refresh_registers()
+        return self.path.is_overloaded()
+
     def handle_stream_frame(self, frame: StreamFrame, now: float) -> None:
         self.status.raise_version(frame.log_version)
         if (channel := self.peers.handle_frame(frame, now)) is None:
@@ -169,14 +159,15 @@ class RegionLeader:
         elif frame.chunk.messages:
             self.proposer.schedule_messages(now)
 
-    def deliver_results(self, batch: Batch, change_results: list[ChangeResult]) -> None:
+    def deliver_results(
+        self, batch: Batch, log_index: int, change_results: list[ChangeResult]
+    ) -> None:
         """Report the results of a batch that has just been applied."""
-        has_operations = bool(batch.invalid_changes) or batch.count_operations() > 0
-        self.delivery.deliver_outputs(batch, has_operations)
+        self.status.refresh_registers()
+        self.path.deliver_outputs(batch, log_index)
+        self.commit_records.run_callbacks()
         self.revocations.track_rebuild()
         self.commands.report_results(batch, change_results)
-        if batch.commit_index != 0 and has_operations:
-            self.proposer.schedule_commit_record()
 
     def send_stream_messages(self) -> None:
         """Send what the entries that were just applied have put in the outboxes."""
@@ -201,11 +192,17 @@ class RegionLeader:
         if is_unconfirmed := status.is_unconfirmed():
             self.cold_start.handle_tick(len(self._alliance.topology.regions))
         is_rolled_back = is_unconfirmed or status.is_rebuild_due() or status.detect_rollback()
+        if mask := self.path.registers.incomplete_gateway_mask:
+            self.path.registers.incomplete_gateway_mask = 0
+            self.revocations.synchronize_gateways(mask)
         self.revocations.send_next_rows(is_rolled_back=is_rolled_back)
         self._cold_rows.handle_tick()
         self._run_tick_callbacks(is_leading=True)
         self.peer_clocks.exchange_readings(self._alliance, now)
         status.clock_state = self._raft.get_clock_state()
+        status.refresh_registers()
+        self.commit_records.run_callbacks()
+        self.path.run_timers(now)
         self.peers.send_hints_if_due(now)
         self.proposer.handle_tick(now)
 

@@ -1,34 +1,39 @@
 """Tells whether the region's log can be trusted, and whether it can grow."""
 
-import math
-
-import numpy as np
-from numpy.typing import NDArray
-
 from cerise.config.alliance import Alliance
 from cerise.config.version_rules import confirms_cold_start
-from cerise.protocol.records import Records
+from cerise.protocol.codes import Reason
+from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.leader.peer_streams import PeerStreams
+from cerise.reservations.leader.stages.state import LeaderRegisters
 from cerise.reservations.state.state_machine import StateMachine
+
+_MAX_TIME_MS = 2**63 - 1
 
 
 class LogStatus:
     """The rare states in which a leader admits, proposes or delivers less than usual."""
 
     def __init__(
-        self, machine: StateMachine, raft: RaftMember, host: ReplicaHost, peers: PeerStreams
+        self,
+        machine: StateMachine,
+        raft: RaftMember,
+        host: ReplicaHost,
+        peers: PeerStreams,
+        registers: LeaderRegisters,
     ) -> None:
         self._machine = machine
         self._raft = raft
         self._host = host
         self._peers = peers
+        self._registers = registers
         # The cluster version of the next entry. Only `raise_version` changes it.
         self.entry_version = max(machine.log_version, peers.get_max_log_version())
         self.clock_state = raft.get_clock_state()
         # The latest ID time that a rolled-back log can have admitted, once this leader knows of it.
-        self._lost_id_ceiling_ms = math.inf
+        self._lost_id_ceiling_ms = _MAX_TIME_MS
         self._admission_window_seconds = 0
 
     def update_alliance(self, alliance: Alliance) -> None:
@@ -75,12 +80,20 @@ class LogStatus:
             and self._machine.region not in self._machine.streams.halted_regions
         )
 
-    def record_rollback(self) -> None:
-        """Note that no ID beyond the present admission window can be in the lost entries."""
-        ceiling_ms = self.get_time_ms() + 1000 * self._admission_window_seconds
-        self._lost_id_ceiling_ms = min(self._lost_id_ceiling_ms, ceiling_ms)
-
-    def mark_later_ids(self, records: Records) -> NDArray[np.bool_]:
-        """Return for each record whether its ID is too late for the lost log, and so refused."""
-        are_all_halted = self._machine.region in self._machine.streams.halted_regions
-        return np.asarray(are_all_halted & (records["id_high"] >> 16 > self._lost_id_ceiling_ms))
+    def refresh_registers(self) -> None:
+        """Tell the kernels of these states. Call at each tick, and after Python has applied."""
+        machine, registers = self._machine, self._registers
+        if self.clock_state in UNUSABLE_CLOCK_STATES:
+            registers.rejection_reason = Reason.NO_LEADER
+        else:
+            registers.rejection_reason = Reason.REBUILDING if self.is_unconfirmed() else Reason.NONE
+        registers.has_storage = self.has_storage()
+        registers.is_rolled_back = self.is_rolled_back()
+        if registers.is_rolled_back:
+            ceiling_ms = self.get_time_ms() + 1000 * self._admission_window_seconds
+            self._lost_id_ceiling_ms = min(self._lost_id_ceiling_ms, ceiling_ms)
+            # A later ID is refused only once every stream has halted.
+            are_all_halted = machine.region in machine.streams.halted_regions
+            registers.lost_id_ceiling_ms = (
+                self._lost_id_ceiling_ms if are_all_halted else _MAX_TIME_MS
+            )

@@ -21,6 +21,7 @@ from cerise.reservations.state.batch import (
     encode_stream_frame,
 )
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.statistics import PEER_STAGE, record_latency
 
 _HEARTBEAT_SECONDS = 0.02
 _MIN_SILENCE_SECONDS = 3 * _HEARTBEAT_SECONDS
@@ -176,7 +177,7 @@ class PeerChannel:
             self._acknowledged_sequence = min(chunk.received_sequence, self._next_sequence)
             self._progress_seconds = now
             if self._sample is not None and self._sample[0] <= self._acknowledged_sequence:
-                self._host.record_latency("peer", now - self._sample[1])
+                record_latency(self._host.statistics, PEER_STAGE, now - self._sample[1])
                 self._sample = None
         if chunk.epochs == self.epochs and chunk.applied_sequence > self._applied_sequence:
             self._applied_sequence = min(chunk.applied_sequence, self._next_sequence)

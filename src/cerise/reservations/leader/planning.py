@@ -6,19 +6,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.jit import compile_kernel, compile_loop_kernel, compile_subroutine
-from cerise.protocol.codes import MAX_DESTINATION_COUNT, NO_DIRECTION, Kind, Status
+from cerise.protocol.codes import NO_DIRECTION, Kind
 from cerise.protocol.records import Records
 from cerise.reservations.capacity.hints import appears_to_fit
-from cerise.reservations.table.index import find_live_row
-from cerise.reservations.table.layout import RING_LENGTH, Hints, Table
+from cerise.reservations.table.layout import Hints
 from cerise.reservations.table.memory import Record
-from cerise.reservations.table.prefetching import prefetch_lookups
-from cerise.reservations.table.shifts import count_hops, get_end_interval
-from cerise.reservations.transitions.terms import get_destination, has_options
-
-# Rough CPU times for each interval: to search one route, and to check, hold and book a shift.
-_ROUTE_SEARCH_NS = 2
-_BOOKING_NS = 12
+from cerise.reservations.table.shifts import get_end_interval
+from cerise.reservations.transitions.terms import has_options
 
 
 @compile_loop_kernel
@@ -34,45 +28,6 @@ def add_route_hints(routes: NDArray[np.uint8], hints: Hints, requests: Records) 
                 if route[0] != NO_DIRECTION and appears_to_fit(hints, route, request):
                     request.route_mask |= 1 << route_index
     return needs_hints
-
-
-@compile_loop_kernel
-def estimate_work(routes: NDArray[np.uint8], requests: Records, work_ns: NDArray[np.int64]) -> int:
-    """Write the most CPU time that each request's intervals may cost, and return the sum.
-
-    The requests have not been validated.
-    """
-    total_ns = 0
-    for index, request in enumerate(requests):
-        route_count = 0
-        for rank in range(min(request.alternative_count + 1, MAX_DESTINATION_COUNT)):
-            destination = get_destination(request, rank)
-            if request.kind == Kind.RESERVE and destination < len(routes):
-                for route_index in range(routes.shape[1]):
-                    route_count += routes[destination, route_index, 0] != NO_DIRECTION
-        duration = min(request.interval_count, RING_LENGTH) if route_count > 0 else 0
-        searched_count = min(duration + max(request.max_delay_intervals, 0), RING_LENGTH)
-        work_ns[index] = _ROUTE_SEARCH_NS * route_count * searched_count + _BOOKING_NS * duration
-        total_ns += work_ns[index]
-    return total_ns
-
-
-@compile_loop_kernel
-def find_awaited_regions(
-    table: Table, importers: NDArray[np.uint8], region: int, keys: Records, masks: NDArray[np.int64]
-) -> int:
-    """Set a bit in `masks` for each region whose vote a key's shift awaits. Count the bits."""
-    count = 0
-    for key_index in range(len(keys)):
-        prefetch_lookups(table, keys, key_index)
-        row_index = find_live_row(table, keys[key_index], region)
-        if row_index >= 0 and table.rows[row_index].status == Status.PENDING:
-            shift = table.rows[row_index]
-            for hop in range(count_hops(shift.route)):
-                if shift.awaited_mask >> hop & 1:
-                    masks[key_index] |= 1 << importers[shift.route[hop]]
-                    count += 1
-    return count
 
 
 @compile_subroutine

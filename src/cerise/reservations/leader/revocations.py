@@ -17,6 +17,7 @@ from cerise.reservations.table.residency import refresh_rows
 from cerise.reservations.table.scanning import Selection
 
 ROWS_PER_TICK = 512
+_ALL_GATEWAYS_MASK = -1
 _NO_ROWS = np.empty(0, ROW_DTYPE)
 
 
@@ -86,13 +87,14 @@ class Revocations:
         """Call after each entry. The end of a rebuild sends and expires what it withheld."""
         is_rebuilding = self._machine.get_register("rebuilding_mask") != 0
         if self._is_rebuilding and not is_rebuilding:
-            self._synchronize_all_gateways()
+            self.synchronize_gateways(_ALL_GATEWAYS_MASK)
             self._expiry, self._checked_interval = None, -1
         self._is_rebuilding = is_rebuilding
 
-    def _synchronize_all_gateways(self) -> None:
+    def synchronize_gateways(self, mask: int) -> None:
         for gateway_index in range(len(self._machine.outputs.responses)):
-            self.synchronize_gateway(gateway_index)
+            if mask >> gateway_index & 1:
+                self.synchronize_gateway(gateway_index)
 
     def synchronize_gateway(self, gateway_index: int) -> None:
         """Replace the gateway's set, from the next pass on."""
@@ -105,7 +107,7 @@ class Revocations:
         reset_payload = REBUILDING_PAYLOAD if self._is_rebuilding and not is_rolled_back else b""
         if (is_complete, reset_payload) != (self._is_complete, self._reset_payload):
             self._is_complete, self._reset_payload = is_complete, reset_payload
-            self._synchronize_all_gateways()
+            self.synchronize_gateways(_ALL_GATEWAYS_MASK)
         if self._waiting_gateway_indexes and not self._replay_gateway_indexes:
             self._replay_gateway_indexes = self._waiting_gateway_indexes
             self._waiting_gateway_indexes = set()

@@ -1,36 +1,26 @@
-"""Times out holds, and revocations whose intervals have passed, on the monotonic clock."""
+"""Decides when the source stops waiting for a vote."""
 
-from collections import deque
 from collections.abc import Mapping
 
 import numpy as np
 
-from cerise.protocol.records import (
-    Records,
-    copy_prefixes,
-    view_bytes,
-)
+from cerise.protocol.records import Records, copy_prefixes
 from cerise.reservations.leader.peer_channel import PeerChannel
-from cerise.reservations.leader.planning import find_awaited_regions
-from cerise.reservations.records import (
-    KEY_DTYPE,
-)
+from cerise.reservations.leader.request_path import RequestPath
+from cerise.reservations.leader.stages import holds
+from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.state.state_machine import StateMachine
+
+_NO_KEYS = np.empty(0, KEY_DTYPE)
 
 
 class Timeouts:
-    """A queue of shift keys by arrival. A key stays queued after its shift is decided."""
+    """Belongs to one term."""
 
-    def __init__(self, machine: StateMachine, timeout_seconds: float, now: float) -> None:
+    def __init__(self, machine: StateMachine, path: RequestPath, timeout_seconds: float) -> None:
         self._machine = machine
+        self._path = path
         self._timeout_seconds = timeout_seconds
-        self._holds: deque[tuple[float, bytes]] = deque()
-        # Inherited prepares are sent again, so their time starts again.
-        inherited = machine.select_pending_shifts()
-        self.add_holds(copy_prefixes(inherited, KEY_DTYPE), now)
-
-    def add_holds(self, keys: Records, arrival_seconds: float) -> None:
-        self._holds.append((arrival_seconds, bytes(view_bytes(keys))))
 
     def take_expired_keys(
         self, now: float, channels: Mapping[int, PeerChannel], protection_seconds: float
@@ -40,32 +30,14 @@ class Timeouts:
         A shift that is due stays queued while every region that it awaits has a longer timeout.
         `protection_seconds` shortens the timeout of a silent region.
         """
-        machine = self._machine
-        due, min_timeout_seconds = [], self._timeout_seconds - protection_seconds
-        while self._holds and self._holds[0][0] + min_timeout_seconds <= now:
-            due.append(self._holds.popleft())
-        if not due:
-            return np.empty(0, KEY_DTYPE)
-        keys = np.frombuffer(bytearray().join(part for _, part in due), KEY_DTYPE)
-        awaited_masks = np.zeros(len(keys), np.int64)
-        if not find_awaited_regions(
-            machine.table, machine.routing.importers, machine.region, keys, awaited_masks
-        ):
-            return keys[:0]
-        arrivals = np.repeat(
-            [seconds for seconds, _ in due], [len(part) // KEY_DTYPE.itemsize for _, part in due]
-        )
-        is_expired = np.zeros(len(keys), np.bool_)
-        for peer in range(len(machine.streams.epochs)):
-            channel = channels.get(peer)
-            timeout_seconds = (
-                channel.get_vote_timeout_seconds(now, protection_seconds) if channel else 0.0
-            )
-            is_expired |= (awaited_masks >> peer & 1 != 0) & (arrivals + timeout_seconds <= now)
-        is_waiting = (awaited_masks != 0) & ~is_expired
-        for seconds in sorted(set(arrivals[is_waiting].tolist()), reverse=True):
-            self._holds.appendleft((seconds, keys[is_waiting & (arrivals == seconds)].tobytes()))
-        return keys[is_expired]
+        state, min_timeout_seconds = self._path.state, self._timeout_seconds - protection_seconds
+        if (count := holds.count_undecided_holds(state, now - min_timeout_seconds)) == 0:
+            return _NO_KEYS
+        max_arrivals_seconds = np.full(len(self._machine.streams.epochs), now)
+        for peer, channel in channels.items():
+            max_arrivals_seconds[peer] -= channel.get_vote_timeout_seconds(now, protection_seconds)
+        keys = np.empty(count, KEY_DTYPE)
+        return keys[: holds.take_expired_holds(state, max_arrivals_seconds, keys)]
 
     def find_waiting_keys(self, region_mask: int) -> Records:
         """Return the keys of the shifts that await the vote of a region in `region_mask`."""

@@ -40,7 +40,7 @@ def list_awaited_regions(replica: Replica) -> list[str]:
     machine, leader = replica.machine, replica.leader
     if machine.streams.get_own_epoch() < replica.raft.epoch:
         awaited_mask = ~(1 << machine.region)
-    elif leader is not None and leader.is_log_unconfirmed():
+    elif leader is not None and leader.status.is_unconfirmed():
         awaited_mask = leader.cold_start.get_awaited_mask()
     else:
         awaited_mask = machine.recovery.awaited_mask
@@ -74,7 +74,7 @@ def handle_call(replica: Replica, call: control.ControlCall, reply: Reply) -> No
             if not is_current or replica.leader is None:
                 raise UnavailableError("this replica is not the leader; repeat the call")
             _check_first_batch(replica)
-            if replica.leader.is_rolled_back():
+            if replica.leader.status.is_rolled_back():
                 raise UnavailableError(describe_rollback(replica.alliance, replica.machine.region))
             _serve_call(replica, replica.leader, call, reply)
         except (InputError, UnavailableError) as error:
@@ -99,11 +99,11 @@ def _check_first_batch(replica: Replica) -> None:
 def _find_rejection_cause(replica: Replica) -> str:
     if not replica.host.has_free_disk:
         return "disk_full"
-    if replica.leader is not None and replica.leader.is_rolled_back():
+    if replica.leader is not None and replica.leader.status.is_rolled_back():
         return "rolled_back"
-    if replica.leader is not None and replica.leader.clock_state in UNUSABLE_CLOCK_STATES:
+    if replica.leader is not None and replica.leader.status.clock_state in UNUSABLE_CLOCK_STATES:
         return "clock"
-    if replica.leader is not None and replica.leader.is_log_unconfirmed():
+    if replica.leader is not None and replica.leader.status.is_unconfirmed():
         return "cold_start"
     if replica.leader is not None and replica.leader.is_overloaded():
         return "overloaded"
@@ -113,7 +113,7 @@ def _find_rejection_cause(replica: Replica) -> str:
 def get_status(replica: Replica) -> control.ReplicaStatus:
     machine = replica.machine
     now = replica.host.get_monotonic_seconds()
-    channels = {} if replica.leader is None else replica.leader.channels
+    channels = {} if replica.leader is None else replica.leader.peers.channels
     topology = replica.alliance.topology
     return control.ReplicaStatus(
         is_leader=replica.leader is not None,
@@ -147,13 +147,13 @@ def _serve_call(
     replica: Replica, leader: RegionLeader, call: control.ControlCall, reply: Reply
 ) -> None:
     machine = replica.machine
-    if leader.detect_rollback():
+    if leader.status.detect_rollback():
         raise UnavailableError(
             "another region has seen entries that this leader lacks; repeat the call, and see "
             "`cerise node status` if this persists"
         )
     is_listing = isinstance(call, control.ListLines) and call.include_directions
-    if (is_listing or isinstance(call, _SHIFT_CALLS)) and leader.is_log_unconfirmed():
+    if (is_listing or isinstance(call, _SHIFT_CALLS)) and leader.status.is_unconfirmed():
         raise UnavailableError(describe_cold_start(replica))
     if isinstance(call, control.ListLines):
         if call.include_directions:
@@ -180,17 +180,17 @@ def _serve_call(
         else:
             add_query(partial(create_job, machine, call))
     elif isinstance(call, control.LineChange):
-        if leader.clock_state in UNUSABLE_CLOCK_STATES:
+        if leader.status.clock_state in UNUSABLE_CLOCK_STATES:
             raise UnavailableError(
-                f"the region's time is {leader.clock_state}; see `cerise node status`"
+                f"the region's time is {leader.status.clock_state}; see `cerise node status`"
             )
         # A repetition must equal the change in the audit trail.
         change = replace(call, region_count=0)
         if isinstance(change, control.SetLimit) and change.caller_time_ms != 0:
-            _check_caller_time(leader.get_time_ms(), change)
+            _check_caller_time(leader.status.get_time_ms(), change)
             reply = partial(_reply_in_caller_time, machine, change, reply)
             change = replace(change, caller_time_ms=0)
-        if leader.is_log_unconfirmed() and not change.preview:
+        if leader.status.is_unconfirmed() and not change.preview:
             reply = partial(_reply_before_confirmation, reply)
         check_not_invalid(machine, leader, change)
         try:

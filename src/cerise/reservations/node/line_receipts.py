@@ -35,7 +35,7 @@ def _create_marker_check(machine: StateMachine, leader: RegionLeader) -> _Receip
     """In cluster version 5, one peer with a change's marker can reveal a rollback that loses it."""
     markers = {
         peer: (channel, machine.streams.get_positions(peer)[1])
-        for peer, channel in leader.channels.items()
+        for peer, channel in leader.peers.channels.items()
     }
 
     def check_markers() -> tuple[set[int], bool]:
@@ -57,7 +57,9 @@ def reply_after_receipts(
 
     def check_progress(tick_count: int, is_leading: bool) -> None:
         receivers, has_quorum = check_receipts()
-        is_complete = not any(map(leader.peers.is_reachable, leader.channels.keys() - receivers))
+        is_complete = not any(
+            map(leader.peers.is_reachable, leader.peers.channels.keys() - receivers)
+        )
         if not is_leading:
             reply(UnavailableError(LEADER_CHANGED))
         elif is_complete or tick_count == MAX_PEER_WAIT_TICK_COUNT:

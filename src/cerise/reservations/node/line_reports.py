@@ -35,7 +35,7 @@ def serve_line_report(
         try:
             if is_read:
                 report = report_lines(machine, leader.curtailed_sites, call)
-                has_time = leader.clock_state not in UNUSABLE_CLOCK_STATES
+                has_time = leader.status.clock_state not in UNUSABLE_CLOCK_STATES
                 result = replace(
                     report, current_time_ms=leader.status.get_time_ms() if has_time else None
                 )

@@ -1,9 +1,6 @@
 """A replica's /status fields and Prometheus metrics."""
 
-from bisect import bisect_left
 from collections.abc import Iterator
-from itertools import accumulate
-from typing import get_args
 
 import msgspec
 from prometheus_client.core import (
@@ -14,7 +11,6 @@ from prometheus_client.core import (
 )
 from prometheus_client.registry import Collector
 
-from cerise.reservations.host import Stage
 from cerise.reservations.node.control_service import (
     describe_cold_start,
     describe_rollback,
@@ -22,38 +18,34 @@ from cerise.reservations.node.control_service import (
     list_awaited_regions,
 )
 from cerise.reservations.node.replica import Replica
+from cerise.reservations.statistics import BOUNDS_SECONDS, ORIGIN_NAMES, STAGE_NAMES, Statistics
 
 _SEALING_ACTION = (
     "this replica cannot write its sealed files, or not fast enough; check its log, and the free "
     "space, inodes and speed of its disk"
 )
-_STAGE_BOUNDS_MS = (0.25, 0.5, 1, 1.5, 2, 3, 4, 6, 8, 12, 16, 24, 32, 34, 36, 40, 48, 64, 100, 200)
-_STAGE_BOUNDS_SECONDS = [bound_ms / 1000 for bound_ms in _STAGE_BOUNDS_MS]
 
 
-class StageHistograms(Collector):
-    """Each entry records two stages. The library's Histogram runs ten times the bytecode."""
-
-    def __init__(self) -> None:
-        bucket_count = len(_STAGE_BOUNDS_SECONDS) + 1
-        self._counts_by_stage = {stage: [0] * bucket_count for stage in get_args(Stage)}
-        self._seconds_by_stage = dict.fromkeys(get_args(Stage), 0.0)
-
-    def record_latency(self, stage: Stage, seconds: float) -> None:
-        self._counts_by_stage[stage][bisect_left(_STAGE_BOUNDS_SECONDS, seconds)] += 1
-        self._seconds_by_stage[stage] += seconds
-
-    def collect(self) -> Iterator[Metric]:
-        family = HistogramMetricFamily(
-            "cerise_stage_seconds",
-            "On the leader, each batch's time to close, to commit, and until a peer acknowledges",
-            labels=["stage"],
-        )
-        bounds = [*map(str, _STAGE_BOUNDS_SECONDS), "+Inf"]
-        for stage, counts in self._counts_by_stage.items():
-            buckets = list(zip(bounds, accumulate(counts), strict=True))
-            family.add_metric([stage], buckets, self._seconds_by_stage[stage])
-        yield family
+def _collect_statistics(statistics: Statistics) -> Iterator[Metric]:
+    latencies = HistogramMetricFamily(
+        "cerise_stage_seconds",
+        "On the leader, each batch's time to close, to commit, and until a peer acknowledges",
+        labels=["stage"],
+    )
+    bounds = [*map(str, BOUNDS_SECONDS), "+Inf"]
+    for stage, name in enumerate(STAGE_NAMES):
+        counts = statistics.latency_counts[stage].cumsum().tolist()
+        buckets = list(zip(bounds, counts, strict=True))
+        latencies.add_metric([name], buckets, statistics.latency_sums_seconds[stage])
+    yield latencies
+    repeats = CounterMetricFamily(
+        "cerise_merged_repeats",
+        "Copies of an unanswered request that the leader has kept out of its log",
+        labels=["origin"],
+    )
+    for name, count in zip(ORIGIN_NAMES, statistics.merged_counts.tolist(), strict=True):
+        repeats.add_metric([name], count)
+    yield repeats
 
 
 def describe_replica(replica: Replica) -> dict[str, object]:
@@ -92,6 +84,7 @@ class ReplicaCollector(Collector):
         decisions.add_metric(["accepted"], status.accepted_count)
         decisions.add_metric(["refused"], status.refused_count)
         yield decisions
+        yield from _collect_statistics(self._replica.host.statistics)
         gauges = {
             "open_shifts": ("Shifts that await a vote, a release or a site", status.open_count),
             "log_time_seconds": ("Log time of the last applied batch", status.log_time_ms / 1000),

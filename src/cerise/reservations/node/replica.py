@@ -13,6 +13,7 @@ import msgspec
 import structlog
 
 from cerise.config.alliance import Alliance, Role
+from cerise.native.stages import OK
 from cerise.protocol.records import (
     REQUEST_DTYPE,
 )
@@ -70,14 +71,12 @@ class Replica:
         return self.machine.applied_index
 
     def handle_requests(self, gateway_index: int, payload: bytes) -> None:
-        request_count, remainder = divmod(len(payload), REQUEST_DTYPE.itemsize)
-        if remainder != 0 or not 0 < request_count <= MAX_REQUESTS_PER_FRAME:
+        """Take a gateway's frame. A replica that does not lead drops it."""
+        if self.leader is not None and self.leader.admit_requests(gateway_index, payload) != OK:
             raise ProtocolError(
                 f"a request frame of {len(payload)} bytes is not 1 to {MAX_REQUESTS_PER_FRAME} "
                 f"records of {REQUEST_DTYPE.itemsize} bytes"
             )
-        if self.leader is not None:
-            self.leader.admission.add_requests(gateway_index, payload)
 
     def handle_stream_frame(self, peer: int, slot: int, payload: bytes) -> None:
         """Take a frame whose sender's certificate names the replica `slot` of the region `peer`."""
@@ -146,13 +145,13 @@ class Replica:
     def _apply_entry(self, entry: Entry) -> None:
         if self.machine.try_entry(entry.payload, entry.log_index, entry.time_ms):
             if self.leader is not None:
-                self.leader.deliver_results(decode_batch(entry.payload), [])
+                self.leader.deliver_results(decode_batch(entry.payload), entry.log_index, [])
             return
         batch = decode_batch(entry.payload)
         self._snapshotter.reserve_rows(self.applied_index, batch)
         change_results = self.machine.apply_batch(batch, entry.time_ms)
         if self.leader is not None:
-            self.leader.deliver_results(batch, change_results)
+            self.leader.deliver_results(batch, entry.log_index, change_results)
 
     def restore_snapshot(self, snapshot: Snapshot) -> None:
         self._end_leadership()
@@ -202,8 +201,8 @@ class Replica:
 
     def handle_peer_connected(self, peer: int, slot: int) -> None:
         """Send again what a previous connection to that replica may have lost."""
-        if self.leader is not None and peer in self.leader.channels:
-            self.leader.channels[peer].rewind(slot)
+        if self.leader is not None and peer in self.leader.peers.channels:
+            self.leader.peers.channels[peer].rewind(slot)
 
     def update_alliance(self, alliance: Alliance) -> None:
         self.alliance = alliance

@@ -36,7 +36,6 @@ from cerise.reservations.node.allocator import retain_freed_memory
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.metrics import (
     ReplicaCollector,
-    StageHistograms,
     describe_replica,
 )
 from cerise.reservations.node.peer_links import PeerLinks
@@ -46,6 +45,7 @@ from cerise.reservations.node.shift_changes import ChangePublisher
 from cerise.reservations.precompile import load_kernels
 from cerise.reservations.state.batch import STREAM_FRAME_KIND, encode_message
 from cerise.reservations.state.entry_codec import measure_entry
+from cerise.reservations.statistics import create_statistics
 from cerise.reservations.store.directory import DirectoryStorage
 from cerise.reservations.store.precompile import load_store_kernels
 from cerise.runtime.connectivity import report_connections
@@ -86,6 +86,7 @@ class ReplicaServer:
         self._driver = create_driver(context, self._router, measure_entry, DESTINATION_COUNT)
         self._engine = self._driver.engine
         self.frames = self._engine.frames
+        self.flush_frames = self._engine.request_pass
         self._executors = {
             name: ThreadPoolExecutor(THREAD_COUNTS.get(name, 1), name)
             for name in get_args(JobQueue)
@@ -93,9 +94,7 @@ class ReplicaServer:
         self._gateways: dict[int, Connection] = {}
         ChangePublisher(self._router, self._engine, self._gateways)
         self._member_links: dict[int, Link] = {}
-        histograms = StageHistograms()
-        context.registry.register(histograms)
-        self.record_latency = histograms.record_latency
+        self.statistics = create_statistics()
         self._call_count = 0
         self._tick_timer: asyncio.TimerHandle | None = None
         self._failure: Exception | None = None
@@ -280,7 +279,7 @@ class ReplicaServer:
         self._context.lease_expiry_seconds = math.inf
         if (leader := self._replica.leader) is None:
             raise UnavailableError("this member is not the leader")
-        if is_pending := leader.is_log_unconfirmed():
+        if is_pending := leader.status.is_unconfirmed():
             self._context.logger.warning("an administrator confirms the log without other regions")
             leader.cold_start.confirm_log()
         return encode_message(is_pending)

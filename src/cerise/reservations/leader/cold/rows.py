@@ -23,7 +23,7 @@ class ColdRows:
         machine: StateMachine,
         raft: RaftMember,
         host: ReplicaHost,
-        withhold_responses: Callable[[Records], Records],
+        send_responses: Callable[[Records], None],
         max_wait_seconds: float,
     ) -> None:
         self._machine = machine
@@ -32,9 +32,7 @@ class ColdRows:
         self._reader = reader = RowReader(machine, host)
         self._messages: dict[int, ColdMessages] = {}
         self._directives = ColdDirectives(reader, raft.request_proposal)
-        self._requests = ColdRequests(
-            machine, raft, host, reader, withhold_responses, max_wait_seconds
-        )
+        self._requests = ColdRequests(machine, raft, host, reader, send_responses, max_wait_seconds)
 
     @property
     def has_directives(self) -> bool:

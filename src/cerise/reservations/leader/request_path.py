@@ -1,0 +1,133 @@
+"""Owns the state of the kernels in `stages/`, and calls them for the rest of the leader."""
+
+import math
+
+import numpy as np
+
+from cerise.config.reservations import ReservationSettings
+from cerise.native.buffers import copy_to_array, view_bytes
+from cerise.native.frames import create_frame_queue
+from cerise.native.reference import create_reference
+from cerise.native.registers import view_as_record
+from cerise.native.stages import NO_DATA, Stage
+from cerise.protocol.records import REQUEST_DTYPE, Records
+from cerise.raft.member.member import RaftMember
+from cerise.raft.shared import ClockRegisters, SharedArrays, StatusRegisters
+from cerise.reservations.host import ReplicaHost
+from cerise.reservations.leader.stages import (
+    admission,
+    delivery,
+    holds,
+    proposal,
+    responses,
+    state,
+    timers,
+)
+from cerise.reservations.leader.stages.searches import MAX_WORK_NS
+from cerise.reservations.records import KEY_DTYPE
+from cerise.reservations.state.batch import Batch
+from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.statistics import create_statistics
+
+# Bounds the snapshots and scans of an isolated region's unprotected outcomes, at 10 MiB.
+_MAX_RELEASE_COUNT = 2**16
+
+
+def load_leader_kernels(machine: StateMachine) -> None:
+    """Call every kernel once, with nothing to do."""
+    shared = SharedArrays(view_as_record(StatusRegisters()), view_as_record(ClockRegisters()))
+    frames, registers = create_frame_queue(0, 0), state.LeaderRegisters()
+    leader = create_reference(
+        state.create_state(registers, shared, machine.arrays, frames, create_statistics(), 0)
+    )
+    keys = np.empty(0, KEY_DTYPE)
+    Stage(admission.admit_requests, leader)
+    admission.is_overloaded(leader, 0.0)
+    proposal.select_requests(leader, 0.0)
+    proposal.record_entry(leader, 0, 0, 0.0, 0.0)
+    delivery.deliver_outputs(leader, 0, 0, 0, False, 0.0)
+    responses.send_unlogged_responses(leader, NO_DATA, 0.0)
+    holds.add_holds(leader, keys, 0.0)
+    holds.count_undecided_holds(leader, 0.0)
+    holds.take_expired_holds(leader, np.empty(0), keys)
+    timers.run_timers(leader, 0.0)
+
+
+class RequestPath:
+    """Belongs to one term."""
+
+    def __init__(
+        self,
+        machine: StateMachine,
+        raft: RaftMember,
+        host: ReplicaHost,
+        settings: ReservationSettings,
+        inherited_hold_count: int,
+    ) -> None:
+        self._machine = machine
+        self._raft = raft
+        self._host = host
+        self._status = StatusRegisters()
+        self.registers = state.LeaderRegisters(
+            max_wait_seconds=settings.max_wait_seconds,
+            max_answer_seconds=settings.max_vote_delay_ms / 1000,
+            max_release_count=_MAX_RELEASE_COUNT,
+            commit_record_deadline_seconds=math.inf,
+            search_budget_ns=MAX_WORK_NS,
+            search_refill_seconds=host.get_monotonic_seconds(),
+            sweep_count=machine.unprotected.sweep_count,
+        )
+        shared = SharedArrays(
+            view_as_record(self._status), view_as_record(raft.clock, ClockRegisters)
+        )
+        arrays = state.create_state(
+            self.registers,
+            shared,
+            machine.arrays,
+            host.frames,
+            host.statistics,
+            inherited_hold_count,
+        )
+        self.entry_requests = arrays.queues.entry_requests
+        self.state = create_reference(arrays)
+        self.admission_stage = Stage(admission.admit_requests, self.state)
+
+    def admit_requests(self, gateway_index: int, payload: bytes) -> int:
+        """Return the status of `admission_stage`."""
+        now_ns = round(self._host.get_monotonic_seconds() * 1e9)
+        status = admission.admit_requests(
+            self.state, copy_to_array(payload), gateway_index, 0, now_ns
+        )
+        self.perform_effects()
+        return status
+
+    def is_overloaded(self) -> bool:
+        return bool(admission.is_overloaded(self.state, self._host.get_monotonic_seconds()))
+
+    def deliver_outputs(self, batch: Batch, log_index: int) -> None:
+        delivery.deliver_outputs(
+            self.state,
+            log_index,
+            batch.commit_index,
+            len(batch.requests) // REQUEST_DTYPE.itemsize,
+            bool(batch.invalid_changes) or batch.count_operations() > 0,
+            self._host.get_monotonic_seconds(),
+        )
+        self.perform_effects()
+
+    def send_responses(self, records: Records) -> None:
+        """Send the answers to admitted requests that enter no entry."""
+        data = copy_to_array(view_bytes(records).data)
+        responses.send_unlogged_responses(self.state, data, self._host.get_monotonic_seconds())
+        self.perform_effects()
+
+    def run_timers(self, now: float) -> None:
+        timers.run_timers(self.state, now)
+        self.perform_effects()
+
+    def perform_effects(self) -> None:
+        """Send the frames that a kernel has queued, and pass on its request for a proposal."""
+        self._host.flush_frames()
+        if self._status.is_proposal_requested:
+            self._status.is_proposal_requested = False
+            self._raft.request_proposal()

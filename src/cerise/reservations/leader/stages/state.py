@@ -1,0 +1,203 @@
+"""What a leader keeps for its term. None of it is replicated.
+
+After a change of leader, the gateways repeat their unanswered requests.
+"""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from cerise.native.buffers import create_sparse_array
+from cerise.native.frames import FrameQueue
+from cerise.native.registers import Registers, define_registers, view_as_record
+from cerise.protocol.codes import SITE_INDEX_BITS
+from cerise.protocol.records import KEY_FIELDS, REQUEST_DTYPE, RESPONSE_DTYPE, Records
+from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME
+from cerise.raft.shared import SharedArrays
+from cerise.reservations.leader.stages.queues import RecordQueue, create_queue
+from cerise.reservations.statistics import Statistics
+from cerise.reservations.table.layout import State
+
+# Beyond this many queued and proposed requests, a leader rejects every kind.
+MAX_UNAPPLIED_COUNT = 2**17
+# The requests and messages of one entry, which take about 2 ms to apply.
+MAX_RECORD_COUNT = 4096
+# Requests from the search queue may exceed that by this many.
+MAX_SEARCH_COUNT = 1024
+NO_COPY = -1
+_SLOT_COUNT = 2**16
+_COPY_COUNT = 2**16
+# Released copies enter the queue even if it is full.
+_REQUEST_CAPACITY = MAX_UNAPPLIED_COUNT + MAX_REQUESTS_PER_FRAME + _COPY_COUNT
+_SITE_HASH_COUNT = 2**14
+_OPERATOR_INDEX_COUNT = 2 ** (32 - SITE_INDEX_BITS)
+
+_QUEUED_REQUEST_DTYPE = np.dtype([*REQUEST_DTYPE.descr, ("arrival_seconds", "<f8")])
+_SEARCH_DTYPE = np.dtype([*REQUEST_DTYPE.descr, ("expiry_seconds", "<f8"), ("work_ns", "<i8")])
+# An entry with requests. `arrival_seconds` is that of its oldest new one.
+_PROPOSAL_DTYPE = np.dtype([("arrival_seconds", "<f8"), ("closing_seconds", "<f8")])
+_WITHHELD_DTYPE = np.dtype([*RESPONSE_DTYPE.descr, ("expiry_seconds", "<f8")])
+_DELAYED_DTYPE = np.dtype(
+    [*RESPONSE_DTYPE.descr, ("required_index", "<i8"), ("is_revocation", "?")]
+)
+# `awaited_mask` has a bit for each region whose vote was missing at the last check.
+_HOLD_DTYPE = np.dtype([*KEY_FIELDS, ("awaited_mask", "<u4"), ("arrival_seconds", "<f8")])
+_COPY_DTYPE = np.dtype(
+    [
+        ("arrival_seconds", "<f8"),
+        # `proposed_count` at its arrival.
+        ("entry_count", "<i8"),
+        # The next copy of the same request or, in an unused record, the next unused one.
+        ("next_index", "<i4"),
+        # NO_COPY in an unused record.
+        ("slot_index", "<i4"),
+        ("tag", "<u4"),
+        ("gateway_index", "<u4"),
+    ]
+)
+
+
+@define_registers
+class LeaderRegisters(Registers):
+    # The settings. An answer is of use to a gateway for `max_answer_seconds`.
+    max_wait_seconds: float
+    max_answer_seconds: float
+    max_release_count: int
+
+    # The rare states, which `LogStatus.refresh` sets. If this Reason is not 0, every request is
+    # rejected with it.
+    rejection_reason: int
+    has_storage: bool
+    # While this is set, only IDs after `lost_id_ceiling_ms` are served.
+    is_rolled_back: bool
+    lost_id_ceiling_ms: int
+
+    # This term's entries, and the requests of those that are not applied.
+    proposed_count: int
+    delivered_count: int
+    proposed_request_count: int
+    periodic_entry_seconds: float
+    is_periodic_entry_due: bool
+    # If no other entry has recorded the commit of the last operations by this time, one is due.
+    commit_record_deadline_seconds: float
+
+    # `commit_records.py` describes these.
+    needs_commit_records: bool
+    # A recorded commit index of at least this covers every operation applied so far.
+    required_index: int
+    # The highest `required_index` that a result awaits.
+    awaited_index: int
+    # The commit index in the last proposed entry, and in the last applied one.
+    proposed_index: int
+    recorded_index: int
+
+    # The token bucket of `searches.py`.
+    search_budget_ns: float
+    search_refill_seconds: float
+    search_round: int
+
+    # The copies of `repeats.py`: those in use, the records ever used, and the first unused one.
+    copy_count: int
+    copy_end_index: int
+    free_copy_index: int
+
+    # The protected outcomes' `sweep_count` at the last check of the withheld responses.
+    sweep_count: int
+    # A bit for each gateway that has missed a revocation, because a queue was full.
+    incomplete_gateway_mask: int
+    # The frame that `frames.py` is filling.
+    frame_gateway_index: int
+    frame_kind: int
+    frame_record_count: int
+
+
+class Repeats(NamedTuple):
+    """The requests that await a response, by the hash of their key, and their copies."""
+
+    slots: Records
+    # By slot, the index of its latest copy.
+    copy_indexes: NDArray[np.int32]
+    copies: Records
+    # The responses for copies, until the current entry's own are sent.
+    responses: RecordQueue
+    # Scratch: by position in a frame, whether the request has become a copy.
+    is_merged: NDArray[np.bool_]
+
+
+class Searches(NamedTuple):
+    """The expensive requests for which the token bucket had too little."""
+
+    queue: RecordQueue
+    # By the hash of a site, the last `search_round` in which it had an expensive request.
+    site_rounds: NDArray[np.int64]
+    # Scratch, by operator index: the queued work, and then the share of the bucket.
+    operator_work_ns: NDArray[np.float64]
+
+
+class Queues(NamedTuple):
+    requests: RecordQueue
+    proposals: RecordQueue
+    # Responses that show an unprotected outcome.
+    withheld: RecordQueue
+    # Responses and revocations that await a commit record.
+    delayed: RecordQueue
+    # A hold stays queued for a while after its shift is decided.
+    holds: RecordQueue
+    # Scratch: the requests of the entry that is being proposed, as many others, and one response.
+    entry_requests: Records
+    spare_requests: Records
+    rejection: Records
+
+
+class LeaderState(NamedTuple):
+    registers: LeaderRegisters
+    queues: Queues
+    repeats: Repeats
+    searches: Searches
+    raft: SharedArrays
+    machine: State
+    frames: FrameQueue
+    statistics: Statistics
+
+
+def _create_queues(inherited_hold_count: int) -> Queues:
+    request_count = MAX_RECORD_COUNT + MAX_SEARCH_COUNT
+    return Queues(
+        create_queue(_QUEUED_REQUEST_DTYPE, _REQUEST_CAPACITY),
+        create_queue(_PROPOSAL_DTYPE, 2 * _REQUEST_CAPACITY),
+        create_queue(_WITHHELD_DTYPE, MAX_UNAPPLIED_COUNT),
+        create_queue(_DELAYED_DTYPE, 2 * MAX_UNAPPLIED_COUNT),
+        create_queue(_HOLD_DTYPE, 16 * MAX_UNAPPLIED_COUNT + inherited_hold_count),
+        create_sparse_array(request_count, REQUEST_DTYPE),
+        create_sparse_array(request_count, REQUEST_DTYPE),
+        np.zeros(1, RESPONSE_DTYPE),
+    )
+
+
+def _create_repeats() -> Repeats:
+    return Repeats(
+        create_sparse_array(_SLOT_COUNT, REQUEST_DTYPE),
+        create_sparse_array(_SLOT_COUNT, np.int32),
+        create_sparse_array(_COPY_COUNT, _COPY_DTYPE),
+        create_queue(RESPONSE_DTYPE, 2 * _COPY_COUNT),
+        np.zeros(MAX_REQUESTS_PER_FRAME, np.bool_),
+    )
+
+
+def _create_searches() -> Searches:
+    site_rounds: Any = create_sparse_array(_SITE_HASH_COUNT, np.int64)
+    queue = create_queue(_SEARCH_DTYPE, 2**15)
+    return Searches(queue, site_rounds, np.zeros(_OPERATOR_INDEX_COUNT))
+
+
+def create_state(
+    registers: LeaderRegisters,
+    raft: SharedArrays,
+    machine: State,
+    frames: FrameQueue,
+    statistics: Statistics,
+    inherited_hold_count: int,
+) -> LeaderState:
+    own_fields = _create_queues(inherited_hold_count), _create_repeats(), _create_searches()
+    return LeaderState(view_as_record(registers), *own_fields, raft, machine, frames, statistics)
