@@ -1,5 +1,17 @@
 """Errors that the command line reports without a traceback, with their exit codes."""
 
+import errno
+
+# They come from the machine's state, whatever the arguments and files are.
+_TRANSIENT_ERROR_NUMBERS = (
+    errno.EMFILE,
+    errno.ENFILE,
+    errno.ENOMEM,
+    errno.ENOBUFS,
+    errno.EIO,
+    errno.ESTALE,
+)
+
 
 class CeriseError(Exception):
     """An expected failure. The message names the cause and the correction."""
@@ -33,3 +45,15 @@ class StorageError(CeriseError):
     """A stored file is damaged or has an unsupported format version."""
 
     exit_code = 6
+
+
+def get_exit_code(error: CeriseError) -> int:
+    """Return the code for `error`. After a transient failure it is one that systemd restarts."""
+    if isinstance(error, InputError | AuthorizationError):
+        cause = error.__context__
+        while cause is not None:
+            # The numbers of a subclass, such as SSLError, can mean something else.
+            if type(cause) is OSError and cause.errno in _TRANSIENT_ERROR_NUMBERS:
+                return CeriseError.exit_code
+            cause = cause.__context__
+    return error.exit_code

@@ -9,7 +9,7 @@ from typing import Any
 import click
 import msgspec
 
-from cerise.errors import CeriseError
+from cerise.errors import CeriseError, get_exit_code
 from cerise.imports import import_entry_point
 
 # As for scp and rsync, a colon before the first slash. One in a time, as in 10:00, is local.
@@ -109,7 +109,7 @@ def print_error(error: CeriseError) -> None:
     """Print `error` on standard error, and as the JSON document under `--format json`."""
     print(f"error: {error}", file=sys.stderr)
     if is_json_selected():
-        click.echo(msgspec.json.encode({"error": str(error), "exit_code": error.exit_code}))
+        click.echo(msgspec.json.encode({"error": str(error), "exit_code": get_exit_code(error)}))
 
 
 def format_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> str:

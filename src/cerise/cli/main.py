@@ -6,7 +6,7 @@ import click
 
 from cerise import __version__
 from cerise.cli.common import LazyGroup, print_error
-from cerise.errors import CeriseError
+from cerise.errors import CeriseError, get_exit_code
 
 # Command name -> summary. `cerise.cli.<name>` defines `command`.
 COMMAND_SUMMARIES = {
@@ -44,4 +44,4 @@ def main() -> None:
         root_command(prog_name="cerise")
     except CeriseError as error:
         print_error(error)
-        sys.exit(error.exit_code)
+        sys.exit(get_exit_code(error))
