@@ -1,6 +1,10 @@
+import errno
+import os
+import shutil
 import sqlite3
 from contextlib import closing
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -8,6 +12,7 @@ from cerise.cluster.backup import create_backup, restore_backup, verify_backup
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError, StorageError
 from cerise.runtime.context import NodeContext
+from cerise.runtime.lock import claim_data_directory
 from tests.cluster.shifts import TWO_REGIONS
 from tests.support.clusters import create_cluster, format_topology
 
@@ -79,3 +84,61 @@ def test_data_that_was_moved_away_is_omitted(operator, tmp_path, name):
 
     assert "signing.key" in index.digests
     assert not list((tmp_path / "backup").rglob("*.share"))
+
+
+def create_mount_point(path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    """Make `path` act like the root of a new file system, which no rename can replace or enter."""
+    (path / "lost+found").mkdir(parents=True)
+
+    def rename_within_file_system(source: Path, target: Path) -> None:
+        if (path in source.parents) != (path in Path(target).parents) or target == path:
+            raise OSError(errno.EXDEV, os.strerror(errno.EXDEV))
+        os.rename(source, target)  # noqa: PTH104
+
+    monkeypatch.setattr(Path, "rename", rename_within_file_system)
+    monkeypatch.setattr(Path, "replace", rename_within_file_system)
+
+
+@pytest.mark.parametrize("kind", ["mount point", "link", "dangling link"])
+@pytest.mark.parametrize("target_name", ["backup", "data"])
+def test_backup_and_restore_fill_a_mount_point_or_link(
+    operator: NodeDirectory, tmp_path: Path, monkeypatch, target_name: str, kind: str
+) -> None:
+    def prepare_target(path: Path) -> None:
+        if kind == "mount point":
+            create_mount_point(path, monkeypatch)
+        else:
+            path.symlink_to(tmp_path / "disk")
+        if kind == "link":
+            (tmp_path / "disk").mkdir()
+
+    (operator.data_directory / "kept").write_text("content")
+    if target_name == "backup":
+        prepare_target(tmp_path / "backup")
+    create_backup(operator, tmp_path / "backup")
+    shutil.rmtree(operator.data_directory)
+    if target_name == "data":
+        prepare_target(operator.data_directory)
+
+    restore_backup(tmp_path / "backup", operator)
+
+    claim_data_directory(operator)
+    assert (operator.data_directory / "kept").read_text() == "content"
+    assert kind == "mount point" or any((tmp_path / "disk").iterdir())
+
+
+def test_node_refuses_a_half_restored_mount_point(
+    operator: NodeDirectory, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (operator.data_directory / "kept").touch()
+    create_backup(operator, tmp_path / "backup")
+    shutil.rmtree(operator.data_directory)
+    operator.data_directory.mkdir()
+    with monkeypatch.context() as patch, pytest.raises(StorageError):
+        patch.setattr(Path, "rename", mock.Mock(side_effect=OSError(errno.EIO, "failed")))
+        restore_backup(tmp_path / "backup", operator)
+
+    with pytest.raises(InputError, match="was interrupted"):
+        claim_data_directory(operator)
+    restore_backup(tmp_path / "backup", operator)
+    claim_data_directory(operator)

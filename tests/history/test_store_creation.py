@@ -1,9 +1,11 @@
-"""Threads and processes can open a new history store at the same time."""
+"""Opening a history store: a new one from several threads at once, and a read-only one."""
 
+import os
 import sqlite3
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from types import SimpleNamespace
 
 from cerise.learning.history.store import HistoryStore
 
@@ -19,3 +21,14 @@ def test_creation_waits_for_another_writer(tmp_path):
             other.execute("COMMIT")
 
             assert listing.result() == []
+
+
+def test_store_on_a_read_only_mount_is_read_without_creating_a_file(tmp_path, monkeypatch):
+    store = HistoryStore(tmp_path / "a b?c")
+    with store.edit_history():
+        pass
+    monkeypatch.setattr(os, "statvfs", lambda _path: SimpleNamespace(f_flag=os.ST_RDONLY))
+
+    with store.read_history() as transaction:
+        assert transaction.list_series() == []
+        assert list(store.path.parent.iterdir()) == [store.path]

@@ -15,7 +15,12 @@ from cerise.config.layout import FOUNDER_PREFIX, REPLACED_LOG_PREFIX, NodeDirect
 from cerise.errors import InputError, StorageError
 from cerise.files import write_file_atomically
 from cerise.raft.storage import backup as raft_backup
-from cerise.runtime.copying import copy_file, create_directory_atomically
+from cerise.runtime.copying import (
+    FSCK_DIRECTORY_NAME,
+    copy_file,
+    create_directory_atomically,
+    list_contents,
+)
 from cerise.runtime.lock import check_data_owner, lock_node_directory
 from cerise.versioning import decode_versioned_json
 
@@ -123,7 +128,7 @@ def restore_backup(backup_path: Path, directory: NodeDirectory) -> BackupIndex:
             f"{directory.path} is {settings.name} in {settings.cluster_id}; use that node's backup"
         )
     with lock_node_directory(directory):
-        if list(directory.data_directory.glob("*")) == [directory.data_owner_path]:
+        if list_contents(directory.data_directory) == [directory.data_owner_path]:
             directory.data_owner_path.unlink()
         _restore_subdirectory(backup_path, index, "data/", directory.data_directory)
     return index
@@ -167,7 +172,8 @@ def _list_files(root: Path, excluded_patterns: tuple[str, ...] = (), prefix: str
     with suppress(FileNotFoundError):
         for path in sorted((root / prefix).iterdir()):
             name = prefix + path.name
-            if not any(fnmatch.fnmatchcase(name, pattern) for pattern in excluded_patterns):
+            is_excluded = any(fnmatch.fnmatchcase(name, pattern) for pattern in excluded_patterns)
+            if not is_excluded and path.name != FSCK_DIRECTORY_NAME:
                 names += (
                     _list_files(root, excluded_patterns, f"{name}/") if path.is_dir() else [name]
                 )

@@ -13,31 +13,70 @@ from cerise.files import sync_directory
 
 _COPY_STEP_BYTES = 1 << 20
 _TEMPORARY_SUFFIX = ".cerise.tmp"
+_INNER_PREFIX = ".contents-of-parent."
+# A new ext4 file system has this directory, which only root can read.
+FSCK_DIRECTORY_NAME = "lost+found"
+
+
+def list_contents(directory: Path) -> list[Path]:
+    """Return what keeps `directory` from being empty, also if it is a mount point."""
+    paths = set(directory.glob("*")) - {directory / FSCK_DIRECTORY_NAME}
+    return sorted(paths - set(_list_temporary_paths(directory)))
+
+
+def has_unfinished_contents(directory: Path) -> bool:
+    """Return whether `create_directory_atomically` has begun to fill the existing `directory`."""
+    return any(directory.glob(f"{_INNER_PREFIX}*{_TEMPORARY_SUFFIX}"))
+
+
+def _list_temporary_paths(parent: Path) -> list[Path]:
+    return list(parent.glob(f".*{_TEMPORARY_SUFFIX}"))
 
 
 @contextmanager
 def create_directory_atomically(target: Path) -> Iterator[Path]:
     """Yield a private directory that durably becomes `target` if the block succeeds.
 
-    It first deletes the unfinished directories of killed processes beside `target`, which can hold
-    private keys.
+    An existing empty `target` may be a mount point, which no rename can replace. So the private
+    directory is then inside it, and disappears only after its contents have moved up.
+
+    It first deletes the unfinished directories of killed processes, which can hold private keys.
     """
-    if target.exists() and (not target.is_dir() or any(target.iterdir())):
+    if target.exists() and (not target.is_dir() or list_contents(target)):
         raise InputError(f"{target} exists and is not empty; move it aside or pass another path")
     try:
-        target.parent.mkdir(parents=True, exist_ok=True)
+        destination = target.resolve()
+        parent = destination if destination.exists() else destination.parent
+        parent.mkdir(parents=True, exist_ok=True)
         with ExitStack() as stack:
-            _delete_abandoned_directories(target.parent)
-            path = Path(tempfile.mkdtemp(_TEMPORARY_SUFFIX, f".{target.name}.", target.parent))
+            _delete_abandoned_directories(parent, includes_empty=parent == destination)
+            prefix = _INNER_PREFIX if parent == destination else f".{target.name}."
+            path = Path(tempfile.mkdtemp(_TEMPORARY_SUFFIX, prefix, parent))
             stack.enter_context(_lock_directory(path, fcntl.LOCK_EX))
-            stack.callback(shutil.rmtree, path, ignore_errors=True)
-            yield path
-            for parent, _, _ in os.walk(path):
-                sync_directory(Path(parent))
-            path.replace(target)
-            sync_directory(target.parent)
+            with ExitStack() as cleanup:
+                cleanup.callback(shutil.rmtree, path, ignore_errors=True)
+                yield path
+                for directory, _, _ in os.walk(path):
+                    sync_directory(Path(directory))
+                if parent != destination:
+                    path.replace(destination)
+                cleanup.pop_all()
+            if parent == destination:
+                _move_contents_up(path)
+            sync_directory(parent)
     except OSError as error:
         raise StorageError(f"cannot create {target}: {error}") from error
+
+
+def _move_contents_up(path: Path) -> None:
+    # Only the owner of a mount point may change its mode.
+    with suppress(PermissionError):
+        path.parent.chmod(0o700)
+    for child in list(path.iterdir()):
+        child.chmod(child.stat().st_mode & 0o700)
+        child.rename(path.parent / child.name)
+    sync_directory(path.parent)
+    path.rmdir()
 
 
 @contextmanager
@@ -50,11 +89,11 @@ def _lock_directory(path: Path, operation: int) -> Iterator[None]:
         os.close(descriptor)
 
 
-def _delete_abandoned_directories(parent: Path) -> None:
-    for path in parent.glob(f".*{_TEMPORARY_SUFFIX}"):
+def _delete_abandoned_directories(parent: Path, includes_empty: bool) -> None:
+    for path in _list_temporary_paths(parent):
         with suppress(OSError):
-            # An empty one may be new, and not locked yet.
-            if any(path.iterdir()):
+            # An empty one may be another target's, and not locked yet.
+            if includes_empty or any(path.iterdir()):
                 with _lock_directory(path, fcntl.LOCK_EX | fcntl.LOCK_NB):
                     shutil.rmtree(path)
 

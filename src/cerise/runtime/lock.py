@@ -14,6 +14,7 @@ from cerise.config.alliance import Node
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError, StorageError
 from cerise.files import write_file_atomically
+from cerise.runtime.copying import has_unfinished_contents
 
 OWNER_FORMAT_VERSION = 1
 # `struct flock` on Linux: type, whence, start, length, pid.
@@ -116,6 +117,12 @@ def check_data_owner(directory: NodeDirectory) -> bool:
 
 def claim_data_directory(directory: NodeDirectory) -> None:
     """Create the data directory for this node, unless it belongs to another node or cluster."""
+    for parent in (directory.path, directory.data_directory):
+        if has_unfinished_contents(parent):
+            raise InputError(
+                f"a restore into {parent} was interrupted; empty that directory, and run "
+                "`cerise node restore` again"
+            )
     if not check_data_owner(directory):
         directory.data_directory.mkdir(mode=0o700, exist_ok=True)
         write_file_atomically(directory.data_owner_path, _format_owner(directory).encode())

@@ -1,6 +1,7 @@
 """An operator's private history: one SQLite file that imports append to."""
 
 import math
+import os
 import sqlite3
 import time
 from collections.abc import Collection, Iterable, Iterator, Mapping
@@ -159,7 +160,9 @@ class HistoryStore:
     @contextmanager
     def read_history(self) -> Iterator[Transaction]:
         """Yield one read-only transaction."""
-        database = self.path if self.path.exists() else ":memory:"
+        database: Path | str = self.path if self.path.exists() else ":memory:"
+        if database == self.path and _is_immutable(self.path):
+            database = f"{self.path.absolute().as_uri()}?immutable=1"
         with self._open_transaction("DEFERRED", database) as connection:
             yield Transaction(connection)
 
@@ -361,7 +364,12 @@ class HistoryStore:
     def _open_connection(self, database: Path | str) -> Iterator[sqlite3.Connection]:
         try:
             with closing(
-                sqlite3.connect(database, timeout=LOCK_TIMEOUT_SECONDS, isolation_level=None)
+                sqlite3.connect(
+                    database,
+                    timeout=LOCK_TIMEOUT_SECONDS,
+                    isolation_level=None,
+                    uri=isinstance(database, str),
+                )
             ) as connection:
                 self._prepare_schema(connection)
                 yield connection
@@ -399,6 +407,11 @@ class HistoryStore:
             )
         for statement in registry.SCHEMA:
             connection.execute(statement)
+
+
+def _is_immutable(path: Path) -> bool:
+    """Return whether SQLite has no write-ahead log to read, and would fail to create one."""
+    return bool(os.statvfs(path).f_flag & os.ST_RDONLY) and not Path(f"{path}-wal").exists()
 
 
 def _enable_write_ahead_log(connection: sqlite3.Connection) -> None:
