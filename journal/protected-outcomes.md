@@ -41,6 +41,8 @@ releases while 65,536 wait. Revocations cannot be rejected, and add a record eac
   is cut off. A review showed the cost in the simulator: central attested 300 MW, voted yes on 300 MW in transit, and lost its disks. The recovery booked the stopped
   shift again, and revoked the transit shift. Now the leader omits its own unprotected revocations, and answers `pending`. A witness for them was only considered: it
   would have to keep an unreleased row until the site acknowledges.
+- **An attestation's release time.** Two of 2,000 simulated runs exported a shift's release time while its participant was cut off. The source was lost, and the rerun of the
+  attestation gave a time 2 s later. Two earlier campaigns had missed it. The attestation of the last line now queues the revocation again, so exports await it. It still frees the line at once.
 - **Backdated acceptances.** An export 5 ms after a period's end lacked a shift that was held in the period and accepted after it. An export now starts once the
   source's present holds are decided, if they have begun or replace a shift.
 

@@ -551,6 +551,23 @@ def test_export_awaits_the_revocations_of_its_selection():
     assert is_protected()
 
 
+def test_export_awaits_the_release_time_of_an_attestation():
+    grid = ScriptedGrid()
+    north, central, _ = grid.regions
+    request = grid.book_shift(north, central, 1000)
+    revoke_first_line(grid)
+    grid.exchange_messages()
+    exchange_chunks(north, central)
+
+    north.commit(directives=create_directives(Kind.ATTEST, NORTH, request))
+
+    assert north.get_reserved_kw(NORTH_TO_CENTRAL) == 0
+    is_protected = create_protection_check(north.machine, Selection(), includes_revocations=True)
+    assert not is_protected()
+    exchange_chunks(north, central)
+    assert is_protected()
+
+
 def test_export_awaits_a_replacement_that_a_recovery_could_still_accept():
     grid = ScriptedGrid()
     north, central, _ = grid.regions

@@ -12,7 +12,11 @@ from typing import Any
 
 import numpy as np
 
-from cerise.config.version_rules import attests_curtailing_shifts, records_release_times
+from cerise.config.version_rules import (
+    attests_curtailing_shifts,
+    protects_outcomes,
+    records_release_times,
+)
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Kind, Status
 from cerise.protocol.records import Records
@@ -38,6 +42,7 @@ from cerise.reservations.transitions.effects import (
 )
 from cerise.reservations.transitions.holds import get_restoring_mask
 from cerise.reservations.transitions.merging import copy_route_and_terms
+from cerise.reservations.transitions.protection import add_outcome, await_participant_receipts
 from cerise.reservations.transitions.releases import finish_hold, get_attested_flag
 
 _VERSION_SHIFT = 12
@@ -98,9 +103,15 @@ def _attest_line(state: State, shift: Record, hop: Any) -> None:
     view_as_revoked(shift).attested_mask = attested_mask
     flags = shift.flags | get_attested_flag(state, shift, attested_mask)
     set_status(state, shift, Status.REVOKED.value, flags)
+    outcome_index = -1
     if attested_mask == (1 << count_hops(shift.route)) - 1:
+        if attested_mask != known_mask and protects_outcomes(state.registers[0].entry_version):
+            # Exports show the release time, which the rerun after a recovery would change.
+            outcome_index = add_outcome(state, shift, np.int64(Status.REVOKED.value), np.int64(0))
         finish_hold(state, shift)
     send_revocation_update(state, shift, Kind.RESTORE.value)
+    if outcome_index >= 0:
+        await_participant_receipts(state, state.queue.outcomes[outcome_index])
     if attested_mask != known_mask:
         _create_record(state, shift, hop)
 
