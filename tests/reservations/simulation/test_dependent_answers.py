@@ -1,7 +1,7 @@
 """Answers that would be wrong after a later vote, a recovery or many later changes."""
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from cerise.errors import InputError
 from cerise.protocol.codes import INTERVAL_MS, Status
@@ -39,7 +39,10 @@ def test_export_of_an_ended_period_awaits_a_shift_that_was_held_in_it(
     assert shift.statuses == {Status.ACCEPTED}
     grid.simulation.run_for(0.5)
     if call_type is ReadTotals:
-        assert first == call_leader(grid, call_type(filter=period), region=NORTH)
+        later = call_leader(grid, call_type(filter=period), region=NORTH)
+        # The order of a route's partial sums depends on which shifts are sealed.
+        assert sorted(map(astuple, first.totals)) == sorted(map(astuple, later.totals))
+        assert first.next_interval == later.next_interval
 
 
 def attest_beside_a_cut_off_route(grid):
