@@ -11,7 +11,7 @@ COMPILE_BYTECODE := $(BIN)/python -W ignore -m compileall -q -j 0 -x /tests/
 # dp-accounting imports dm-tree only in its own tests, and dm-tree has no wheel for Python 3.15.
 LOCK := uv pip compile pyproject.toml --quiet --universal --python-version 3.11 --no-annotate \
 	--no-emit-package pip --no-emit-package dm-tree --custom-compile-command 'make lock'
-KERNELS := $(addsuffix -kernels,reservations reservations.store transport.engine gateway crypto)
+KERNELS := $(addsuffix -kernels,reservations reservations.store raft transport.engine gateway crypto)
 
 .PHONY: demo test test-lowest lint install lock bytecode $(KERNELS)
 

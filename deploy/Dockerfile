@@ -6,6 +6,8 @@ COPY src /source/src
 RUN pip install --no-cache-dir --no-deps --requirement /source/requirements.txt /source \
     && python -m cerise.reservations.precompile \
     && python -m cerise.reservations.store.precompile \
+    && python -m cerise.raft.precompile \
+    && python -m cerise.transport.engine.precompile \
     && python -m cerise.gateway.precompile \
     && python -m cerise.crypto.precompile \
     && install --directory --owner 10001 --group 10001 --mode 700 /var/lib/cerise /var/cache/cerise

@@ -8,6 +8,7 @@ from typing import Any
 
 import pytest
 
+from cerise.raft import precompile
 from cerise.raft.core import election, fencing, quorum, resumption
 from cerise.raft.core.clock import LogClock
 from cerise.raft.core.core import RaftCore
@@ -17,6 +18,8 @@ from cerise.raft.core.leader import Leader
 from cerise.raft.core.log import RaftLog
 from cerise.raft.core.reads import ReadQueue
 from cerise.raft.core.state import MemberState
+from cerise.raft.kernels import commitment, following, proposing, stages
+from cerise.raft.member.member import RaftMember
 
 Bug = Callable[[pytest.MonkeyPatch], None]
 
@@ -33,22 +36,43 @@ def mutate_function(monkeypatch: pytest.MonkeyPatch, function: Any, old: str, ne
     monkeypatch.setattr(function, "__code__", namespace[function.__name__].__code__)
 
 
+def mutate_kernel(monkeypatch: pytest.MonkeyPatch, function: Any, old: str, new: str) -> None:
+    """Like `mutate_function`. Members that start from now on run their kernels uncompiled."""
+    # A kernel that is compiled later would store the mutation in the cache.
+    precompile.load_kernels()
+    mutate_function(monkeypatch, function, old, new)
+    state_by_reference: dict[Any, MemberState] = {}
+    load_storage = MemberState.load_storage
+
+    def register_state(state: MemberState, *arguments: Any) -> None:
+        state_by_reference[state.reference] = state
+        load_storage(state, *arguments)
+
+    def run_uncompiled(kernel: Any) -> Callable[..., int]:
+        return lambda reference, *rest: kernel.py_func(state_by_reference[reference].arrays, *rest)
+
+    monkeypatch.setattr(MemberState, "load_storage", register_state)
+    monkeypatch.setattr(stages, "create_stages", lambda _reference: (None, None))
+    for name in ("handle_frame", "continue_step"):
+        monkeypatch.setattr(stages, name, run_uncompiled(getattr(stages, name)))
+
+
 def acknowledge_before_sync(monkeypatch: pytest.MonkeyPatch) -> None:
-    mutate_function(monkeypatch, Follower._get_match_index, "durable_index", "last_index")
+    mutate_kernel(monkeypatch, following.get_match_index, "durable_index", "last_index")
 
 
 def count_unsynced_leader(monkeypatch: pytest.MonkeyPatch) -> None:
-    mutate_function(monkeypatch, Leader.advance_commit_index, "durable_index", "last_index")
+    mutate_kernel(monkeypatch, commitment.advance_commit_index, "durable_index", "last_index")
 
 
 def commit_earlier_term_by_count(monkeypatch: pytest.MonkeyPatch) -> None:
-    mutate_function(monkeypatch, Leader.advance_commit_index, ">= self.first_index", ">= 0")
+    mutate_kernel(monkeypatch, commitment.advance_commit_index, ">= leader.first_index", ">= 0")
 
 
 def commit_unverified_entries(monkeypatch: pytest.MonkeyPatch) -> None:
-    old = "min(message.commit_index, self._verified_index)"
-    new = "min(message.commit_index, log.last_index)"
-    mutate_function(monkeypatch, Follower.handle_append, old, new)
+    old = "min(leader_commit_index, follower.verified_index)"
+    new = "min(leader_commit_index, raft.log.cursors.last_index)"
+    mutate_kernel(monkeypatch, following.verify_entries, old, new)
 
 
 def skip_previous_term_check(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -61,11 +85,12 @@ def vote_for_shorter_log(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 def skip_recovery(monkeypatch: pytest.MonkeyPatch) -> None:
+    mutate_function(monkeypatch, Follower.check_recovery, " and self._holds_admission()", "")
     mutate_function(
-        monkeypatch, Follower.send_response, " and self._holds_admission(match_index)", ""
-    )
-    mutate_function(
-        monkeypatch, MemberState.begin_recovery, "= True", "= self.hard_state.term == 0"
+        monkeypatch,
+        MemberState.load_storage,
+        "self.hard_state = hard_state",
+        "self.hard_state, self.is_recovering = hard_state, hard_state.term == 0",
     )
     mutate_function(
         monkeypatch, quorum.tally_votes, "log.is_admitted(vote.slot, vote.incarnation_id)", "True"
@@ -104,15 +129,16 @@ def trust_unverified_disks(monkeypatch: pytest.MonkeyPatch) -> None:
 def read_without_quorum(monkeypatch: pytest.MonkeyPatch) -> None:
     old = "read_sequence > confirmed_sequence or "
     mutate_function(monkeypatch, ReadQueue.serve_reads, old, "")
+    mutate_function(monkeypatch, RaftMember._update_awaited_read, "pending[0][0]", "0")
 
 
 def use_leader_clock(monkeypatch: pytest.MonkeyPatch) -> None:
-    old = "state.clock.get_time_ms(state.now)"
-    mutate_function(monkeypatch, Leader.append_entry, old, "state.wall_time_ms")
+    old = "get_clock_time_ms(raft.clock, raft.member.now)"
+    mutate_kernel(monkeypatch, proposing.get_entry_time_ms, old, "raft.member.wall_time_ms")
 
 
 def let_log_time_decrease(monkeypatch: pytest.MonkeyPatch) -> None:
-    mutate_function(monkeypatch, Leader.append_entry, "state.log.last_time_ms", "0")
+    mutate_kernel(monkeypatch, proposing.get_entry_time_ms, "max(last_time_ms", "max(0")
 
 
 def ignore_term_of_append(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -257,7 +283,7 @@ def establish_new_disks(monkeypatch: pytest.MonkeyPatch) -> None:
         "self.hard_state = hard_state if hard_state.disk_state is not DiskState.NEW "
         "else replace(hard_state, disk_state=DiskState.ESTABLISHED)"
     )
-    mutate_function(monkeypatch, MemberState.__init__, old, new)
+    mutate_function(monkeypatch, MemberState.load_storage, old, new)
 
 
 def accept_transfer_while_recovering(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -124,7 +124,7 @@ async def test_connection_that_does_not_answer_is_replaced(group: RealGroup, _: 
     await group.members[0].kill()
     # The connections of a machine that has lost power stay open, and answer no call.
     router = Router()
-    router.add_frame_handler(2, lambda *_arguments: None)
+    router.add_frame_handler((2, 3, 4), lambda *_arguments: None)
     probed_connections = []
     router.add_call_handler(30, lambda x, _: probed_connections.append(x) or asyncio.Future())
     connections = []

@@ -234,7 +234,7 @@ def test_append_with_compacted_previous_index_is_no_conflict() -> None:
     old_append = next(p for p in scenario.network.held_packets if p.message.records)
     assert old_append.message.previous_index < log.base.log_index
     # Without its generation, the follower would drop the old message before looking at the log.
-    follower.raft.core.follower._generation = old_append.message.generation
+    follower.raft.core.follower.generation = old_append.message.generation
     scenario.network.deliver_packets([old_append])
     scenario.run_for(0.0001)
 

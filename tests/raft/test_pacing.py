@@ -2,7 +2,7 @@
 
 import pytest
 
-from cerise.raft.core.timing import EntryPacer, RaftOptions
+from cerise.raft.core.timing import RaftOptions
 from tests.raft.scenario import Scenario
 
 INTERVAL_SECONDS = RaftOptions().entry_interval_seconds
@@ -75,20 +75,6 @@ def test_read_after_the_last_entry_does_not_wait_for_a_paused_follower(
 
     scenario.run_until(lambda: results, timeout_seconds=3 * INTERVAL_SECONDS + MAX_COMMIT_SECONDS)
     assert results == [True]
-
-
-@pytest.mark.parametrize(
-    ("kilobyte_counts", "expected_factor"),
-    [([8] * 99, 1), ([8] * 99 + [1000], 1), ([32] * 99, 2), ([128] * 99, 4), ([768] * 99, 1)],
-)
-def test_entry_interval_follows_sustained_load(
-    kilobyte_counts: list[int], expected_factor: int
-) -> None:
-    pacer = EntryPacer(RaftOptions())
-
-    intervals_seconds = [pacer.record_entry(count << 10) for count in kilobyte_counts]
-
-    assert intervals_seconds[-1] == pytest.approx(expected_factor * INTERVAL_SECONDS, rel=0.01)
 
 
 def test_idle_leader_proposes_at_once() -> None:

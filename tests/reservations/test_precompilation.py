@@ -7,6 +7,7 @@ from pathlib import Path
 
 from numba.core.dispatcher import Dispatcher
 
+from cerise.raft.precompile import load_kernels as load_raft_kernels
 from cerise.reservations.precompile import load_kernels
 from cerise.reservations.store.precompile import load_store_kernels
 from tests.reservations.simulation.scenario import run_random_scenario
@@ -32,6 +33,7 @@ def test_replica_loads_every_kernel_before_it_joins():
 if __name__ == "__main__":
     load_kernels()
     load_store_kernels()
+    load_raft_kernels()
     loaded_kernels = list_compiled_kernels()
     for seed in (0, 4, 7, 9):
         run_random_scenario(seed)

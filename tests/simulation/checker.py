@@ -4,6 +4,8 @@ from collections import Counter
 from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
+from cerise.native.stages import is_stage_bound
+from cerise.raft.core.registers import APPLY_STAGE
 from cerise.raft.interface import Application, Entry, Snapshot
 from tests.simulation.events import InvariantError
 
@@ -90,6 +92,31 @@ class CheckedApplication:
         return self._application.take_proposal()
 
     def apply_entries(self, entries: Sequence[Entry]) -> None:
+        self.check_stage_entries(entries[0].log_index - 1)
+        self._check_entries(entries)
+        self._application.apply_entries(entries)
+
+    def deliver_entry(self, entry: Entry) -> None:
+        self.check_stage_entries(entry.log_index)
+        self._application.deliver_entry(entry)
+
+    def check_stage_entries(self, last_index: int) -> None:
+        """Check the entries that an `apply` stage has applied in this step, up to `last_index`."""
+        state, first_index = self._node.raft.state, self._applied_index + 1
+        if (
+            state.step.is_applying
+            and first_index <= last_index
+            and is_stage_bound(state.arrays.stages, APPLY_STAGE)
+        ):
+            records = state.log.read_records(first_index, last_index)
+            self._check_entries(
+                [
+                    Entry(log_index, record.term, record.time_ms, record.payload)
+                    for log_index, record in enumerate(records, first_index)
+                ]
+            )
+
+    def _check_entries(self, entries: Sequence[Entry]) -> None:
         for entry in entries:
             self._applied_index += 1
             if entry.log_index != self._applied_index:
@@ -97,7 +124,6 @@ class CheckedApplication:
                     f"{self._node.name} applies {entry.log_index}, expected {self._applied_index}"
                 )
             self._checker.check_entry(self._node, entry)
-        self._application.apply_entries(entries)
 
     def handle_leadership_change(self) -> None:
         self._application.handle_leadership_change()

@@ -31,6 +31,8 @@ class DiskImage:
 class SimulatedDisk:
     """Implements `LogStore` and `FileStore`. `start_sync` must arrange for `finish_write`."""
 
+    max_write_count = 1
+
     def __init__(self, start_sync: Callable[[Callable[[], None]], None]) -> None:
         self.image = DiskImage()
         self._start_sync = start_sync

@@ -11,6 +11,7 @@ from cerise.errors import StorageError
 from cerise.raft.core.clock import TimeServiceStatus
 from cerise.raft.core.log import HardState, LogWrite
 from cerise.raft.core.messages import BaseMessage, DiskState, Message
+from cerise.raft.core.wire import decode_frame
 from cerise.raft.driver.loop import RaftLoop
 from cerise.raft.member.member import RaftMember
 from cerise.raft.storage.force_recovery import (
@@ -123,6 +124,10 @@ class SimulatedNode:
     def send_message(self, slot: int, message: Message) -> None:
         self.simulation.network.send(self.name, self.group.nodes[slot].name, message)
 
+    def send_frame(self, slot: int, kind: int, payload: bytes) -> None:
+        """The network carries decoded messages, so that a test can select and change them."""
+        self.send_message(slot, decode_frame(kind, payload))
+
     def set_input_paused(self, is_paused: bool) -> None:
         self._is_input_paused = is_paused
         if self._input and not is_paused:
@@ -160,7 +165,8 @@ class SimulatedNode:
         )
         self.raft = self._raft_loop.member
         self.application = group.create_application(self)
-        self._raft_loop.start(CheckedApplication(self, group.checker, self.application))
+        self._checked_application = CheckedApplication(self, group.checker, self.application)
+        self._raft_loop.start(self._checked_application)
 
     def crash(self, is_power_loss: bool = False) -> None:
         """End the process. A power loss drops the unsynced write and resets no connection."""
@@ -283,6 +289,7 @@ class SimulatedNode:
         self._check_member()
 
     def _check_member(self) -> None:
+        self._checked_application.check_stage_entries(self.raft.applied_index)
         if self.raft.core.leader is not None:
             self.group.checker.check_leader(self)
         if self.has_lost_data and not self.raft.is_recovering:

@@ -11,9 +11,9 @@ from cerise.config.alliance import Role
 from cerise.errors import CeriseError
 
 _PACKAGES_BY_ROLE = {
-    Role.REPLICA: ["reservations", "reservations.store", "transport.engine"],
+    Role.REPLICA: ["reservations", "reservations.store", "raft", "transport.engine"],
     Role.GATEWAY: ["gateway", "transport.engine"],
-    Role.AGGREGATOR: ["crypto", "transport.engine"],
+    Role.AGGREGATOR: ["crypto", "raft", "transport.engine"],
     Role.OPERATOR: ["crypto"],
 }
 _compiled_packages: set[str] = set()

@@ -6,6 +6,7 @@ so a plain function (`jit.register_functions`) runs compiled on the one and unco
 """
 
 import ctypes
+import functools
 import inspect
 from typing import Any, TypeVar, cast
 
@@ -35,8 +36,9 @@ def define_registers(cls: type[RegistersT]) -> type[RegistersT]:
     return cls
 
 
+@functools.cache
 def create_dtype(cls: type[Registers]) -> np.dtype[Any]:
-    """Return the record type with the layout of `cls`."""
+    """Return the record type with the layout of `cls`. Numba types a repeated one much sooner."""
     fields = [field for base in reversed(cls.__mro__) for field in vars(base).get("_fields_", ())]
     layout = {
         "names": [name for name, _ in fields],

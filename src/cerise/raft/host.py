@@ -42,6 +42,9 @@ class Host(Protocol):
     def send_message(self, slot: int, message: Message) -> None:
         """Send without any guarantee of delivery or order."""
 
+    def send_frame(self, slot: int, kind: int, payload: bytes) -> None:
+        """Send a frame of the kernels (`core/wire.py`), like a message."""
+
     def set_input_paused(self, is_paused: bool) -> None:
         """While paused, the application's network input waits for `read_input`."""
 
@@ -73,11 +76,18 @@ class StoredLog(NamedTuple):
 class LogStore(Protocol):
     """The durable sequence of group commits."""
 
+    # How many writes may be pending. It changes only within `write_log` or `finish_writes`, or
+    # before a callback.
+    max_write_count: int
+
     def load_log(self, max_cached_bytes: int) -> StoredLog:
         """Replay the stored writes. Call once, before `write_log`."""
 
     def write_log(self, write: LogWrite, callback: Callable[[], None]) -> None:
-        """Call back once `write` is durable. At most one write may be outstanding."""
+        """Call back once this and all earlier writes are durable, unless `reap` counts it."""
+
+    def finish_writes(self) -> None:
+        """Call back for the finished writes, after a `reap` stage has returned NEEDS_PYTHON."""
 
     def prepare_read(self, first_index: int, max_bytes: int) -> Callable[[], list[Record]]:
         """Return a blocking function that reads durable entries, or raises StorageError."""

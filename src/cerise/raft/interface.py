@@ -43,3 +43,20 @@ class Application(Protocol):
 
     def handle_leadership_change(self) -> None:
         """React to a change of `is_leader`, `leader_slot` or `term`."""
+
+
+class CompiledApplication(Application, Protocol):
+    """An application that also has stages (`native/stages.py`), for `RaftMember.bind_stages`.
+
+    Each gets a view of the log's ring, the entry's log index and its log time. After NEEDS_PYTHON,
+    which an unbound stage also gives, the member calls the method on the right.
+
+        propose    Fills the view and returns the size, or 0 for no entry.      take_proposal
+        apply      Applies a committed payload.                                 apply_entries
+        deliver    On the leader: sends the results of that `apply`.            deliver_entry
+
+    Raft's own entries and those read from disk always go to `apply_entries`, which also delivers.
+    """
+
+    def deliver_entry(self, entry: Entry) -> None:
+        """Send the results of an entry that the `apply` stage has just applied."""

@@ -13,6 +13,7 @@ from cerise.raft.core.messages import (
     Append,
     AppendResponse,
     ChunkResponse,
+    DiskState,
     IncarnationSuperseded,
     Message,
     SnapshotOffer,
@@ -21,6 +22,7 @@ from cerise.raft.core.messages import (
     VoteResponse,
 )
 from cerise.raft.core.quorum import ElectionResult
+from cerise.raft.core.registers import NO_SLOT
 from cerise.raft.core.resumption import (
     adopt_attestation,
     expire_attestation,
@@ -28,6 +30,9 @@ from cerise.raft.core.resumption import (
 )
 from cerise.raft.core.state import MemberState
 from cerise.raft.core.timing import LEADER_LEASE_FRACTION
+from cerise.raft.kernels.following import record_leader_contact
+from cerise.raft.kernels.sending import send_appends
+from cerise.raft.kernels.step import get_failover_time
 
 _FIRST_ATTEMPT_JITTER = 0.2
 _RETRY_JITTER = 1.0
@@ -40,8 +45,8 @@ _RESPONSE_TYPES = (VoteResponse, AppendResponse)
 class RaftCore:
     """Consumes messages and time, and fills `state.outbox` and `state.log`.
 
-    After any input, the caller calls `advance` or a leader's `send_appends`. It then sends the
-    outbox, and writes the hard state and the unwritten entries.
+    It gets the messages that the kernels have declined. After any input, and while `is_settled`
+    returns False, a step must call `advance`.
     """
 
     def __init__(self, state: MemberState) -> None:
@@ -49,20 +54,27 @@ class RaftCore:
         self.leader: Leader | None = None
         self.follower: Follower | None = None
         self.campaign: Campaign | None = None
-        self.leader_slot: int | None = None
+        self.leader_slot = None
         # False while stopping or while the disk is stalled.
         self.may_campaign = True
         self.election_count = 0
-        # When a leader was last heard, and when this member then began to campaign.
-        self.leader_contact_time = self.campaign_start_time = state.now
+        # When this member began to campaign, after a leader was last heard.
+        state.leader_contact_time = self.campaign_start_time = state.now
         self._pending_vote: tuple[int, VoteResponse] | None = None
         # Pre-votes started since a leader was last heard.
         self._attempt_count = 0
         # Whether this process has seen the current term begin.
         self._has_entered_term = False
-        # The timeout that was last drawn, and until when a follower reuses it.
-        self._timeout_seconds = self._next_draw_time = 0.0
         self._restart_election_timer()
+
+    @property
+    def leader_slot(self) -> int | None:
+        return None if self.state.leader_slot == NO_SLOT else self.state.leader_slot
+
+    @leader_slot.setter
+    def leader_slot(self, slot: int | None) -> None:
+        self.state.leader_slot = NO_SLOT if slot is None else slot
+        self.state.step.needs_control = True
 
     def handle_message(self, message: Message) -> bool:
         """Process a validated message. Return False if it is obsolete and must be ignored."""
@@ -130,23 +142,27 @@ class RaftCore:
             self.leader.handle_disconnect(slot)
         elif slot == self.leader_slot:
             self.leader_slot = None
-            self.election_deadline = self.state.now
+            self.state.election_deadline = self.state.now
 
     def handle_local_stall(self, duration_seconds: float) -> None:
         """Discount a time in which this process did not run, so its peers only seemed silent."""
         state = self.state
         if self.leader is not None:
             self.leader.extend_deadlines(duration_seconds)
-            self.leader.send_appends()
+            send_appends(state.arrays)
         else:
             # The leader's messages may be waiting in the socket.
             grace_seconds = min(duration_seconds, state.options.election_timeout_seconds)
-            self.election_deadline = max(self.election_deadline, state.now + grace_seconds)
+            state.election_deadline = max(state.election_deadline, state.now + grace_seconds)
 
     def advance(self) -> None:
-        """Unless leading: vote, win and acknowledge as far as inputs and finished writes permit."""
+        """Vote, win, recover and hand over, as far as inputs and finished writes permit."""
         state = self.state
-        if state.now >= self.election_deadline:
+        state.finish_forced_recovery()
+        if self.leader is not None:
+            self.leader.continue_transfer()
+            return
+        if state.now >= state.election_deadline:
             self._handle_election_timeout()
         if self._pending_vote is not None and state.is_hard_state_durable:
             state.outbox.append(self._pending_vote)
@@ -157,27 +173,28 @@ class RaftCore:
         ):
             self._finish_campaign(self.campaign, election_result)
         if self.follower is not None:
-            self.follower.send_response()
+            self.follower.check_recovery()
+
+    def is_settled(self) -> bool:
+        """Whether `advance` has nothing to do before the next message, tick or election timeout."""
+        return not (
+            self.campaign is not None
+            or self._pending_vote is not None
+            or self.state.is_recovering
+            or self.state.hard_state.disk_state is DiskState.FORCED
+            or (self.leader is not None and self.leader.is_resigning)
+        )
 
     def is_failing_over(self, now: float) -> bool:
         """Whether this member hears no leader and could vote for one, or has just won."""
-        state, follower = self.state, self.follower
-        if self.leader is not None:
-            return state.commit_index < self.leader.first_index
-        if state.is_recovering:
-            return False
-        return (
-            follower is None
-            or self.leader_slot is None
-            or now - follower.contact_time > state.options.election_timeout_seconds / 2
-        )
+        return now > get_failover_time(self.state.arrays)
 
     def measure_takeover_ms(self, now: float) -> dict[str, float]:
         """Return the stages by which this member came to serve at `now`, if it leads."""
         if self.leader is None:
             return {}
         seconds_by_stage = {
-            "silence_ms": self.campaign_start_time - self.leader_contact_time,
+            "silence_ms": self.campaign_start_time - self.state.leader_contact_time,
             "election_ms": self.leader.start_time - self.campaign_start_time,
             "first_commit_ms": self.state.now - self.leader.start_time,
             "application_ms": now - self.state.now,
@@ -191,7 +208,7 @@ class RaftCore:
         if self.leader is not None:
             self.leader.begin_stop()
         elif self.follower is not None:
-            self.follower.request_response()
+            self.follower.is_response_due = True
 
     def is_stop_pending(self) -> bool:
         """Whether a stopping member should stay until an absent member is fenced."""
@@ -204,13 +221,13 @@ class RaftCore:
         if follower is None or self.leader_slot is None:
             # The next leader needs this member for its election, and to fence its predecessor.
             election_seconds = max(options.get_absence_seconds(), options.fence_before_stop_seconds)
-            deadline = max(state.stop_time, self.leader_contact_time) + election_seconds
+            deadline = max(state.stop_time, state.leader_contact_time) + election_seconds
             return not state.is_recovering and state.now < deadline
         notice_seconds = _STOP_NOTICE_HEARTBEAT_COUNT * options.heartbeat_seconds
         response_time = max(state.stop_time, follower.start_time) + notice_seconds
         # A stalled disk writes no fence, and may keep the notice from being sent.
         is_blocked = follower.is_stop_blocked and not state.is_disk_stalled
-        return is_blocked or follower.contact_time < response_time
+        return is_blocked or state.leader_contact_time < response_time
 
     def needs_resumption(self) -> bool:
         """Whether elections keep failing although `attest_members` would let one succeed."""
@@ -223,6 +240,14 @@ class RaftCore:
         state = self.state
         if state.log.get_term(state.commit_index) == state.hard_state.term:
             state.detector.failed_election_count = 0
+
+    def draw_timeout(self) -> None:
+        """Choose the election timeout that the next message of a leader starts."""
+        state = self.state
+        # Ranks order the first attempt, so it needs little jitter, which would delay a failover.
+        jitter = _RETRY_JITTER if self._attempt_count else _FIRST_ATTEMPT_JITTER
+        timeout_seconds = state.detector.get_timeout_seconds(state.now)
+        state.timeout_seconds = timeout_seconds * (1 + jitter * state.random_source.random())
 
     def step_down(self) -> None:
         self._abandon_role()
@@ -266,6 +291,7 @@ class RaftCore:
         if self.leader is not None:
             self._restart_election_timer()
         self.leader = self.follower = self.campaign = self.leader_slot = None
+        self.state.has_leader_role = self.state.has_follower_role = False
 
     def _follow_leader(self, message: Append | SnapshotOffer) -> Follower:
         state = self.state
@@ -276,17 +302,13 @@ class RaftCore:
                     f"slots {state.slot} and {message.slot} lead term {message.term}"
                 )
             follower = self.follower = Follower(state, message.slot)
+            state.has_follower_role = True
             state.stopping_member = None
             state.attested_incarnation_ids = ()
-        follower.contact_time = self.leader_contact_time = state.now
-        # Drawing a timeout costs more than appending an entry, so one serves for a heartbeat.
-        if self.leader_slot is None or self._attempt_count or state.now >= self._next_draw_time:
-            self.leader_slot, self.campaign = message.slot, None
-            self._attempt_count = 0
-            self._next_draw_time = state.now + state.options.heartbeat_seconds
-            self._restart_election_timer()
-        else:
-            self.election_deadline = state.now + self._timeout_seconds
+        if self.leader_slot is None:
+            self.leader_slot, self.campaign, self._attempt_count = message.slot, None, 0
+            self.draw_timeout()
+        record_leader_contact(state)
         return follower
 
     def _has_live_leader(self) -> bool:
@@ -297,7 +319,7 @@ class RaftCore:
         return (
             self.follower is not None
             and self.leader_slot is not None
-            and state.now - self.follower.contact_time < lease_seconds
+            and state.now - state.leader_contact_time < lease_seconds
         )
 
     def _handle_pre_vote_request(self, request: VoteRequest) -> None:
@@ -322,7 +344,7 @@ class RaftCore:
                     self.campaign = None
             elif not is_granted and self._attempt_count == 0 and campaign is None:
                 # The leader is silent and this log is newer, so waiting only delays its win.
-                self.election_deadline = state.now
+                state.election_deadline = state.now
         response = election.create_vote_response(state, True, is_granted, request.incarnation_id)
         if state.is_disk_stalled:
             response = election.convert_to_in_memory_vote(response)
@@ -347,7 +369,7 @@ class RaftCore:
         self.state.outbox.append((slot, response))
 
     def _start_campaign(self, is_pre_vote: bool, incarnation_id_by_slot: dict[int, int]) -> None:
-        if self.campaign_start_time <= self.leader_contact_time:
+        if self.campaign_start_time <= self.state.leader_contact_time:
             self.campaign_start_time = self.state.now
         if is_pre_vote:
             self._attempt_count += 1
@@ -371,15 +393,11 @@ class RaftCore:
         self.campaign = None
         state.attested_incarnation_ids = ()
         self.leader = Leader(state, election_result, votes)
-        self.leader_slot = state.slot
+        self.leader_slot, state.has_leader_role = state.slot, True
         self._attempt_count = 0
         if state.is_stopping:
             self.begin_stop()
 
     def _restart_election_timer(self) -> None:
-        state = self.state
-        timeout_seconds = state.detector.get_timeout_seconds(state.now)
-        # Ranks order the first attempt, so it needs little jitter, which would delay a failover.
-        jitter = _RETRY_JITTER if self._attempt_count else _FIRST_ATTEMPT_JITTER
-        self._timeout_seconds = timeout_seconds * (1 + jitter * state.random_source.random())
-        self.election_deadline = state.now + self._timeout_seconds
+        self.draw_timeout()
+        self.state.election_deadline = self.state.now + self.state.timeout_seconds

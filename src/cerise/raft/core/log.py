@@ -166,12 +166,20 @@ class RaftLog(LogCursors):
         admission = self.admission_by_slot.get(slot)
         return admission is not None and admission.incarnation_id == incarnation_id
 
+    def reserve_capacity(self, entry_count: int, ring_bytes: int) -> None:
+        """Grow until `entry_count` more entries have slots, and the ring has `ring_bytes`."""
+        if ring.count_free_slots(self.arrays) < entry_count:
+            self._grow_slots(entry_count)
+        if len(self.arrays.ring) < ring_bytes:
+            self._grow_ring(ring_bytes)
+
     def reserve_room(self, entry_count: int, byte_count: int) -> int:
         """Grow until that many more entries and contiguous bytes fit. Return the bytes' offset."""
         if ring.count_free_slots(self.arrays) < entry_count:
             self._grow_slots(entry_count)
         if (offset := ring.find_room(self.arrays, byte_count)) == NO_ROOM:
-            self._grow_ring(byte_count)
+            old_bytes = len(self.arrays.ring)
+            self._grow_ring(old_bytes + max(old_bytes, byte_count))
             offset = ring.find_room(self.arrays, byte_count)
         return offset
 
@@ -263,10 +271,9 @@ class RaftLog(LogCursors):
         self.arrays = self.arrays._replace(slots=(EntrySlot * slot_count).from_buffer(memory))
         self.handle_growth()
 
-    def _grow_ring(self, byte_count: int) -> None:
+    def _grow_ring(self, ring_bytes: int) -> None:
         arrays = self.arrays
-        size = len(arrays.ring) + max(len(arrays.ring), byte_count)
-        new_ring = np.frombuffer(_allocate_memory(size), np.uint8)
+        new_ring = np.frombuffer(_allocate_memory(ring_bytes), np.uint8)
         offset = 0
         for log_index in range(self.first_cached_index, self.last_index + 1):
             slot = ring.get_slot(arrays, log_index)

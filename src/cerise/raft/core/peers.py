@@ -1,22 +1,19 @@
 """What a member has last heard of each other member."""
 
 import math
-from dataclasses import dataclass
 
 from cerise.raft.core.messages import DiskState
+from cerise.raft.core.registers import ContactRegisters
 
 # A connection that closes after a longer silence has timed out, and its peer may still run.
 _MAX_SILENCE_BEFORE_RESET_SECONDS = 1.0
 
 
-@dataclass(slots=True)
-class PeerContact:
-    contact_time: float = -math.inf
+class PeerContact(ContactRegisters):
     # When the peer's process was seen to end.
-    reset_time: float = -math.inf
-    incarnation_id: int = 0
+    reset_time = -math.inf
     # From the peer's last answer to a vote request.
-    disk_state: DiskState = DiskState.UNVERIFIED
+    disk_state = DiskState.UNVERIFIED
 
     def record_disconnect(self, now: float) -> None:
         if now - self.contact_time < _MAX_SILENCE_BEFORE_RESET_SECONDS:

@@ -1,4 +1,4 @@
-"""Quorum arithmetic and the rules by which a candidate wins."""
+"""The rules by which a candidate wins."""
 
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass
@@ -14,12 +14,6 @@ class ElectionResult:
     admitted_incarnation_ids: tuple[tuple[int, int], ...] = ()
     # The voters that were admitted earlier, if some voter has yet to catch up.
     awaited_incarnation_ids: tuple[int, ...] = ()
-
-
-def compute_majority_value(values: list[int]) -> int:
-    """Return the highest value that a majority has reached, given one value for each member."""
-    values.sort()
-    return values[(len(values) - 1) // 2]
 
 
 def tally_votes(

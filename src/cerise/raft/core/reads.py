@@ -35,7 +35,12 @@ class ReadQueue:
                 break
             self.pending.popleft()
             results.append((callback, True))
-        # One confirmation round is in flight at a time, and serves all reads that precede it.
-        if self.pending and self.pending[-1][0] > leader.read_sequence == confirmed_sequence:
-            leader.request_confirmation()
+        self.request_confirmation(leader)
         return results
+
+    def request_confirmation(self, leader: Leader) -> None:
+        """One confirmation round is in flight at a time, and serves all reads that precede it."""
+        if self.pending and (
+            self.pending[-1][0] > leader.read_sequence == leader.get_confirmed_read_sequence()
+        ):
+            leader.request_confirmation()

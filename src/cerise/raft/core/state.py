@@ -1,79 +1,148 @@
 """The state that a member's follower, election and leader logic share."""
 
+import ctypes
 import math
 import random
 from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from cerise.native.buffers import copy_to_array
+from cerise.native.frames import FrameQueue, create_frame_queue
+from cerise.native.reference import create_reference, update_reference
+from cerise.native.registers import view_for_kernels
+from cerise.native.stages import StageTable
+from cerise.raft.core import registers
 from cerise.raft.core.clock import LogClock
 from cerise.raft.core.health import Dependency, Health
 from cerise.raft.core.log import HardState, RaftLog
 from cerise.raft.core.messages import DiskState, IncarnationSuperseded, Message
 from cerise.raft.core.peers import PeerContact
+from cerise.raft.core.registers import MemberRegisters, OptionRegisters, RaftArrays
 from cerise.raft.core.timing import FailureDetector, RaftOptions
+from cerise.raft.core.wire import encode_health
 
 
-class MemberState:
-    """One incarnation of a slot. Its owner sets `now` and `wall_time_ms` before every step."""
+class MemberState(MemberRegisters):
+    """One incarnation of a slot. Its owner sets `now` and `wall_time_ms` before every step.
+
+    `arrays` is replaced when one of them grows. `reference` gives kernels the current ones.
+    """
 
     def __init__(
         self,
         slot: int,
         member_count: int,
         options: RaftOptions,
-        hard_state: HardState,
-        log: RaftLog,
-        clock: LogClock,
         random_source: random.Random,
         now: float,
     ) -> None:
-        self.slot = slot
-        self.member_count = member_count
+        self.slot, self.member_count, self.now = slot, member_count, now
         self.peer_slots = [other for other in range(member_count) if other != slot]
-        self.options = options
-        self.log = log
         self.random_source = random_source
         self.detector = FailureDetector(options)
-        self.clock = clock
-        self.contact_by_slot = {other: PeerContact() for other in self.peer_slots}
+        self.clock = LogClock(member_count, now)
+        self.log = RaftLog()
+        self.step = registers.StepRegisters()
+        self._health = Health()
+        self.arrays = RaftArrays(
+            OptionRegisters(),
+            self,
+            self.step,
+            self.log.arrays,
+            self.clock,
+            registers.FollowerRegisters(),
+            registers.LeaderRegisters(),
+            self.clock.wall_samples,
+            (registers.ContactRegisters * member_count)(),
+            (registers.ProgressRegisters * member_count)(),
+            (ctypes.c_int64 * (member_count - 1))(),
+            (ctypes.c_int64 * member_count)(),
+            copy_to_array(encode_health(self._health)),
+            create_frame_queue(member_count),
+            StageTable(len(registers.STAGE_NAMES)),
+        )
+        # The log's arrays change most often, and a small reference is updated sooner.
+        self._log_reference = create_reference(view_for_kernels(self.log.arrays))
+        self.reference = create_reference(self._view_arrays())
+        self.options = options
+        self.contact_by_slot = {
+            other: PeerContact.from_buffer(self.arrays.contacts[other]) for other in self.peer_slots
+        }
+        for contact in self.contact_by_slot.values():
+            contact.contact_time = -math.inf
         # The last term in which this member's vote named no fenced slot.
         self.unfenced_vote_term = 0
-        # After a leader was told of this member's planned stop, the member relies on no fence.
-        self.has_announced_stop = False
-        # The slot and incarnation ID of a follower that told this member so. It is reset as soon
-        # as another leader could have admitted that slot's next incarnation.
+        # The slot and incarnation ID of a follower that told this member of its planned stop. It is
+        # reset as soon as another leader could have admitted that slot's next incarnation.
         self.stopping_member: tuple[int, int] | None = None
         # Set by `cerise node resume`, until there is a leader.
         self.attested_incarnation_ids: tuple[int, ...] = ()
         self.attested_term = 0
         self.attestation_time = 0.0
-        self.now = now
-        self.wall_time_ms = 0
-        self.hard_state = hard_state
-        self.durable_hard_state = hard_state
-        self.commit_index = log.base.log_index
         self.is_eligible = True
         self.is_disk_stalled = False
-        self.is_stopping = False
         self.stop_time = -math.inf
-        # Whether the machine is too slow to keep the leadership, or to take it from a slow one.
-        self.is_slow = False
-        self.health = Health()
         self.dependencies: Sequence[Dependency] = ()
-        # The last entry that every member is known to hold.
-        self.replicated_index = 0
-        # (destination slot, message) pairs that may be sent at once.
+        # (destination slot, message) pairs that may be sent at once. Kernels use `arrays.frames`.
         self.outbox: list[tuple[int, Message]] = []
+        self.deadline = math.inf
+        self.step.entry_interval_seconds = options.entry_interval_seconds
         self.begin_recovery()
+
+    def load_storage(
+        self, hard_state: HardState, is_hard_state_durable: bool, log: RaftLog
+    ) -> None:
+        """Start from what is on disk. No log write may have begun."""
+        self.hard_state = hard_state
+        if is_hard_state_durable:
+            self.submitted_revision = self.durable_revision = self.hard_state_revision
+        self.log, self.commit_index = log, log.base_index
+        log.handle_growth = self._update_log_arrays
+        self._update_log_arrays()
+
+    @property
+    def options(self) -> RaftOptions:
+        return self._options
+
+    @options.setter
+    def options(self, options: RaftOptions) -> None:
+        self._options = options
+        for name in OptionRegisters.__annotations__:
+            setattr(self.arrays.options, name, getattr(options, name))
+
+    @property
+    def hard_state(self) -> HardState:
+        return self._hard_state
+
+    @hard_state.setter
+    def hard_state(self, hard_state: HardState) -> None:
+        self._hard_state, self.epoch, self.term = hard_state, hard_state.epoch, hard_state.term
+        self.hard_state_revision += 1
 
     @property
     def is_hard_state_durable(self) -> bool:
-        return self.hard_state is self.durable_hard_state
+        return self.durable_revision == self.hard_state_revision
+
+    @property
+    def health(self) -> Health:
+        return self._health
+
+    @health.setter
+    def health(self, health: Health) -> None:
+        if health != self._health:
+            self._health = health
+            self.arrays = self.arrays._replace(health=copy_to_array(encode_health(health)))
+            update_reference(self.reference, self._view_arrays())
+
+    def set_frame_queue(self, frames: FrameQueue) -> None:
+        """Have the kernels send through `frames`, whose first destinations are the slots."""
+        self.arrays = self.arrays._replace(frames=frames)
+        update_reference(self.reference, self._view_arrays())
 
     def get_header(self) -> tuple[int, int, int, int]:
         """Return the fields with which every message starts."""
-        return self.hard_state.epoch, self.hard_state.term, self.slot, self.incarnation_id
+        return self.epoch, self.term, self.slot, self.incarnation_id
 
     def report_superseded_incarnation_id(self, slot: int, incarnation_id: int) -> None:
         """Tell the process with `incarnation_id` that this member's log does not admit it."""
@@ -97,6 +166,7 @@ class MemberState:
         """Become a new incarnation, which assumes that the disk may be an old copy."""
         self.incarnation_id = self.random_source.randrange(1, 2**63)
         self.is_recovering = True
+        self.has_committed = False
         self.recovery_term = -1
 
     def finish_recovery(self) -> None:
@@ -106,8 +176,15 @@ class MemberState:
         if self.hard_state.disk_state in (DiskState.UNVERIFIED, DiskState.NEW):
             self.hard_state = replace(self.hard_state, disk_state=DiskState.ESTABLISHED)
 
-    def advance_commit_index(self, commit_index: int) -> None:
-        if commit_index > self.commit_index:
-            self.commit_index = commit_index
-            if self.hard_state.disk_state is DiskState.FORCED and not self.is_recovering:
-                self.hard_state = replace(self.hard_state, disk_state=DiskState.ESTABLISHED)
+    def finish_forced_recovery(self) -> None:
+        """End the disk's authority at the new epoch's first commit."""
+        if self.has_committed and self.hard_state.disk_state is DiskState.FORCED:
+            self.hard_state = replace(self.hard_state, disk_state=DiskState.ESTABLISHED)
+
+    def _view_arrays(self) -> RaftArrays:
+        views: RaftArrays = view_for_kernels(self.arrays._replace(log=self._log_reference))
+        return views
+
+    def _update_log_arrays(self) -> None:
+        self.arrays = self.arrays._replace(log=self.log.arrays)
+        update_reference(self._log_reference, view_for_kernels(self.log.arrays))

@@ -8,15 +8,15 @@ from cerise.config.failover import derive_failover_timers
 
 # A follower that heard its leader within this share of the election timeout refuses pre-votes.
 LEADER_LEASE_FRACTION = 0.7
+# Just under one, so that every heartbeat finds a tick due, but not every entry.
+TICK_HEARTBEATS = 0.8
+# The longest time without a step. Just over one, so that an idle follower's timer is postponed
+# before it fires.
+TIMER_HORIZON_HEARTBEATS = 1.25
 # Each consecutive election that commits nothing lengthens the timeout by this factor
 # (journal/fixed-election-timeout.md).
 _BACKOFF_FACTOR = 1.5
 _MAX_BACKOFF_COUNT = 16
-# Entries are one interval apart for each this many bytes (journal/snapshot-stalls.md).
-_BYTES_PER_ENTRY_INTERVAL = 16 << 10
-_MAX_ENTRY_INTERVAL_FACTOR = 4
-# Beyond this size the spacing shrinks again, so that it does not limit the throughput.
-_LARGE_ENTRY_BYTES = 192 << 10
 # A leader has a backlog once this many full entries follow each other at most the interval apart.
 # Its steps are then long, and a successor would get all unanswered requests again
 # (journal/overload.md).
@@ -36,11 +36,14 @@ class RaftOptions:
     election_timeout_seconds: float = _DEFAULT_TIMERS.election_timeout_ms / 1000
     # Upper bound for the election timeout after failed elections.
     max_election_timeout_seconds: float = 1.5
-    # The least time between two of the application's entries. An entry costs as much as hundreds
-    # of requests, so without it a leader is saturated at any rate (journal/replica-loop.md).
-    # Unless it is 0, a new commit index waits for the next entry or heartbeat to carry it.
+    # The least time after an entry that Python has proposed. Such an entry costs as much as
+    # hundreds of requests, so without it a leader is saturated at any rate
+    # (journal/replica-loop.md). Unless it is 0, a new commit index waits for the next entry or
+    # heartbeat to carry it.
     entry_interval_seconds: float = 0.002
-    # Returns the size by which an entry's work is judged, for its interval and `full_entry_bytes`.
+    # The same after an entry that a `propose` stage has filled (journal/raft-kernels.md).
+    compiled_entry_interval_seconds: float = 0.001
+    # Returns the size by which an entry's work is compared with `full_entry_bytes`.
     measure_entry: Callable[[bytes], int] = len
     # An entry of this size shows that the application has more requests than one entry holds.
     full_entry_bytes: float = 256 << 10
@@ -95,26 +98,6 @@ WIDE_AREA_OPTIONS = RaftOptions(
     catch_up_window_bytes=1 << 20,
     max_retained_bytes=64 << 20,
 )
-
-
-class EntryPacer:
-    """Spaces entries further apart under sustained load, which spreads their fixed cost."""
-
-    def __init__(self, options: RaftOptions) -> None:
-        self._interval_seconds = options.entry_interval_seconds
-        self._mean_byte_count = 0.0
-
-    def record_entry(self, byte_count: int) -> float:
-        """Return the least time until the next entry."""
-        # One large entry, such as a site's batch, must not delay the requests that follow it.
-        byte_count = min(byte_count, _BYTES_PER_ENTRY_INTERVAL + 2 * int(self._mean_byte_count))
-        self._mean_byte_count += (byte_count - self._mean_byte_count) / 8
-        mean_byte_count = max(self._mean_byte_count, 1.0)
-        factor = min(
-            mean_byte_count / _BYTES_PER_ENTRY_INTERVAL,
-            _MAX_ENTRY_INTERVAL_FACTOR * min(_LARGE_ENTRY_BYTES / mean_byte_count, 1.0),
-        )
-        return max(factor, 1.0) * self._interval_seconds
 
 
 class FailureDetector:

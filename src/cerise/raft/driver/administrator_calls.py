@@ -70,7 +70,7 @@ def describe_member(
             action = None
         if status.is_recovering and status.commit_index < status.durable_index == status.last_index:
             action = _REJOIN_ACTION
-    elif member.state.now - member.core.leader_contact_time > _LOST_DISKS_DELAY_SECONDS:
+    elif member.state.now - member.state.leader_contact_time > _LOST_DISKS_DELAY_SECONDS:
         action = _LOST_DISKS_ACTION if has_lost_most_disks(member.state) else action
     if status.is_disk_stalled:
         action = _STALLED_DISK_ACTION

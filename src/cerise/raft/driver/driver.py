@@ -16,12 +16,14 @@ from cerise.identity.tls import PeerIdentity
 from cerise.raft.core.log import HardState
 from cerise.raft.core.messages import DiskState, Message, decode_message, encode_message
 from cerise.raft.core.timing import RaftOptions
+from cerise.raft.core.wire import APPEND_KIND, MESSAGE_KIND, RESPONSE_KIND, decode_frame
 from cerise.raft.driver.clock_offset_saver import ClockOffsetSaver
 from cerise.raft.driver.duplicates import DuplicateDetector
 from cerise.raft.driver.loop import RaftLoop
 from cerise.raft.driver.scheduler import LoopScheduler
 from cerise.raft.driver.time_service import TimeService
 from cerise.raft.interface import Application
+from cerise.raft.kernels.headers import MAX_BACKLOG_BYTES
 from cerise.raft.storage import ring_syncer
 from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.segmented_log import SegmentedLog
@@ -30,11 +32,8 @@ from cerise.raft.storage.syncer import Syncer
 from cerise.transport import Connection, Limits, Link, ProtocolError, Router
 from cerise.transport.connection import describe_peer
 from cerise.transport.engine.engine import Engine
-from cerise.transport.timer import Timer
 
-# The frame kind is the version of the message encoding.
-_FRAME_KIND = 2
-_MAX_QUEUED_BYTES = 32 << 20
+_KERNEL_KINDS = (APPEND_KIND, RESPONSE_KIND)
 _LINK_LIMITS = Limits(idle_timeout_seconds=5.0)
 _STOP_POLL_SECONDS = 0.002
 # A stopping member waits for a successor this many times as long as for an absent member.
@@ -94,6 +93,7 @@ class RaftDriver:
         member_names: Sequence[str] = (),
         has_free_disk: Callable[[], bool] = lambda: True,
         destination_count: int = 0,
+        is_version_6_active: Callable[[], bool] = lambda: True,
         create_syncer: Callable[[], Syncer] = ring_syncer.create_syncer,
     ) -> None:
         self._loop = asyncio.get_running_loop()
@@ -102,6 +102,7 @@ class RaftDriver:
         self._get_tls_context = get_tls_context
         self._options = options
         self.has_free_disk = has_free_disk
+        self._is_version_6_active = is_version_6_active
         self._links: dict[int, Link] = {}
         self._connections: dict[int, Connection] = {}
         # New connections whose slot has another one, which is being probed.
@@ -125,16 +126,20 @@ class RaftDriver:
         offset_saver = ClockOffsetSaver(path, self._log_scheduler)
         self.get_clock_offset_ms = offset_saver.get_offset_ms
         self.save_clock_offset = offset_saver.save_offset
-        self._timer = Timer(lambda: self._run_guarded(self.raft_loop.handle_timer))
         self.engine = Engine(max(destination_count, len(peers)), self._scheduler.report_failure)
         # The application adds its connections, which the member reads when it can use their frames.
-        self.set_input_paused = self.engine.set_input_paused
         self.read_input = self.engine.read_input
-        self.set_timer = self._timer.set_deadline
+        self.schedule_step = self.engine.request_pass
         self._log = SegmentedLog(self._directory, create_syncer(), self._log_scheduler)
         try:
             self.raft_loop = RaftLoop(
-                slot, len(peers), options, self, self._log, self._directory, random.SystemRandom()
+                slot,
+                len(peers),
+                options,
+                self,
+                self._log,  # type: ignore[arg-type]
+                self._directory,
+                random.SystemRandom(),
             )
         except BaseException:
             self.close()
@@ -146,6 +151,9 @@ class RaftDriver:
         """Restore the stored snapshot into `application`, and connect to the other members."""
         self.raft_loop.start(application)
         self._is_started = True
+        self.member.bind_stages(input=self.engine.input_stage)
+        self.engine.bind_frame_stage(_KERNEL_KINDS, self.raft_loop.frame_stage)
+        self.engine.bind_step(self.raft_loop.step_stage, self.raft_loop.finish_step)
         router = Router()
         self._register_handlers(router)
         self.duplicate_detector.register_handler(router)
@@ -182,7 +190,6 @@ class RaftDriver:
             probe.cancel()
         for connection in (*self._connections.values(), *self._probe_by_connection):
             connection.close()
-        self._timer.close()
         self.engine.close()
         self._log.close()
         self._scheduler.close()
@@ -196,12 +203,27 @@ class RaftDriver:
         return now, time.time_ns() // 1_000_000, time.clock_gettime(time.CLOCK_BOOTTIME) - now
 
     def send_message(self, slot: int, message: Message) -> None:
-        connection = self._connections.get(slot)
-        if connection is not None and connection.buffered_byte_count < _MAX_QUEUED_BYTES:
-            connection.send(_FRAME_KIND, encode_message(message))
+        self._send_payload(slot, MESSAGE_KIND, encode_message(message))
 
-    def schedule_step(self) -> None:
-        self._loop.call_soon(self._run_guarded, self.raft_loop.run_step)
+    def send_frame(self, slot: int, kind: int, payload: bytes) -> None:
+        """Convert the frame for cluster version 5. After activation the engine sends all others."""
+        if self._is_version_6_active():
+            self._send_payload(slot, kind, payload)
+            self.raft_loop.send_through(self.engine.frames, self.engine.flush_stage)
+        else:
+            self.send_message(slot, decode_frame(kind, payload))
+
+    def set_timer(self, _deadline_seconds: float) -> None:
+        """The engine takes the deadline, like the pause of the input, from its next step."""
+        self.engine.request_pass()
+
+    def set_input_paused(self, _is_paused: bool) -> None:
+        self.engine.request_pass()
+
+    def _send_payload(self, slot: int, kind: int, payload: bytes) -> None:
+        connection = self._connections.get(slot)
+        if connection is not None and connection.buffered_byte_count < MAX_BACKLOG_BYTES:
+            connection.send(kind, payload)
 
     async def _serve(self, stop_event: asyncio.Event) -> None:
         member = self.member
@@ -248,7 +270,7 @@ class RaftDriver:
 
     def _register_handlers(self, router: Router) -> None:
         router.add_connect_handler(self._attach_member)
-        router.add_frame_handler(_FRAME_KIND, self._handle_frame)
+        router.add_frame_handler((MESSAGE_KIND, *_KERNEL_KINDS), self._handle_frame)
         router.add_close_handler(self._handle_close)
 
     def _attach_member(self, connection: Connection) -> None:
@@ -257,7 +279,7 @@ class RaftDriver:
 
     def _greet_peer(self, connection: Connection) -> None:
         self._adopt_connection(connection)
-        connection.send(_FRAME_KIND)
+        connection.send(MESSAGE_KIND)
 
     def _adopt_connection(self, connection: Connection) -> None:
         slot = self._slot_by_identity.get(connection.peer)
@@ -267,6 +289,7 @@ class RaftDriver:
         if previous is None or previous is connection or previous.is_closed:
             self._connections[slot] = connection
             self.engine.set_destination(slot, connection)
+            self.engine.set_source(connection, _KERNEL_KINDS, slot)
         elif connection not in self._probe_by_connection:
             probe = self._loop.create_task(self._probe_connection(slot, previous, connection))
             self._probe_by_connection[connection] = probe
@@ -281,12 +304,14 @@ class RaftDriver:
             previous.close("replaced by a new connection")
             self._adopt_connection(new)
 
-    def _handle_frame(self, connection: Connection, _kind: int, payload: bytes) -> None:
-        if not payload:
+    def _handle_frame(self, connection: Connection, kind: int, payload: bytes) -> None:
+        if kind == MESSAGE_KIND and not payload:
             self._adopt_connection(connection)
             return
         try:
-            message = decode_message(payload)
+            message = (
+                decode_message(payload) if kind == MESSAGE_KIND else decode_frame(kind, payload)
+            )
         except InputError as error:
             raise ProtocolError(str(error)) from None
         if self._connections.get(message.slot) is not connection:

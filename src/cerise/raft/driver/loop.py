@@ -1,33 +1,36 @@
-"""The one loop that drives a member: every input ends in `run_step`, which performs its effects.
+"""The one loop that drives a member: it gives the kernels their inputs, and does what they leave.
 
-Servers (`driver.py`) and the simulator run this same loop, each on its own `Host`.
+Servers (`driver.py`) and the simulator run this same loop, each on its own `Host`. A server's
+engine also calls `frame_stage` and `step_stage` itself, and comes here only if they need Python.
 """
 
 import math
 import random
 import time
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
-from typing import Any
+from typing import Any, cast
 
 import structlog
 
 from cerise.errors import StorageError
-from cerise.raft.core.clock import LogClock
+from cerise.native.buffers import copy_to_array
+from cerise.native.frames import FrameQueue, take_frames
+from cerise.native.stages import NO_DATA, OK, Stage, call_stage
 from cerise.raft.core.messages import Append, AppendResponse, Message
-from cerise.raft.core.timing import RaftOptions
+from cerise.raft.core.registers import FLUSH_STAGE
+from cerise.raft.core.timing import TIMER_HORIZON_HEARTBEATS, RaftOptions
+from cerise.raft.core.wire import encode_frame
 from cerise.raft.driver.step_timer import StepTimer
 from cerise.raft.host import FileStore, Host, LogStore
-from cerise.raft.interface import Application
+from cerise.raft.interface import Application, CompiledApplication
+from cerise.raft.kernels import stages, step
+from cerise.raft.member.effects import FileJob, LogCompaction, LogRead, StorageEffect
 from cerise.raft.member.member import RaftMember
-from cerise.raft.member.ready import FileJob, LogCompaction, LogRead, StorageEffect
 from cerise.raft.storage.snapshots import SnapshotStore
 from cerise.raft.storage.startup import discard_state, load_state
 
-# Just over one, so that an idle follower's timer is postponed before it fires.
-_TIMER_HORIZON_HEARTBEATS = 1.25
-# Slewing corrects a shorter one.
-_MIN_SUSPENSION_SECONDS = 1.0
 _TIME_SERVICE_CHECK_SECONDS = 0.5
 
 _logger = structlog.get_logger(__name__)
@@ -48,23 +51,42 @@ class RaftLoop:
     ) -> None:
         self._host = host
         self._log_store = log_store
-        self._stall_seconds = options.heartbeat_seconds / 2
-        self._horizon_seconds = _TIMER_HORIZON_HEARTBEATS * options.heartbeat_seconds
-        self._is_step_scheduled = True
-        self._is_input_paused = False
-        self._timer_deadline = math.inf
+        self._horizon_seconds = TIMER_HORIZON_HEARTBEATS * options.heartbeat_seconds
+        # What the host was last told.
+        self._is_input_paused, self._timer_deadline = False, math.inf
         # The processor time at the last tick. Reading it at every step invites a preemption.
         self._cpu_seconds = 0.0
         self.step_timer = StepTimer()
         snapshot_store = SnapshotStore(file_store)
-        self.member = RaftMember(
-            slot, member_count, options, snapshot_store, random_source, self._request_step
-        )
         stored = load_state(log_store, snapshot_store, options.max_cached_bytes)
         self._metadata, self._snapshot_error = stored.metadata, stored.snapshot_error
         self._read_error = stored.read_error
-        now, _, self._suspended_seconds = host.read_clocks()
-        self.member.load_state(stored, LogClock(member_count, now), now)
+        now, _, suspended_seconds = host.read_clocks()
+        self.member = RaftMember(
+            slot, member_count, options, snapshot_store, random_source, host.schedule_step, now
+        )
+        self.member.load_state(stored)
+        self._state, self._step = self.member.state, self.member.state.step
+        self._step.suspended_seconds = suspended_seconds
+        self._update_write_limit()
+        self._own_frames = self._state.arrays.frames
+        self.frame_stage, self.step_stage = stages.create_stages(self._state.reference)
+        self._handler_by_phase: dict[int, Callable[[], None]] = {
+            step.CLOCK: self._read_clocks,
+            step.REAP: self._reap_writes,
+            step.TICK: self._run_tick,
+            step.INPUT: self._read_input,
+            step.PROPOSAL: self._propose_entry,
+            step.CONTROL: self._run_control,
+            step.FLUSH: self._send_frames,
+            step.WRITE: self._start_write,
+            step.EFFECTS: self._perform_effects,
+            step.DELIVERY: self._deliver_entry,
+            step.APPLY: self._apply_entries,
+            step.READS: self._finish_reads,
+        }
+        # How often Python has performed each phase, by the name of its method.
+        self.phase_counts: Counter[str] = Counter()
         self._load_clock_offset()
         self._check_time_service()
 
@@ -97,83 +119,137 @@ class RaftLoop:
         stored = discard_state(
             self._log_store, member.snapshot_store, member.state.hard_state, error
         )
-        member.load_state(stored, member.clock, member.state.now)
+        member.load_state(stored)
+
+    def send_through(self, frames: FrameQueue, flush_stage: Stage) -> None:
+        """From now on send the kernels' frames through an engine instead of `Host.send_frame`."""
+        self._send_frames()
+        self._state.set_frame_queue(frames)
+        self.member.bind_stages(flush=flush_stage)
 
     def handle_message(self, message: Message) -> None:
         """Process a message whose `slot` the caller has authenticated."""
         self._read_clocks()
-        self.member.handle_message(message)
         if type(message) is not Append and type(message) is not AppendResponse:
+            self.member.handle_message(message)
             # One step then sees all votes or chunks that arrived together.
-            self._request_step()
-        elif not self._is_step_scheduled and self.member.has_ready():
-            self._run_step()
+            self.member.request_step()
+            return
+        kind, payload = encode_frame(message)
+        data = copy_to_array(payload)
+        if stages.handle_frame(self._state.reference, data, message.slot, kind, 0) != OK:
+            self.member.handle_message(message)
+        if not self._step.is_scheduled:
+            self._run_phases(step.CLOCK)
 
     def handle_disconnect(self, slot: int) -> None:
         self._read_clocks()
         self.member.core.handle_disconnect(slot)
-        self._request_step()
+        self.member.request_step()
 
     def is_ready(self) -> bool:
         """Like `RaftMember.is_ready`, also if this is the first call after a stall."""
-        delay_seconds = self._host.read_clocks()[0] - self.member.state.now - self._horizon_seconds
+        delay_seconds = self._host.read_clocks()[0] - self._state.now - self._horizon_seconds
         return delay_seconds <= self.member.fence_stall_seconds and self.member.is_ready
 
     def handle_timer(self) -> None:
         self._read_clocks()
         self._timer_deadline = math.inf
-        if not self._is_step_scheduled:
-            self._run_step()
+        if not self._step.is_scheduled:
+            self._run_phases(step.CLOCK)
 
     def run_step(self) -> None:
         self._read_clocks()
-        self._run_step()
+        self._run_phases(step.CLOCK)
 
-    def _run_step(self) -> None:
-        """Read, propose, send, write and apply whatever the inputs so far permit, each once."""
-        member, host, application = self.member, self._host, self._application
+    def finish_step(self) -> None:
+        """Perform the phase at which `step_stage` needed Python, and the rest of that step."""
+        self._run_phases(self._step.phase, is_phase_pending=True)
+
+    def _run_phases(self, phase: int, is_phase_pending: bool = False) -> None:
+        state, host = self._state, self._host
         start_seconds = time.perf_counter()
-        # Until the Ready is taken, the application's requests need no further step.
-        self._is_step_scheduled = True
-        if member.state.now >= member.next_tick_time:
-            self._cpu_seconds = host.get_cpu_seconds()
-            member.handle_tick(host.has_free_disk())
-            self._save_clock_offset()
-            if member.state.now >= self._time_service_check_time:
-                self._check_time_service()
-        if member.is_input_due():
-            host.read_input()
-        if member.can_propose():
-            member.propose(application.take_proposal())
-        self._is_step_scheduled = False
-
-        ready = member.take_ready()
-        # Sending first lets the followers' writes overlap this one, and all overlap the applying.
-        for slot, message in ready.messages:
-            host.send_message(slot, message)
-        for effect in ready.storage_effects:
-            self._perform_storage_effect(effect)
-        if ready.write is not None:
-            self._log_store.write_log(ready.write, self._finish_write)
-        if ready.has_leadership_changed:
-            application.handle_leadership_change()
-            member.takeover_times_ms = member.core.measure_takeover_ms(host.read_clocks()[0])
-        if ready.committed_entries:
-            application.apply_entries(ready.committed_entries)
-        for callback, is_current in ready.read_results:
-            callback(is_current)
-
-        self._update_timer(member.advance())
-        if member.is_input_paused != self._is_input_paused:
-            self._is_input_paused = member.is_input_paused
-            host.set_input_paused(member.is_input_paused)
+        if not is_phase_pending:
+            phase = stages.continue_step(state.reference, phase)
+        while phase != step.END:
+            handler = self._handler_by_phase[phase]
+            self.phase_counts[handler.__name__] += 1
+            handler()
+            phase = stages.continue_step(state.reference, phase)
+        if state.deadline != self._timer_deadline:
+            self._timer_deadline = state.deadline
+            host.set_timer(state.deadline)
+        if state.is_input_paused != self._is_input_paused:
+            self._is_input_paused = state.is_input_paused
+            host.set_input_paused(state.is_input_paused)
         self.step_timer.record_step(start_seconds, time.perf_counter())
 
+    def _reap_writes(self) -> None:
+        self._log_store.finish_writes()
+        self._update_write_limit()
+
+    def _update_write_limit(self) -> None:
+        self._step.max_write_count = getattr(self._log_store, "max_write_count", 1)
+
+    def _run_tick(self) -> None:
+        self._cpu_seconds = self._host.get_cpu_seconds()
+        self.member.handle_tick(self._host.has_free_disk())
+        self._save_clock_offset()
+        if self._state.now >= self._time_service_check_time:
+            self._check_time_service()
+
+    def _read_input(self) -> None:
+        self._host.read_input()
+
+    def _propose_entry(self) -> None:
+        self.member.propose(self._application.take_proposal)
+
+    def _run_control(self) -> None:
+        self.member.run_control()
+        messages, self._state.outbox = self._state.outbox, []
+        if messages:
+            self._flush_frames()
+        for slot, message in messages:
+            self._host.send_message(slot, message)
+
+    def _flush_frames(self) -> None:
+        if call_stage(self._state.arrays.stages, FLUSH_STAGE, NO_DATA) != OK:
+            self._send_frames()
+
+    def _send_frames(self) -> None:
+        for slot, kind, payload in take_frames(self._own_frames):
+            self._host.send_frame(slot, kind, payload)
+
+    def _start_write(self) -> None:
+        self._log_store.write_log(self.member.take_write(), self._finish_write)
+        self._update_write_limit()
+
+    def _perform_effects(self) -> None:
+        member = self.member
+        for effect in member.take_storage_effects():
+            self._perform_storage_effect(effect)
+        if member.take_leadership_change():
+            self._application.handle_leadership_change()
+            member.takeover_times_ms = member.core.measure_takeover_ms(self._host.read_clocks()[0])
+
+    def _deliver_entry(self) -> None:
+        cast(CompiledApplication, self._application).deliver_entry(self.member.get_applied_entry())
+
+    def _apply_entries(self) -> None:
+        if entries := self.member.take_committed_entries():
+            self._application.apply_entries(entries)
+        else:
+            self._perform_effects()
+
+    def _finish_reads(self) -> None:
+        for callback, is_current in self.member.take_read_results():
+            callback(is_current)
+
     def _finish_write(self) -> None:
-        self._read_clocks()
-        self.member.finish_write()
-        if not self._is_step_scheduled and self.member.has_ready():
-            self._run_step()
+        self._step.finished_write_count += 1
+        self._update_write_limit()
+        if not self._step.is_scheduled:
+            self.run_step()
 
     def _perform_storage_effect(self, effect: StorageEffect) -> None:
         match effect:
@@ -193,23 +269,8 @@ class RaftLoop:
         self._read_clocks()
         callback(get_result)
         # At once, or the application might save a snapshot of the state that an install replaces.
-        self._run_step()
-
-    def _request_step(self) -> None:
-        if not self._is_step_scheduled:
-            self._is_step_scheduled = True
-            self._host.schedule_step()
-
-    def _update_timer(self, deadline: float) -> None:
-        now = self.member.state.now
-        # A near timer reveals a stall of this process before it is taken for a silent leader.
-        if not now <= deadline <= now + self._horizon_seconds:
-            deadline = now if deadline < now else now + self._horizon_seconds
-        # Postponing the timer costs less than letting it wake the process.
-        slack_seconds = self._horizon_seconds / 2 if self.member.core.leader is None else 0.0
-        if not deadline - slack_seconds <= self._timer_deadline <= deadline:
-            self._timer_deadline = deadline
-            self._host.set_timer(deadline)
+        self._step.needs_control = True
+        self._run_phases(step.CLOCK)
 
     def _check_time_service(self) -> None:
         now, wall_time_ms, _ = self._host.read_clocks()
@@ -218,28 +279,28 @@ class RaftLoop:
 
     def _load_clock_offset(self) -> None:
         if (offset_ms := self._host.get_clock_offset_ms()) is not None:
-            self.member.clock.saved_offset_ms = offset_ms + 1000 * self._suspended_seconds
+            self.member.clock.saved_offset_ms = offset_ms + 1000 * self._step.suspended_seconds
 
     def _save_clock_offset(self) -> None:
         clock, now = self.member.clock, self.member.state.now
         if time_ms := clock.get_time_ms(now):
             clock.saved_offset_ms = time_ms - 1000 * now
-            self._host.save_clock_offset(clock.saved_offset_ms - 1000 * self._suspended_seconds)
+            self._host.save_clock_offset(
+                clock.saved_offset_ms - 1000 * self._step.suspended_seconds
+            )
 
     def _read_clocks(self) -> None:
         """Set the member's time, and tell it of any time in which this process did not run."""
-        state = self.member.state
+        state = self._state
         state.now, state.wall_time_ms, suspended_seconds = self._host.read_clocks()
-        if suspended_seconds - self._suspended_seconds > _MIN_SUSPENSION_SECONDS:
-            self._suspended_seconds = suspended_seconds
+        if step.was_suspended(state.arrays, suspended_seconds):
+            self._step.suspended_seconds = suspended_seconds
             state.clock.handle_suspension(state.now)
             self._load_clock_offset()
-        delay_seconds = state.now - self._timer_deadline
-        if delay_seconds > self._stall_seconds:
+        if step.has_stalled(state.arrays):
+            delay_seconds, state.deadline = state.now - state.deadline, state.now
             cpu_seconds = self._host.get_cpu_seconds()
-            busy_seconds = cpu_seconds - self._cpu_seconds
-            self._timer_deadline, self._cpu_seconds = state.now, cpu_seconds
+            busy_seconds, self._cpu_seconds = cpu_seconds - self._cpu_seconds, cpu_seconds
             self.member.handle_stall(delay_seconds, busy_seconds, cpu_seconds)
             # The input has piled up meanwhile, so the next step would prolong the silence.
-            for slot, message in self.member.take_messages():
-                self._host.send_message(slot, message)
+            self._flush_frames()

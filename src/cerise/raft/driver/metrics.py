@@ -45,6 +45,12 @@ class RaftCollector(Collector):
             "The longest step of the event loop in the last 30 to 60 s.",
             self._loop.step_timer.longest_seconds,
         )
+        phase_counts = CounterMetricFamily(
+            "cerise_raft_python_phases", "Phases of a step that needed Python.", labels=["phase"]
+        )
+        for name, count in self._loop.phase_counts.items():
+            phase_counts.add_metric([name.lstrip("_")], count)
+        yield phase_counts
         for field, description in _GAUGE_DESCRIPTIONS.items():
             yield GaugeMetricFamily(f"cerise_raft_{field}", description, getattr(status, field))
         for field, (name, description) in _COUNTERS.items():

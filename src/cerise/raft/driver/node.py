@@ -49,6 +49,7 @@ def create_driver(
         member_names=[node.name for node in nodes],
         has_free_disk=lambda: context.has_free_disk,
         destination_count=destination_count,
+        is_version_6_active=lambda: context.alliance.active_version >= 6,
     )
 
     def update_addresses(_alliance: Alliance) -> None:

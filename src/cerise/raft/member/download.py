@@ -18,7 +18,7 @@ from cerise.raft.core.messages import (
 )
 from cerise.raft.core.state import MemberState
 from cerise.raft.host import ResultT
-from cerise.raft.member.ready import FileJob, StorageEffect
+from cerise.raft.member.effects import FileJob, StorageEffect
 from cerise.raft.storage.snapshots import SnapshotStore
 
 _MAX_REQUESTED_CHUNK_COUNT = 8

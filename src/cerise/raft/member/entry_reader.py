@@ -7,10 +7,9 @@ from cerise.raft.core.core import RaftCore
 from cerise.raft.core.leader import Leader, Progress
 from cerise.raft.core.messages import Record
 from cerise.raft.interface import Entry
-from cerise.raft.member.ready import LogRead, StorageEffect
-
-# One step applies at most about this much, so that a long replay does not starve heartbeats.
-MAX_APPLY_BYTES = 48 << 10
+from cerise.raft.kernels.applying import MAX_APPLY_BYTES
+from cerise.raft.kernels.sending import get_window_bytes
+from cerise.raft.member.effects import LogRead, StorageEffect
 
 
 class EntryReader:
@@ -25,20 +24,23 @@ class EntryReader:
         # The first index and the records of the last read for applying.
         self._read_result: tuple[int, list[Record]] | None = None
 
-    def take_committed_entries(self, first_index: int) -> list[Entry]:
-        """Return the next entries to apply, or none while they are read from the files."""
+    def take_committed_entries(self, first_index: int, last_index: int) -> list[Entry]:
+        """Return entries from `first_index` on, or none while they are read from the files.
+
+        From the ring it returns those up to `last_index`, which must be committed.
+        """
         state = self._state
         read_result, self._read_result = self._read_result, None
         if read_result is not None and read_result[0] == first_index:
             records = read_result[1]
         elif first_index >= self._log.first_cached_index:
-            records = self._log.get_records(first_index, MAX_APPLY_BYTES)[0]
+            records = self._log.read_records(first_index, last_index)
         else:
             if state.slot not in self._busy_slots:
                 self._start_read(state.slot, first_index, MAX_APPLY_BYTES, self._keep_records)
             return []
         entries = []
-        for record in records[: state.commit_index + 1 - first_index]:
+        for record in records:
             # Fewer are admitted if a fence, or an administrator, vouches for the log.
             is_cold = record.is_unanimous and len(record.incarnation_ids) == state.member_count
             entries.append(Entry(first_index, record.term, record.time_ms, record.payload, is_cold))
@@ -56,12 +58,12 @@ class EntryReader:
             if (
                 progress.next_index < self._log.first_cached_index
                 and progress.slot not in self._busy_slots
-                and leader.has_window(progress)
+                and (window_bytes := get_window_bytes(self._state.arrays, progress))
             ):
                 self._start_read(
                     progress.slot,
                     progress.next_index,
-                    leader.get_max_message_bytes(progress),
+                    window_bytes,
                     partial(self._send_records, leader, progress),
                 )
 

@@ -1,43 +1,48 @@
 """One member of a group, as a state machine that performs no I/O and calls no application.
 
-As with etcd's `RawNode`, inputs only change its state. `take_ready` returns their effects, and
-`advance` tells when to call it again. `driver/loop.py` is the one caller of both.
+This class is what the application sees, and holds the Python part of a step (`kernels/step.py`).
+`driver/loop.py` gives it its inputs and performs their effects.
 """
 
-import math
 import random
 from collections.abc import Callable, Collection, Sequence
 
+from cerise.native.registers import view_as_record
+from cerise.native.stages import Stage, is_stage_bound
 from cerise.raft.core import ring
-from cerise.raft.core.clock import ClockState, LogClock
+from cerise.raft.core.clock import ClockState
 from cerise.raft.core.core import RaftCore
 from cerise.raft.core.health import Dependency, Health
-from cerise.raft.core.log import HardState, LogWrite
+from cerise.raft.core.log import LogWrite
 from cerise.raft.core.messages import MAX_ENTRY_BYTES, Message
 from cerise.raft.core.reads import ReadQueue, ReadResult
+from cerise.raft.core.registers import APPLY_STAGE, PROPOSE_STAGE, STAGE_NAMES
 from cerise.raft.core.slowdown import SlowdownDetector
 from cerise.raft.core.state import MemberState
-from cerise.raft.core.timing import EntryPacer, RaftOptions
+from cerise.raft.core.timing import TICK_HEARTBEATS, RaftOptions
 from cerise.raft.interface import Entry, Snapshot
-from cerise.raft.member.entry_reader import MAX_APPLY_BYTES, EntryReader
-from cerise.raft.member.ready import Ready, StorageEffect
+from cerise.raft.kernels.applying import MAX_APPLY_BYTES
+from cerise.raft.kernels.proposing import PROPOSAL_RECORD_BYTES, delay_next_proposal
+from cerise.raft.member.effects import StorageEffect
+from cerise.raft.member.entry_reader import EntryReader
 from cerise.raft.member.snapshot_manager import SNAPSHOT_MESSAGE_TYPES, SnapshotManager
+from cerise.raft.shared import SharedArrays, StatusRegisters
 from cerise.raft.status import MemberStatus
 from cerise.raft.storage.snapshots import SnapshotStore
 from cerise.raft.storage.startup import StoredState
 
 # A member that is further behind, as after a restart, would delay its first decision as leader.
 _MAX_UNAPPLIED_ENTRY_COUNT = 100
-# Just under one, so that every heartbeat finds a tick due, but only every fourth entry.
-_TICK_HEARTBEATS = 0.8
 # A member's silence begins at its last response, which precedes its stall.
 _FENCE_STALL_SHARE = 0.7
+# The share of `max_retained_bytes` for whose entries the log has slots before it first grows.
+_RESERVED_SLOT_SHARE = 1 / 8
 
 
 class RaftMember:
     """An exception from any method leaves the member unusable, and the process must stop.
 
-    `request_step` is called when the application has asked for something between two steps.
+    `schedule_step` is called when the application has asked for something between two steps.
     """
 
     def __init__(
@@ -47,52 +52,37 @@ class RaftMember:
         options: RaftOptions,
         snapshot_store: SnapshotStore,
         random_source: random.Random,
-        request_step: Callable[[], None],
+        schedule_step: Callable[[], None],
+        now: float,
     ) -> None:
-        self._slot = slot
-        self._member_count = member_count
         self._options = options
-        self._random_source = random_source
-        self._request_step = request_step
+        self._schedule_step = schedule_step
         self.snapshot_store = snapshot_store
-        # These three change only in a Ready that says so. A leader counts as one once it has
-        # applied every entry of earlier terms.
-        self.is_leader = False
+        self.state = MemberState(slot, member_count, options, random_source, now)
+        self.clock, self._step = self.state.clock, self.state.step
+        # For the application's kernels.
+        self.shared = SharedArrays(
+            view_as_record(self.state, StatusRegisters), view_as_record(self.clock)
+        )
+        # Like `is_leader` and `term`, it changes only just before the application is told.
         self.leader_slot: int | None = None
-        self.term = 0
+        self._has_leadership_changed = False
         # How long each stage took by which this member became the leader. Empty on a follower.
         self.takeover_times_ms: dict[str, float] = {}
-        # While True, the application's network input waits in the kernel for `is_input_due`.
-        self.is_input_paused = False
         self._has_storage = True
-        self.next_tick_time = self._next_apply_time = 0.0
-        self._next_proposal_time = self._next_input_time = 0.0
-        self._is_proposal_requested = self._is_applying = False
-        self._write: LogWrite | None = None
-        self._write_start_time = self._write_seconds = 0.0
-        self._write_count = 0
         self._earliest_ready_time = 0.0
         self.fence_stall_seconds = _FENCE_STALL_SHARE * self._options.fence_before_stop_seconds
         self._storage_effects: list[StorageEffect] = []
         self._slowdown = SlowdownDetector()
-        self._pacer = EntryPacer(options)
         self._reads = ReadQueue()
+        self._failed_reads: list[ReadResult] = []
+        # No step runs before the loop has started.
+        self._step.is_scheduled = True
 
-    def load_state(self, stored: StoredState, clock: LogClock, now: float) -> None:
+    def load_state(self, stored: StoredState) -> None:
         """Start from `stored`. Call it before any other method."""
-        self.clock = clock
-        self.state = MemberState(
-            self._slot,
-            self._member_count,
-            self._options,
-            stored.hard_state,
-            stored.log,
-            clock,
-            self._random_source,
-            now,
-        )
-        if not stored.is_hard_state_durable:
-            self.state.durable_hard_state = HardState()
+        self.state.load_storage(stored.hard_state, stored.is_hard_state_durable, stored.log)
+        self._reserve_log()
         self.core = RaftCore(self.state)
         self._reader = EntryReader(self.core, self._storage_effects)
         self._snapshots = SnapshotManager(
@@ -100,9 +90,28 @@ class RaftMember:
         )
         if stored.snapshot_error is not None:
             self._snapshots.require_replacement(stored.retained_names)
-        self.applied_index = self._snapshots.snapshot_index
+        self.state.applied_index = self._snapshots.snapshot_index
 
     # What the application may call, also from within its callbacks.
+
+    def bind_stages(self, **stage_by_name: Stage | None) -> None:
+        """Have each step call these stages (`raft/interface.py`). None unbinds one."""
+        for name, stage in stage_by_name.items():
+            self.state.arrays.stages.bind(STAGE_NAMES.index(name), stage)
+        self._reserve_log()
+
+    @property
+    def is_leader(self) -> bool:
+        """A leader counts as one once it has applied every entry of earlier terms."""
+        return self.state.is_leader
+
+    @property
+    def term(self) -> int:
+        return self.state.announced_term
+
+    @property
+    def applied_index(self) -> int:
+        return self.state.applied_index
 
     @property
     def is_recovering(self) -> bool:
@@ -122,7 +131,7 @@ class RaftMember:
     @property
     def epoch(self) -> int:
         """The group epoch, which a forced recovery raises."""
-        return self.state.hard_state.epoch
+        return self.state.epoch
 
     @property
     def snapshot_index(self) -> int:
@@ -135,16 +144,17 @@ class RaftMember:
 
     def request_proposal(self) -> None:
         """Have `Application.take_proposal` called once, when the log can take another entry."""
-        if not self._is_proposal_requested:
-            self._is_proposal_requested = True
-            if not self.is_input_paused:
-                self._request_step()
+        if not self.state.is_proposal_requested:
+            self.state.is_proposal_requested = True
+            if not self.state.is_input_paused:
+                self._schedule_step_once()
 
     def request_read(self, callback: Callable[[bool], None]) -> None:
         """ReadIndex: call back with True once local state is current, or False if not leader."""
         self._reads.add_read(self.core.leader, self.state.commit_index, callback)
-        if not (self.is_leader and self.is_input_paused):
-            self._request_step()
+        self._step.needs_control = True
+        if not (self.is_leader and self.state.is_input_paused):
+            self._schedule_step_once()
 
     def save_snapshot(self, snapshot: Snapshot) -> None:
         """Store `snapshot` in the background, then compact the log.
@@ -157,22 +167,24 @@ class RaftMember:
                 f"snapshot log_index={snapshot.log_index} is past applied {self.applied_index}"
             )
         self._snapshots.request_save(snapshot)
-        self._request_step()
+        self.request_step()
 
     def read_committed_entries(self, first_index: int) -> list[Entry]:
         """Return some entries for the repair of an incomplete snapshot, or none until later."""
         snapshots = self._snapshots
         if not snapshots.can_replace or first_index > self.state.commit_index:
             return []
-        self._request_step()
-        return self._reader.take_committed_entries(first_index)
+        self.request_step()
+        log, commit_index = self.state.log.arrays, self.state.commit_index
+        last_index = ring.find_range_end(log, first_index, commit_index, MAX_APPLY_BYTES)
+        return self._reader.take_committed_entries(first_index, last_index)
 
     def replace_incomplete_snapshot(self, snapshot: Snapshot) -> bool:
         """Install a repaired `snapshot` in the background. Return False if another came first."""
         if not self._snapshots.can_replace:
             return False
         self._snapshots.install_repaired_snapshot(snapshot)
-        self._request_step()
+        self.request_step()
         return True
 
     def report_storage(self, has_storage: bool, is_degraded: bool) -> None:
@@ -191,8 +203,8 @@ class RaftMember:
     def begin_stop(self) -> None:
         """Hand over leadership, if any, and campaign only if no other member can win."""
         self.core.begin_stop()
-        self.next_tick_time = 0.0
-        self._request_step()
+        self._step.next_tick_time = 0.0
+        self.request_step()
 
     def get_status(self) -> MemberStatus:
         state = self.state
@@ -215,34 +227,28 @@ class RaftMember:
             election_count=self.core.election_count,
             election_timeout_seconds=state.detector.get_timeout_seconds(state.now),
             installed_snapshot_count=self._snapshots.installed_count,
-            write_count=self._write_count,
-            write_seconds=self._write_seconds,
+            write_count=state.log.durable_write_count,
+            write_seconds=self._step.write_seconds,
         )
 
     # Inputs from the loop, which first sets `state.now` and `state.wall_time_ms`.
 
     def handle_message(self, message: Message) -> None:
         """Process a message whose `slot` the caller has authenticated."""
+        self._step.needs_control = True
         if self.core.handle_message(message) and isinstance(message, SNAPSHOT_MESSAGE_TYPES):
             self._snapshots.handle_message(message)
 
-    def finish_write(self) -> None:
-        """Record that the last `Ready.write` is durable."""
-        state, write, self._write = self.state, self._write, None
-        if write is None:
-            raise RuntimeError("no log write is outstanding")
-        self._write_count += 1
-        self._write_seconds += state.now - self._write_start_time
-        state.durable_hard_state = write.hard_state
-        ring.finish_write(state.log.arrays, self._options.max_cached_bytes)
-        if self.core.leader is not None:
-            self.core.leader.advance_commit_index()
+    def request_step(self) -> None:
+        """Have a step run soon, with its control phase."""
+        self._step.needs_control = True
+        self._schedule_step_once()
 
     def handle_stall(self, delay_seconds: float, busy_seconds: float, cpu_seconds: float) -> None:
         """React to a timer that is `delay_seconds` late, of which the process ran `busy_seconds`.
 
-        `cpu_seconds` is the processor time of the process since its start. Follow it with
-        `take_messages`, which has a leader's overdue heartbeats.
+        `cpu_seconds` is the processor time of the process since its start. A leader queues its
+        overdue heartbeats.
         """
         self.core.handle_local_stall(delay_seconds)
         if delay_seconds > self.fence_stall_seconds:
@@ -256,11 +262,13 @@ class RaftMember:
     def handle_tick(self, has_free_disk: bool) -> None:
         """Run the checks that are too slow for every step. Call it from `next_tick_time` on."""
         core, state, now = self.core, self.state, self.state.now
-        self.next_tick_time = now + _TICK_HEARTBEATS * self._options.heartbeat_seconds
+        self._step.next_tick_time = now + TICK_HEARTBEATS * self._options.heartbeat_seconds
+        self._step.needs_control = True
         core.end_backoff()
+        log = state.log.arrays
         state.is_disk_stalled = (
-            self._write is not None
-            and now - self._write_start_time > self._options.disk_stall_seconds
+            ring.count_pending_writes(log) > 0
+            and now - ring.get_oldest_write(log).start_time > self._options.disk_stall_seconds
         )
         is_abstaining = now < self._snapshots.abstention_end_time
         core.may_campaign = not (state.is_stopping or state.is_disk_stalled or is_abstaining)
@@ -274,7 +282,8 @@ class RaftMember:
         leader = core.leader
         if leader is None:
             state.is_slow = self._slowdown.is_slow_successor(now)
-            self._next_input_time = now
+            self._step.next_input_time = now
+            core.draw_timeout()
             return
         state.is_slow = self._slowdown.is_slow_leader(now)
         if state.is_stopping:
@@ -289,153 +298,111 @@ class RaftMember:
         else:
             core.step_down()
 
-    def is_input_due(self) -> bool:
-        """Whether to read paused input: a leader does before an entry, a follower at a tick."""
-        return self.is_input_paused and self.state.now >= self._next_input_time
+    # The phases of a step that need Python, in order.
 
-    def can_propose(self) -> bool:
-        """Whether the application has asked for an entry, and `propose` may now append it."""
-        state, leader = self.state, self.core.leader
-        if not self._is_proposal_requested or state.now < self._next_proposal_time:
-            return False
-        if leader is None or not self.is_leader or self.term != state.hard_state.term:
-            return False
-        # A batch stays open until the previous entry is durable here or committed without it.
-        if self._write is not None and (
-            state.commit_index < state.log.last_index
-            or state.log.count_bytes_after(state.log.submitted_index)
-            >= self._options.max_inflight_bytes
-        ):
-            return False
-        self._is_proposal_requested = not leader.has_capacity()
-        return not self._is_proposal_requested
-
-    def propose(self, payload: bytes | None) -> None:
-        """Append `payload` unless it is None. `can_propose` must just have returned True."""
+    def propose(self, take_proposal: Callable[[], bytes | None]) -> None:
+        """Append the result of `take_proposal`, unless that is None."""
+        state = self.state
+        if is_stage_bound(state.arrays.stages, PROPOSE_STAGE):
+            state.log.reserve_room(2, PROPOSAL_RECORD_BYTES)
+        state.is_proposal_requested = False
+        payload = take_proposal()
+        delay_next_proposal(state.arrays, payload is not None, self._options.entry_interval_seconds)
         if payload is None or self.core.leader is None:
             return
         if len(payload) > MAX_ENTRY_BYTES:
             raise ValueError(f"entry of {len(payload)} bytes exceeds {MAX_ENTRY_BYTES}")
         self.core.leader.append_entry(payload)
-        interval_seconds = self._pacer.record_entry(self._options.measure_entry(payload))
-        self._next_proposal_time = self.state.now + interval_seconds
 
-    # Outputs to the loop.
-
-    def has_ready(self) -> bool:
-        """Return False if a finished write or an acknowledgement has left nothing to do."""
-        leader, state = self.core.leader, self.state
-        return bool(
-            leader is None
-            or self.applied_index < state.commit_index
-            or (self._is_proposal_requested and state.now >= self._next_proposal_time)
-            or (
-                self._reads.pending and leader.get_confirmed_read_sequence() == leader.read_sequence
-            )
-            or state.outbox
-            or state.now >= leader.next_send_time
-            or state.log.submitted_index < state.log.last_index
-            or state.hard_state is not state.durable_hard_state
-        )
-
-    def take_messages(self) -> list[tuple[int, Message]]:
-        messages, self.state.outbox = self.state.outbox, []
-        return messages
-
-    def take_ready(self) -> Ready:
-        """Return the effects of the inputs so far. Perform all of them, then call `advance`."""
-        core, state, log = self.core, self.state, self.state.log
-        if self._snapshots.has_work:
-            self._snapshots.advance()
-        if self.applied_index < self._snapshots.snapshot_index:
-            # It has been installed, and is among the storage effects.
-            self.applied_index = self._snapshots.snapshot_index
-        if core.leader is None:
-            core.advance()
+    def run_control(self) -> None:
+        """Advance snapshots, elections and reads, which may leave messages in `state.outbox`."""
+        core, state, step, snapshots = self.core, self.state, self._step, self._snapshots
+        if snapshots.has_work:
+            snapshots.advance()
+        # A snapshot that is ahead has been installed, and is among the storage effects.
+        state.applied_index = max(state.applied_index, snapshots.snapshot_index)
+        core.advance()
         leader = core.leader
-        is_leader = leader is not None and self.applied_index >= leader.first_index
-        has_changed = (
-            is_leader != self.is_leader
-            or core.leader_slot != self.leader_slot
-            or state.hard_state.term != self.term
-        )
+        is_leader = leader is not None and state.applied_index >= leader.first_index
+        leadership = is_leader, core.leader_slot, state.term
+        has_changed = leadership != (state.is_leader, self.leader_slot, state.announced_term)
         if has_changed:
-            self.is_leader, self.leader_slot = is_leader, core.leader_slot
-            self.term = state.hard_state.term
-
-        entries: Sequence[Entry] = ()
-        if self.applied_index < state.commit_index and self._may_apply():
-            entries = self._reader.take_committed_entries(self.applied_index + 1)
-            self.applied_index += len(entries)
-        self._is_applying = bool(entries)
-
-        read_results: Sequence[ReadResult] = ()
+            state.is_leader, self.leader_slot, state.announced_term = leadership
+            self._has_leadership_changed = True
         if self._reads.pending:
             if leader is None or has_changed or not is_leader:
-                read_results = self._reads.fail_reads()
+                self._failed_reads += self._reads.fail_reads()
             else:
-                read_results = self._reads.serve_reads(leader, self.applied_index)
-        if leader is not None and state.now >= leader.next_send_time:
-            leader.send_appends()
-            if leader.needs_stored_records:
-                self._reader.serve_followers(leader)
+                self._reads.request_confirmation(leader)
+            self._update_awaited_read()
+        step.may_apply = not (snapshots.is_installing or snapshots.is_incomplete)
+        step.has_effects |= has_changed or bool(self._storage_effects)
+        step.needs_control = (
+            snapshots.has_work or not core.is_settled() or (leader is not None and not is_leader)
+        )
 
-        write = None
-        if self._write is None and (
-            log.submitted_index < log.last_index or state.hard_state is not state.durable_hard_state
-        ):
-            write = self._write = log.take_write(state.hard_state, 0, state.now)
-            self._write_start_time = state.now
-        messages, state.outbox = state.outbox, []
-        storage_effects: Sequence[StorageEffect] = ()
-        if self._storage_effects:
-            storage_effects = self._storage_effects.copy()
-            self._storage_effects.clear()
-        return Ready(messages, storage_effects, write, has_changed, entries, read_results)
+    def take_write(self) -> LogWrite:
+        """Return the next group commit, and record it as pending."""
+        state = self.state
+        state.submitted_revision = state.hard_state_revision
+        return state.log.take_write(state.hard_state, state.hard_state_revision, state.now)
 
-    def advance(self) -> float:
-        """Set `is_input_paused`, and return when the next Ready is due without further input."""
-        core, state, now = self.core, self.state, self.state.now
-        if core.leader is None:
-            # While the leader is heard, no input is urgent.
-            follower, deadline = core.follower, core.election_deadline
-            self.is_input_paused = (
-                follower is not None
-                and now - follower.contact_time < self._options.heartbeat_seconds
-            )
-            self._next_input_time = math.inf
-        else:
-            # While entries follow each other, a frame that woke the process could only wait for
-            # the next one. A whole interval without a request ends the pause.
-            is_waiting, deadline = now < self._next_proposal_time, core.leader.next_send_time
-            self.is_input_paused = self.is_leader and (
-                self._is_proposal_requested or (self.is_input_paused and is_waiting)
-            )
-            self._next_input_time = self._next_proposal_time
-            if self.is_input_paused and is_waiting:
-                deadline = min(deadline, self._next_proposal_time)
-        # The entries may have been a part of those committed, or have made a new leader current.
-        if self._is_applying and (
-            self.applied_index < state.commit_index or not (core.leader is None or self.is_leader)
-        ):
-            self._request_step()
-        return deadline
+    def take_storage_effects(self) -> list[StorageEffect]:
+        self._step.has_effects = False
+        if self.core.leader is not None:
+            self._reader.serve_followers(self.core.leader)
+        effects = self._storage_effects.copy()
+        self._storage_effects.clear()
+        return effects
 
-    def _may_apply(self) -> bool:
-        """Nobody waits for a follower's state, so it applies several entries together.
+    def take_leadership_change(self) -> bool:
+        """Return whether `is_leader`, `leader_slot` or `term` has changed since the last call."""
+        has_changed, self._has_leadership_changed = self._has_leadership_changed, False
+        return has_changed
 
-        The interpreter's code is then in the processor's caches for all but the first. It waits
-        for the end of its write, so that applying does not delay the acknowledgement.
+    def get_applied_entry(self) -> Entry:
+        """Return the entry that the `apply` stage has just applied."""
+        (record,) = self.state.log.read_records(self.applied_index, self.applied_index)
+        return Entry(self.applied_index, record.term, record.time_ms, record.payload)
+
+    def take_committed_entries(self) -> list[Entry]:
+        """Return the entries that the application must apply now, and count them as applied.
+
+        If there are none, a read of them is among the storage effects or under way.
         """
-        state, options = self.state, self._options
-        if self._snapshots.is_installing or self._snapshots.is_incomplete:
-            return False
-        if self.is_input_paused and self.core.follower and options.entry_interval_seconds:
-            is_writing = state.log.durable_index < state.log.last_index
-            due_time = self._next_apply_time + is_writing * options.heartbeat_seconds
-            if state.now < due_time and (
-                state.log.count_bytes_after(self.applied_index) < MAX_APPLY_BYTES
-            ):
-                return False
-            self._next_apply_time = state.now + _TICK_HEARTBEATS * options.heartbeat_seconds
-        return True
+        state, step = self.state, self._step
+        first_index = state.applied_index + 1
+        # A stage may be able to apply the entry after the one that it has declined.
+        has_stage = is_stage_bound(state.arrays.stages, APPLY_STAGE)
+        last_index = first_index if has_stage else step.apply_end_index
+        entries = self._reader.take_committed_entries(first_index, last_index)
+        state.applied_index += len(entries)
+        if not entries:
+            step.apply_end_index, step.is_applying = state.applied_index, False
+        return entries
+
+    def take_read_results(self) -> list[ReadResult]:
+        results, self._failed_reads = self._failed_reads, []
+        if self.is_leader and self.core.leader is not None:
+            results += self._reads.serve_reads(self.core.leader, self.applied_index)
+        self._update_awaited_read()
+        return results
+
+    def _update_awaited_read(self) -> None:
+        pending, step = self._reads.pending, self._step
+        step.has_reads = bool(pending or self._failed_reads)
+        step.awaited_read_sequence = pending[0][0] if pending and not self._failed_reads else 0
+
+    def _schedule_step_once(self) -> None:
+        if not self._step.is_scheduled:
+            self._step.is_scheduled = True
+            self._schedule_step()
+
+    def _reserve_log(self) -> None:
+        """Make the log's arrays so large that they rarely grow, which stalls a step."""
+        options, log = self._options, self.state.log
+        byte_count = options.max_cached_bytes + options.max_inflight_bytes
+        if is_stage_bound(self.state.arrays.stages, PROPOSE_STAGE):
+            byte_count += 2 * PROPOSAL_RECORD_BYTES
+        retained_count = options.max_retained_bytes // ring.RECORD_OVERHEAD_BYTES
+        log.reserve_capacity(int(_RESERVED_SLOT_SHARE * retained_count), byte_count)

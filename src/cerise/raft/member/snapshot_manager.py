@@ -19,8 +19,9 @@ from cerise.raft.core.messages import (
 )
 from cerise.raft.host import ResultT, is_disk_full_error
 from cerise.raft.interface import Snapshot
+from cerise.raft.kernels.commitment import raise_commit_index
 from cerise.raft.member.download import Download
-from cerise.raft.member.ready import FileJob, LogCompaction, StorageEffect
+from cerise.raft.member.effects import FileJob, LogCompaction, StorageEffect
 from cerise.raft.storage.snapshots import (
     METADATA_NAME,
     SnapshotStore,
@@ -313,7 +314,7 @@ class SnapshotManager:
         self.is_incomplete = False
         self._pending = None
         self._state.log.attach_snapshot(stored.metadata.position)
-        self._state.advance_commit_index(snapshot.log_index)
+        raise_commit_index(self._state, snapshot.log_index)
         if self._core.follower is not None:
             self._core.follower.handle_snapshot()
         self._effects.append(snapshot)

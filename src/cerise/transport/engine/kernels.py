@@ -7,7 +7,7 @@ import numba
 from cerise.jit import compile_kernel, compile_loop_kernel
 from cerise.native.frames import append_frame
 from cerise.native.libc import get_errno
-from cerise.native.stages import OK
+from cerise.native.stages import NEEDS_PYTHON, OK
 from cerise.transport.engine import system
 from cerise.transport.engine.byte_buffers import append_bytes, free_buffer
 from cerise.transport.engine.endpoints import (
@@ -45,8 +45,10 @@ def flush_frames(state: EngineState, _data: Any) -> int:
 
 @compile_loop_kernel
 def read_input(state: EngineState, _data: Any) -> int:
+    """After NEEDS_PYTHON, `Engine.read_input` hands the remaining frames to their routers."""
     read_input_group(state)
-    return OK
+    has_task = find_task(state, PYTHON_TASKS | DISPATCH, True) != NO_ENDPOINT
+    return NEEDS_PYTHON if has_task else OK
 
 
 @compile_loop_kernel

@@ -1,0 +1,179 @@
+"""The step: a member reads, proposes, sends, writes and applies what its inputs so far permit.
+
+A phase that kernels cannot finish is returned to Python (`driver/loop.py`), which performs it and
+then continues the step. Without bound stages, that is how a Python application is called.
+"""
+
+import math
+
+from cerise.native.frames import FrameQueue
+from cerise.native.stages import OK, call_stage
+from cerise.raft.core.registers import (
+    APPLY_STAGE,
+    DELIVER_STAGE,
+    FLUSH_STAGE,
+    INPUT_STAGE,
+    NO_SLOT,
+    RaftArrays,
+)
+from cerise.raft.core.timing import TIMER_HORIZON_HEARTBEATS
+from cerise.raft.kernels.applying import call_entry_stage, select_committed_entries
+from cerise.raft.kernels.commitment import get_confirmed_read_sequence
+from cerise.raft.kernels.following import send_response
+from cerise.raft.kernels.proposing import can_propose, propose_entry
+from cerise.raft.kernels.sending import send_appends
+from cerise.raft.kernels.writing import finish_writes, reap_writes, start_writes
+
+# The phases, in order. Applying and delivering alternate.
+CLOCK, REAP, TICK, INPUT, PROPOSAL, CONTROL = range(6)
+FLUSH, WRITE, EFFECTS, DELIVERY, APPLY, READS, END = range(6, 13)
+# Slewing corrects a shorter one.
+_MIN_SUSPENSION_SECONDS = 1.0
+
+
+def run_phases(raft: RaftArrays, previous_phase: int) -> int:
+    """Run the phases after `previous_phase`. Return the first that needs Python, or END."""
+    member, step, no_data = raft.member, raft.step, raft.log.ring[:0]
+    if previous_phase == CLOCK:
+        # The application's requests need no further step until the control phase.
+        step.is_scheduled = True
+        member.failover_time = get_failover_time(raft)
+        if not reap_writes(raft):
+            return REAP
+    if previous_phase < TICK:
+        finish_writes(raft)
+        if member.now >= step.next_tick_time:
+            return TICK
+    if previous_phase < INPUT and _is_input_due(raft):  # noqa: SIM102
+        if call_stage(raft.stages, INPUT_STAGE, no_data) < OK:
+            return INPUT
+    if previous_phase < PROPOSAL and can_propose(raft) and not propose_entry(raft):
+        return PROPOSAL
+    if previous_phase < CONTROL:
+        step.is_scheduled = False
+        if _is_control_due(raft):
+            return CONTROL
+    # Sending first lets the followers' writes overlap this one, and all overlap the applying.
+    if previous_phase < FLUSH:
+        _send_messages(raft)
+        if _has_frames(raft.frames) and call_stage(raft.stages, FLUSH_STAGE, no_data) < OK:
+            return FLUSH
+    if previous_phase < WRITE and not start_writes(raft):
+        return WRITE
+    if previous_phase < EFFECTS and step.has_effects:
+        return EFFECTS
+    if previous_phase < DELIVERY:
+        select_committed_entries(raft)
+    if previous_phase < READS:
+        phase = _apply_entries(raft)
+        if phase != READS or _is_read_served(raft):
+            return phase
+    _finish_step(raft)
+    return END
+
+
+def has_stalled(raft: RaftArrays) -> bool:
+    """Whether a step is so late that this process cannot have run in the meantime."""
+    return raft.member.now - raft.member.deadline > raft.options.heartbeat_seconds / 2
+
+
+def was_suspended(raft: RaftArrays, suspended_seconds: float) -> bool:
+    """Whether the machine's total time in suspension has grown."""
+    return suspended_seconds - raft.step.suspended_seconds > _MIN_SUSPENSION_SECONDS
+
+
+def get_failover_time(raft: RaftArrays) -> float:
+    """Return from when this member hears no leader and could vote for one, or has just won."""
+    member = raft.member
+    if member.has_leader_role:
+        return -math.inf if member.commit_index < raft.leader.first_index else math.inf
+    if member.is_recovering:
+        return math.inf
+    if not member.has_follower_role or member.leader_slot == NO_SLOT:
+        return -math.inf
+    return member.leader_contact_time + raft.options.election_timeout_seconds / 2
+
+
+def _is_input_due(raft: RaftArrays) -> bool:
+    """Whether to read paused input: a leader does before an entry, a follower at a tick."""
+    return raft.member.is_input_paused and raft.member.now >= raft.step.next_input_time
+
+
+def _is_control_due(raft: RaftArrays) -> bool:
+    member = raft.member
+    is_election_due = not member.has_leader_role and member.now >= member.election_deadline
+    return raft.step.needs_control or is_election_due
+
+
+def _has_frames(frames: FrameQueue) -> bool:
+    return bool(frames.used_sizes[0] > 0)
+
+
+def _send_messages(raft: RaftArrays) -> None:
+    if raft.member.has_follower_role:
+        send_response(raft)
+    elif raft.member.has_leader_role and raft.member.now >= raft.leader.next_send_time:
+        send_appends(raft)
+
+
+def _apply_entries(raft: RaftArrays) -> int:
+    """Return APPLY or DELIVERY if an entry needs Python for that, and otherwise READS."""
+    member = raft.member
+    while member.applied_index < raft.step.apply_end_index:
+        if call_entry_stage(raft, APPLY_STAGE, member.applied_index + 1) < OK:
+            return APPLY
+        member.applied_index += 1
+        if member.is_leader and call_entry_stage(raft, DELIVER_STAGE, member.applied_index) < OK:
+            return DELIVERY
+    return READS
+
+
+def _is_read_served(raft: RaftArrays) -> bool:
+    """Whether a read has failed, or a majority has confirmed the first one."""
+    return raft.step.has_reads and (
+        not raft.member.has_leader_role
+        or get_confirmed_read_sequence(raft) >= raft.step.awaited_read_sequence
+    )
+
+
+def _finish_step(raft: RaftArrays) -> None:
+    """Set `is_input_paused`, and the `deadline` of the next step without further input."""
+    member, step, now = raft.member, raft.step, raft.member.now
+    member.failover_time = get_failover_time(raft)
+    if member.has_leader_role:
+        # While entries follow each other, a frame that woke the process could only wait for the
+        # next one. A whole interval without a request ends the pause.
+        is_waiting = now < step.next_proposal_time
+        member.is_input_paused = member.is_leader and (
+            member.is_proposal_requested or (member.is_input_paused and is_waiting)
+        )
+        step.next_input_time = step.next_proposal_time
+        deadline = raft.leader.next_send_time
+        if (member.is_input_paused and is_waiting) or can_propose(raft):
+            deadline = min(deadline, step.next_proposal_time)
+    else:
+        # While the leader is heard, no input is urgent.
+        silence_seconds = now - member.leader_contact_time
+        member.is_input_paused = (
+            member.has_follower_role and silence_seconds < raft.options.heartbeat_seconds
+        )
+        step.next_input_time = math.inf
+        deadline = member.election_deadline
+    # The entries may have been a part of those committed, or have made a new leader current.
+    if step.is_applying and (
+        member.applied_index < member.commit_index
+        or (member.has_leader_role and not member.is_leader)
+    ):
+        deadline = now
+    _update_deadline(raft, deadline)
+
+
+def _update_deadline(raft: RaftArrays, deadline: float) -> None:
+    member = raft.member
+    # A near timer reveals a stall of this process before it is taken for a silent leader.
+    horizon_seconds = TIMER_HORIZON_HEARTBEATS * raft.options.heartbeat_seconds
+    deadline = min(max(deadline, member.now), member.now + horizon_seconds)
+    # A follower keeps a timer that is somewhat early, since setting one is a system call.
+    slack_seconds = 0.0 if member.has_leader_role else horizon_seconds / 2
+    if not max(deadline - slack_seconds, member.now) < member.deadline <= deadline:
+        member.deadline = deadline
