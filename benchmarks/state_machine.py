@@ -36,7 +36,8 @@ def read_chunks(sender, receiver):
     trimmed, end, received = sender.streams.get_positions(receiver.region)
     start = receiver.streams.get_positions(sender.region)[2]
     while start < end:
-        messages, running_hash = sender.streams.read_messages(receiver.region, start, end)
+        records, hashes = sender.streams.read_messages(receiver.region, start, end)
+        messages, running_hash = memoryview(records.tobytes()), hashes.item(-1)
         chunk = Chunk(sender.region, (0, 0), received, trimmed, start, running_hash, messages)
         start = chunk.end_sequence
         yield chunk

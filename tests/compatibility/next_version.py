@@ -6,7 +6,7 @@ It follows docs/development.md. The new version changes three formats, none of w
 release can read, and one rule:
 
 - a request in a log entry grows from 64 to 72 bytes;
-- a message in a stream frame grows from 48 to 56 bytes;
+- a stream frame has a `log_version` that this release refuses;
 - a snapshot stores the open rows in reverse byte order;
 - an operator's share of a line is at most `MAX_OPERATOR_PERCENT`.
 
@@ -35,16 +35,6 @@ def resize_records(data, old_size, new_size):
     return memoryview(resized.tobytes())
 
 """
-_CONVERSIONS = f"""{_RESIZE_RECORDS}
-def resize_messages(frame, old_padding, new_padding):
-    size, messages = MESSAGE_DTYPE.itemsize, frame.chunk.messages
-    if frame.log_version < {NEXT_VERSION} or not messages:
-        return frame
-    messages = resize_records(messages, size + old_padding, size + new_padding)
-    return replace(frame, chunk=replace(frame.chunk, messages=messages))
-
-
-def _convert_chunk("""
 _ENCODE_BATCH = "\n    return encode_message(_convert_records("
 _ENCODE_REQUESTS = f"""
     if batch.format_version >= {NEXT_VERSION} and batch.requests:
@@ -57,11 +47,6 @@ _DECODE_REQUESTS = f"""
         size = REQUEST_DTYPE.itemsize
         return replace(batch, requests=resize_records(batch.requests, size + 8, size))"""
 _IS_LEGACY_ENTRY = "not has_fixed_entry_header(entry.item(1))"
-_ENCODE_FRAME = "\n    return encode_message(_convert_frame("
-_ENCODE_MESSAGES = f"""
-    if frame.log_version >= {NEXT_VERSION}:
-        return encode_message(resize_messages(frame, 0, 8))"""
-_DECODE_FRAME = "_convert_frame(_decode_stream_frame(payload), unpack_records)"
 _SHARE_RULE = f"""
         if batch.format_version >= {NEXT_VERSION}:
             percent = min(self.configuration.sharing.operator_percent, {MAX_OPERATOR_PERCENT})
@@ -87,11 +72,6 @@ PATCHES = {
         f"MIN_CLUSTER_VERSION = {MIN_CLUSTER_VERSION}": (
             f"MIN_CLUSTER_VERSION = {MAX_CLUSTER_VERSION}"
         ),
-    },
-    "reservations/state/batch.py": {
-        "\ndef _convert_chunk(": _CONVERSIONS,
-        _ENCODE_FRAME: _ENCODE_MESSAGES + _ENCODE_FRAME,
-        _DECODE_FRAME: f"resize_messages({_DECODE_FRAME}, 8, 0)",
     },
     "reservations/legacy/entries.py": {
         "\ndef _join_chunks(": _RESIZE_RECORDS + "\ndef _join_chunks(",

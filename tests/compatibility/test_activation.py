@@ -17,13 +17,13 @@ from cerise.identity.keys import load_tls_key
 from cerise.identity.manifests import install_manifest
 from cerise.protocol.codes import Status
 from cerise.raft.interface import Entry
-from cerise.reservations.state.batch import StreamFrame, encode_message
 from cerise.reservations.state.snapshots import create_image
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.rounds.log.application import RoundLog
 from cerise.rounds.log.commands import AddChallenge
 from cerise.runtime.context import NodeContext
 from cerise.transport import ProtocolError
+from tests.reservations.peers.support import create_frame
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.support import CENTRAL, NORTH, SOUTH, disable_apply_stage
 from tests.support.clusters import create_cluster, format_topology, run_cerise
@@ -36,7 +36,7 @@ def next_release(monkeypatch):
     for name in (
         "reservations.state.batch.FORMAT_VERSION",
         "reservations.state.entry_codec.FORMAT_VERSION",
-        "reservations.state.validation.MAX_CLUSTER_VERSION",
+        "reservations.peers.peer_streams.MAX_CLUSTER_VERSION",
         "rounds.log.application.MAX_CLUSTER_VERSION",
     ):
         monkeypatch.setattr(f"cerise.{name}", NEXT_VERSION)
@@ -84,8 +84,7 @@ def test_region_logs_no_message_under_an_earlier_version_than_its_sender(
 def test_frame_of_an_unknown_version_does_not_reach_the_log(version):
     grid = SimulatedGrid(0)
     replica = grid.groups[NORTH].get_leader().application
-    chunk = replica._inboxes[CENTRAL].latest_chunk
-    payload = encode_message(StreamFrame(1, chunk, log_version=version))
+    payload = create_frame(log_version=version)
 
     with pytest.raises(ProtocolError, match=f"log_version={version}"):
         replica.handle_stream_frame(CENTRAL, 0, payload)

@@ -164,7 +164,8 @@ class ScriptedRegion:
         messages, running_hash = b"", 0
         if first_sequence < end and streams.load_messages(receiver.index, first_sequence, self):
             end = min(end, first_sequence + max_message_count)
-            messages, running_hash = streams.read_messages(receiver.index, first_sequence, end)
+            records, hashes = streams.read_messages(receiver.index, first_sequence, end)
+            messages, running_hash = records.tobytes(), hashes.item(-1)
         epochs = streams.get_epochs(receiver.index)[::-1]
         return Chunk(
             self.index,

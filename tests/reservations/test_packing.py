@@ -10,10 +10,7 @@ from cerise.reservations.state.batch import (
     FORMAT_VERSION,
     Batch,
     Chunk,
-    StreamFrame,
-    decode_stream_frame,
     encode_message,
-    encode_stream_frame,
 )
 from cerise.reservations.state.entry_codec import decode_batch, encode_batch, measure_entry
 from cerise.reservations.state.packing import pack_records, unpack_records
@@ -86,12 +83,3 @@ def test_entry_is_packed_and_is_measured_by_its_records(version):
     assert len(payload) < 0.6 * plain_size
     # The headers and length prefixes differ.
     assert measure_entry(payload) == pytest.approx(plain_size, abs=8 if version == 5 else 256)
-
-
-def test_stream_frame_is_packed():
-    frame = StreamFrame(1, Chunk(1, (0, 0), 1, 2, 3, 4, create_records(48, 100)))
-
-    payload = encode_stream_frame(frame)
-
-    assert decode_stream_frame(payload) == frame
-    assert len(payload) < 0.6 * len(frame.chunk.messages)

@@ -33,9 +33,11 @@ from cerise.protocol.replica_wire import CONTROL_CALL_METHOD, FrameKind
 from cerise.protocol.shifts import create_shift_id, parse_shift_id
 from cerise.raft.core import messages
 from cerise.reservations.capacity.hints import RUN_DTYPE
-from cerise.reservations.state.batch import STREAM_FRAME_KIND, Chunk, StreamFrame, encode_message
+from cerise.reservations.peers.frame import STREAM_FRAME_KIND
+from cerise.reservations.state.batch import encode_message
 from cerise.runtime.gossip import Update, publish_update
 from cerise.transport import Connection, Router, open_connection
+from tests.reservations.peers.support import create_frame
 from tests.support.clusters import create_cluster, format_topology, wait_until
 
 TIMEOUT_SECONDS = 20
@@ -144,8 +146,7 @@ def encode_request() -> bytes:
 
 
 def encode_stream_frame(sender: int, hints: dict[int, bytes] | None = None) -> bytes:
-    chunk = Chunk(sender, (0, 0), 0, 0, 0, 0, memoryview(b""))
-    return encode_message(StreamFrame(1, chunk, hints))
+    return create_frame(hints=hints, sender=sender)
 
 
 def encode_limit(limit_kw: int, direction: int = 0) -> bytes:

@@ -28,6 +28,8 @@ class FailoverTimers(NamedTuple):
     election_timeout_ms: int
     # After this silence of another region's leader, messages go to all of its replicas.
     peer_silence_seconds: float
+    # A message that another region has not acknowledged after this time goes to all of them too.
+    copy_delay_seconds: float
     # A region that acknowledged a message this recently is slow, and not cut off.
     recent_progress_seconds: float
     # What a refusal needs of the deadline to commit and reach the site.
@@ -46,6 +48,7 @@ def derive_failover_timers(deadline_ms: int = DEFAULT_DEADLINE_MS) -> FailoverTi
         heartbeat_ms=heartbeat_ms,
         election_timeout_ms=MIN_HEARTBEATS_PER_TIMEOUT * heartbeat_ms,
         peer_silence_seconds=0.175 * server_deadline_ms / 1000,
+        copy_delay_seconds=0.175 * server_deadline_ms / 1000,
         recent_progress_seconds=0.45 * deadline_ms / 1000,
         refusal_seconds=0.125 * deadline_ms / 1000,
         receipt_seconds=0.25 * deadline_ms / 1000,

@@ -11,7 +11,8 @@ MAX_SLOT_COUNT = 8
 # The limits of the topology, which kernels do not import.
 _MAX_GATEWAY_COUNT, _MAX_REGION_COUNT = 64, 32
 _FIRST_PEER_DESTINATION = MAX_SLOT_COUNT + _MAX_GATEWAY_COUNT
-DESTINATION_COUNT = _FIRST_PEER_DESTINATION + _MAX_REGION_COUNT * MAX_SLOT_COUNT
+_FIRST_SPARE_DESTINATION = _FIRST_PEER_DESTINATION + _MAX_REGION_COUNT * MAX_SLOT_COUNT
+DESTINATION_COUNT = _FIRST_SPARE_DESTINATION + _MAX_REGION_COUNT * MAX_SLOT_COUNT
 
 
 def get_gateway_destination(gateway_index: int) -> int:
@@ -25,6 +26,11 @@ def get_peer_source(region: int, slot: int) -> int:
 
 def get_peer_destination(region: int, slot: int) -> int:
     return _FIRST_PEER_DESTINATION + get_peer_source(region, slot)
+
+
+def get_spare_destination(region: int, slot: int) -> int:
+    """Return the second connection to that replica, for when a lost packet blocks the first."""
+    return _FIRST_SPARE_DESTINATION + get_peer_source(region, slot)
 
 
 register_functions(sys.modules[__name__])

@@ -68,12 +68,6 @@ class ReplicaHost(Protocol):
     def send_to_gateway(self, gateway_index: int, kind: int, payload: Payload) -> None:
         """Send a frame, or drop it if the gateway is not connected."""
 
-    def get_max_frame_bytes(self, region: int, slot: int) -> int:
-        """Return the size above which a stream frame would be delayed by packet loss."""
-
-    def send_to_peer(self, region: int, slot: int, payload: bytes) -> bool:
-        """Send a stream frame. Return False if the connection is down or congested."""
-
     def call_member(
         self, attempt: int, request: bytes, handle_result: Callable[[bytes | None], None]
     ) -> None:

@@ -23,6 +23,7 @@ from cerise.reservations.leader import planning
 from cerise.reservations.leader.request_path import load_leader_kernels
 from cerise.reservations.legacy.inheritance import inherit_holds
 from cerise.reservations.legacy.unverified_endings import send_unverified_endings
+from cerise.reservations.peers.precompile import load_peer_kernels
 from cerise.reservations.records import (
     KEY_DTYPE,
     MESSAGE_DTYPE,
@@ -110,6 +111,7 @@ def load_kernels() -> None:
     encode_runs.compile((typeof(machine.arrays), int64, int64, typeof(runs)))  # type: ignore[attr-defined]
     encode_site_ranges(machine.arrays, 0, hints.site_ranges[0])
     planning.add_route_hints(machine.routing.routes, create_reference(hints), keys)
+    load_peer_kernels(machine.arrays)
     load_leader_kernels(machine)
     for mark_victims in (planning.select_victims, planning.spare_victims):
         mark_victims(np.empty(0, VICTIM_DTYPE), np.empty(0, VICTIM_DTYPE), 0, np.empty(0, np.int64))

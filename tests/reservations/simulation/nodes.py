@@ -2,13 +2,22 @@
 
 import random
 
+import numpy as np
+
 from cerise.native.frames import create_frame_queue, take_frames
 from cerise.protocol.records import RESPONSE_DTYPE, view_records
 from cerise.protocol.replica_wire import FrameKind
-from cerise.reservations.destinations import DESTINATION_COUNT, get_gateway_destination
+from cerise.reservations.destinations import (
+    DESTINATION_COUNT,
+    MAX_SLOT_COUNT,
+    get_gateway_destination,
+    get_peer_destination,
+    get_spare_destination,
+)
 from cerise.reservations.host import TICK_SECONDS
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.replica import Replica
+from cerise.reservations.peers.frame import HEADER_DTYPE, HEADER_SIZE, STREAM_FRAME_KIND
 from cerise.reservations.state.entry_codec import decode_batch
 from cerise.reservations.statistics import create_statistics
 from tests.reservations.simulation.last_votes import predict_acceptances
@@ -17,6 +26,22 @@ from tests.reservations.support import MemoryStorage
 
 def get_gateway_name(region, gateway_index):
     return f"gateway{region}-{gateway_index}"
+
+
+def withhold_messages(monkeypatch, grid, region):
+    """Let the region's leader send only heartbeats, as while it reads its outbox from a file."""
+    replica = grid.groups[region].get_leader().application
+    send_to_peer = replica.host.send_to_peer
+
+    def send_heartbeat(peer, slot, payload, is_spare):
+        if len(payload) > HEADER_SIZE:
+            header = np.frombuffer(bytearray(payload), HEADER_DTYPE, 1)
+            header[["message_size", "key_size", "hint_size"]] = 0
+            payload = header.tobytes()
+            grid.simulation.call_later(0, replica.peers.rewind, peer, slot)
+        send_to_peer(peer, slot, payload, is_spare)
+
+    monkeypatch.setattr(replica.host, "send_to_peer", send_heartbeat)
 
 
 class SimulatedHost:
@@ -30,6 +55,9 @@ class SimulatedHost:
         self._tick_number = 0
         self.files = MemoryStorage(node.files, self._generator)
         self.frames = create_frame_queue(DESTINATION_COUNT)
+        # One slot gets its messages in several frames, as under packet loss.
+        small_sizes = slice(get_peer_destination(0, 2), None, MAX_SLOT_COUNT)
+        self.frames.destinations["max_payload_size"][small_sizes] = 500
         self.statistics = create_statistics()
         self.replica = None
         self.member_calls = {}
@@ -49,7 +77,14 @@ class SimulatedHost:
 
     def flush_frames(self):
         for destination, kind, payload in take_frames(self.frames):
-            self.send_to_gateway(destination - get_gateway_destination(0), kind, payload)
+            if kind != STREAM_FRAME_KIND:
+                self.send_to_gateway(destination - get_gateway_destination(0), kind, payload)
+                continue
+            is_spare = destination >= get_spare_destination(0, 0)
+            source = destination - (get_spare_destination if is_spare else get_peer_destination)(
+                0, 0
+            )
+            self.send_to_peer(*divmod(source, MAX_SLOT_COUNT), payload, is_spare)
 
     def send_to_gateway(self, gateway_index, kind, payload):
         if kind == FrameKind.ANSWERS:
@@ -58,14 +93,9 @@ class SimulatedHost:
             get_gateway_name(self._region, gateway_index), (kind, self._node.slot, bytes(payload))
         )
 
-    def get_max_frame_bytes(self, _region, slot):
-        """One slot gets its messages in several frames, as under packet loss."""
-        return 500 if slot == 2 else 1 << 20
-
-    def send_to_peer(self, region, slot, payload):
-        message = ("stream", self._region, self._node.slot, payload)
+    def send_to_peer(self, region, slot, payload, is_spare):
+        message = ("stream", self._region, self._node.slot, payload, is_spare)
         self._node.send(self._grid.groups[region].nodes[slot].name, message)
-        return True
 
     def call_member(self, attempt, request, handle_result):
         others = [node for node in self._grid.groups[self._region].nodes if node is not self._node]
@@ -133,7 +163,7 @@ class SimulatedReplica(Replica):
     def handle_message(self, source_name, message):
         kind, *arguments = message
         if kind == "stream":
-            self.handle_stream_frame(*arguments)
+            self.handle_stream_frame(*arguments[:3])
         elif kind == "requests":
             self.handle_requests(*arguments)
         elif kind == "connect":

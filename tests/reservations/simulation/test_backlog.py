@@ -24,7 +24,7 @@ def test_cancellations_for_a_returning_region_are_sent_a_few_at_a_time():
 
     for node in grid.groups[CENTRAL].nodes:
         node.start()
-    simulation.run_until(lambda: replica.leader.peers.channels[CENTRAL].backlog_count < 3000)
+    simulation.run_until(lambda: replica.peers.count_backlog(CENTRAL) < 3000)
 
-    assert replica.leader.peers.channels[CENTRAL].backlog_count > 2500
+    assert replica.peers.count_backlog(CENTRAL) > 2500
     simulation.run_until(lambda: replica.machine.get_register("open_count") == 0)

@@ -14,10 +14,9 @@ from cerise.protocol.changes import ClosureChange, encode_change
 from cerise.protocol.codes import Status
 from cerise.protocol.control import ChangeResult, SetClosed, SetLimit, SetQuota
 from cerise.protocol.lines import describe_result
-from cerise.reservations.leader.peer_channel import PeerChannel
-from cerise.reservations.leader.peer_streams import PeerStreams
 from cerise.reservations.node import line_receipts
 from cerise.reservations.node.control_service import handle_call
+from cerise.reservations.peers.peer_streams import PeerStreams
 from cerise.reservations.state.line_replication import LineReplication
 from tests.reservations.simulation.clock_scenario import HOUR_MS
 from tests.reservations.simulation.grid import SimulatedGrid
@@ -72,7 +71,7 @@ def test_region_that_is_cut_off_replies_without_waiting():
 def test_wait_for_reachable_regions_is_shorter_than_an_attempt_of_a_client(monkeypatch, version):
     grid = SimulatedGrid(0, active_version=version)
     monkeypatch.setattr(LineReplication, "send_receipts", lambda _: None)
-    monkeypatch.setattr(PeerChannel, "is_acknowledged", lambda *_: False)
+    monkeypatch.setattr(PeerStreams, "is_acknowledged", lambda *_: False)
     start_seconds = grid.simulation.now
 
     assert call_leader(grid, create_change(SetClosed, closed=True)) == ChangeResult("pending")

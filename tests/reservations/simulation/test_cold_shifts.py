@@ -117,9 +117,7 @@ def test_deferred_release_survives_a_snapshot_and_a_restart_of_its_region(grid, 
         host.run_job = partial(skip_row_jobs, host.run_job)
     grid.submit(old_shift, Kind.CANCEL)
     grid.simulation.run_for(2)
-    assert (
-        grid.groups[NORTH].get_leader().application.leader.peers.channels[SOUTH].backlog_count == 0
-    )
+    assert grid.groups[NORTH].get_leader().application.peers.count_backlog(SOUTH) == 0
     assert old_shift.last_status == Status.CANCELLING
 
     for node in nodes:

@@ -14,12 +14,12 @@ from cerise.protocol.control import (
     ShiftFilter,
 )
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS
-from cerise.reservations.leader import peer_channel
 from cerise.reservations.node.control_service import get_status
 from cerise.reservations.node.metrics import describe_replica
-from cerise.reservations.state.batch import ReceiverState
+from cerise.reservations.peers.frame import HEADER_DTYPE, HEADER_SIZE
 from tests.reservations.exports import read_export
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
+from tests.reservations.simulation.nodes import SimulatedHost
 from tests.reservations.simulation.test_line_changes import call_leader
 from tests.reservations.support import (
     CENTRAL,
@@ -446,9 +446,14 @@ def test_restart_before_the_activation_needs_no_peer():
 def test_old_manifest_hides_no_region_from_the_quorum(monkeypatch, region_count, expected_cause):
     """A third region, of which only north knows, may store central's later changes."""
     grid = SimulatedGrid(0, lines=CHAIN[:1])
-    monkeypatch.setattr(
-        peer_channel, "ReceiverState", lambda *fields: ReceiverState(*fields[:2], region_count)
-    )
+    send_to_peer, offset = SimulatedHost.send_to_peer, HEADER_DTYPE.fields["region_count"][1]
+
+    def send_with_region_count(host, region, slot, payload, is_spare):
+        if len(payload) >= HEADER_SIZE:
+            payload = payload[:offset] + bytes([region_count]) + payload[offset + 1 :]
+        send_to_peer(host, region, slot, payload, is_spare)
+
+    monkeypatch.setattr(SimulatedHost, "send_to_peer", send_with_region_count)
 
     restart_regions(grid, CENTRAL)
 

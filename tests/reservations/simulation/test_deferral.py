@@ -5,10 +5,11 @@ from collections import Counter
 import pytest
 
 from cerise.protocol.codes import Kind
-from cerise.reservations.leader import cold_messages, peer_channel, proposal
+from cerise.reservations.leader import cold_messages, proposal
 from cerise.reservations.leader.cold_messages import ColdMessages
 from cerise.reservations.leader.stored_rows import RowReader
-from cerise.reservations.state.deferral import MESSAGE_SIZE, get_last_kind
+from cerise.reservations.peers import peer_streams
+from cerise.reservations.state.deferral import get_last_kind
 from cerise.reservations.state.streams import Streams
 from tests.raft.planted_bugs import mutate_function
 from tests.reservations.simulation.scenario import run_random_scenario
@@ -56,8 +57,8 @@ def force_deferrals(monkeypatch):
     monkeypatch.setattr(ColdMessages, "defer_messages", count_split_terms)
     monkeypatch.setattr(Streams, "reset_stream", count_dropped_units)
     monkeypatch.setattr(RowReader, "read_rows", read_slowly)
-    monkeypatch.setattr(peer_channel, "_MAX_CHUNK_MESSAGE_COUNT", _CHUNK_MESSAGE_COUNT)
-    monkeypatch.setattr(proposal, "FULL_CHUNK_BYTE_COUNT", _CHUNK_MESSAGE_COUNT * MESSAGE_SIZE)
+    monkeypatch.setattr(proposal, "_MAX_CHUNK_MESSAGE_COUNT", _CHUNK_MESSAGE_COUNT)
+    monkeypatch.setattr(peer_streams, "_MAX_FRAME_COUNT", _CHUNK_MESSAGE_COUNT)
     return counts
 
 

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from cerise.protocol.control import AttestStopped, SetLimit
 from tests.reservations.simulation.clock_scenario import set_clocks
+from tests.reservations.simulation.nodes import withhold_messages
 from tests.reservations.simulation.test_line_changes import (
     call_leader,
     create_booked_grid,
@@ -98,7 +99,7 @@ def test_attestation_covers_no_later_revocation_of_a_cut_off_source(gap_seconds)
 
 def test_attestation_awaits_the_backlog_of_a_reachable_source(monkeypatch):
     grid, shift = create_booked_grid()
-    monkeypatch.setattr(grid.get_machine(NORTH).streams, "load_messages", lambda *_: False)
+    withhold_messages(monkeypatch, grid, NORTH)
     revoke_in_source(grid)
     grid.simulation.call_later(0.1, monkeypatch.undo)
 
@@ -107,7 +108,7 @@ def test_attestation_awaits_the_backlog_of_a_reachable_source(monkeypatch):
 
 def test_wait_for_a_backlog_is_shorter_than_an_attempt_of_a_client(monkeypatch):
     grid, shift = create_booked_grid()
-    monkeypatch.setattr(grid.get_machine(NORTH).streams, "load_messages", lambda *_: False)
+    withhold_messages(monkeypatch, grid, NORTH)
     revoke_in_source(grid)
     start_seconds = grid.simulation.now
 
@@ -115,7 +116,6 @@ def test_wait_for_a_backlog_is_shorter_than_an_attempt_of_a_client(monkeypatch):
     assert grid.simulation.now - start_seconds < 0.5
 
 
-@pytest.mark.xfail(reason="a rebuilding peer always lags", raises=AssertionError, strict=True)
 def test_attestation_does_not_wait_for_a_rebuilding_source():
     grid, shift = create_booked_grid()
     survivor = grid.groups[NORTH].nodes[0]

@@ -47,26 +47,6 @@ def test_decisions_with_slow_writes_are_timely(sync_seconds, is_leader_silent):
 
 
 @pytest.mark.parametrize(
-    "min_retransmission_seconds",
-    [0.02, expect_failure(0.2, "KR38: before Linux 6.15, a retransmission misses the timeout")],
-)
-def test_first_lost_packet_of_a_stream_refuses_no_fitting_shift(min_retransmission_seconds):
-    grid = SimulatedGrid(0)
-    network = grid.simulation.network
-    pair = tuple(grid.groups[region].get_leader().name for region in (NORTH, CENTRAL))
-    # TCP delivers nothing until the retransmission, and no spare connection is open yet.
-    network.should_hold = lambda packet: (packet.source, packet.destination) == pair
-
-    shift = grid.request_shift(NORTH, SOUTH, 1)
-    grid.simulation.run_for(min_retransmission_seconds + 3 * network.remote_latency_seconds)
-    network.heal()
-    network.deliver_packets(network.held_packets)
-    grid.simulation.run_for(0.5)
-
-    assert shift.last_status == Status.ACCEPTED
-
-
-@pytest.mark.parametrize(
     "batch_size", [1000, expect_failure(4096, "KR43: full entries raise the election timeout")]
 )
 def test_failover_is_timely_beside_a_site_that_sends_batches(batch_size):

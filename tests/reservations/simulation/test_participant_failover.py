@@ -7,10 +7,10 @@ from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.support import CENTRAL, NORTH, SOUTH
 
 
-def request_around_fault(grid, inject_fault, step_count=50):
+def request_around_fault(grid, inject_fault, step_count=50, fault_step=10):
     shifts = []
     for step in range(step_count):
-        if step == 10:
+        if step == fault_step:
             inject_fault()
         shifts.append(grid.request_shift(NORTH, SOUTH, 1))
         grid.simulation.run_for(0.005)
@@ -120,3 +120,34 @@ def test_votes_that_keep_arriving_may_use_the_deadline():
     assert {shift.last_status for shift in grid.history.shifts.values()} == statuses
     assert statuses == {Status.ACCEPTED}
     assert 0.15 < max_seconds < 0.185
+
+
+@pytest.mark.parametrize("min_retransmission_seconds", [0.02, 0.2])
+def test_first_lost_packet_of_a_stream_refuses_no_fitting_shift(min_retransmission_seconds):
+    grid = SimulatedGrid(0)
+    network = grid.simulation.network
+    pair = tuple(grid.groups[region].get_leader().name for region in (NORTH, CENTRAL))
+    # TCP delivers nothing on that connection until the retransmission. The spare one is unaffected.
+    network.should_hold = lambda packet: packet[:2] == pair and not packet.message[-1]
+
+    shift = grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(min_retransmission_seconds + 3 * network.remote_latency_seconds)
+    network.heal()
+    network.deliver_packets(network.held_packets)
+    grid.simulation.run_for(0.5)
+
+    assert shift.last_status == Status.ACCEPTED
+    assert shift.answer_seconds < 0.2
+
+
+@pytest.mark.parametrize("region", [NORTH, CENTRAL, SOUTH])
+def test_silent_leader_makes_no_decision_late_between_distant_regions(region):
+    grid = SimulatedGrid(region)
+    grid.simulation.network.remote_latency_seconds = 0.04
+    grid.simulation.run_for(1)
+    pause_leader = grid.groups[region].get_leader().pause
+
+    statuses, max_seconds = request_around_fault(grid, pause_leader, fault_step=20)
+
+    assert statuses == {Status.ACCEPTED}
+    assert max_seconds < 0.17

@@ -26,6 +26,7 @@ from cerise.protocol.lines import describe_lines
 from cerise.protocol.records import SHIFT_DTYPE
 from cerise.protocol.shifts import get_interval_start
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
+from tests.reservations.simulation.nodes import withhold_messages
 from tests.reservations.simulation.test_line_changes import call_leader, create_booked_grid
 from tests.reservations.support import (
     CENTRAL,
@@ -66,8 +67,7 @@ def test_transit_export_fails_until_it_has_the_ending(kind):
 
 def test_transit_export_fails_while_the_source_has_a_backlog(monkeypatch):
     grid, shift = create_booked_grid()
-    # The source sends only heartbeats, as it does while it reads its outbox from a file.
-    monkeypatch.setattr(grid.get_machine(NORTH).streams, "load_messages", lambda *_: False)
+    withhold_messages(monkeypatch, grid, NORTH)
     grid.submit(shift, Kind.CANCEL)
     grid.simulation.run_until(lambda: not grid.get_machine(NORTH).unprotected.is_empty)
 

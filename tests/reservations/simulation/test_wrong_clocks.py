@@ -7,7 +7,7 @@ import pytest
 from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.control import SetLimit
 from cerise.raft.core import clock
-from cerise.reservations.leader import peer_clocks
+from cerise.reservations.legacy import stream_frames
 from cerise.reservations.node import control_service
 from cerise.reservations.recovery.losses import compute_unexpirable_id_time_ms, open_loss
 from cerise.reservations.state.batch import encode_message
@@ -539,11 +539,14 @@ def test_clock_steps_find_a_missing_rule(monkeypatch, plant_bug, active_version)
             run_clock_scenario(seed, active_version=active_version)
 
 
-def test_frame_carries_an_objection_apart_from_the_running_clock(grid, monkeypatch):
-    frames = []
-    monkeypatch.setattr(
-        peer_clocks, "encode_message", lambda frame: frames.append(frame) or encode_message(frame)
-    )
+def test_version_5_frame_carries_an_objection_apart_from_the_running_clock(monkeypatch):
+    grid, frames = SimulatedGrid(0, active_version=5), []
+
+    def record_frame(frame):
+        frames.extend([frame] if frame.clock else [])
+        return encode_message(frame)
+
+    monkeypatch.setattr(stream_frames, "encode_message", record_frame)
     set_clocks(grid.groups[NORTH].nodes, -120_000)
     restart_nodes(grid, grid.simulation.nodes, 600)
     grid.simulation.run_for(2.0)

@@ -5,15 +5,14 @@ acknowledges it with the same running hash has received nothing that this log la
 is needed, because a hold or a vote may have reached only one.
 """
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 
 import numpy as np
 
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import Records
 from cerise.reservations.leader.bulk_work import create_directives
-from cerise.reservations.leader.inbox import Inbox
-from cerise.reservations.leader.peer_channel import PeerChannel
+from cerise.reservations.peers.peer_streams import PeerStreams
 from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.recovery.phases import Phase
 from cerise.reservations.state.batch import Directive
@@ -27,13 +26,11 @@ class ColdStart:
     def __init__(
         self,
         machine: StateMachine,
-        channels: Mapping[int, PeerChannel],
-        inboxes: Mapping[int, Inbox],
+        peers: PeerStreams,
         submit_directive: Callable[[Directive, Callable[[bool], None]], None],
     ) -> None:
         self._machine = machine
-        self._channels = channels
-        self._inboxes = inboxes
+        self._peers = peers
         self._submit_directive = submit_directive
         self._is_probing = self._is_confirming = False
         # The regions' epochs when the markers were sent. A new epoch or region needs new ones.
@@ -54,8 +51,7 @@ class ColdStart:
             region_count = max(region_count, len(self._probed_epochs))
             # The lost entries, and the manifest on an old disk, may lack regions that were added.
             for peer in peers:
-                if state := self._inboxes[peer].receiver_state:
-                    region_count = max(region_count, state.region_count)
+                region_count = max(region_count, self._peers.get_known_region_count(peer))
             awaits_votes = (self._select_holds()["awaited_mask"] != CONFIRMATION_BIT).any()
             if len(peers) >= region_count - 1 and not awaits_votes:
                 self.confirm_log()
@@ -100,6 +96,6 @@ class ColdStart:
             return []
         return [
             peer
-            for peer, channel in self._channels.items()
-            if channel.is_acknowledged(self._end_sequences[peer])
+            for peer in self._peers.channel_peers
+            if self._peers.is_acknowledged(peer, self._end_sequences[peer])
         ]

@@ -1,6 +1,6 @@
 """Composes the leader's stages (admission, proposal and delivery), and runs their timers."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 
 from cerise.config.alliance import Alliance, Role
 from cerise.config.version_rules import answers_after_commit
@@ -15,21 +15,19 @@ from cerise.reservations.leader.cold.rows import ColdRows
 from cerise.reservations.leader.cold_start import ColdStart
 from cerise.reservations.leader.commands import CommandQueue
 from cerise.reservations.leader.commit_records import CommitRecords
-from cerise.reservations.leader.inbox import Inbox
 from cerise.reservations.leader.log_status import LogStatus
-from cerise.reservations.leader.peer_channel import is_awaited
 from cerise.reservations.leader.peer_clocks import PeerClocks
-from cerise.reservations.leader.peer_streams import PeerStreams
 from cerise.reservations.leader.proposal import Proposer
 from cerise.reservations.leader.protection import Protection
 from cerise.reservations.leader.request_path import RequestPath
 from cerise.reservations.leader.revocations import Revocations
 from cerise.reservations.leader.stages.holds import add_holds
 from cerise.reservations.leader.timeouts import Timeouts
+from cerise.reservations.peers.peer_streams import PeerStreams
 from cerise.reservations.queries.curtailed_sites import CurtailedSites
 from cerise.reservations.queries.scheduler import QueryScheduler
 from cerise.reservations.records import KEY_DTYPE
-from cerise.reservations.state.batch import Batch, StreamFrame
+from cerise.reservations.state.batch import Batch
 from cerise.reservations.state.state_machine import StateMachine
 
 
@@ -42,17 +40,15 @@ class RegionLeader:
         raft: RaftMember,
         host: ReplicaHost,
         alliance: Alliance,
-        inboxes: Mapping[int, Inbox],
+        peers: PeerStreams,
     ) -> None:
         self.term = raft.term
         self._machine = machine
         self._raft = raft
         self._host = host
         settings, now = alliance.topology.reservations, host.get_monotonic_seconds()
-        self.peers = peers = PeerStreams(
-            machine, raft, host, alliance, inboxes, lambda peer: self._cold_rows.reset_stream(peer)
-        )
-        self.peer_clocks = PeerClocks(machine.region, raft, host)
+        self.peers = peers
+        self.peer_clocks = PeerClocks(machine.region, raft, peers)
         inherited_keys = copy_prefixes(machine.select_pending_shifts(), KEY_DTYPE)
         self.path = path = RequestPath(machine, raft, host, settings, len(inherited_keys))
         # Inherited prepares are sent again, so their time starts again.
@@ -60,15 +56,15 @@ class RegionLeader:
         self.status = status = LogStatus(machine, raft, host, peers, path.registers)
         self.commands = commands = CommandQueue(raft)
         self.commit_records = CommitRecords(raft, machine, path.registers)
-        self.cold_start = ColdStart(machine, peers.channels, inboxes, commands.submit_directive)
+        self.cold_start = ColdStart(machine, peers, commands.submit_directive)
         self.queries = QueryScheduler(host)
         self.curtailed_sites = CurtailedSites(machine, host)
         self._timeouts = Timeouts(machine, path, settings.prepare_timeout_ms / 1000)
         self._scans = BulkWork(machine, host)
         self.revocations = Revocations(machine, host)
-        self._protection = protection = Protection(
+        self._protection = Protection(
             machine,
-            peers.channels,
+            peers,
             commands.submit_directive,
             settings.deadline_ms / 1000,
         )
@@ -84,11 +80,11 @@ class RegionLeader:
             cold_rows=self._cold_rows,
             peers=peers,
             commands=commands,
-            protection=protection,
         )
         self._tick_callbacks: list[Callable[[bool], None]] = []
         # No line export whose pages this leader serves has started later.
         self.export_start_seconds = now
+        peers.start_term(raft.epoch, raft.term, self._cold_rows.reset_stream)
         self.update_alliance(alliance)
 
     def update_alliance(self, alliance: Alliance) -> None:
@@ -96,12 +92,12 @@ class RegionLeader:
         self.status.update_alliance(alliance)
         gateways = alliance.list_nodes(Role.GATEWAY, self._machine.region)
         self._machine.set_gateway_count(len(gateways))
-        self.peers.update_alliance(alliance)
         self.proposer.update_alliance(alliance)
         self.status.refresh_registers()
 
     def close(self) -> None:
         self._machine.set_gateway_count(0)
+        self.peers.end_term()
         self._cold_rows.close()
         self.queries.close()
         self.commands.close()
@@ -148,17 +144,6 @@ class RegionLeader:
         self.status.refresh_registers()
         return self.path.is_overloaded()
 
-    def handle_stream_frame(self, frame: StreamFrame, now: float) -> None:
-        self.status.raise_version(frame.log_version)
-        if (channel := self.peers.handle_frame(frame, now)) is None:
-            return
-        if self.peers.unreachable_mask:
-            self._update_reachability(now)
-        if is_awaited(frame.chunk.messages) or self._protection.is_receipt_awaited(channel):
-            self._raft.request_proposal()
-        elif frame.chunk.messages:
-            self.proposer.schedule_messages(now)
-
     def deliver_results(
         self, batch: Batch, log_index: int, change_results: list[ChangeResult]
     ) -> None:
@@ -176,13 +161,13 @@ class RegionLeader:
     def handle_tick(self) -> None:
         """Run the timers. Call it every TICK_SECONDS."""
         status, now = self.status, self._host.get_monotonic_seconds()
-        self.peers.handle_tick(now)
-        self._update_reachability(now)
-        self._protection.handle_tick(now)
+        if lost_mask := self.peers.handle_tick(now):
+            self._time_out_shifts(self._timeouts.find_waiting_keys(lost_mask))
+        self._protection.handle_tick()
         # A hold ends at the last tick before its timeout, since the refusal must still commit.
         self._time_out_shifts(
             self._timeouts.take_expired_keys(
-                now + TICK_SECONDS, self.peers.channels, self._protection.delay_seconds
+                now + TICK_SECONDS, self.peers, self._protection.delay_seconds
             )
         )
         if not (self.commands.directives or self._cold_rows.has_directives):
@@ -203,17 +188,12 @@ class RegionLeader:
         status.refresh_registers()
         self.commit_records.run_callbacks()
         self.path.run_timers(now)
-        self.peers.send_hints_if_due(now)
-        self.proposer.handle_tick(now)
+        self.proposer.handle_tick()
 
     def _run_tick_callbacks(self, *, is_leading: bool) -> None:
         callbacks, self._tick_callbacks = self._tick_callbacks, []
         for callback in callbacks:
             callback(is_leading)
-
-    def _update_reachability(self, now: float) -> None:
-        if lost_mask := self.peers.update_reachability(now):
-            self._time_out_shifts(self._timeouts.find_waiting_keys(lost_mask))
 
     def _time_out_shifts(self, keys: Records) -> None:
         if len(keys) > 0:

@@ -6,8 +6,8 @@ from cerise.protocol.codes import Reason
 from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
-from cerise.reservations.leader.peer_streams import PeerStreams
 from cerise.reservations.leader.stages.state import LeaderRegisters
+from cerise.reservations.peers.peer_streams import PeerStreams
 from cerise.reservations.state.state_machine import StateMachine
 
 _MAX_TIME_MS = 2**63 - 1
@@ -30,7 +30,7 @@ class LogStatus:
         self._peers = peers
         self._registers = registers
         # The cluster version of the next entry. Only `raise_version` changes it.
-        self.entry_version = max(machine.log_version, peers.get_max_log_version())
+        self.entry_version = max(machine.log_version, peers.control.log_version)
         self.clock_state = raft.get_clock_state()
         # The latest ID time that a rolled-back log can have admitted, once this leader knows of it.
         self._lost_id_ceiling_ms = _MAX_TIME_MS

@@ -1,13 +1,11 @@
 """Decides when the source stops waiting for a vote."""
 
-from collections.abc import Mapping
-
 import numpy as np
 
 from cerise.protocol.records import Records, copy_prefixes
-from cerise.reservations.leader.peer_channel import PeerChannel
 from cerise.reservations.leader.request_path import RequestPath
 from cerise.reservations.leader.stages import holds
+from cerise.reservations.peers.peer_streams import PeerStreams
 from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.state.state_machine import StateMachine
 
@@ -23,7 +21,7 @@ class Timeouts:
         self._timeout_seconds = timeout_seconds
 
     def take_expired_keys(
-        self, now: float, channels: Mapping[int, PeerChannel], protection_seconds: float
+        self, now: float, peers: PeerStreams, protection_seconds: float
     ) -> Records:
         """Return the keys for a Kind.TIME_OUT directive.
 
@@ -34,8 +32,10 @@ class Timeouts:
         if (count := holds.count_undecided_holds(state, now - min_timeout_seconds)) == 0:
             return _NO_KEYS
         max_arrivals_seconds = np.full(len(self._machine.streams.epochs), now)
-        for peer, channel in channels.items():
-            max_arrivals_seconds[peer] -= channel.get_vote_timeout_seconds(now, protection_seconds)
+        for peer in peers.channel_peers:
+            max_arrivals_seconds[peer] -= peers.get_vote_timeout_seconds(
+                peer, now, protection_seconds
+            )
         keys = np.empty(count, KEY_DTYPE)
         return keys[: holds.take_expired_holds(state, max_arrivals_seconds, keys)]
 

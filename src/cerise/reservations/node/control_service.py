@@ -112,8 +112,6 @@ def _find_rejection_cause(replica: Replica) -> str:
 
 def get_status(replica: Replica) -> control.ReplicaStatus:
     machine = replica.machine
-    now = replica.host.get_monotonic_seconds()
-    channels = {} if replica.leader is None else replica.leader.peers.channels
     topology = replica.alliance.topology
     return control.ReplicaStatus(
         is_leader=replica.leader is not None,
@@ -129,11 +127,11 @@ def get_status(replica: Replica) -> control.ReplicaStatus:
         streams=[
             control.StreamStatus(
                 peer,
-                channel.backlog_count,
-                channel.is_reachable(now),
+                replica.peers.count_backlog(peer),
+                replica.peers.is_reachable(peer),
                 peer in machine.streams.halted_regions,
             )
-            for peer, channel in channels.items()
+            for peer in replica.peers.channel_peers
         ],
         unconfirmed_lines=[
             topology.get_direction(direction).line_name

@@ -33,13 +33,11 @@ def _create_receipt_check(machine: StateMachine, change: control.LineChange) -> 
 
 def _create_marker_check(machine: StateMachine, leader: RegionLeader) -> _ReceiptCheck:
     """In cluster version 5, one peer with a change's marker can reveal a rollback that loses it."""
-    markers = {
-        peer: (channel, machine.streams.get_positions(peer)[1])
-        for peer, channel in leader.peers.channels.items()
-    }
+    peers = leader.peers
+    markers = {peer: machine.streams.get_positions(peer)[1] for peer in peers.channel_peers}
 
     def check_markers() -> tuple[set[int], bool]:
-        receivers = {peer for peer, (each, end) in markers.items() if each.is_acknowledged(end)}
+        receivers = {peer for peer, end in markers.items() if peers.is_acknowledged(peer, end)}
         return receivers, bool(receivers)
 
     return check_markers
@@ -58,7 +56,7 @@ def reply_after_receipts(
     def check_progress(tick_count: int, is_leading: bool) -> None:
         receivers, has_quorum = check_receipts()
         is_complete = not any(
-            map(leader.peers.is_reachable, leader.peers.channels.keys() - receivers)
+            map(leader.peers.is_reachable, set(leader.peers.channel_peers) - receivers)
         )
         if not is_leading:
             reply(UnavailableError(LEADER_CHANGED))

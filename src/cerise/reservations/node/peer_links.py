@@ -5,7 +5,7 @@ from collections.abc import Callable
 from functools import partial
 
 from cerise.config.alliance import Alliance, Node, Role
-from cerise.reservations.destinations import get_peer_destination
+from cerise.reservations.destinations import get_peer_destination, get_spare_destination
 from cerise.reservations.node.replica import Replica
 from cerise.runtime.context import NodeContext
 from cerise.transport import Connection, Link, Router
@@ -28,9 +28,13 @@ class PeerLinks:
         self._context, self._engine, self._replica = context, engine, replica
         self._create_link = create_link
         self._links: dict[tuple[int, int], RedundantLink] = {}
+        # By region, the slot of its leader and the link of `get_spare_destination`.
+        self._second_links: dict[int, tuple[int, Link]] = {}
         self._epochs: list[int] = []
         self._router = Router()
         self._router.add_connect_handler(self._handle_connect)
+        self._second_router = Router()
+        self._second_router.add_connect_handler(self._handle_second_connect)
 
     def update_links(self, alliance: Alliance) -> None:
         epochs = list(map(alliance.get_region_epoch, range(len(alliance.topology.regions))))
@@ -49,6 +53,8 @@ class PeerLinks:
                 self._update_destination(region, node.index)
             link.primary.host, link.primary.port = self._context.get_address(node)
         self._epochs = epochs
+        # The next check opens them again, at the addresses of this manifest.
+        self._close_second_links()
 
     def is_down(self, node: Node) -> bool:
         link = self._links.get((node.region_index, node.index))
@@ -67,10 +73,33 @@ class PeerLinks:
                     link.adapt_connections()
                     if had_spares or link.spares:
                         self._update_destination(region, slot)
+            self._update_second_links()
 
     def close(self) -> None:
+        self._close_second_links()
         for link in self._links.values():
             link.close()
+
+    def _update_second_links(self) -> None:
+        """Have one to each other region's leader, since a handshake after a loss would be late."""
+        for region, (slot, link) in list(self._second_links.items()):
+            if not self._links_leaders(region, slot):
+                link.close()
+                del self._second_links[region]
+        for region, slot in self._links:
+            if region not in self._second_links and self._links_leaders(region, slot):
+                replicas = self._context.alliance.list_nodes(Role.REPLICA, region)
+                node = next(node for node in replicas if node.index == slot)
+                self._second_links[region] = slot, self._create_link(node, self._second_router)
+
+    def _close_second_links(self) -> None:
+        while self._second_links:
+            self._second_links.popitem()[1][1].close()
+
+    def _handle_second_connect(self, connection: Connection) -> None:
+        self._engine.attach_connection(connection, is_input=True)
+        destination = get_spare_destination(connection.peer.region_index, connection.peer.index)
+        self._engine.set_destination(destination, connection)
 
     def _links_leaders(self, region: int, slot: int) -> bool:
         replica = self._replica

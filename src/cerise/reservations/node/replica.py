@@ -6,13 +6,13 @@ votes come back through `handle_stream_frame`, and `deliver_results` responds. R
 that name sealed shifts first wait on the leader, until it has read their rows.
 """
 
-from collections import defaultdict
+import math
 from collections.abc import Callable, Sequence
 
-import msgspec
 import structlog
 
 from cerise.config.alliance import Alliance, Role
+from cerise.native.registers import view_for_kernels
 from cerise.native.stages import OK
 from cerise.protocol.records import (
     REQUEST_DTYPE,
@@ -21,17 +21,17 @@ from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind, Lead
 from cerise.raft.core.health import Dependency
 from cerise.raft.interface import Entry, Snapshot
 from cerise.raft.member.member import RaftMember
-from cerise.reservations.host import TICK_SECONDS, ReplicaHost
-from cerise.reservations.leader.inbox import Inbox
+from cerise.raft.shared import ClockRegisters, SharedArrays, StatusRegisters
+from cerise.reservations.host import ReplicaHost
 from cerise.reservations.leader.leader import RegionLeader
-from cerise.reservations.state.batch import FAILOVER_NOTICE, decode_stream_frame, encode_message
+from cerise.reservations.peers.peer_streams import PeerStreams
+from cerise.reservations.state.batch import encode_message
 from cerise.reservations.state.entry_codec import decode_batch
 from cerise.reservations.state.repair import serve_fetch
 from cerise.reservations.state.snapshot_repair import INDEX_REQUEST, SnapshotRepairer
 from cerise.reservations.state.snapshots import restore_machine
 from cerise.reservations.state.snapshotter import Snapshotter
 from cerise.reservations.state.state_machine import StateMachine
-from cerise.reservations.state.validation import check_stream_frame, restores_unknown_direction
 from cerise.transport import ProtocolError
 
 _TICKS_PER_ANNOUNCEMENT = 2
@@ -62,7 +62,9 @@ class Replica:
         # The replicas of a region take turns, and so do regions, which may share machines.
         self._snapshot_phase = (slot + region / len(regions)) / regions[region].replica_count
         self._snapshotter = Snapshotter(self.machine, raft, host, self._snapshot_phase)
-        self._inboxes: dict[int, Inbox] = defaultdict(Inbox)
+        self._status = StatusRegisters()
+        shared = view_for_kernels(SharedArrays(self._status, ClockRegisters()))
+        self.peers = PeerStreams(self.machine, shared, host, alliance)
         self._tick_count = 0
         self._corrupt_names: list[str] = []
 
@@ -80,37 +82,17 @@ class Replica:
 
     def handle_stream_frame(self, peer: int, slot: int, payload: bytes) -> None:
         """Take a frame whose sender's certificate names the replica `slot` of the region `peer`."""
-        now = self.host.get_monotonic_seconds()
-        inbox = self._inboxes[peer]
-        if payload == FAILOVER_NOTICE:
-            inbox.notice_seconds_by_slot[slot] = now
-            return
-        try:
-            frame = decode_stream_frame(payload)
-        except msgspec.DecodeError as error:
-            raise ProtocolError(f"invalid stream frame: {error}") from None
-        if 0 <= frame.chunk.epochs[0] < self.alliance.get_region_epoch(peer):
-            # A recovery has replaced the sender's group.
-            return
-        if frame.clock is not None and self.leader is not None:
-            self.leader.peer_clocks.record_reading(peer, frame.clock, frame.objection_time_ms, now)
-        streams = self.machine.streams
-        if peer >= len(streams.epochs):
-            return
-        check_stream_frame(frame, peer, self.machine)
-        if self._is_restoring() and restores_unknown_direction(
-            frame.chunk, self.alliance.topology.direction_count
-        ):
-            # No ledger could book it. The peer repeats the frame, and gossip brings the manifest.
-            return
-        inbox.add_frame(slot, frame, now)
+        is_failing_over = self.raft.core.is_failing_over(self.host.get_monotonic_seconds())
+        self._status.failover_time = -math.inf if is_failing_over else math.inf
+        self.peers.handle_frame(peer, slot, payload)
         if self.leader is not None:
-            self.leader.handle_stream_frame(frame, now)
-            return
-        inbox.drop_before(streams.get_epochs(peer), streams.get_positions(peer)[2])
-        if self.raft.core.is_failing_over(now) and now - inbox.own_notice_seconds >= TICK_SECONDS:
-            inbox.own_notice_seconds = now
-            self.host.send_to_peer(peer, slot, FAILOVER_NOTICE)
+            self.leader.status.raise_version(self.peers.control.log_version)
+            self._forward_proposal_request()
+
+    def _forward_proposal_request(self) -> None:
+        if self._status.is_proposal_requested:
+            self._status.is_proposal_requested = False
+            self.raft.request_proposal()
 
     def handle_fetch(self, request: bytes, reply: Callable[[bytes | None], None]) -> None:
         """Answer another replica's `ReplicaHost.call_member`."""
@@ -162,6 +144,7 @@ class Replica:
             self.machine.region, snapshot, self.host.files, self.alliance.start_time_seconds
         )
         self.machine.applied_index = snapshot.log_index
+        self.peers.replace_machine(self.machine)
         self._snapshotter.close()
         self._snapshotter = Snapshotter(self.machine, self.raft, self.host, self._snapshot_phase)
 
@@ -171,7 +154,7 @@ class Replica:
         self._end_leadership()
         if self.raft.is_leader:
             self.leader = RegionLeader(
-                self.machine, self.raft, self.host, self.alliance, self._inboxes
+                self.machine, self.raft, self.host, self.alliance, self.peers
             )
         for gateway_index in self._list_gateway_indexes():
             self.synchronize_gateway(gateway_index)
@@ -184,6 +167,7 @@ class Replica:
         if self.leader is not None:
             self.host.schedule_tick()
             self.leader.handle_tick()
+            self._forward_proposal_request()
             self._report_storage()
             self._tick_count += 1
             if self._tick_count % _TICKS_PER_ANNOUNCEMENT == 0:
@@ -197,15 +181,15 @@ class Replica:
             self.leader.revocations.synchronize_gateway(gateway_index)
 
     def get_peer_leader_slot(self, peer: int) -> int:
-        return self._inboxes[peer].leader_slot
+        return self.peers.get_leader_slot(peer)
 
     def handle_peer_connected(self, peer: int, slot: int) -> None:
         """Send again what a previous connection to that replica may have lost."""
-        if self.leader is not None and peer in self.leader.peers.channels:
-            self.leader.peers.channels[peer].rewind(slot)
+        self.peers.rewind(peer, slot)
 
     def update_alliance(self, alliance: Alliance) -> None:
         self.alliance = alliance
+        self.peers.update_alliance(alliance)
         if self.leader is not None:
             self.leader.update_alliance(alliance)
 
@@ -223,10 +207,11 @@ class Replica:
         for peer in range(len(alliance.topology.regions)):
             if peer == self.machine.region:
                 continue
-            inbox, replicas = self._inboxes[peer], alliance.list_nodes(Role.REPLICA, peer)
+            replicas = alliance.list_nodes(Role.REPLICA, peer)
             names.update(node.name for node in replicas)
-            if now - inbox.last_contact_seconds < _PEER_LEADER_TIMEOUT_SECONDS:
-                leaders = [node for node in replicas if node.index == inbox.leader_slot]
+            slot = self.peers.get_leader_slot(peer)
+            if now - self.peers.get_contact_seconds(peer) < _PEER_LEADER_TIMEOUT_SECONDS:
+                leaders = [node for node in replicas if node.index == slot]
             else:
                 leaders = [node for node in replicas if node.name not in connected_names]
             if leaders:
@@ -249,11 +234,6 @@ class Replica:
         self._corrupt_names = corrupt_names
         is_degraded = bool(corrupt_names) or self._snapshotter.has_seal_failed
         self.raft.report_storage(not store.is_sealing_behind, is_degraded)
-
-    def _is_restoring(self) -> bool:
-        machine = self.machine
-        is_rebuild_due = machine.streams.get_own_epoch() < self.raft.epoch
-        return is_rebuild_due or machine.recovery.restoring_mask != 0
 
     def _list_gateway_indexes(self) -> list[int]:
         return [node.index for node in self.alliance.list_nodes(Role.GATEWAY, self.machine.region)]

@@ -29,7 +29,6 @@ from cerise.raft.driver.node import create_driver
 from cerise.reservations.destinations import (
     DESTINATION_COUNT,
     get_gateway_destination,
-    get_peer_destination,
 )
 from cerise.reservations.host import THREAD_COUNTS, TICK_SECONDS, JobQueue, Payload, Result
 from cerise.reservations.node.allocator import retain_freed_memory
@@ -42,8 +41,9 @@ from cerise.reservations.node.peer_links import PeerLinks
 from cerise.reservations.node.recovery_service import RecoveryService, enter_manifest_epoch
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.node.shift_changes import ChangePublisher
+from cerise.reservations.peers.frame import STREAM_FRAME_KIND
 from cerise.reservations.precompile import load_kernels
-from cerise.reservations.state.batch import STREAM_FRAME_KIND, encode_message
+from cerise.reservations.state.batch import encode_message
 from cerise.reservations.state.entry_codec import measure_entry
 from cerise.reservations.statistics import create_statistics
 from cerise.reservations.store.directory import DirectoryStorage
@@ -52,7 +52,6 @@ from cerise.runtime.connectivity import report_connections
 from cerise.runtime.context import NodeContext
 from cerise.transport import Connection, Link, Listener, Router
 
-_MAX_PEER_BUFFER_BYTE_COUNT = 4 << 20
 _MAX_CALL_BYTE_COUNT = 64 << 10
 _MAX_CONCURRENT_CALL_COUNT = 1024
 # A step releases the GIL about 40 times, and by default a thread may keep it for 5 ms each time.
@@ -161,18 +160,6 @@ class ReplicaServer:
 
     def send_to_gateway(self, gateway_index: int, kind: int, payload: Payload) -> None:
         self._engine.send_frame(get_gateway_destination(gateway_index), kind, payload)
-
-    def get_max_frame_bytes(self, region: int, slot: int) -> int:
-        sizes = self.frames.destinations["max_payload_size"]
-        return int(sizes[get_peer_destination(region, slot)])
-
-    def send_to_peer(self, region: int, slot: int, payload: bytes) -> bool:
-        destination = get_peer_destination(region, slot)
-        backlog_size, _, is_connected = self.frames.destinations[destination].item()
-        if not is_connected or backlog_size >= _MAX_PEER_BUFFER_BYTE_COUNT:
-            return False
-        self._engine.send_frame(destination, STREAM_FRAME_KIND, payload)
-        return True
 
     def call_member(
         self, attempt: int, request: bytes, handle_result: Callable[[bytes | None], None]

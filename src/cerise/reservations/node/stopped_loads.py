@@ -111,14 +111,14 @@ def acknowledge_for_site(
 def attest_for_site(
     machine: StateMachine, leader: RegionLeader, change: control.AttestStopped, reply: Reply
 ) -> None:
-    """Call `_attest_shifts` once the reachable peers' revocations are applied."""
+    """Call `_attest_shifts` once the revocations of the peers that can report them are applied."""
 
     def check_progress(tick_count: int, is_leading: bool) -> None:
         complete_ms_by_source = leader.find_lagging_peers(start_seconds)
         if not is_leading:
             reply(UnavailableError(LEADER_CHANGED))
         elif tick_count < MAX_PEER_WAIT_TICK_COUNT and any(
-            map(leader.peers.is_reachable, complete_ms_by_source)
+            map(leader.peers.may_catch_up, complete_ms_by_source)
         ):
             leader.call_at_next_tick(partial(check_progress, tick_count + 1))
         else:

@@ -1,12 +1,10 @@
 """A log entry as Python sees it (`entry_codec.py`), and the frame that regions exchange."""
 
-from collections.abc import Callable
-
 import msgspec
 from msgspec.structs import replace
 
 from cerise.config.alliance import Alliance
-from cerise.config.cluster_version import FIRST_CLUSTER_VERSION, MAX_CLUSTER_VERSION
+from cerise.config.cluster_version import MAX_CLUSTER_VERSION
 from cerise.config.reservations import MIN_VOTE_DELAY_BOUND_MS
 from cerise.config.routes import Route, compute_routes
 from cerise.config.sharing import SharingSettings
@@ -15,24 +13,16 @@ from cerise.protocol.control import LineChange
 from cerise.protocol.records import (
     REQUEST_DTYPE,
 )
-from cerise.raft.core.clock import ClockReading
 from cerise.reservations.entry.layout import count_operations
 from cerise.reservations.records import (
     KEY_DTYPE,
     MESSAGE_DTYPE,
     ROW_DTYPE,
 )
-from cerise.reservations.state.packing import pack_records, unpack_records
 
 # An entry or snapshot has the cluster version of its log. This is the newest.
 FORMAT_VERSION = MAX_CLUSTER_VERSION
-# Kinds 32 and 33 carried the messages of earlier versions.
-STREAM_FRAME_KIND = 34
-# In place of a StreamFrame, from a follower: its region is about to elect a leader.
-FAILOVER_NOTICE = b""
 READ_TIMESTAMP_SIZE = 8
-# `pack_records` or `unpack_records`.
-_Conversion = Callable[[memoryview, int], memoryview]
 
 
 class Configuration(msgspec.Struct, frozen=True, array_like=True):
@@ -106,46 +96,6 @@ class Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.messages[(sequence - self.first_sequence) * MESSAGE_DTYPE.itemsize :]
 
 
-class ReceiverState(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """What a frame's sender has seen of the receiver, from which that detects its own rollback."""
-
-    # The running hash after `Chunk.received_sequence` messages.
-    running_hash: int
-    # The highest (epoch, term) of the receiver's leaders.
-    leadership: tuple[int, int]
-    # How many regions the sender's log knows.
-    region_count: int = 0
-
-
-class StreamProgress(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Tells a frame's receiver which messages the sender had committed after a time of its own."""
-
-    next_sequence: int
-    # The sender's monotonic time.
-    sent_ms: int
-    # The latest `sent_ms` from the receiver's leader of `ReceiverState.leadership`. None while the
-    # sender rebuilds or is rolled back, since `next_sequence` then omits what it has lost.
-    echoed_ms: int | None
-
-
-class StreamFrame(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """From a region's leader to the replicas of another region."""
-
-    term: int
-    chunk: Chunk
-    # By direction, the runs of `capacity/hints.py`.
-    hints: dict[int, bytes] | None = None
-    # In a frame of its own (`leader/peer_clocks.py`).
-    clock: ClockReading | None = None
-    # The version of the sender's log. The receiver logs the chunk under that or a later one.
-    log_version: int = FIRST_CLUSTER_VERSION
-    # None in a frame with `clock`.
-    receiver_state: ReceiverState | None = None
-    progress: StreamProgress | None = None
-    # The saved time by which the sender of `clock` objects to slow wall clocks, or 0.
-    objection_time_ms: int = 0
-
-
 class Directive(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The leader's own operations of one Kind, as keys or, for RESEND_TOTALS, messages."""
 
@@ -180,7 +130,7 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     directives: list[Directive]
     changes: list[LineChange]
     requests: memoryview
-    # `StreamFrame.hints` of other regions, for this and later batches' flexible requests. In
+    # The hints of other regions, for this and later batches' flexible requests. In
     # version 3, each is the free kW in every ring position, as little-endian int32.
     hints: dict[int, bytes] = {}
     # Empty, or a timestamp in 8 bytes and the sealed rows that the leader has read as of that
@@ -197,7 +147,7 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # The leader's commit index when it proposed this entry, or 0 before cluster version 5. A forced
     # recovery drops the entries after the last one recorded.
     commit_index: int = 0
-    # From cluster version 5, whether a peer's ReceiverState contradicts this log. It halts all
+    # From cluster version 5, whether a peer's frame contradicts this log. It halts all
     # streams before `chunks`.
     is_rolled_back: bool = False
     # From cluster version 6, the regions that may be witnesses, nearest first.
@@ -216,22 +166,3 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 encode_message = msgspec.msgpack.Encoder().encode
-_decode_stream_frame = msgspec.msgpack.Decoder(StreamFrame).decode
-
-
-def _convert_chunk(chunk: Chunk, convert: _Conversion) -> Chunk:
-    messages = convert(chunk.messages, MESSAGE_DTYPE.itemsize)
-    return chunk if messages is chunk.messages else replace(chunk, messages=messages)
-
-
-def _convert_frame(frame: StreamFrame, convert: _Conversion) -> StreamFrame:
-    chunk = _convert_chunk(frame.chunk, convert)
-    return frame if chunk is frame.chunk else replace(frame, chunk=chunk)
-
-
-def encode_stream_frame(frame: StreamFrame) -> bytes:
-    return encode_message(_convert_frame(frame, pack_records))
-
-
-def decode_stream_frame(payload: bytes) -> StreamFrame:
-    return _convert_frame(_decode_stream_frame(payload), unpack_records)

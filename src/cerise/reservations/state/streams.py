@@ -72,7 +72,7 @@ class Streams:
     def _allocate_outboxes(self, region_count: int, capacity: int, deferred_capacity: int) -> None:
         shape = (region_count, capacity)
         deferred = create_sparse_array(max(region_count, 1) * deferred_capacity, DEFERRED_DTYPE)
-        self.outboxes = outboxes = Outboxes(
+        self.outboxes = Outboxes(
             np.zeros(region_count, STREAM_DTYPE),
             np.empty(shape, MESSAGE_DTYPE),
             np.empty(shape, np.uint64),
@@ -83,7 +83,6 @@ class Streams:
             deferred.reshape(-1, deferred_capacity)[:region_count],
             np.zeros(region_count, DEFERRED_RANGE_DTYPE),
         )
-        self._ring_bytes = [view_bytes(ring) for ring in outboxes.messages]
 
     @property
     def epochs(self) -> list[int]:
@@ -241,19 +240,16 @@ class Streams:
             for peer, stream in enumerate(self.outboxes.streams.tolist())
         ]
 
-    def read_messages(self, peer: int, start: int, end: int) -> tuple[memoryview, int]:
-        """Return the messages from sequence `start`, at most up to `end`, and their hash."""
+    def read_messages(self, peer: int, start: int, end: int) -> tuple[Records, Records]:
+        """Return the messages from sequence `start`, at most up to `end`, and each one's hash."""
         if start < self.outboxes.spilled_sequences[peer]:
             segment = self._find_segments(peer, start)[0]
-            indexes = slice(start - segment.first_sequence, end - segment.first_sequence)
-            messages, hashes = (records[indexes] for records in segment.content or ())
-            return view_bytes(messages), hashes.view(np.uint64).item(-1)
-        capacity = self.outboxes.messages.shape[1]
-        first = start & (capacity - 1)
-        last = min(first + end - start, capacity)
-        size = MESSAGE_DTYPE.itemsize
-        running_hash = self.outboxes.hashes.item(peer, last - 1)
-        return self._ring_bytes[peer][first * size : last * size], running_hash
+            (messages, hashes), first = segment.content or (), start - segment.first_sequence
+        else:
+            messages, hashes = self.outboxes.messages[peer], self.outboxes.hashes[peer]
+            first = start & (len(messages) - 1)
+        indexes = slice(first, first + end - start)
+        return messages[indexes], hashes[indexes].view(np.uint64)
 
     def create_images(self) -> list[StreamImage]:
         images, ranges = [], self._list_ring_ranges()

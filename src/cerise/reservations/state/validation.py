@@ -1,17 +1,12 @@
-"""Checks what other processes send before it can enter the log, where it would stay for good."""
+"""Checks a line change before it can enter the log, where it would stay for good."""
 
-import numpy as np
-
-from cerise.config.cluster_version import FIRST_CLUSTER_VERSION, MAX_CLUSTER_VERSION
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol.codes import (
     INTERVAL_MS,
     MAX_POWER_KW,
-    NO_DIRECTION,
     SITE_INDEX_BITS,
     TIMESTAMP_COUNTER_BITS,
-    Kind,
 )
 from cerise.protocol.control import (
     AcknowledgeSite,
@@ -22,65 +17,18 @@ from cerise.protocol.control import (
     SetLimit,
     SetQuota,
 )
-from cerise.protocol.records import view_records
-from cerise.reservations.records import (
-    MESSAGE_DTYPE,
-)
 from cerise.reservations.state.audit_trail import VersionedRecord
-from cerise.reservations.state.batch import Chunk, StreamFrame
-from cerise.reservations.state.hints import is_valid_hint
 from cerise.reservations.state.line_settings import convert_to_update
 from cerise.reservations.state.lines import MAX_CHANGE_COUNT, OwnedLines
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.step_function import NO_VERSION, UNBOUNDED_INTERVAL
-from cerise.transport import ProtocolError
 
 MAX_TEXT_LENGTH = 500
 MAX_ACKNOWLEDGEMENT_COUNT = 2000
 MAX_ATTESTATION_COUNT = 10_000
 # More than a year of 5-minute steps.
 MAX_STEP_COUNT = 120_000
-_MAX_CHUNK_BYTE_COUNT = 2**13 * MESSAGE_DTYPE.itemsize
 _MAX_INTERVAL = 2**32 - 1
-_RESTORING_KINDS = (
-    Kind.RELEASE,
-    Kind.RESTORE,
-    Kind.REPORT,
-    Kind.REPORT_HOLD,
-    Kind.REPORT_RELEASE,
-    Kind.REPORT_REFUSAL,
-    Kind.TOTAL,
-)
-
-
-def check_stream_frame(frame: StreamFrame, peer: int, machine: StateMachine) -> None:
-    """Raise ProtocolError unless `frame` is well formed and speaks for `peer` alone."""
-    chunk = frame.chunk
-    if chunk.sender != peer or peer == machine.region:
-        raise ProtocolError(f"a replica of region {peer} sent a frame as region {chunk.sender}")
-    if len(chunk.messages) % MESSAGE_DTYPE.itemsize or len(chunk.messages) > _MAX_CHUNK_BYTE_COUNT:
-        raise ProtocolError(f"a stream chunk has an invalid length of {len(chunk.messages)} bytes")
-    if not FIRST_CLUSTER_VERSION <= frame.log_version <= MAX_CLUSTER_VERSION:
-        raise ProtocolError(
-            f"region {peer} sent log_version={frame.log_version}, which this release does not read"
-        )
-    if chunk.running_hash < 0:
-        raise ProtocolError(f"a stream chunk has running_hash={chunk.running_hash}")
-    directions = machine.configuration.directions
-    for direction, hint in (frame.hints or {}).items():
-        if (
-            not 0 <= direction < NO_DIRECTION
-            or not is_valid_hint(hint, frame.log_version)
-            or (direction < len(directions) and directions[direction][0] != peer)
-        ):
-            raise ProtocolError(f"region {peer} sent an invalid hint for direction={direction}")
-
-
-def restores_unknown_direction(chunk: Chunk, direction_count: int) -> bool:
-    """Return whether `chunk` has the record of a shift or total on a line beyond the manifest."""
-    messages = view_records(chunk.messages, MESSAGE_DTYPE)
-    routes = messages["route"][np.isin(messages["kind"], _RESTORING_KINDS)]
-    return bool(np.any((routes >= direction_count) & (routes != NO_DIRECTION)))
 
 
 def check_range(name: str, value: int | None, minimum: int, maximum: int) -> None:

@@ -4,8 +4,8 @@ Where a kernel has the rule, a wrapper changes the state that the kernel reads.
 """
 
 from cerise.protocol.codes import NO_DIRECTION, Status
-from cerise.reservations.leader import protection
 from cerise.reservations.node import protected_replies
+from cerise.reservations.peers.peer_streams import PeerStreams
 from cerise.reservations.recovery import phases
 from cerise.reservations.state.line_replication import LineReplication
 from cerise.reservations.state.state_machine import StateMachine
@@ -57,7 +57,7 @@ def remove_protection_of_exports(monkeypatch):
 
 
 def remove_witnesses(monkeypatch):
-    monkeypatch.setattr(protection, "list_responsive_peers", lambda *_: b"")
+    monkeypatch.setattr(PeerStreams, "get_responsive_peers", lambda *_: b"")
 
 
 def _replace_holders(monkeypatch, get_mask):
