@@ -27,6 +27,19 @@ groups:
         expr: cerise_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations: {summary: "The certificate of {{ $labels.instance }} expires within 30 days."}
+      - alert: CeriseBackupOld
+        # One replica of each region is enough.
+        expr: >
+          time() - max by (role, region) (cerise_last_backup_timestamp_seconds
+            * on (instance) group_left (role, region) cerise_node_info{role="replica"}) > 2 * 86400
+          or time() - cerise_last_backup_timestamp_seconds
+            * on (instance) group_left (node) cerise_node_info{role="operator"} > 2 * 86400
+          or time() - max(cerise_last_backup_timestamp_seconds
+            * on (instance) cerise_node_info{role="aggregator"}) > 2 * 86400
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ or $labels.node $labels.region `The round log` }} has no backup from the last two days."
       - alert: CeriseManifestBehind
         expr: cerise_manifest_revision < scalar(max(cerise_manifest_revision))
         for: 10m

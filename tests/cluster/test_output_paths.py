@@ -1,5 +1,6 @@
 """A command that fails, or cannot write where it is told to, leaves no output."""
 
+import itertools
 import subprocess
 import sys
 from pathlib import Path
@@ -16,11 +17,12 @@ def stopped_cluster(tmp_path_factory):
     return create_cluster(tmp_path_factory.mktemp("cluster"), format_topology(("north", "south")))
 
 
+REMOTE_PATHS = "s3://bucket/x", "remote:x/y", "admin@10.0.0.1:/x", "host:2027", "host01:2027-01-09"
+
+
 @pytest.mark.parametrize(
-    "target",
-    ["s3://bucket/x", "remote:x/y", "admin@10.0.0.1:/x", "host:2027", "host01:2027-01-09", "-"],
+    ("command", "target"), [*itertools.product(["init", "backup"], REMOTE_PATHS), ("init", "-")]
 )
-@pytest.mark.parametrize("command", ["init", "backup"])
 def test_remote_path_is_refused(stopped_cluster, tmp_path, monkeypatch, command, target):
     monkeypatch.chdir(tmp_path)
     node_path = stopped_cluster.get_node_directory("north-replica-0").path

@@ -9,6 +9,7 @@ from typing import Any
 import click
 import msgspec
 
+from cerise.config.layout import NodeDirectory
 from cerise.errors import CeriseError, get_exit_code
 from cerise.imports import import_entry_point
 
@@ -43,6 +44,13 @@ cluster_option = click.option(
 )
 
 
+node_argument = click.argument(
+    "directory",
+    type=click.Path(exists=True, file_okay=False, resolve_path=True, path_type=Path),
+    callback=lambda _context, _parameter, path: NodeDirectory(path),
+)
+
+
 class LocalPath(click.Path):
     """A path that a command may create. It refuses what other programs read as another target.
 
@@ -53,7 +61,7 @@ class LocalPath(click.Path):
         super().__init__(path_type=Path, **options)
 
     def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
-        if value == "-" or _REMOTE_PATH_PATTERN.match(str(value)):
+        if (value == "-" and not self.allow_dash) or _REMOTE_PATH_PATTERN.match(str(value)):
             self.fail(
                 f"{value!r} is not a local path; use one and copy the result, "
                 f"or write './{value}' if that is its name",

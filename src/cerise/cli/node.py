@@ -1,17 +1,15 @@
 """`cerise node`."""
 
 import os
-import signal
 import stat
 import sys
 import time
-from pathlib import Path
-from typing import TYPE_CHECKING
 
 import click
 import msgspec
 
-from cerise.cli.common import LocalPath, format_option, format_table, print_result
+from cerise.cli import backup
+from cerise.cli.common import format_option, format_table, node_argument, print_result
 from cerise.cluster.admin_client import fetch_node_status
 from cerise.cluster.preflight import run_preflight
 from cerise.cluster.roles import load_role
@@ -22,20 +20,9 @@ from cerise.config.version_rules import takes_epochs_from_manifest
 from cerise.errors import CeriseError, InputError, UnavailableError
 from cerise.runtime.process import run_node
 
-# Each command imports these modules itself, because `node run` must import NumPy after `load_role`.
-if TYPE_CHECKING:
-    from cerise.cluster.backup import BackupIndex
 
-_PATH = LocalPath(file_okay=False, resolve_path=True)
-
-node_argument = click.argument(
-    "directory",
-    type=click.Path(exists=True, file_okay=False, resolve_path=True, path_type=Path),
-    callback=lambda _context, _parameter, path: NodeDirectory(path),
-)
-
-
-@click.group("node")
+# Some commands import their modules late, because `node run` must import NumPy after `load_role`.
+@click.group("node", commands=backup.COMMANDS)
 def command() -> None:
     """Run, check, back up and recover the node in a node directory."""
 
@@ -80,60 +67,6 @@ def check_machine(directory: NodeDirectory) -> None:
         lambda: format_table(("CHECK", "RESULT", "DETAIL"), rows),
     )
     sys.exit(0 if has_passed else CeriseError.exit_code)
-
-
-def _print_backup(index: "BackupIndex", action: str) -> None:
-    created = format_time(index.time_seconds)
-    print_result(
-        {
-            "node": index.node_name,
-            "cluster_id": index.cluster_id,
-            "created": created,
-            "file_count": len(index.digests),
-        },
-        lambda: f"{action} the backup of {index.node_name} from {created}.",
-    )
-
-
-def _interrupt_on_termination() -> None:
-    """Make SIGTERM and SIGHUP delete an unfinished copy of the private keys, as Ctrl-C does."""
-    for signal_number in (signal.SIGTERM, signal.SIGHUP):
-        if signal.getsignal(signal_number) is not signal.SIG_IGN:
-            signal.signal(signal_number, signal.default_int_handler)
-
-
-@command.command("backup")
-@node_argument
-@click.argument("backup", type=_PATH)
-@format_option
-def back_up_node(directory: NodeDirectory, backup: Path) -> None:
-    """Copy the node in DIRECTORY, with its private keys, to the new directory BACKUP."""
-    from cerise.cluster.backup import create_backup
-
-    _interrupt_on_termination()
-    _print_backup(create_backup(directory, backup), "Created")
-
-
-@command.command("verify-backup")
-@click.argument("backup", type=_PATH)
-@format_option
-def check_backup(backup: Path) -> None:
-    """Check every file of BACKUP."""
-    from cerise.cluster.backup import verify_backup
-
-    _print_backup(verify_backup(backup), "Verified")
-
-
-@command.command("restore")
-@click.argument("backup", type=_PATH)
-@click.argument("directory", type=_PATH)
-@format_option
-def restore_node(backup: Path, directory: Path) -> None:
-    """Verify BACKUP and restore it to DIRECTORY, which is new or has no data."""
-    from cerise.cluster.backup import restore_backup
-
-    _interrupt_on_termination()
-    _print_backup(restore_backup(backup, NodeDirectory(directory)), "Verified and restored")
 
 
 @command.command("confirm-time")

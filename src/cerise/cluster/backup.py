@@ -3,8 +3,10 @@
 import fnmatch
 import glob
 import hashlib
+import os
 import sqlite3
 import time
+from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -41,6 +43,7 @@ _VOTE_NAME = f"{_CHECKPOINT_PREFIX}vote.json"
 _EXCLUDED_PATTERNS = (
     "node.lock",
     "node.log*",
+    "last-backup",
     "data/new-group",
     # Raft makes its own consistent copy.
     "data/raft",
@@ -70,16 +73,36 @@ class BackupIndex(msgspec.Struct, frozen=True):
 
 def create_backup(directory: NodeDirectory, output_path: Path) -> BackupIndex:
     """Copy a running or stopped node to the new directory `output_path`, which holds its keys."""
-    settings = directory.load_settings()
-    check_data_owner(directory)
     if output_path.resolve().is_relative_to(directory.path.resolve()):
         raise InputError(f"{output_path} is inside the node directory; choose a path outside it")
+    index = copy_node(directory, output_path, copy_file)
+    record_backup(directory, index)
+    return index
+
+
+def record_backup(directory: NodeDirectory, index: BackupIndex) -> None:
+    """Give the node's metric the time of a backup that has reached its destination."""
+    # The directory may be a read-only snapshot, which no node runs from.
+    with suppress(OSError):
+        directory.backup_marker_path.touch()
+        os.utime(directory.backup_marker_path, (index.time_seconds, index.time_seconds))
+
+
+def copy_node(
+    directory: NodeDirectory, output_path: Path, copy_snapshot_file: Callable[[Path, Path], None]
+) -> BackupIndex:
+    """Write a backup. `copy_snapshot_file` gets the immutable files, which are most of its size."""
+    settings = directory.load_settings()
+    check_data_owner(directory)
     with create_directory_atomically(output_path) as path:
         # The log goes first, so that the chunks that it names are copied after it.
         if directory.raft_directory.exists():
             group = _format_group(settings.cluster_id, settings.name)
             raft_backup.create_backup(
-                directory.raft_directory, NodeDirectory(path).raft_directory, group=group
+                directory.raft_directory,
+                NodeDirectory(path).raft_directory,
+                group=group,
+                copy_snapshot_file=copy_snapshot_file,
             )
         patterns = (*_EXCLUDED_PATTERNS, *map(glob.escape, _list_former_data_names(directory)))
         for prefix in ("", _CHECKPOINT_PREFIX):

@@ -81,6 +81,11 @@ class NodeDirectory:
     def log_path(self) -> Path:
         return self.path / "node.log"
 
+    @property
+    def backup_marker_path(self) -> Path:
+        """An empty file, whose modification time is that of the last completed backup."""
+        return self.path / "last-backup"
+
     def load_settings(self) -> NodeSettings:
         """Read `node.json`."""
         try:

@@ -68,6 +68,17 @@ def create_directory_atomically(target: Path) -> Iterator[Path]:
         raise StorageError(f"cannot create {target}: {error}") from error
 
 
+@contextmanager
+def create_temporary_directory(parent: Path) -> Iterator[Path]:
+    """Yield a private directory in `parent`, and delete it, or else let the next caller do so."""
+    _delete_abandoned_directories(parent, includes_empty=False)
+    with (
+        tempfile.TemporaryDirectory(_TEMPORARY_SUFFIX, ".", parent) as name,
+        _lock_directory(Path(name), fcntl.LOCK_EX),
+    ):
+        yield Path(name)
+
+
 def _move_contents_up(path: Path) -> None:
     # Only the owner of a mount point may change its mode.
     with suppress(PermissionError):

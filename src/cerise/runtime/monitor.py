@@ -34,6 +34,13 @@ def _get_file_version(path: Path) -> tuple[int, int, int]:
     return status.st_ino, status.st_mtime_ns, status.st_size
 
 
+def _read_modification_time(path: Path) -> float:
+    try:
+        return path.stat().st_mtime
+    except OSError:
+        return 0.0
+
+
 class NodeMonitor:
     """Applies changed files to the running node, and exports the metrics of every role."""
 
@@ -53,6 +60,9 @@ class NodeMonitor:
         create_gauge(
             "certificate_expiry_timestamp_seconds", "When the certificate in use expires."
         ).set_function(lambda: context.certificate_expiry_seconds)
+        create_gauge(
+            "last_backup_timestamp_seconds", "When the last completed backup was taken, or 0."
+        ).set_function(lambda: _read_modification_time(context.directory.backup_marker_path))
         create_gauge("ready", "1 if /readyz succeeds.").set_function(context.is_ready)
         create_gauge("disk_nearly_full", "1 if the node sheds work to save disk.").set_function(
             lambda: not context.has_free_disk

@@ -1,0 +1,142 @@
+"""A backup as one stream that may leave the machine: a tar archive, encrypted with age."""
+
+import os
+import shutil
+import tarfile
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import IO, Any
+
+import pyrage
+
+from cerise.cluster.backup import BackupIndex, copy_node
+from cerise.config.layout import NodeDirectory
+from cerise.errors import InputError, StorageError
+from cerise.runtime.copying import copy_file, create_temporary_directory
+
+_BUFFER_BYTES = 1 << 20
+
+
+def create_identity(path: Path) -> str:
+    """Write a new private key to `path`, and return its public key."""
+    identity = pyrage.x25519.Identity.generate()
+    recipient = str(identity.to_public())
+    try:
+        with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
+            file.write(f"# public key: {recipient}\n{identity}\n")
+            file.flush()
+            os.fsync(file.fileno())
+    except OSError as error:
+        raise InputError(f"cannot create {path}: {error.strerror}; pass a new path") from None
+    return recipient
+
+
+def parse_recipient(text: str) -> Any:
+    """Return the public key in `text`. The error omits it, since it may be the private one."""
+    try:
+        return pyrage.x25519.Recipient.from_str(text.strip())
+    except pyrage.RecipientError:
+        raise InputError(
+            "--recipient is not a public key that starts with age1; "
+            "`cerise node create-backup-key` prints one"
+        ) from None
+
+
+def load_identities(path: Path) -> list[Any]:
+    lines = map(str.strip, path.read_text("utf-8-sig", "replace").splitlines())
+    with suppress(pyrage.IdentityError):
+        keys = [line for line in lines if line and not line.startswith("#")]
+        if identities := list(map(pyrage.x25519.Identity.from_str, keys)):
+            return identities
+    raise InputError(f"{path} is not a key file of `cerise node create-backup-key` or age-keygen")
+
+
+def write_archive(
+    directory: NodeDirectory, recipients: Sequence[Any], output: IO[bytes]
+) -> BackupIndex:
+    """Write a backup of the running or stopped node, which each of `recipients` can decrypt."""
+
+    def write_tar(pipe: IO[bytes]) -> None:
+        with tarfile.open(fileobj=pipe, mode="w|", bufsize=_BUFFER_BYTES) as archive:
+            for child in sorted(path.iterdir()):
+                archive.add(child, child.name)
+
+    data_directory = directory.data_directory
+    try:
+        parent = data_directory if data_directory.exists() else directory.path
+        with create_temporary_directory(parent) as temporary_path:
+            path = temporary_path / "backup"
+            index = copy_node(directory, path, _link_file)
+            _run_pipeline(write_tar, lambda pipe: pyrage.encrypt_io(pipe, output, list(recipients)))
+        output.flush()
+    except (OSError, pyrage.EncryptError) as error:
+        raise StorageError(f"cannot write the archive of {directory.path}: {error}") from None
+    return index
+
+
+@contextmanager
+def extract_archive(source: IO[bytes], identities: Sequence[Any], parent: Path) -> Iterator[Path]:
+    """Yield the decrypted, unverified backup as a temporary directory in `parent`."""
+
+    def read_tar(pipe: IO[bytes]) -> None:
+        with tarfile.open(fileobj=pipe, mode="r|", bufsize=_BUFFER_BYTES) as archive:
+            for member in archive:
+                _extract_member(archive, member, path)
+        # Only the last chunk shows that the stream is complete.
+        while pipe.read(_BUFFER_BYTES):
+            pass
+
+    with create_temporary_directory(parent) as path:
+        try:
+            _run_pipeline(lambda pipe: pyrage.decrypt_io(source, pipe, list(identities)), read_tar)
+        except (OSError, pyrage.DecryptError, tarfile.TarError) as error:
+            raise StorageError(
+                f"cannot read the archive: {error}; check that it is complete, that --identity "
+                f"is its key, and that {parent} has room for it"
+            ) from None
+        yield path
+
+
+def _extract_member(archive: tarfile.TarFile, member: tarfile.TarInfo, root: Path) -> None:
+    """Anyone with the public key can write an archive, so only files below `root` are accepted."""
+    path = (root / member.name).resolve()
+    if not (path.is_relative_to(root.resolve()) and (member.isfile() or member.isdir())):
+        raise tarfile.TarError(f"{member.name!r} is not a file of a backup")
+    (path if member.isdir() else path.parent).mkdir(parents=True, exist_ok=True)
+    if (content := archive.extractfile(member)) is not None:
+        with path.open("xb") as file:
+            shutil.copyfileobj(content, file, _BUFFER_BYTES)
+
+
+def _link_file(source_path: Path, copy_path: Path) -> None:
+    """Spare the node's disk a second copy, unless the log has a file system of its own."""
+    if source_path.stat().st_dev == copy_path.parent.stat().st_dev:
+        os.link(source_path, copy_path)
+    else:
+        copy_file(source_path, copy_path)
+
+
+def _run_pipeline(
+    produce: Callable[[IO[bytes]], None], consume: Callable[[IO[bytes]], None]
+) -> None:
+    """Connect the two through a pipe, and raise the error of the one that failed first."""
+    errors: list[Exception] = []
+
+    def run_stage(stage: Callable[[IO[bytes]], None], descriptor: int, mode: str) -> None:
+        # Closing the pipe ends the other stage, so the error is recorded before that.
+        with suppress(BrokenPipeError), open(descriptor, mode) as pipe:
+            try:
+                stage(pipe)
+            except Exception as error:
+                errors.append(error)
+
+    read_descriptor, write_descriptor = os.pipe()
+    executor = ThreadPoolExecutor(1)
+    producer = executor.submit(run_stage, produce, write_descriptor, "wb")
+    run_stage(consume, read_descriptor, "rb")
+    producer.result()
+    executor.shutdown()
+    if errors:
+        raise errors[0]

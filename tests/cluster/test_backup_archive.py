@@ -1,0 +1,177 @@
+"""Encrypted archives, through the command line."""
+
+import io
+import os
+import shlex
+import subprocess
+import sys
+import tarfile
+import time
+from pathlib import Path
+
+import pyrage
+import pytest
+
+from cerise.cluster.backup_archive import parse_recipient
+from cerise.config.alliance import Role
+from tests.cluster.shifts import TWO_REGIONS
+from tests.support.clusters import create_cluster, format_topology, run_cerise, run_cluster
+
+CERISE = sys.executable, "-m", "cerise"
+TOPOLOGY = format_topology(TWO_REGIONS, operator_count=0)
+NAME = "north-replica-0"
+
+
+@pytest.fixture
+def key_path(tmp_path):
+    return tmp_path / "backup.key"
+
+
+@pytest.fixture
+def recipient(key_path):
+    return run_cerise("node", "create-backup-key", key_path).stdout.strip()
+
+
+@pytest.fixture
+def node(tmp_path):
+    directory = create_cluster(tmp_path / "cluster", TOPOLOGY).get_node_directory("north-gateway-0")
+    # Larger than a pipe's buffer and than a chunk of age.
+    (directory.path / "notes").write_bytes(os.urandom(3 << 20))
+    return directory
+
+
+def list_temporary_paths(root):
+    return list(root.rglob("*.tmp"))
+
+
+def read_backup_time(cluster):
+    lines = cluster.fetch_admin_page(NAME, "/metrics").decode().splitlines()
+    return next(float(x.split()[1]) for x in lines if x.startswith("cerise_last_backup_timestamp"))
+
+
+def test_running_replica_is_piped_into_its_replacement(tmp_path, key_path, recipient):
+    with run_cluster(tmp_path / "cluster", TOPOLOGY, [Role.REPLICA]) as cluster:
+        directory, start_seconds = cluster.get_node_directory(NAME), int(time.time())
+        assert read_backup_time(cluster) == 0
+        command = [*CERISE, "node", "backup", directory.path, "-", "--recipient", recipient]
+        archive = subprocess.run(command, check=True, capture_output=True).stdout
+        assert start_seconds <= read_backup_time(cluster) <= time.time()
+        cluster.stop_node(NAME)
+        directory.data_directory.rename(tmp_path / "lost")
+
+        command = [*CERISE, "node", "restore", "-", directory.path, "--identity", key_path]
+        subprocess.run(command, check=True, input=archive)
+
+        assert list(directory.raft_directory.rglob("*"))
+        cluster.start_node(NAME)
+    assert directory.key_path.read_bytes()[30:60] not in archive
+    assert list_temporary_paths(tmp_path) == []
+
+
+def test_each_recipient_restores_an_archive_file(node, tmp_path, key_path, recipient):
+    other_key_path, archive_path = tmp_path / "other.key", tmp_path / "archive"
+    other = run_cerise("node", "create-backup-key", other_key_path).stdout
+    options = "--recipient", recipient, "--recipient", other
+    run_cerise("node", "backup", node.path, archive_path, *options)
+    # As Notepad saves it.
+    other_key_path.write_text(other_key_path.read_text(), "utf-8-sig", newline="\r\n")
+
+    run_cerise("node", "verify-backup", archive_path, "--identity", key_path)
+    run_cerise("node", "restore", archive_path, tmp_path / "new/node", "--identity", other_key_path)
+
+    for name in ("node.key", "notes"):
+        assert (tmp_path / "new/node" / name).read_bytes() == (node.path / name).read_bytes()
+    assert (tmp_path / "new/node/node.key").stat().st_mode & 0o777 == 0o600
+    assert key_path.stat().st_mode & 0o777 == 0o600
+
+
+@pytest.mark.parametrize("damage", ["truncated", "last_byte", "flipped", "wrong_key", "empty"])
+def test_unreadable_archive_restores_nothing(node, tmp_path, key_path, recipient, damage):
+    path = tmp_path / "archive"
+    run_cerise("node", "backup", node.path, path, "--recipient", recipient)
+    content = bytearray(path.read_bytes())
+    content[len(content) // 2] ^= damage == "flipped"
+    path.write_bytes(content[: {"truncated": 1 << 20, "last_byte": -1, "empty": 0}.get(damage)])
+    if damage == "wrong_key":
+        key_path.unlink()
+        run_cerise("node", "create-backup-key", key_path)
+
+    arguments = "node", "restore", path, tmp_path / "restored", "--identity", key_path
+    result = run_cerise(*arguments, exit_code=6)
+
+    assert "cannot read the archive" in result.stderr
+    assert not (tmp_path / "restored").exists() and list_temporary_paths(tmp_path) == []
+
+
+@pytest.mark.parametrize("name", ["../escaped", "{root}/escaped", "link"])
+def test_archive_writes_nothing_outside_its_directory(tmp_path, key_path, recipient, name):
+    member, content = tarfile.TarInfo(name.format(root=tmp_path)), io.BytesIO()
+    if name == "link":
+        member.type, member.linkname = tarfile.SYMTYPE, str(key_path)
+    with tarfile.open(fileobj=content, mode="w") as archive:
+        archive.addfile(member)
+    path = tmp_path / "archive"
+    path.write_bytes(pyrage.encrypt(content.getvalue(), [parse_recipient(recipient)]))
+
+    arguments = "node", "restore", path, tmp_path / "restored", "--identity", key_path
+    result = run_cerise(*arguments, exit_code=6)
+
+    assert "is not a file of a backup" in result.stderr
+    assert not (tmp_path / "escaped").exists()
+
+
+@pytest.mark.parametrize("command", ["cat > /dev/null; exit 3", "head -c 100 > /dev/null"])
+def test_failed_upload_is_not_recorded(node, tmp_path, recipient, command):
+    arguments = "node", "backup", node.path, "--recipient", recipient, "--pipe-to", command
+
+    run_cerise(*arguments, exit_code=6)
+
+    assert not node.backup_marker_path.exists() and list_temporary_paths(tmp_path) == []
+
+
+def test_failed_backup_does_not_complete_its_upload(node, tmp_path, recipient):
+    (node.data_directory / "raft").mkdir(parents=True)
+    command = f"cat > /dev/null && touch {tmp_path / 'uploaded'}"
+
+    result = subprocess.run(
+        [*CERISE, "node", "backup", node.path, "--recipient", recipient, "--pipe-to", command],
+        # The run ends once the uploader has closed this pipe too.
+        capture_output=True,
+    )
+
+    assert result.returncode != 0
+    assert not (tmp_path / "uploaded").exists()
+
+
+def test_command_of_the_systemd_unit_stores_an_archive(node, tmp_path, key_path, recipient):
+    unit = (Path(__file__).parents[2] / "deploy/cerise-backup@.service").read_text()
+    line = next(line for line in unit.splitlines() if line.startswith("ExecStart="))
+    values = {
+        "/var/lib/cerise/%i": node.path,
+        "${RECIPIENT}": recipient,
+        "${UPLOAD_COMMAND}": f"cat > {tmp_path / 'archive'}",
+    }
+
+    run_cerise(*(values.get(word, word) for word in shlex.split(line)[1:]))
+
+    run_cerise("node", "verify-backup", tmp_path / "archive", "--identity", key_path)
+    assert node.backup_marker_path.exists()
+
+
+def test_no_key_is_written_unencrypted_echoed_or_overwritten(node, key_path, recipient):
+    key_text = key_path.read_text()
+    private_key = key_text.split()[-1]
+
+    for arguments, expected in (
+        (("backup", node.path, "-"), "needs --recipient"),
+        (("backup", node.path, "--pipe-to", "cat"), "needs --recipient"),
+        (("backup", node.path, "-", "--recipient", private_key), "not a public key"),
+        (("backup", node.path, key_path, "--recipient", recipient), "exists"),
+        (("create-backup-key", key_path), "exists"),
+        (("verify-backup", key_path), "pass --identity"),
+        (("verify-backup", key_path, "--identity", node.key_path), "not a key file"),
+    ):
+        result = run_cerise("node", *arguments, exit_code=2)
+        assert result.stdout == "" and expected in result.stderr
+        assert private_key not in result.stderr
+    assert key_path.read_text() == key_text
