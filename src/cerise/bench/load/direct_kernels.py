@@ -36,10 +36,10 @@ from cerise.gateway.kernels.layout import (
     TAG_WORD,
 )
 from cerise.gateway.kernels.outputs import get_byte
+from cerise.native.libc import declare_function
 from cerise.protocol.codes import Kind, Reason
 from cerise.protocol.outcomes import DECISIONS
 from cerise.protocol.wire import REQUEST_RECORD
-from cerise.transport.batch.kernels import declare_function
 from cerise.transport.batch.segments import NO_DESCRIPTOR, NO_OWNER, Outcome
 
 # Below every session's `attempt_seconds`, after which a request is overdue despite receipts.

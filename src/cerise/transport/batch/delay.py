@@ -12,12 +12,10 @@ from typing import Any
 import numpy as np
 
 from cerise.jit import compile_loop_kernel
-from cerise.native.libc import ADDRESS, INT, declare_function
-from cerise.transport.batch.kernels import EVENT_DTYPE
+from cerise.transport.system import EVENT_DTYPE, POLLER_MODIFY, control_poller
 
 # A poll with fewer events shows that no queue exists.
 _MIN_EVENT_COUNT = 8
-_EPOLL_CTL_MOD = 3
 _PROBE_DTYPE = np.dtype(
     [
         ("poller", "<i8"),
@@ -30,7 +28,6 @@ _PROBE_DTYPE = np.dtype(
         ("events", EVENT_DTYPE, (1,)),
     ]
 )
-_control_poller = declare_function("epoll_ctl", INT(INT, INT, INT, ADDRESS))
 
 
 def create_delay_probes(poller: select.epoll) -> Any:
@@ -60,5 +57,5 @@ def measure_delay(probes: Any, segments: Any, count: int, now: float) -> float:
         probe.delay_seconds = 0.0
     else:
         probe.start_time = now
-        _control_poller(probe.poller, _EPOLL_CTL_MOD, probe.descriptor, probe.events.ctypes.data)
+        control_poller(probe.poller, POLLER_MODIFY, probe.descriptor, probe.events.ctypes.data)
     return float(probe.delay_seconds)

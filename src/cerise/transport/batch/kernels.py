@@ -4,22 +4,20 @@ A large batch is divided among threads by descriptor. The calling thread returns
 have finished, so no stream is used by two threads at once, and none needs a lock.
 """
 
-import ctypes
-import platform
 import select
 import socket
 from typing import Any
 
 import numpy as np
-from llvmlite import binding
 from numba import from_dtype, int64, types
 from numba.extending import intrinsic
 
 from cerise.jit import compile_cold_subroutine, compile_kernel, compile_loop_kernel
+from cerise.native.libc import ADDRESS, INT, declare_function
+from cerise.transport import system
 from cerise.transport.batch.openssl import (
     BIO_CTRL_INFO,
     ERROR_WANT_READ,
-    LIBRARY,
     MAX_RECORD_SIZE,
 )
 from cerise.transport.batch.segments import NO_OWNER, SEGMENT_DTYPE, Outcome
@@ -47,8 +45,6 @@ _STREAM_DTYPE = np.dtype(
         ("has_unsent_output", "<i4"),
     ]
 )
-# struct epoll_event, which is packed only on x86-64.
-EVENT_DTYPE = np.dtype([("mask", "<u4"), ("data", "<u8")], align=platform.machine() != "x86_64")
 _THREAD_DTYPE = np.dtype(
     [
         # Two of sem_t.
@@ -69,37 +65,18 @@ TABLE_DTYPE = np.dtype(
         ("data_address", "<i8"),
         ("shard_count", "<i8"),
         ("padding", "<i8"),
-        ("events", EVENT_DTYPE, (MAX_READ_COUNT,)),
+        ("events", system.EVENT_DTYPE, (MAX_READ_COUNT,)),
         ("threads", _THREAD_DTYPE, (MAX_THREAD_COUNT,)),
         ("streams", _STREAM_DTYPE, (DESCRIPTOR_COUNT,)),
     ]
 )
 
 _SEGMENT_TYPE, _SEGMENT_SIZE = from_dtype(SEGMENT_DTYPE), SEGMENT_DTYPE.itemsize
-_ADDRESS, _INT, _SIZE = types.intp, types.intc, types.intp
 
-
-def declare_function(name: str, signature: Any) -> Any:
-    """Return a C function for kernels. It is linked by name, so that they can be cached."""
-    binding.add_symbol(name, ctypes.cast(LIBRARY[name], ctypes.c_void_p).value)
-    return types.ExternalFunction(name, signature)
-
-
-_wait_for_events = declare_function("epoll_wait", _INT(_INT, _ADDRESS, _INT, _INT))
-_receive_bytes = declare_function("recv", _SIZE(_INT, _ADDRESS, _SIZE, _INT))
-_send_bytes = declare_function("send", _SIZE(_INT, _ADDRESS, _SIZE, _INT))
-_initialize_semaphore = declare_function("sem_init", _INT(_ADDRESS, _INT, _INT))
-_post_semaphore = declare_function("sem_post", _INT(_ADDRESS))
-_wait_for_semaphore = declare_function("sem_wait", _INT(_ADDRESS))
-_try_semaphore = declare_function("sem_trywait", _INT(_ADDRESS))
-_read_session = declare_function("SSL_read", _INT(_ADDRESS, _ADDRESS, _INT))
-_write_session = declare_function("SSL_write", _INT(_ADDRESS, _ADDRESS, _INT))
-_get_error = declare_function("SSL_get_error", _INT(_ADDRESS, _INT))
-_clear_errors = declare_function("ERR_clear_error", types.void())
-_read_buffer = declare_function("BIO_read", _INT(_ADDRESS, _ADDRESS, _INT))
-_write_buffer = declare_function("BIO_write", _INT(_ADDRESS, _ADDRESS, _INT))
-_control_buffer = declare_function("BIO_ctrl", _SIZE(_ADDRESS, _INT, _SIZE, _ADDRESS))
-_get_pending_size = declare_function("BIO_ctrl_pending", _SIZE(_ADDRESS))
+_initialize_semaphore = declare_function("sem_init", INT(ADDRESS, INT, INT))
+_post_semaphore = declare_function("sem_post", INT(ADDRESS))
+_wait_for_semaphore = declare_function("sem_wait", INT(ADDRESS))
+_try_semaphore = declare_function("sem_trywait", INT(ADDRESS))
 
 
 def _type_get_segment_at(_typing_context: Any, _address: Any) -> Any:
@@ -117,20 +94,20 @@ def _read_stream(stream: Any, segment: Any, address: int, thread: Any) -> None:
     """Read the socket once and decrypt to `address`. Python handles any other socket event."""
     if segment.event_mask != _EPOLLIN:
         return
-    size = _receive_bytes(segment.descriptor, thread.ciphertext.ctypes.data, _RECEIVE_SIZE, 0)
+    size = system.receive_bytes(segment.descriptor, thread.ciphertext.ctypes.data, _RECEIVE_SIZE, 0)
     if size <= 0:
         return
     segment.owner, segment.outcome = stream.owner, Outcome.ENDED
-    if _write_buffer(stream.incoming, thread.ciphertext.ctypes.data, size) != size:
+    if system.write_bio(stream.incoming, thread.ciphertext.ctypes.data, size) != size:
         return
     while segment.size + MAX_RECORD_SIZE <= READ_STRIDE:
-        size = _read_session(stream.session, address + segment.size, MAX_RECORD_SIZE)
+        size = system.read_session(stream.session, address + segment.size, MAX_RECORD_SIZE)
         if size > 0:
             segment.size += size
-            if _get_pending_size(stream.incoming):
+            if system.get_bio_size(stream.incoming):
                 continue
-        elif _get_error(stream.session, size) != ERROR_WANT_READ:
-            _clear_errors()
+        elif system.get_session_error(stream.session, size) != ERROR_WANT_READ:
+            system.clear_errors()
             return
         segment.outcome = Outcome.RECEIVED
         return
@@ -141,15 +118,17 @@ def _write_stream(stream: Any, segment: Any, address: int, thread: Any) -> None:
     """Encrypt from `address` and send. What the socket does not take stays in `outgoing`."""
     if stream.has_unsent_output:
         return
-    if _write_session(stream.session, address, segment.size) <= 0:
-        _clear_errors()
+    if system.write_session(stream.session, address, segment.size) <= 0:
+        system.clear_errors()
         segment.outcome = Outcome.ENDED
         return
-    size = _control_buffer(stream.outgoing, BIO_CTRL_INFO, 0, thread.pending_address.ctypes.data)
-    sent_size = _send_bytes(segment.descriptor, thread.pending_address[0], size, _MSG_NOSIGNAL)
+    size = system.control_bio(stream.outgoing, BIO_CTRL_INFO, 0, thread.pending_address.ctypes.data)
+    sent_size = system.send_bytes(
+        segment.descriptor, thread.pending_address[0], size, _MSG_NOSIGNAL
+    )
     for offset in range(0, sent_size, _RECEIVE_SIZE):
         discarded_size = min(sent_size - offset, _RECEIVE_SIZE)
-        _read_buffer(stream.outgoing, thread.ciphertext.ctypes.data, discarded_size)
+        system.read_bio(stream.outgoing, thread.ciphertext.ctypes.data, discarded_size)
     stream.has_unsent_output = sent_size != size
     segment.outcome = Outcome.COMPLETE if sent_size == size else Outcome.PARTIALLY_SENT
 
@@ -178,7 +157,7 @@ def _process_batch(table: Any, operation: int, segments: Any, data_address: int)
     for index in range(1, shard_count):
         _post_semaphore(table.threads[index].start_semaphore.ctypes.data)
     # SSL_get_error reads this thread's error queue, which the `ssl` module also uses.
-    _clear_errors()
+    system.clear_errors()
     _process_shard(table, int64(0), shard_count)
     for index in range(1, shard_count):
         thread = table.threads[index]
@@ -197,7 +176,9 @@ def read_streams(tables: Any, segments: Any, data: Any) -> int:
     `segments` has MAX_READ_COUNT elements, and `data` has READ_STRIDE bytes for each.
     """
     table = tables[0]
-    count = max(_wait_for_events(table.poller, table.events.ctypes.data, MAX_READ_COUNT, 0), 0)
+    count = max(
+        system.wait_for_events(table.poller, table.events.ctypes.data, MAX_READ_COUNT, 0), 0
+    )
     for index in range(count):
         segment, event = segments[index], table.events[index]
         # The `select` module stores the descriptor in the low half.

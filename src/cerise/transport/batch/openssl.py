@@ -21,7 +21,7 @@ LIBRARY = ctypes.PyDLL(getattr(_ssl, "__file__", "libssl.so.3"))
 
 # From openssl/ssl.h and openssl/bio.h.
 ERROR_WANT_READ = 2
-_ERROR_ZERO_RETURN = 6
+ERROR_ZERO_RETURN = 6
 _CTRL_MODE, _MODE_RELEASE_BUFFERS = 33, 0x10
 _CTRL_SET_GROUPS_LIST = 92
 _CTRL_SET_MIN_PROTOCOL = 123
@@ -150,7 +150,7 @@ class Session:
         """Return the plaintext of one record, or b"" after the peer's close_notify."""
         _clear_errors()
         size = _read_session(self.address, self._record, min(max_size, MAX_RECORD_SIZE))
-        if size <= 0 and _get_error(self.address, size) != _ERROR_ZERO_RETURN:
+        if size <= 0 and _get_error(self.address, size) != ERROR_ZERO_RETURN:
             raise self._create_error(size)
         return ctypes.string_at(self._record, max(size, 0))
 

@@ -4,7 +4,7 @@ from typing import Any
 
 from cerise.jit import compile_cold_subroutine, compile_subroutine, compile_view_subroutine
 from cerise.native.buffers import copy_bytes, view_address
-from cerise.transport.engine import system
+from cerise.transport import system
 from cerise.transport.engine.layout import ByteBuffer
 
 _MIN_CAPACITY = 64 << 10

@@ -3,7 +3,7 @@
 import select
 
 from cerise.jit import compile_cold_subroutine, compile_subroutine
-from cerise.transport.engine import system
+from cerise.transport import system
 from cerise.transport.engine.byte_buffers import free_buffer
 from cerise.transport.engine.layout import (
     CLOSE,

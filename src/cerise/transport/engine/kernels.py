@@ -8,7 +8,7 @@ from cerise.jit import compile_kernel, compile_loop_kernel
 from cerise.native.frames import append_frame
 from cerise.native.libc import get_errno
 from cerise.native.stages import NEEDS_PYTHON, OK
-from cerise.transport.engine import system
+from cerise.transport import system
 from cerise.transport.engine.byte_buffers import append_bytes, free_buffer
 from cerise.transport.engine.endpoints import (
     control_poller,

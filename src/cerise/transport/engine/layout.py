@@ -1,6 +1,5 @@
 """The engine's state, which its kernels and Python share. The two never run at the same time."""
 
-import platform
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -44,8 +43,6 @@ PYTHON_TASKS = DELIVER | CLOSE | NOTIFY
 # Why an endpoint has failed. A positive value is an `errno`.
 END_OF_STREAM, TLS_FAILURE, INVALID_HEADER, MALFORMED_FRAME, OUTPUT_OVERFLOW, TIMEOUT = range(-6, 0)
 
-# struct epoll_event, which is packed only on x86-64.
-EVENT_DTYPE = np.dtype([("mask", "<u4"), ("data", "<i8")], align=platform.machine() != "x86_64")
 # `transport.frames.HEADER`.
 FRAME_HEADER_DTYPE = np.dtype(
     [("size", "<u4"), ("version", "u1"), ("kind", "u1"), ("reserved", "<u2")]

@@ -7,7 +7,7 @@ from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.native.buffers import view_bytes
 from cerise.native.clocks import read_clock_ns, read_monotonic_ns
 from cerise.native.stages import NEEDS_PYTHON, call_stage, is_stage_bound
-from cerise.transport.engine import system
+from cerise.transport import system
 from cerise.transport.engine.byte_buffers import get_size
 from cerise.transport.engine.endpoints import READABLE, control_poller, find_task
 from cerise.transport.engine.keepalives import check_liveness

@@ -9,7 +9,8 @@ from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.native.buffers import view_address, view_record
 from cerise.native.libc import get_errno
 from cerise.native.stages import BUSY, NEEDS_PYTHON, OK, call_stage
-from cerise.transport.engine import system
+from cerise.transport import system
+from cerise.transport.batch.openssl import ERROR_WANT_READ, ERROR_ZERO_RETURN, MAX_RECORD_SIZE
 from cerise.transport.engine.byte_buffers import reserve_bytes, rewind_buffer, view_content
 from cerise.transport.engine.endpoints import fail_endpoint, set_polled
 from cerise.transport.engine.layout import (
@@ -71,15 +72,15 @@ def _decrypt_records(state: EngineState, index: int) -> None:
     while system.get_bio_size(incoming) > 0 and not state.tasks[index] & CLOSE:
         # SSL_get_error reads this thread's error queue, which the `ssl` module also uses.
         system.clear_errors()
-        address = reserve_bytes(buffer, system.MAX_RECORD_SIZE)
-        size = system.read_session(session, address, system.MAX_RECORD_SIZE)
+        address = reserve_bytes(buffer, MAX_RECORD_SIZE)
+        size = system.read_session(session, address, MAX_RECORD_SIZE)
         if size > 0:
             buffer.end += size
             continue
         error = system.get_session_error(session, size)
-        if error != system.ERROR_WANT_READ:
+        if error != ERROR_WANT_READ:
             system.clear_errors()
-            has_ended = error == system.ERROR_ZERO_RETURN
+            has_ended = error == ERROR_ZERO_RETURN
             fail_endpoint(state, index, END_OF_STREAM if has_ended else TLS_FAILURE)
         return
 

@@ -11,7 +11,7 @@ from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.native.buffers import view_address, view_record
 from cerise.native.frames import QUEUED_HEADER_DTYPE, QUEUED_HEADER_SIZE, get_queued_size
 from cerise.native.libc import get_errno
-from cerise.transport.engine import system
+from cerise.transport import system
 from cerise.transport.engine.byte_buffers import (
     append_bytes,
     get_size,

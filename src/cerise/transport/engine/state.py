@@ -13,6 +13,7 @@ from cerise.native.stages import StageTable
 from cerise.native.step import STEP_DTYPE
 from cerise.transport.engine import layout
 from cerise.transport.engine.layout import MAX_ENDPOINT_COUNT, ByteBuffer, EngineState
+from cerise.transport.system import EVENT_DTYPE
 
 
 def create_state(destination_count: int) -> tuple[EngineState, EngineState]:
@@ -25,7 +26,7 @@ def create_state(destination_count: int) -> tuple[EngineState, EngineState]:
         steps=np.zeros(1, STEP_DTYPE),
         stages=StageTable(layout.FIRST_DESCRIPTOR_STAGE + MAX_ENDPOINT_COUNT),
         poller_descriptors=np.zeros(layout.POLLER_COUNT, np.int64),
-        events=np.zeros((layout.POLLER_COUNT + 1, layout.MAX_EVENT_COUNT), layout.EVENT_DTYPE),
+        events=np.zeros((layout.POLLER_COUNT + 1, layout.MAX_EVENT_COUNT), EVENT_DTYPE),
         timer_setting=np.zeros(4, np.int64),
         received_ciphertext=np.zeros(layout.RECEIVE_SIZE, np.uint8),
         endpoints=_create_endpoint_array(layout.Endpoint),

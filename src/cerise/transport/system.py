@@ -1,5 +1,8 @@
-"""The functions of Linux and OpenSSL that the engine's kernels call."""
+"""The functions of Linux and OpenSSL that the kernels of `engine` and `batch` call."""
 
+import platform
+
+import numpy as np
 from numba import types
 
 from cerise.native.libc import ADDRESS, INT, SIZE, declare_function
@@ -22,11 +25,12 @@ get_incoming_bio = declare_function("SSL_get_rbio", ADDRESS(ADDRESS), LIBRARY)
 get_outgoing_bio = declare_function("SSL_get_wbio", ADDRESS(ADDRESS), LIBRARY)
 read_bio = declare_function("BIO_read", INT(ADDRESS, ADDRESS, INT), LIBRARY)
 write_bio = declare_function("BIO_write", INT(ADDRESS, ADDRESS, INT), LIBRARY)
+control_bio = declare_function("BIO_ctrl", SIZE(ADDRESS, INT, SIZE, ADDRESS), LIBRARY)
 get_bio_size = declare_function("BIO_ctrl_pending", SIZE(ADDRESS), LIBRARY)
 
 # From sys/epoll.h, sys/timerfd.h and openssl/ssl.h.
 POLLER_ADD, POLLER_DELETE, POLLER_MODIFY = 1, 2, 3
 TIMER_ABSTIME = 1
-ERROR_WANT_READ, ERROR_ZERO_RETURN = 2, 6
 CTRL_CLEAR_MODE, MODE_RELEASE_BUFFERS = 78, 0x10
-MAX_RECORD_SIZE = 16_384
+# struct epoll_event, which is packed only on x86-64.
+EVENT_DTYPE = np.dtype([("mask", "<u4"), ("data", "<i8")], align=platform.machine() != "x86_64")
