@@ -14,8 +14,10 @@ import multiprocessing
 import os
 import select
 import socket
+import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections import defaultdict, deque
 from pathlib import Path
@@ -25,7 +27,7 @@ import numpy as np
 import uvloop
 
 from cerise.cluster.local import LocalCluster
-from cerise.identity.tls import NodeTls, get_server_name
+from cerise.identity.tls import NodeTls, create_site_context, get_server_name
 from cerise.protocol import wire
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.frames import SiteFrameParser
@@ -43,7 +45,7 @@ sys.path.append(str(Path(__file__).parents[1]))
 from tests.support.clusters import create_cluster, format_topology, issue_test_token
 
 GATEWAY_NAME, LEADER_NAME = "north-gateway-0", "north-replica-0"
-CONNECTION_COUNT, WARMUP_SECONDS, DURATION_SECONDS = 1500, 2.0, 3.0
+CONNECTION_COUNT, WARMUP_SECONDS = 1500, 2.0
 _ACCEPTED = Status.ACCEPTED.value
 _HEADER_SIZE, _RESPONSE_SIZE = wire.FRAME_HEADER.size, wire.RESPONSE_RECORD.size
 _FRAME_SIZE = _HEADER_SIZE + wire.REQUEST_RECORD.size
@@ -63,9 +65,8 @@ async def serve_as_leader(cluster: LocalCluster) -> None:
             requests += queue.popleft()[1]
         for connection in listener.connections:
             if step % 10 == 0:
-                connection.send(
-                    FrameKind.LEADERSHIP, msgspec.msgpack.encode(Leadership(0, 1, True))
-                )
+                leadership = Leadership(0, 1, True, time.time_ns() // 1_000_000)
+                connection.send(FrameKind.LEADERSHIP, msgspec.msgpack.encode(leadership))
             if requests:
                 records = np.frombuffer(requests, REQUEST_DTYPE)
                 responses = create_responses(records, 0, Status.ACCEPTED, Reason.NONE)
@@ -136,6 +137,34 @@ async def open_streams(cluster: LocalCluster, count: int) -> list[NativeTlsStrea
     return streams
 
 
+def open_further_connections(cluster: LocalCluster, count: int, barrier) -> None:
+    """Connect 500 sites at a time during the measurement, as when another gateway has failed."""
+    node, context = cluster.alliance.get_node(GATEWAY_NAME), create_site_context(cluster.alliance)
+    tokens, streams = [issue_test_token(cluster, site_index=index) for index in range(count)], []
+
+    async def connect_sites() -> None:
+        while tokens:
+            hello = wire.encode_frame(wire.SiteFrame.HELLO, tokens.pop().encode())
+            streams.append(
+                stream := await asyncio.open_connection(
+                    node.host, node.port, ssl=context, server_hostname=get_server_name(node)
+                )
+            )
+            stream[1].write(hello)
+            await stream[0].readexactly(_HEADER_SIZE)
+
+    async def connect_all() -> None:
+        start_time = time.monotonic()
+        await asyncio.gather(*(connect_sites() for _ in range(500)))
+        print(f"{count} further connections took {time.monotonic() - start_time:.1f} s", flush=True)
+        await asyncio.Future()
+
+    barrier.wait()
+    time.sleep(WARMUP_SECONDS)
+    threading.Thread(target=barrier.wait).start()
+    uvloop.run(connect_all())
+
+
 def send_load(cluster: LocalCluster, options, rate: float, barrier, results) -> None:
     """Send on schedule, even after a rejection, and report the latency of each acceptance."""
     poller, generator = select.epoll(), np.random.default_rng()
@@ -144,8 +173,8 @@ def send_load(cluster: LocalCluster, options, rate: float, barrier, results) -> 
         table.add_stream(stream)
         poller.register(stream.socket, select.EPOLLIN)
         descriptors.append(stream.socket.fileno())
-    count = round(rate * (WARMUP_SECONDS + DURATION_SECONDS) / options.batch_size)
-    send_times = np.sort(generator.uniform(-WARMUP_SECONDS, DURATION_SECONDS, count))
+    count = round(rate * (WARMUP_SECONDS + options.duration) / options.batch_size)
+    send_times = np.sort(generator.uniform(-WARMUP_SECONDS, options.duration, count))
     record = wire.REQUEST_RECORD.pack(1, 2, 0, 1, 1, 1, Kind.RESERVE, 1)
     frame = wire.encode_frame(wire.SiteFrame.REQUESTS, record * options.batch_size)
     words = np.tile(np.frombuffer(frame, np.uint32), count)
@@ -163,7 +192,7 @@ def send_load(cluster: LocalCluster, options, rate: float, barrier, results) -> 
     gc.disable()
     barrier.wait()
     start_time = time.monotonic() + WARMUP_SECONDS
-    while (elapsed := time.monotonic() - start_time) < DURATION_SECONDS + 0.2:
+    while (elapsed := time.monotonic() - start_time) < options.duration + 0.2:
         due_count = min(int(send_times.searchsorted(elapsed)) - sent_count, 256)
         table.write_streams(writes[sent_count:], words, due_count)
         sent_count += due_count
@@ -195,11 +224,14 @@ def read_steal_seconds() -> float:
 
 def measure_rate(cluster: LocalCluster, options: argparse.Namespace, rate: float) -> str:
     fork, cores = multiprocessing.get_context("fork"), sorted(os.sched_getaffinity(0))
-    barrier, results = fork.Barrier(options.clients + 1, timeout=60), fork.Queue()
+    party_count = options.clients + 1 + bool(options.reconnections)
+    barrier, results = fork.Barrier(party_count, timeout=60 + options.duration), fork.Queue()
     targets = [lambda: uvloop.run(serve_as_leader(cluster))]
     targets += [
         lambda: send_load(cluster, options, rate / options.clients, barrier, results)
     ] * options.clients
+    if options.reconnections:
+        targets.append(lambda: open_further_connections(cluster, options.reconnections, barrier))
     processes = []
     try:
         # A child inherits the affinity.
@@ -217,9 +249,11 @@ def measure_rate(cluster: LocalCluster, options: argparse.Namespace, rate: float
         time.sleep(WARMUP_SECONDS)
         process_id = processes[-1].pid if options.relay else cluster.get_pid(GATEWAY_NAME)
         start_seconds, steal_seconds = read_cpu_seconds(process_id), read_steal_seconds()
+        if options.observer:
+            subprocess.run(options.observer.format(pid=process_id), shell=True, check=False)
         barrier.wait()
-        core_count = (read_cpu_seconds(process_id) - start_seconds) / DURATION_SECONDS
-        stolen_count = (read_steal_seconds() - steal_seconds) / DURATION_SECONDS
+        core_count = (read_cpu_seconds(process_id) - start_seconds) / options.duration
+        stolen_count = (read_steal_seconds() - steal_seconds) / options.duration
         latencies = np.concatenate([results.get() for _ in range(options.clients)])
     finally:
         os.sched_setaffinity(0, cores)
@@ -227,11 +261,11 @@ def measure_rate(cluster: LocalCluster, options: argparse.Namespace, rate: float
             process.kill()
             process.join()
         cluster.stop()
-    p50_ms, p99_ms = 1000 * np.percentile(latencies, [50, 99])
+    p50_ms, p99_ms, max_ms = 1000 * np.percentile(latencies, [50, 99, 100])
     return (
-        f"{rate:7.0f}/s: {np.sum(latencies < 0.2) / DURATION_SECONDS:7.0f}/s accepted in time, "
-        f"{core_count:.3f} cores, {core_count * DURATION_SECONDS / len(latencies) * 1e6:.2f} us "
-        f"an acceptance, p50 {p50_ms:.1f} ms, p99 {p99_ms:.1f} ms, "
+        f"{rate:7.0f}/s: {np.sum(latencies < 0.2) / options.duration:7.0f}/s accepted in time, "
+        f"{core_count:.3f} cores, {core_count * options.duration / len(latencies) * 1e6:.2f} us "
+        f"an acceptance, p50 {p50_ms:.1f} ms, p99 {p99_ms:.1f} ms, max {max_ms:.1f} ms, "
         f"{stolen_count:.2f} cores stolen"
     )
 
@@ -242,11 +276,20 @@ def main() -> None:
     parser.add_argument("--batch-size", type=int, default=1)
     parser.add_argument("--cores", type=int, default=1, help="The gateway's cores.")
     parser.add_argument("--clients", type=int, default=3, help="A divisor of 1,500.")
+    parser.add_argument("--duration", type=float, default=3.0, help="In seconds.")
+    parser.add_argument(
+        "--reconnections", type=int, default=0, help="Sites that connect meanwhile."
+    )
     parser.add_argument("--relay", action="store_true", help="Only for single requests.")
+    parser.add_argument(
+        "--observer", help="A command for the measurement, like 'perf record -p {pid} sleep 2'."
+    )
     options = parser.parse_args()
     raise_file_limit()
     with tempfile.TemporaryDirectory() as directory:
-        cluster = create_cluster(Path(directory) / "cluster", format_topology(gateway_count=2))
+        # Under this version a gateway needs no lease, which the stub leader could not grant.
+        topology = format_topology(gateway_count=2)
+        cluster = create_cluster(Path(directory) / "cluster", topology, active_version=5)
         for rate in options.rates:
             print(measure_rate(cluster, options, rate), flush=True)
 

@@ -1,8 +1,21 @@
-# Overload outlasts a burst if all clients ignore their pauses
+# Overload outlasted a burst if all clients ignored their pauses
 
-KR40, found by a review of the journal and documents (a model). It is open, and no fix was built. It was not run again; [the measurements](overload.md) are from release 0.3.0.
+Found by a review of the journal and documents (a model). Clients before 0.3.0 repeat each rejection for 5 s.
 
-- **Cause.** A rejection costs a gateway as much as a decision, so only the client can reduce the load. Clients before 0.3.0 repeat each rejection.
-- **What a fix needs.** Refusing the connections of such clients, which ends their compatibility. Reading less from them made it worse.
-- **Until then.** Requests are late or rejected. Upgrade the clients.
-- **Test.** `tests/gateway/test_burst_recovery.py::test_most_decisions_are_timely_a_second_after_a_burst_of_old_clients`, an expected failure. It runs the real dispatcher behind a model of a saturated CPU. From 1 to 3 s after a burst, 91% of the requests are accepted in time if the clients obey their pauses, and none otherwise. On real processes: `cerise bench shifts --rate 85000 --burst 4 --careless-operators 14`.
+- **The cause that was recorded first** was that a rejection costs as much as a decision, so that only refusing such clients could help. The test agreed, but it could not have passed:
+  it charged each request a whole read, in the order of sending, whatever the gateway did. Really one read takes all of a connection's frames.
+- **Cause.** With that corrected, the gateway still accepted nothing for 7 s. It stops rejecting for its own socket delay once 30% of the reads are from careless connections, but it recognised those
+  only by a read *within* their pause. Once the socket delay exceeded the longest pause of 0.5 s, no read was. The careless share stayed at 0 to 25%, the limit fell to 0, and the repeats kept the delay high.
+- **Fix.** The gateway remembers one request of each connection that it rejected with a pause of over 50 ms. The protocol gives such a request up, so its return marks the connection, for 5 s.
+  That evidence does not depend on time. Persistent and uncertain requests of current clients return too, which is why it lasts 5 s and not 60.
+- **Simulated.** The share of timely acceptances from 1 to 3 s after a fourfold burst:
+
+  | Sites; a further frame's share of a read's cost | Before | After |
+  | --- | --- | --- |
+  | 200; 12% | 100% | Not run |
+  | 200; 20% | 0.9% | 100% |
+  | 1,000; 12% | 0% | 100% |
+
+- **Limit.** If the region, and not the gateway, is the bottleneck, old clients' repeats still compete with new requests until their timeouts.
+  Admitting requests with recent IDs first was only considered.
+- **Test.** `tests/gateway/test_burst_recovery.py::test_most_decisions_are_timely_a_second_after_a_burst_of_old_clients`, the second row.

@@ -1,5 +1,6 @@
 """A Dispatcher without an engine: a test calls each part of the step, and plays the leader."""
 
+import math
 from unittest import mock
 
 import numpy as np
@@ -23,10 +24,11 @@ class ScriptedDispatcher(Dispatcher):
     def __init__(self, region_index=0, deadline_seconds=0.2):
         super().__init__(region_index, deadline_seconds, create_frame_queue(1))
 
-    def connect_leader(self, receive_requests):
+    def connect_leader(self, receive_requests, now=-math.inf):
         """Announce a leader, to which `receive_requests(payload)` delivers each frame."""
         self._receive_requests = receive_requests
         self.set_leader(LEADER_SLOT)
+        self.record_failover(now)
         self._finish_step()
 
     def submit_segments(self, segments, data, now):

@@ -14,6 +14,7 @@ from tests.gateway.scripted_dispatcher import ScriptedDispatcher
 
 STEP_SECONDS = 0.005
 FRAME_SIZE = 200
+STATUS_BYTES = slice(RESPONSE_STATUS_OFFSET, None, RESPONSE_RECORD.size)
 FRAME = REQUEST_RECORD.pack(7, 0, 0, 1, 1, 1, Kind.RESERVE, 1) * FRAME_SIZE
 
 
@@ -31,8 +32,7 @@ def simulate_load(gateway_count, capacity, rates, duration_seconds=1.5):
         queue.append((busy_time + 0.035, dispatcher, responses.tobytes()))
 
     def create_sender(index):
-        status_bytes = slice(RESPONSE_STATUS_OFFSET, None, RESPONSE_RECORD.size)
-        return Sender(index << 24, lambda responses: counts[index].update(responses[status_bytes]))
+        return Sender(index << 24, lambda responses: counts[index].update(responses[STATUS_BYTES]))
 
     dispatchers = [ScriptedDispatcher() for _ in range(gateway_count)]
     for each in dispatchers:
@@ -66,3 +66,43 @@ def test_twice_the_capacity_is_shed_as_rejected_and_from_the_flooding_operators(
     assert total[Status.ACCEPTED] > 0.9 * 1.5 * capacity
     assert counts[1][Status.ACCEPTED] > 0.7 * counts[0][Status.ACCEPTED]
     assert counts[2].keys() == {Status.ACCEPTED}
+
+
+@pytest.mark.parametrize("region_rate", [10_500, 52_500, 105_000])
+@pytest.mark.parametrize("election_seconds", [0.0, 0.06])
+def test_one_gateway_takes_over_its_whole_region_at_once(region_rate, election_seconds):
+    dispatcher, queue, statuses = ScriptedDispatcher(), deque(), Counter()
+    dispatcher.set_gateway_count(2)
+    failure_time, silence_seconds, capacity = 1.0, 0.055, 3 * region_rate
+    now = busy_time = 0.0
+
+    def receive_requests(payload):
+        nonlocal busy_time
+        requests = np.frombuffer(payload, REQUEST_DTYPE)
+        for entry in np.array_split(requests, 1 + len(requests) // 200):
+            busy_time = max(busy_time, now) + len(entry) / capacity
+            responses = create_responses(entry, 0, Status.ACCEPTED, Reason.NONE)
+            queue.append((busy_time + 0.04, responses.tobytes()))
+
+    def submit_requests(count):
+        for index in range(14):
+            sender = Sender(index << 24, lambda responses: statuses.update(responses[STATUS_BYTES]))
+            dispatcher.submit_requests(sender, FRAME[:32] * round(count / 14), now)
+
+    dispatcher.connect_leader(receive_requests)
+    for step in range(400):
+        now = step * STEP_SECONDS
+        elapsed_seconds = round(now - failure_time, 6)
+        if election_seconds and elapsed_seconds == election_seconds:
+            queue.clear()
+            dispatcher.connect_leader(receive_requests, now)
+        # The failed gateway's sites repeat what it had, and what they sent until they noticed.
+        if elapsed_seconds == silence_seconds:
+            submit_requests(region_rate / 2 * (0.04 + silence_seconds))
+        submit_requests(region_rate * STEP_SECONDS / (1 + (elapsed_seconds < silence_seconds)))
+        while queue and queue[0][0] <= now and not 0 <= elapsed_seconds < election_seconds:
+            dispatcher.receive_responses(queue.popleft()[1], now)
+        dispatcher.flush_requests()
+        dispatcher.handle_tick(now)
+
+    assert statuses.keys() == {Status.ACCEPTED}

@@ -9,13 +9,19 @@ import pytest
 from cerise.errors import UnavailableError
 from cerise.gateway.authorization import get_site_key
 from cerise.gateway.http.revocations import RevocationEndpoints
+from cerise.gateway.kernels import stages
+from cerise.gateway.precompile import create_detached_state
+from cerise.native.buffers import copy_to_array
+from cerise.native.stages import NEEDS_PYTHON, OK, Stage
 from cerise.protocol.replica_wire import FrameKind, Leadership
 from cerise.runtime.context import NodeContext
 from cerise.transport.http.messages import Request
-from tests.gateway.scripted_dispatcher import create_services
+from tests.gateway.scripted_dispatcher import ScriptedDispatcher, create_services
 from tests.gateway.test_revocations import create_records
 from tests.support.clusters import create_cluster, issue_test_token
 from tests.support.event_loop import run_in_loop
+
+TIME_MS = 1_800_000_000_000
 
 
 class Gateway:
@@ -44,6 +50,32 @@ class Gateway:
         request = Request({}, {}, b"", self.principal, print)
         response = RevocationEndpoints(self.services).list_revocations(request)
         return len(msgspec.json.decode(response.body)["shifts"])
+
+
+@pytest.mark.parametrize(
+    ("leadership", "source", "delay_seconds", "expected_status"),
+    [
+        (Leadership(0, 1, True, TIME_MS + 20), 1, 0.02, OK),
+        (Leadership(0, 1, True, TIME_MS + 300), 1, 0.3, NEEDS_PYTHON),
+        (Leadership(0, 1, True, TIME_MS), 2, 0.02, NEEDS_PYTHON),
+        (Leadership(0, 1, False, TIME_MS), 1, 0.02, NEEDS_PYTHON),
+        (Leadership(0, 2, True, TIME_MS), 1, 0.02, NEEDS_PYTHON),
+        (Leadership(1, 1, True, TIME_MS), 1, 0.02, NEEDS_PYTHON),
+        (Leadership(0, 1, True, 0), 1, 0.02, NEEDS_PYTHON),
+    ],
+)
+def test_kernel_takes_only_the_leaders_repeated_announcements(
+    leadership, source, delay_seconds, expected_status
+):
+    dispatcher = ScriptedDispatcher()
+    dispatcher.set_leader(1)
+    first = Leadership(0, 1, True, TIME_MS)
+    dispatcher.record_announcement(msgspec.msgpack.encode(first), TIME_MS, 0.0)
+    stage = Stage(stages.receive_announcement, create_detached_state(dispatcher))
+
+    payload = copy_to_array(msgspec.msgpack.encode(leadership))
+    assert stage(payload, source, 0, int(delay_seconds * 1e9)) == expected_status
+    assert dispatcher.state.leader_time == pytest.approx(delay_seconds * (expected_status == OK))
 
 
 @pytest.mark.parametrize("has_reset", [False, True])

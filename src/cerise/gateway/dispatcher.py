@@ -16,7 +16,7 @@ from numba import boolean, float64, int64, typeof
 
 from cerise.config.failover import derive_failover_timers
 from cerise.gateway.kernels import admission, forwarding, outputs, requests, responses, window
-from cerise.gateway.kernels.layout import NO_LEADER, STATE_DTYPE
+from cerise.gateway.kernels.layout import MAX_ANNOUNCEMENT_SIZE, NO_LEADER, STATE_DTYPE
 from cerise.gateway.metrics import ResponseStatistics
 from cerise.gateway.senders import Sender, SenderTable
 from cerise.native.buffers import copy_to_array, create_sparse_array
@@ -35,6 +35,8 @@ _EARLY_DEADLINE_SHARE = 0.75
 _FLUSH_INTERVAL_SECONDS_PER_GATEWAY = 0.00025
 _MIN_FLUSH_INTERVAL_SECONDS = 0.0005
 _MAX_FLUSH_INTERVAL_SECONDS = 0.004
+# How often Python reads the region's time from the leader's announcements.
+_ANNOUNCEMENT_SECONDS = 0.25
 _WORD = np.dtype(np.uint32)
 
 
@@ -110,6 +112,19 @@ class Dispatcher:
         state.send_cursor = 0
         forwarding.forward_requests(self.states, self.frames)
 
+    def record_failover(self, now: float) -> None:
+        """Admit more for a moment, because a new leader has announced itself."""
+        window.record_failover(self.window, now)
+
+    def record_announcement(self, payload: bytes, time_ms: int, now: float) -> None:
+        """Take the leader's LEADERSHIP frame. Kernels take its repetitions for a while."""
+        state = self.state
+        state.leader_time = state.announcement_end_time = now
+        if time_ms >> 32 and len(payload) <= MAX_ANNOUNCEMENT_SIZE:
+            state.announcement[: len(payload)] = np.frombuffer(payload, np.uint8)
+            state.announcement_size = len(payload)
+            state.announcement_end_time = now + _ANNOUNCEMENT_SECONDS
+
     def handle_responses(self, payload: bytes, source: int, now: float) -> None:
         """Process an ANSWERS frame from the replica whose destination is `source`."""
         if len(payload) % RESPONSE_RECORD.size:
@@ -176,6 +191,7 @@ def load_kernels() -> None:
     window_type, frames = typeof(np.zeros(1, window.WINDOW_DTYPE)[0]), typeof(create_frame_queue(1))
     for kernel, signature in (
         (window.initialize_window, (window_type, float64)),
+        (window.record_failover, (window_type, float64)),
         (window.set_gateway_count, (window_type, int64)),
         (admission.should_return_probe, (states, boolean, float64)),
         (requests.submit_records, (states, int64, words, int64, float64, boolean)),

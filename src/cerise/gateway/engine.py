@@ -58,6 +58,7 @@ class GatewayStep:
         self._step_states = state.step_states
         dispatcher.write_segments = server.write_segments
         engine.bind_frame_stage([FrameKind.ANSWERS], Stage(stages.receive_responses, state))
+        engine.bind_frame_stage([FrameKind.LEADERSHIP], Stage(stages.receive_announcement, state))
         readable_stage = Stage(stages.mark_readable, state)
         engine.add_descriptor(server.poller.fileno(), readable_stage, is_input=True)
         engine.bind_step(Stage(stages.run_step, state), self._continue_step)

@@ -14,14 +14,23 @@ from cerise.transport.batch.delay import create_delay_probes
 from cerise.transport.batch.table import StreamTable
 
 
-def load_kernels() -> None:
-    """Compile every kernel of a gateway, or load it from the cache."""
-    dispatcher = Dispatcher(0, 1.0, create_frame_queue(1))
+def create_detached_state(dispatcher: Dispatcher) -> stages.GatewayState:
+    """Return a state for the stages that has no sockets."""
     with select.epoll() as poller, contextlib.closing(StreamTable(poller)) as table:
         probes = create_delay_probes(poller)
         os.close(probes["descriptor"][0])
-        state = create_state(dispatcher, table, probes, array.array("d", [0.0]))
-    for kernel in (stages.mark_readable, stages.receive_responses, stages.run_step):
+        return create_state(dispatcher, table, probes, array.array("d", [0.0]))
+
+
+def load_kernels() -> None:
+    """Compile the gateway's own kernels, or load them from the cache."""
+    state = create_detached_state(Dispatcher(0, 1.0, create_frame_queue(1)))
+    for kernel in (
+        stages.mark_readable,
+        stages.receive_responses,
+        stages.receive_announcement,
+        stages.run_step,
+    ):
         Stage(kernel, state)
 
 

@@ -178,7 +178,8 @@ class ReplicaGroup:
 
     def _handle_connect(self, connection: Connection) -> None:
         self._engine.attach_connection(connection)
-        self._engine.set_source(connection, [FrameKind.ANSWERS], connection.peer.index)
+        kinds = FrameKind.ANSWERS, FrameKind.LEADERSHIP
+        self._engine.set_source(connection, kinds, connection.peer.index)
         self._engine.set_destination(connection.peer.index, connection)
 
     def _handle_responses(self, connection: Connection, _kind: int, payload: bytes) -> None:
@@ -209,10 +210,11 @@ class ReplicaGroup:
             elif connection is not self._revocation_source:
                 connection.close("its revocations were ignored; reconnecting for all of them")
                 return
-            self._dispatcher.state.leader_time = time.monotonic()
+            self._dispatcher.record_announcement(payload, leadership.time_ms, time.monotonic())
             if connection is not self._leader or term != self._leader_term:
                 self._leader_term = term
                 self._set_leader(connection)
+                self._dispatcher.record_failover(time.monotonic())
                 self._context.logger.info(
                     "leader changed", slot=connection.peer.index, term=term[1]
                 )

@@ -61,7 +61,9 @@ class SenderTable:
             else:
                 index = sender.index = len(self._senders)
                 self._senders.append(sender)
-            fields["site_key"][index], fields["violation_time"][index] = sender.site_key, -math.inf
+            fields["site_key"][index] = sender.site_key
+            for name in ("violation_time", "careless_end_time", "sample_end_time"):
+                fields[name][index] = -math.inf
             fields["generation"][index] = fields["generation"][index] + 1 & _GENERATION_MASK
             start_times, end_times, priorities = self._pause_fields
             start_times[index], end_times[index], priorities[index] = sender.last_pause

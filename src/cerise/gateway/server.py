@@ -1,6 +1,7 @@
 """The gateway process."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Iterator
 
@@ -8,6 +9,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 
 from cerise.config.alliance import Alliance
 from cerise.gateway.engine import GatewayStep
+from cerise.gateway.garbage import FullCollector
 from cerise.gateway.http.application import create_application
 from cerise.gateway.http.rounds import RoundEndpoints
 from cerise.gateway.metrics import CallbackCollector
@@ -18,12 +20,14 @@ from cerise.runtime.context import NodeContext
 from cerise.transport.batch.openssl import Context, create_server_context
 from cerise.transport.batch.server import BatchTlsServer
 from cerise.transport.engine.engine import Engine
+from cerise.transport.engine.metrics import EngineCollector
 from cerise.transport.tls_server import TlsServer
 
-_LEADER_CHECK_SECONDS = 0.1
+_LEADER_CHECK_SECONDS = 0.25
 _REVOCATION_TICK_SECONDS = 0.005
+_GARBAGE_CHECK_SECONDS = 5.0
 _TOKEN_CHECK_SECONDS = 1.0
-_TOKEN_CHECKS_PER_SLICE = 200
+_TOKEN_CHECKS_PER_SLICE = 2000
 _GOAWAY_SECONDS = 5.0
 _MIN_GOAWAYS_PER_SECOND = 250.0
 # How long a connection is served after its GOAWAY. It covers one failed attempt of the client.
@@ -81,6 +85,7 @@ class Gateway:
         self._loop = asyncio.get_running_loop()
         self._has_revocation_timer = False
         context.registry.register(CallbackCollector(self._collect_metrics))
+        context.registry.register(EngineCollector(self._engine))
         context.on_alliance_change(self._apply_token_revocations)
         context.set_readiness(lambda: services.replicas.has_leader)
         context.set_status(
@@ -97,14 +102,25 @@ class Gateway:
             await asyncio.sleep(_LEADER_CHECK_SECONDS)
             self._services.replicas.check_leader(time.monotonic())
 
+    async def collect_garbage(self) -> None:
+        """Run the full collections that are due, until cancelled."""
+        with contextlib.closing(FullCollector()) as collector:
+            while True:
+                await asyncio.sleep(_GARBAGE_CHECK_SECONDS)
+                collector.collect_if_due(sum(len(server.streams) for server in self._servers))
+
     async def check_tokens(self) -> None:
         """Close connections whose token has expired, until cancelled."""
         while True:
             await asyncio.sleep(_TOKEN_CHECK_SECONDS)
-            for index, connection in enumerate(list(self._connections), start=1):
-                connection.check_token()
-                if index % _TOKEN_CHECKS_PER_SLICE == 0:
-                    await asyncio.sleep(0)
+            connections = list(self._connections)
+            for start in range(0, len(connections), _TOKEN_CHECKS_PER_SLICE):
+                now = self._services.replicas.clock.get_time_seconds()
+                for connection in connections[start : start + _TOKEN_CHECKS_PER_SLICE]:
+                    if not connection.token_start_seconds <= now < connection.token_expiry_seconds:
+                        connection.check_token()
+                        await asyncio.sleep(0)
+                await asyncio.sleep(0)
 
     async def stop(self) -> None:
         """Move the clients away, answer what was admitted, and close everything."""
@@ -210,7 +226,8 @@ class Gateway:
 async def run_gateway(context: NodeContext) -> None:
     """Serve sites until `context.stop_event` is set."""
     gateway = Gateway(context)
-    tasks = [asyncio.create_task(each) for each in (gateway.check_leader(), gateway.check_tokens())]
+    checks = gateway.check_leader(), gateway.check_tokens(), gateway.collect_garbage()
+    tasks = list(map(asyncio.create_task, checks))
     try:
         await context.stop_event.wait()
     finally:

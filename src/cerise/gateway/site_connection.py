@@ -55,6 +55,8 @@ class SiteConnection:
         "_stream",
         "_subscription",
         "_unparsed",
+        "token_expiry_seconds",
+        "token_start_seconds",
     )
 
     def __init__(
@@ -66,6 +68,7 @@ class SiteConnection:
         self._stream = stream
         self._parser = SiteFrameParser(_LIMITS_BEFORE_HELLO)
         self._principal: Principal | None = None
+        self.token_start_seconds = self.token_expiry_seconds = 0.0
         # Both are set while the connection is open with a site's token.
         self._sender: Sender | None = None
         self._subscription: Subscription | None = None
@@ -216,6 +219,8 @@ class SiteConnection:
     def _handle_hello(self, token: bytes) -> None:
         services = self._services
         principal = self._principal = services.authenticate_token(token)
+        self.token_start_seconds = principal.start_seconds
+        self.token_expiry_seconds = principal.expiry_seconds
         self._parser.limits = _LIMITS_AFTER_HELLO
         self._stream.mark_authenticated()
         self._connections.add(self)

@@ -18,10 +18,12 @@ from cerise.gateway.kernels.checked import compile_checked_kernel, compile_check
 from cerise.gateway.kernels.layout import (
     BUDGET_SET_BITS,
     BUDGET_WAY_COUNT,
+    ID_WORD_COUNT,
     MAX_OPEN_COUNT,
     NO_LEADER,
     Record,
     State,
+    Words,
 )
 from cerise.gateway.kernels.outputs import add_segment
 from cerise.gateway.kernels.window import (
@@ -32,6 +34,7 @@ from cerise.gateway.kernels.window import (
 )
 from cerise.protocol.codes import SITE_INDEX_BITS, Kind
 from cerise.protocol.overload import URGENT_KINDS
+from cerise.protocol.wire import REQUEST_TAG_WORD
 from cerise.transport.batch.segments import NO_DESCRIPTOR
 
 SITE_REQUESTS_PER_SECOND = 1000
@@ -51,7 +54,10 @@ _PAUSE_GRACE_SECONDS = 0.05
 # timeout, after which it would repeat its requests on another gateway.
 SUSPENSION_SECONDS = 0.015
 # How long such a connection counts as careless.
-CARELESS_SECONDS = 60.0
+_CARELESS_SECONDS = 60.0
+# A socket delay beyond the pause hides that, but not the return of a request that the protocol
+# gives up. Some requests must return, so that counts for less time, and is awaited for as long.
+_RETURN_SECONDS = 5.0
 # A rejection relieves the gateway only through its pause, and a careless client also repeats the
 # request. From this share of the reads on, only what the region cannot take is rejected.
 _MAX_CARELESS_SHARE = 0.3
@@ -89,7 +95,18 @@ def decay_usages(state: State, now: float) -> None:
 @compile_checked_subroutine
 def count_read(state: State, sender: Record, now: float) -> None:
     state.read_count += 1
-    state.careless_read_count += now < sender.violation_time + CARELESS_SECONDS
+    state.careless_read_count += now < sender.careless_end_time
+
+
+@compile_checked_subroutine
+def sample_rejection(sender: Record, record: Words, pause_seconds: float, now: float) -> None:
+    """Count a sender as careless if it repeats a request in spite of a long pause."""
+    key = int64(record[REQUEST_TAG_WORD]) << 32 | int64(record[ID_WORD_COUNT - 1])
+    if now < sender.sample_end_time:
+        if key == sender.sample_key:
+            sender.careless_end_time = max(sender.careless_end_time, now + _RETURN_SECONDS)
+    elif pause_seconds > _PAUSE_GRACE_SECONDS:
+        sender.sample_key, sender.sample_end_time = key, now + _RETURN_SECONDS
 
 
 @compile_checked_subroutine
@@ -162,7 +179,7 @@ def pause_sender(state: State, sender_index: int, count: int, priority: Any, now
         and now - sender.violation_time >= SUSPENSION_SECONDS
         and not is_urgent
     ):
-        sender.violation_time = now
+        sender.violation_time, sender.careless_end_time = now, now + _CARELESS_SECONDS
         # A longer socket delay already spaces the reads.
         if sender.can_suspend and state.window.socket_delay_seconds < 2 * SUSPENSION_SECONDS:
             add_segment(state, sender_index, int64(NO_DESCRIPTOR), int64(0))

@@ -34,6 +34,7 @@ MAX_RESPONSE_COUNT = 1 << 20
 BUDGET_SET_BITS, BUDGET_WAY_COUNT = 12, 4
 EXPIRED_INDEX_BITS = 20
 NO_LEADER = -1
+MAX_ANNOUNCEMENT_SIZE = 32
 
 HEADER_WORD_COUNT = FRAME_HEADER.size // 4
 REQUEST_WORD_COUNT = REQUEST_DTYPE.itemsize // 4
@@ -119,6 +120,11 @@ SENDER_DTYPE = np.dtype(
         ("pause_end_time", "<f8"),
         # When it was last rejected for ignoring its pause, and its reads were suspended.
         ("violation_time", "<f8"),
+        # Until when it counts as careless.
+        ("careless_end_time", "<f8"),
+        # One request that was rejected with a long pause, and until when its return is awaited.
+        ("sample_end_time", "<f8"),
+        ("sample_key", "<i8"),
         ("site_key", "<u4"),
         # The number of senders that have had this record.
         ("generation", "<u4"),
@@ -163,6 +169,10 @@ STATE_DTYPE = np.dtype(
         ("leader_destination", "<i8"),
         ("leader_number", "<i8"),
         ("leader_time", "<f8"),
+        # Its last LEADERSHIP frame that Python has seen, and until when Python needs no repetition.
+        ("announcement", "u1", (MAX_ANNOUNCEMENT_SIZE,)),
+        ("announcement_size", "<i8"),
+        ("announcement_end_time", "<f8"),
         # The admitted requests that wait for the next frame. Sites are not read until the time.
         ("queued_count", "<i8"),
         ("input_pause_end_time", "<f8"),

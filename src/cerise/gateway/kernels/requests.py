@@ -14,6 +14,7 @@ from cerise.gateway.kernels.admission import (
     decay_usages,
     is_budget_empty,
     pause_sender,
+    sample_rejection,
     should_return_probe,
 )
 from cerise.gateway.kernels.checked import compile_checked_kernel, compile_checked_subroutine
@@ -120,6 +121,8 @@ def _submit_frame(
     if state.leader_destination != NO_LEADER and not admits_all:
         reason = int64(Reason.OVERLOADED.value)
         pause_seconds = pause_sender(state, sender_index, count, priority, now)
+        if not urgent_count:
+            sample_rejection(sender, words, pause_seconds, now)
 
     for index in range(count):
         record = words[index * record_word_count : (index + 1) * record_word_count]

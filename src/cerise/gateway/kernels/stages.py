@@ -24,6 +24,8 @@ from cerise.transport.batch.kernels import MAX_READ_COUNT, read_streams, write_s
 
 _WORD = np.dtype(np.uint32)
 _RESPONSE_SIZE = RESPONSE_RECORD.size
+# The bytes that end a Leadership in MessagePack, if it has a time.
+_ANNOUNCED_TIME_SIZE = 8
 _CLOCK_BOOTTIME = time.CLOCK_BOOTTIME
 STEP_STATE_DTYPE = np.dtype(
     [
@@ -68,6 +70,25 @@ def receive_responses(
         return MALFORMED
     words = view_records(payload, 0, len(payload) // 4, _WORD)
     handle_responses(gateway.dispatcher_states, words, source, now_ns / 1e9)
+    return OK
+
+
+@compile_checked_kernel
+def receive_announcement(
+    gateway: GatewayState, payload: Any, source: int, _kind: int, now_ns: int
+) -> int:
+    """The stage of a LEADERSHIP frame. It takes the leader's repetitions with a later time."""
+    state, now = gateway.dispatcher_states[0], now_ns / 1e9
+    is_repetition = (
+        source == state.leader_destination
+        and now < state.announcement_end_time
+        and len(payload) == state.announcement_size
+    )
+    for index in range(len(payload) - _ANNOUNCED_TIME_SIZE if is_repetition else 0):
+        is_repetition &= payload[index] == state.announcement[index]
+    if not is_repetition:
+        return NEEDS_PYTHON
+    state.leader_time = now
     return OK
 
 

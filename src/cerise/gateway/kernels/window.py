@@ -49,6 +49,9 @@ _FAST_FACTOR = 1.5
 # A slower decision does not count as throughput, or fast routes would hide a saturated one.
 _CONGESTED_TARGET_FACTOR = 1.3
 _MAX_CONGESTED_DEADLINE_SHARE = 0.9
+# A leader often fails together with a gateway, whose sites come here before the throughput shows
+# them. So for this long after a failover, the limit covers two gateways.
+_FAILOVER_SECONDS = 0.4
 
 # The gateway itself is saturated once the socket delay has stayed this high for this long.
 _SATURATED_DELAY_SECONDS = 0.03
@@ -79,6 +82,9 @@ WINDOW_DTYPE = np.dtype(
         ("shed_time", "<f8"),
         ("slow_time", "<f8"),
         ("saturated_time", "<f8"),
+        # The lowest limit until that time, and 0 after it.
+        ("failover_limit", "<f8"),
+        ("failover_end_time", "<f8"),
         # When answers last exceeded the target. Shedding alone must not keep the limit low.
         ("late_time", "<f8"),
         ("delay_start_time", "<f8"),
@@ -123,7 +129,8 @@ def _fill_limits(
 
 @compile_checked_subroutine
 def _set_limits(window: Window, latency_seconds: float, headroom: float, max_limit: float) -> None:
-    region_limit = min(window.peak_rate * latency_seconds + headroom, MAX_LIMIT)
+    region_limit = max(window.peak_rate * latency_seconds + headroom, window.failover_limit)
+    region_limit = min(region_limit, MAX_LIMIT)
     margin = window.peak_rate * _PRIORITY_SECONDS + REGION_HEADROOM / window.gateway_count
     # After an outage every site looks up its shifts, which must leave room for new requests.
     lookup_limit = region_limit - min(headroom, region_limit) / 2
@@ -145,6 +152,8 @@ def _update_limits(window: Window, now: float) -> None:
         if is_saturated and window.socket_delay_seconds > TARGET_DELAY_SECONDS:
             window.saturated_time = now
     seconds, headroom = window.target_seconds, REGION_HEADROOM
+    if now >= window.failover_end_time:
+        window.failover_limit = 0.0
     if now - window.slow_time > _OVERLOAD_MEMORY_SECONDS:
         seconds *= _FAST_FACTOR
     elif now - window.shed_time < _OVERLOAD_MEMORY_SECONDS:
@@ -237,6 +246,16 @@ def record_socket_delay(window: Window, delay_seconds: float, now: float) -> Non
     else:
         window.delay_start_time = min(window.delay_start_time, now)
     _update_limits(window, now)
+
+
+@compile_checked_kernel
+def record_failover(window: Window, now: float) -> None:
+    """Make room for another gateway's sites, unless the region was already overloaded."""
+    if window.gateway_count > 1 and now - window.shed_time >= _OVERLOAD_MEMORY_SECONDS:
+        own_limit = window.peak_rate * _FAST_FACTOR * window.target_seconds
+        window.failover_limit = 2 * (own_limit + REGION_HEADROOM / window.gateway_count)
+        window.failover_end_time = now + _FAILOVER_SECONDS
+        _update_limits(window, now)
 
 
 @compile_checked_kernel
