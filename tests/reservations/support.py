@@ -133,7 +133,7 @@ class MemoryStorage(DirectoryStorage):
     def __init__(self, contents=None, generator=None):
         directory = Path(tempfile.mkdtemp())
         weakref.finalize(self, shutil.rmtree, directory)
-        super().__init__(directory)
+        super().__init__(directory, directory / "index")
         self.contents = {} if contents is None else contents
         self._generator = generator or random.Random(0)
 

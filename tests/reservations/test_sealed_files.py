@@ -4,14 +4,12 @@ import numpy as np
 import pytest
 
 from cerise.bench.shifts.eviction import evict_files
-from cerise.native.reference import create_reference
 from cerise.protocol.codes import NO_DIRECTION, SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Status
 from cerise.reservations.records import ROW_DTYPE, join_rows
 from cerise.reservations.store.directory import DirectoryStorage
-from cerise.reservations.store.file_set import Catalog
-from cerise.reservations.store.kernels import lookup, pages
+from cerise.reservations.store.file_set import Catalog, FileSet
+from cerise.reservations.store.kernels import pages
 from cerise.reservations.store.kernels.groups import ROW_COLUMNS
-from cerise.reservations.store.kernels.page_cache import FAIL_ON_MISS, NO_SHARED_PAGES
 from cerise.reservations.store.row_files import encode_rows
 from cerise.reservations.store.sealed_file import FileWriter
 from cerise.reservations.store.view import StoreView, select_rows, sort_current_rows
@@ -99,33 +97,7 @@ def test_lookup_finds_exactly_the_stored_keys(rows, tmp_path, is_evicted):
         keys[name] = expected[name]
     keys["source"][1::2] = 1
 
-    Catalog([file]).fill_rows(keys)
+    FileSet([file]).search_index.fill_rows(keys)
 
     assert keys[::2].tobytes() == expected[::2].tobytes()
     assert not keys["status"][1::2].any()
-
-
-def test_thread_and_event_loop_share_the_index_pages_that_either_has_read(rows, tmp_path):
-    content = encode_rows([rows], 0, "accepted")
-    file = FileWriter(DirectoryStorage(tmp_path)).write_file("accepted", content, 1)
-    catalog, slot_count = Catalog([file]), 1024
-    searcher = lookup.create_searcher(slot_count, FAIL_ON_MISS, NO_SHARED_PAGES)
-    shared_pages = searcher.cache.pages[:slot_count], searcher.cache.tags
-
-    def read_row():
-        key = np.zeros(1, ROW_DTYPE)
-        key[["id_high", "id_low", "site_key"]] = rows[["id_high", "id_low", "site_key"]][500]
-        is_read, index_pages = catalog.fill_readable_rows(key, shared_pages)
-        assert not is_read[0] or key.tobytes() == rows[500].tobytes()
-        return is_read[0], index_pages
-
-    lookup.add_index_pages(create_reference(searcher), read_row()[1])
-    first_page, end_page = file.groups[["index_page", "end_page"]].item(0)
-    with (tmp_path / file.name).open("r+b") as stream:
-        stream.seek(first_page * pages.PAGE_SIZE)
-        stream.write(bytes((end_page - first_page) * pages.PAGE_SIZE))
-
-    assert read_row()[0]
-    # The loop has begun to overwrite each slot.
-    shared_pages[0][:, 0] ^= 1
-    assert not read_row()[0]

@@ -23,6 +23,8 @@ class FileStorage(Protocol):
 
     # The files that could not be read, and await their repair.
     corrupt_names: set[str]
+    # For the indexes that are derived from the files, or None to keep none.
+    index_directory: Path | None
 
     def generate_file_id(self) -> int:
         """Return 63 random bits."""

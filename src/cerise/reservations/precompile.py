@@ -20,6 +20,7 @@ from cerise.reservations.capacity.hints import RUN_DTYPE, encode_runs
 from cerise.reservations.capacity.site_hints import encode_site_ranges
 from cerise.reservations.capacity.site_recount import add_site_usage, subtract_site_overlaps
 from cerise.reservations.leader import planning
+from cerise.reservations.leader.cold.precompile import load_cold_kernels
 from cerise.reservations.leader.request_path import load_leader_kernels
 from cerise.reservations.legacy.inheritance import inherit_holds
 from cerise.reservations.legacy.unverified_endings import send_unverified_endings
@@ -88,6 +89,7 @@ def load_kernels() -> None:
     machine = StateMachine(region=0)
     machine.streams.add_regions(1)
     machine.refresh_arrays()
+    load_cold_kernels(machine.arrays)
     keys = np.empty(0, REQUEST_DTYPE)
     _load_entry_kernels()
     compute_first_unfinished_interval(machine.register_array)

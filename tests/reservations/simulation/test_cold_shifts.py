@@ -34,6 +34,12 @@ def old_shift(grid):
     return shift
 
 
+def set_read_budget(grid, monkeypatch, budget):
+    """A leader asks for it at each tick."""
+    monkeypatch.setattr(SimulatedHost, "get_read_budget", lambda _host: budget)
+    grid.simulation.run_for(0.011)
+
+
 def stall_reads(nodes, duration_seconds):
     """For `duration_seconds`, delay each new background job of `nodes` by as much."""
     for node in nodes:
@@ -55,7 +61,7 @@ def test_new_shift_does_not_wait_for_the_read_of_an_old_one(grid, old_shift):
 
 
 def test_row_in_memory_needs_no_thread(grid, old_shift, monkeypatch):
-    monkeypatch.setattr(SimulatedHost, "get_read_budget", lambda _host: 100)
+    set_read_budget(grid, monkeypatch, 100)
     nodes = [node for group in grid.groups for node in group.nodes]
     stall_reads(nodes, 1.0)
 
@@ -67,7 +73,7 @@ def test_row_in_memory_needs_no_thread(grid, old_shift, monkeypatch):
 
 
 def test_site_reads_a_large_batch_on_the_loop_but_not_a_flood(grid, old_shift, monkeypatch):
-    monkeypatch.setattr(SimulatedHost, "get_read_budget", lambda _host: 10_000)
+    set_read_budget(grid, monkeypatch, 10_000)
     leader = grid.groups[NORTH].get_leader()
     responses = record_responses(leader.application)
     stall_reads([leader], 1.0)
@@ -262,8 +268,13 @@ def test_lookups_of_many_sites_are_bounded_together_and_expire(grid, old_shift):
     assert {response["reason"] for response in responses} == {Reason.OVERLOADED}
 
 
-def test_cancellations_wait_for_the_participant_to_release_earlier_ones(grid, monkeypatch):
-    monkeypatch.setattr("cerise.reservations.leader.cold_requests._MAX_UNRELEASED_COUNT", 2)
+@pytest.fixture
+def small_release_window(monkeypatch):
+    monkeypatch.setattr("cerise.reservations.leader.cold.rows._MAX_UNRELEASED_COUNT", 2)
+
+
+@pytest.mark.usefixtures("small_release_window")
+def test_cancellations_wait_for_the_participant_to_release_earlier_ones(grid):
     shifts = [grid.request_shift(NORTH, SOUTH, 1) for _ in range(5)]
     grid.simulation.run_for(2.5)
     stall_reads(grid.groups[SOUTH].nodes, 1.0)

@@ -1,17 +1,20 @@
 """Random runs in which many stream messages are deferred, and chunks end after any message."""
 
+import functools
+import inspect
 from collections import Counter
 
+import numba
+import numpy as np
 import pytest
 
 from cerise.protocol.codes import Kind
-from cerise.reservations.leader import cold_messages, proposal
-from cerise.reservations.leader.cold_messages import ColdMessages
-from cerise.reservations.leader.stored_rows import RowReader
+from cerise.reservations.leader import proposal
+from cerise.reservations.leader.cold import messages
+from cerise.reservations.leader.cold.rows import ColdRows
 from cerise.reservations.peers import peer_streams
-from cerise.reservations.state.deferral import get_last_kind
+from cerise.reservations.records import MESSAGE_DTYPE
 from cerise.reservations.state.streams import Streams
-from tests.raft.planted_bugs import mutate_function
 from tests.reservations.simulation.scenario import run_random_scenario
 
 # Those that end in 9 have a forced recovery.
@@ -20,20 +23,32 @@ _CHUNK_MESSAGE_COUNT = 3
 _CASES = {"barrier", "queued", "split_terms", "dropped"}
 
 
-def force_deferrals(monkeypatch):
+@functools.cache
+def compile_mutant(kernel, *replacements):
+    """Return `kernel` with each (old, new) of `replacements` applied to its source."""
+    source = inspect.getsource(kernel.py_func).partition("\n")[2]
+    for old, new in replacements:
+        assert source.count(old) == 1, old
+        source = source.replace(old, new)
+    exec(source, vars(messages), namespace := {})
+    return numba.njit(_nrt=False)(namespace[kernel.__name__])
+
+
+def force_deferrals(monkeypatch, *, keeps_order=True):
     """Treat every fourth message as cold and read slowly. Return the counts of covered cases."""
     counts = Counter()
-    add_unit, defer_messages = ColdMessages._add_unit, ColdMessages.defer_messages
-    read_rows, reset_stream = RowReader.read_rows, Streams.reset_stream
+    defer_messages, reset_stream = ColdRows.defer_messages, Streams.reset_stream
 
-    def count_unit(messages, sequence, data):
-        counts["barrier"] += get_last_kind(data) == Kind.RESEND_FINISHED
-        counts["queued"] += not messages._queues.keys().isdisjoint(cold_messages._get_keys(data))
-        add_unit(messages, sequence, data)
-
-    def count_split_terms(messages, chunk):
-        has_terms = bool(messages._terms)
-        sequences = defer_messages(messages, chunk)
+    def count_deferrals(cold_rows, chunk):
+        deferred = cold_rows.arrays.messages
+        first_index, end_index, _, terms = deferred.ranges[chunk.sender]
+        has_terms = terms["kind"] == Kind.TERMS
+        id_lows = deferred.units[chunk.sender, first_index:end_index]["message"]["id_low"].copy()
+        sequences = defer_messages(cold_rows, chunk)
+        indexes = np.array(sequences, int) - chunk.first_sequence
+        records = np.frombuffer(chunk.messages, MESSAGE_DTYPE)[indexes]
+        counts["barrier"] += Kind.RESEND_FINISHED in records["kind"]
+        counts["queued"] += np.isin(records["id_low"], id_lows[id_lows != 0]).any()
         counts["split_terms"] += has_terms and chunk.first_sequence in sequences
         return sequences
 
@@ -41,22 +56,17 @@ def force_deferrals(monkeypatch):
         counts["dropped"] += len(streams.get_deferred_units(peer))
         reset_stream(streams, peer)
 
-    def read_slowly(reader, rows, callback):
-        host = reader._host
-        delay_seconds = host._generator.choice([0.0, 0.02, 0.3])
-        read_rows(reader, rows, lambda *x: host._node.call_later(delay_seconds, callback, *x))
-
-    old = "if len(unread) == 0 and self._deferred_count == 0:"
-    new = (
-        "forced = np.flatnonzero((first_sequence + np.arange(len(messages))) % 4 == 0)\n"
-        "    indexes, unread = np.append(indexes[unread], forced), slice(None)\n"
-        "    if False:"
-    )
-    mutate_function(monkeypatch, defer_messages, old, new)
-    monkeypatch.setattr(ColdMessages, "_add_unit", count_unit)
-    monkeypatch.setattr(ColdMessages, "defer_messages", count_split_terms)
+    order = "_follows_deferred_message(cold, peer, terms, message)"
+    forced = f"(first_sequence + index) % 4 == 0 or {order if keeps_order else False}"
+    # The row of every third message can be read only once in 0.3 s, and another's once in 0.02 s.
+    slow = "int(header.now * 100 + unit.sequence // 3) % (1, 2, 30)[unit.sequence % 3] == 0"
+    for kernel, replacement in (
+        (messages.defer_messages, (order, forced)),
+        (messages.resume_messages, ("is_next and", f"is_next and {slow} and")),
+    ):
+        monkeypatch.setattr(messages, kernel.__name__, compile_mutant(kernel, replacement))
+    monkeypatch.setattr(ColdRows, "defer_messages", count_deferrals)
     monkeypatch.setattr(Streams, "reset_stream", count_dropped_units)
-    monkeypatch.setattr(RowReader, "read_rows", read_slowly)
     monkeypatch.setattr(proposal, "_MAX_CHUNK_MESSAGE_COUNT", _CHUNK_MESSAGE_COUNT)
     monkeypatch.setattr(peer_streams, "_MAX_FRAME_COUNT", _CHUNK_MESSAGE_COUNT)
     return counts
@@ -80,9 +90,7 @@ def test_promises_hold_with_many_deferred_messages(monkeypatch):
 
 
 def test_deferral_that_ignores_the_order_within_a_shift_is_caught(monkeypatch):
-    force_deferrals(monkeypatch)
-    # With the whole message as its key, no message waits for an earlier one of its shift.
-    monkeypatch.setattr(cold_messages, "_get_keys", lambda data: {data})
+    force_deferrals(monkeypatch, keeps_order=False)
 
     with pytest.raises(AssertionError, match=r"no progress|stores other|ledger|exports"):
         run_scenarios()

@@ -182,8 +182,8 @@ def test_lookup_of_a_sealed_release_is_withheld_too(monkeypatch):
         grid.simulation.run_for(0.2)
         for gateway in grid.gateways[NORTH]:
             gateway.unanswered.clear()
-        grid.simulation.run_for(3)
         grid.groups[NORTH].get_leader().application.host.get_read_budget = lambda: 0
+        grid.simulation.run_for(3)
         for _ in range(5):
             grid.submit(shift, Kind.LOOKUP)
         grid.simulation.run_for(0.5)

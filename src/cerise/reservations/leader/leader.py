@@ -11,6 +11,7 @@ from cerise.raft.core.clock import MAX_TIME_ERROR_MS
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import TICK_SECONDS, ReplicaHost
 from cerise.reservations.leader.bulk_work import BulkWork, create_directives
+from cerise.reservations.leader.cold.reader import RowReader
 from cerise.reservations.leader.cold.rows import ColdRows
 from cerise.reservations.leader.cold_start import ColdStart
 from cerise.reservations.leader.commands import CommandQueue
@@ -41,6 +42,7 @@ class RegionLeader:
         host: ReplicaHost,
         alliance: Alliance,
         peers: PeerStreams,
+        row_reader: RowReader,
     ) -> None:
         self.term = raft.term
         self._machine = machine
@@ -69,7 +71,7 @@ class RegionLeader:
             settings.deadline_ms / 1000,
         )
         self._cold_rows: ColdRows = ColdRows(
-            machine, raft, host, path.send_responses, settings.max_wait_seconds
+            machine, raft, host, row_reader, path.send_responses, settings.max_wait_seconds
         )
         self.proposer = Proposer(
             machine,

@@ -23,6 +23,7 @@ from cerise.raft.interface import Entry, Snapshot
 from cerise.raft.member.member import RaftMember
 from cerise.raft.shared import ClockRegisters, SharedArrays, StatusRegisters
 from cerise.reservations.host import ReplicaHost
+from cerise.reservations.leader.cold.reader import RowReader
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.peers.peer_streams import PeerStreams
 from cerise.reservations.state.batch import encode_message
@@ -55,6 +56,7 @@ class Replica:
         self.host = host
         self.machine = StateMachine(region)
         self.leader: RegionLeader | None = None
+        self.row_reader = RowReader(host)
         raft.snapshot_store.can_request_offer = True
         raft.snapshot_store.request_snapshot_repair = self._start_snapshot_repair
         self._snapshot_repairer: SnapshotRepairer | None = None
@@ -154,7 +156,7 @@ class Replica:
         self._end_leadership()
         if self.raft.is_leader:
             self.leader = RegionLeader(
-                self.machine, self.raft, self.host, self.alliance, self.peers
+                self.machine, self.raft, self.host, self.alliance, self.peers, self.row_reader
             )
         for gateway_index in self._list_gateway_indexes():
             self.synchronize_gateway(gateway_index)

@@ -40,6 +40,7 @@ from cerise.reservations.node.metrics import (
 from cerise.reservations.node.peer_links import PeerLinks
 from cerise.reservations.node.recovery_service import RecoveryService, enter_manifest_epoch
 from cerise.reservations.node.replica import Replica
+from cerise.reservations.node.search_metrics import SearchCollector
 from cerise.reservations.node.shift_changes import ChangePublisher
 from cerise.reservations.peers.frame import STREAM_FRAME_KIND
 from cerise.reservations.precompile import load_kernels
@@ -56,8 +57,8 @@ _MAX_CALL_BYTE_COUNT = 64 << 10
 _MAX_CONCURRENT_CALL_COUNT = 1024
 # A step releases the GIL about 40 times, and by default a thread may keep it for 5 ms each time.
 _GIL_SWITCH_SECONDS = 0.0002
-# About a millisecond, or a hundred rows.
-_READ_BUDGET = 2500
+# About 0.2 ms, or 40 rows. Threads read the rest.
+READ_BUDGET = 500
 _FETCH_METHOD = 49
 _FETCH_TIMEOUT_SECONDS = 10.0
 
@@ -97,7 +98,8 @@ class ReplicaServer:
         self._call_count = 0
         self._tick_timer: asyncio.TimerHandle | None = None
         self._failure: Exception | None = None
-        self.files = DirectoryStorage(self._driver.files_directory)
+        files_directory = self._driver.files_directory
+        self.files = DirectoryStorage(files_directory, files_directory.with_name("index"))
         member = self._driver.member
         self._replica = Replica(context.alliance, self._region, member, self, context.node.index)
         self._peer_links = PeerLinks(context, self._engine, self._replica, self._create_link)
@@ -121,6 +123,8 @@ class ReplicaServer:
         context.set_readiness(self._is_ready)
         context.set_status(lambda: describe_replica(self._replica))
         context.registry.register(ReplicaCollector(self._replica))
+        context.registry.register(SearchCollector(row_reader := self._replica.row_reader))
+        self._engine.add_descriptor(row_reader.start_threads(), handler=row_reader.handle_event)
         recovery_service = RecoveryService(context, self._replica)
         try:
             await run_until_first(
@@ -135,6 +139,8 @@ class ReplicaServer:
         finally:
             listener.close()
             self._peer_links.close()
+            self._engine.remove_descriptor(row_reader.descriptor)
+            row_reader.stop_threads()
             for link in self._member_links.values():
                 link.close()
             for executor in self._executors.values():
@@ -149,7 +155,7 @@ class ReplicaServer:
     get_monotonic_seconds = staticmethod(time.monotonic)
 
     def get_read_budget(self) -> int:
-        return _READ_BUDGET
+        return READ_BUDGET
 
     def schedule_tick(self) -> None:
         if self._tick_timer is not None:

@@ -44,6 +44,7 @@ class ReplayStorage:
             if storage.get_path(name + suffix).exists()
         }
         self.corrupt_names: set[str] = set()
+        self.index_directory: Path | None = None
         self.written_names: list[str] = []
 
     def generate_file_id(self) -> int:

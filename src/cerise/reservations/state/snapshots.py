@@ -27,6 +27,7 @@ from cerise.reservations.state.outcome_queue import QueueImage, UnprotectedOutco
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.streams import StreamImage
 from cerise.reservations.store.file_set import FileSet
+from cerise.reservations.store.indexing import restore_indexes
 from cerise.reservations.store.kernels.zones import ZONE_DTYPE
 from cerise.reservations.store.retention import StoreTimes
 from cerise.reservations.store.row_files import read_filters
@@ -179,5 +180,6 @@ def _open_files(image: Image, storage: FileStorage, times: StoreTimes) -> FileSe
     filters = read_filters(
         file for file in files if file.info.category != "totals" and times.is_recent(file.info)
     )
+    restore_indexes(storage.index_directory, files, times)
     deleted_zones = np.frombuffer(bytearray(image.deleted_zones), ZONE_DTYPE)
     return FileSet(files, times.timestamp, deleted_zones, image.first_total_interval, filters)

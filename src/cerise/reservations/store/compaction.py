@@ -3,6 +3,8 @@
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
+import msgspec
+
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, TIMESTAMP_COUNTER_BITS
 from cerise.reservations.store.file_set import Catalog, FileSet
 from cerise.reservations.store.kernels.groups import MAX_SHORT_LEAD_INTERVAL_COUNT
@@ -13,8 +15,7 @@ from cerise.reservations.store.totals import encode_totals, merge_totals
 from cerise.reservations.store.view import StoreView
 from cerise.reservations.table.scanning import Selection
 
-# By category: files of similar size are merged in groups of this many, up to this record count. A
-# lookup searches every `overlay` and `open` file of the last two days, so there must be few.
+# By category: files of similar size are merged in groups of this many, up to this record count.
 MERGE_LIMITS = {
     "accepted": (16, 2**23),
     "refused": (16, 2**23),
@@ -44,13 +45,25 @@ def _compute_period(info: FileInfo, times: StoreTimes) -> int:
     return info.sealed_timestamp >> TIMESTAMP_COUNTER_BITS + period_ms.bit_length()
 
 
+def is_final(info: FileInfo, times: StoreTimes) -> bool:
+    """Return whether a file is too large to be merged, or of a period that gets no new files."""
+    if info.category not in MERGE_LIMITS:
+        return False
+    newest = msgspec.structs.replace(info, sealed_timestamp=times.timestamp)
+    return _is_full(info) or _compute_period(info, times) < _compute_period(newest, times)
+
+
+def _is_full(info: FileInfo) -> bool:
+    return 2 * info.record_count >= MERGE_LIMITS[info.category][1]
+
+
 def plan_merges(file_set: FileSet, times: StoreTimes) -> Iterator[Sequence[SealedFile]]:
     """Yield disjoint lists of files, each of one category."""
     tiers: dict[tuple[str, bool, int, int], list[SealedFile]] = defaultdict(list)
     for file in file_set.list_files(*MERGE_LIMITS):
         info = file.info
-        file_count, record_count = MERGE_LIMITS[info.category]
-        if 2 * info.record_count < record_count and file not in file_set.filters:
+        file_count, _ = MERGE_LIMITS[info.category]
+        if not _is_full(info) and file not in file_set.filters:
             tier = max(info.record_count.bit_length() - 8, 0) // (file_count.bit_length() - 1)
             tiers[info.category, _has_long_leads(info), _compute_period(info, times), tier].append(
                 file

@@ -14,7 +14,8 @@ _SYNC_BYTE_COUNT = 1 << 20
 class DirectoryStorage:
     """Sealed files in `directory`."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, index_directory: Path | None = None) -> None:
+        self.index_directory = index_directory
         self._directory = directory
         self.corrupt_names: set[str] = set()
 

@@ -1,6 +1,5 @@
 """The sealed files of a replica at one moment. The layout is local: no decision depends on it."""
 
-import contextlib
 import heapq
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from itertools import starmap
@@ -12,14 +11,13 @@ from numpy.typing import NDArray
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.protocol.records import Records
 from cerise.reservations.store.kernels.groups import FILE_DTYPE, RowCategory
-from cerise.reservations.store.kernels.lookup import NO_FILE, search_files
-from cerise.reservations.store.kernels.page_cache import NO_SHARED_PAGES, IndexPages
 from cerise.reservations.store.kernels.zones import (
     Zone,
     create_empty_zones,
     find_matching_zones,
 )
-from cerise.reservations.store.sealed_file import SealedFile, UnreadableFileError
+from cerise.reservations.store.sealed_file import SealedFile
+from cerise.reservations.store.search_index import SearchIndex
 from cerise.reservations.table.layout import SEGMENT_DTYPE
 from cerise.reservations.table.scanning import Selection
 
@@ -36,20 +34,10 @@ class FileChange(NamedTuple):
 class Catalog:
     """Files of one record type, with an array of their zones."""
 
-    def __init__(
-        self,
-        files: Iterable[SealedFile] = (),
-        filters: Mapping[SealedFile, NDArray[np.uint32]] | None = None,
-    ) -> None:
+    def __init__(self, files: Iterable[SealedFile] = ()) -> None:
         self.files = list(files)
         descriptors = bytearray().join([file.descriptor for file in self.files])
         self.records = np.frombuffer(descriptors, FILE_DTYPE)
-        # The records hold their addresses.
-        self._filters = filters or {}
-        for file, fingerprints in self._filters.items():
-            record = self.records[self.files.index(file)]
-            record["filter_address"] = fingerprints.ctypes.data
-            record["filter_size"] = len(fingerprints)
 
     def iterate_groups(
         self, selection: Selection, get_priorities: Callable[[Records], NDArray[Any]]
@@ -72,27 +60,6 @@ class Catalog:
             priorities = get_priorities(file.groups.take(indexes)).tolist()
             for priority, group_index in zip(priorities, indexes.tolist(), strict=True):
                 heapq.heappush(heap, (priority, file_index, group_index))
-
-    def fill_readable_rows(
-        self, rows: Records, shared_pages: IndexPages
-    ) -> tuple[NDArray[np.bool_], IndexPages]:
-        """Replace each of `rows`, which has a key and no status, by its newest copy, if any.
-
-        Return which of them could be read, and the index pages of `search_files`. The files that
-        the others need are repaired.
-        """
-        failed_indexes, index_pages = search_files(self.records, rows, shared_pages)
-        for index in set(failed_indexes.tolist()) - {NO_FILE}:
-            with contextlib.suppress(UnreadableFileError):
-                self.files[index].report_corruption()
-        is_read: NDArray[np.bool_] = failed_indexes == NO_FILE
-        return is_read, index_pages
-
-    def fill_rows(self, rows: Records) -> None:
-        """Like `fill_readable_rows`, but raise UnreadableFileError unless all can be read."""
-        failed_indexes, _ = search_files(self.records, rows, NO_SHARED_PAGES)
-        if (index := failed_indexes.max(initial=NO_FILE)) != NO_FILE:
-            self.files[index].report_corruption()
 
 
 def _describe_filter(file: SealedFile, fingerprints: NDArray[np.uint32]) -> tuple[int, ...]:
@@ -132,7 +99,8 @@ class FileSet:
         )
         # The totals of earlier intervals lack shifts that were deleted before totals were kept.
         self.first_total_interval = first_total_interval
-        self.rows = Catalog(self.list_files(*get_args(RowCategory)), self.filters)
+        self.rows = Catalog(self.list_files(*get_args(RowCategory)))
+        self.search_index = SearchIndex(self.rows.files, self.rows.records)
         self.totals = Catalog(self.list_files("totals"))
         unfiltered = [file.info for file in self.rows.files if file not in self.filters]
         self.max_unfiltered_id_time_ms = max([-1, *(x.zone.max_id_time_ms for x in unfiltered)])

@@ -1,4 +1,4 @@
-"""Merges sealed files, and reads them slowly to find corruption before a request does."""
+"""Merges and indexes sealed files, and reads them slowly to find corruption early."""
 
 import contextlib
 from collections.abc import Sequence
@@ -7,6 +7,7 @@ from functools import partial
 from cerise.reservations.host import FileStorage
 from cerise.reservations.store.compaction import merge_files, plan_merges
 from cerise.reservations.store.file_set import FileChange, FileSet
+from cerise.reservations.store.indexing import Indexer
 from cerise.reservations.store.retention import StoreTimes
 from cerise.reservations.store.sealed_file import (
     FileWriter,
@@ -25,6 +26,7 @@ class Maintenance:
     def __init__(self, storage: FileStorage, region: int) -> None:
         self._storage = storage
         self._region = region
+        self._indexer = Indexer(storage.index_directory)
         # The (file ID, page index) at which verification continues.
         self._position = (storage.generate_file_id(), 0)
 
@@ -36,7 +38,12 @@ class Maintenance:
 
         self._verify_next_pages(file_set)
         changes = (run_file_job(partial(merge, files)) for files in plan_merges(file_set, times))
-        return [change for change in changes if change is not None]
+        merged = [change for change in changes if change is not None]
+        removed = {file for change in merged for file in change.removed}
+        files = [file for file in file_set.rows.files if file not in removed]
+        files += [file for change in merged for file in change.added]
+        self._indexer.update_indexes(files, times)
+        return merged
 
     def _verify_next_pages(self, file_set: FileSet) -> None:
         file_id, start = self._position

@@ -5,10 +5,18 @@ import gc
 import numpy as np
 
 from cerise.native.reference import create_reference
-from cerise.protocol.records import REQUEST_DTYPE, view_records
-from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE, ROW_DTYPE
-from cerise.reservations.store.kernels import group_scans, groups, lookup, pages, totals, zones
-from cerise.reservations.store.kernels.page_cache import FAIL_ON_MISS, NO_SHARED_PAGES
+from cerise.protocol.records import view_records
+from cerise.reservations.records import ROW_DTYPE
+from cerise.reservations.store.kernels import (
+    bloom,
+    group_scans,
+    groups,
+    locations,
+    pages,
+    totals,
+    zones,
+)
+from cerise.reservations.store.search_index import SearchIndex
 from cerise.reservations.store.shift_store import create_table
 from cerise.reservations.table import index, residency
 from cerise.reservations.table.scanning import Selection
@@ -17,18 +25,11 @@ from cerise.reservations.table.scanning import Selection
 def load_store_kernels() -> None:
     """Call every kernel once, on empty arrays of the types that a replica uses."""
     rows, words, live = np.empty(0, ROW_DTYPE), np.empty(0, np.int64), create_table(1)
-    requests = view_records(b"", REQUEST_DTYPE)
     index.find_carried_rows(rows, 0, words)
     index.add_to_filter(np.empty(0, np.uint32), 0, rows, words)
     reference = create_reference(live)
-    residency.find_cold_keys(reference, 0, view_records(b"", KEY_DTYPE), 0, rows)
-    residency.find_cold_messages(reference, 0, view_records(b"", MESSAGE_DTYPE), 0, 0, rows, words)
-    residency.find_cold_requests(reference, 0, requests, 0, rows, words)
-    residency.find_cold_pairs(reference, 0, rows, rows, words)
-    residency.mark_reads(requests, rows, words, 0, np.empty(0, np.bool_))
     residency.load_stored_rows(live, view_records(b"", ROW_DTYPE), 0)
     residency.refresh_rows(reference, rows, 0)
-    residency.retain_unreleased(reference, rows, np.empty(0, np.uint8), 0)
 
     no_pages = pages.encode_pages(words, groups.ROW_COLUMNS)
     no_zones, no_path = zones.create_empty_zones(1), np.zeros(1, np.uint8)
@@ -42,9 +43,9 @@ def load_store_kernels() -> None:
     group_scans.scan_groups(
         (no_path.ctypes.data, 0), group, np.ones(1, np.bool_), Selection(), rows
     )
-    searcher = create_reference(lookup.create_searcher(1, FAIL_ON_MISS, NO_SHARED_PAGES))
-    lookup.add_index_pages(searcher, lookup.search_files(files, rows, NO_SHARED_PAGES)[1])
-    lookup.search_memory(searcher, reference, files, rows, (0, 0.0), np.empty(0, np.bool_))
+    locations.compute_locations(rows, words)
+    bloom.add_keys(words, 0, rows, words)
+    SearchIndex([], files).fill_rows(rows)
     for records in (no_zones, group, files):
         zones.find_matching_zones(records, Selection())
 

@@ -1,4 +1,4 @@
-"""Writes rows to sealed files, and builds the key filters of recent files."""
+"""Writes rows to sealed files, and builds the filters of their keys."""
 
 import contextlib
 import os
@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from cerise.protocol.records import Records, join_records
 from cerise.reservations.records import ROW_DTYPE
-from cerise.reservations.store.kernels import groups
+from cerise.reservations.store.kernels import bloom, groups
 from cerise.reservations.store.kernels.pages import Words, encode_pages
 from cerise.reservations.store.kernels.zones import create_empty_zones, merge_zones
 from cerise.reservations.store.sealed_file import (
@@ -20,7 +20,6 @@ from cerise.reservations.store.sealed_file import (
     get_key,
 )
 from cerise.reservations.table.index import add_to_filter
-from cerise.reservations.table.scanning import Selection
 
 # Groups of `overlay` and `open` files span many other groups' keys, so they are read repeatedly.
 GROUP_ROW_COUNTS = {
@@ -82,15 +81,27 @@ def create_filter(file: SealedFile, blocks: Iterable[tuple[Records, Words]]) -> 
     return fingerprints
 
 
+def create_bloom_filter(file: SealedFile, blocks: Iterable[tuple[Records, Words]]) -> Words:
+    """Like `create_filter`, for searches. A false positive there costs only a read."""
+    words = np.zeros(file.info.record_count // bloom.KEYS_PER_WORD + 1, np.int64)
+    for rows, indexes in blocks:
+        bloom.add_keys(words, file.info.file_id, rows, indexes)
+    return words
+
+
+def iterate_blocks(file: SealedFile) -> Iterator[tuple[Records, Words]]:
+    """Yield the rows of each group of `file`, with all their indexes."""
+    for group_index in range(len(file.groups)):
+        rows = file.read_group(group_index, ROW_DTYPE, groups.ROW_COLUMNS)
+        yield rows, np.arange(len(rows))
+
+
 def read_filters(files: Iterable[SealedFile]) -> dict[SealedFile, NDArray[np.uint32]]:
     """Return the filters of the intact `files` with the latest IDs, in a bounded time."""
     filters, row_count = {}, 0
     for file in sorted(files, key=lambda file: -file.info.zone.max_id_time_ms):
         if row_count < _MAX_RESTORED_FILTER_ROW_COUNT:
             row_count += file.info.record_count
-            blocks = (
-                file.scan_group(index, Selection())[0] for index in range(file.info.group_count)
-            )
             with contextlib.suppress(UnreadableFileError):
-                filters[file] = create_filter(file, ((x, np.arange(len(x))) for x in blocks))
+                filters[file] = create_filter(file, iterate_blocks(file))
     return filters

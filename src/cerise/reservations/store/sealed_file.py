@@ -28,6 +28,7 @@ from cerise.reservations.store.kernels import group_scans, groups, pages
 from cerise.reservations.store.kernels.groups import RowCategory
 from cerise.reservations.store.kernels.pages import Words
 from cerise.reservations.store.kernels.zones import ZONE_DTYPE, Zone, merge_zones
+from cerise.reservations.store.locations import LocationRun
 from cerise.reservations.table.scanning import Selection
 
 FORMAT_VERSION = 3
@@ -121,6 +122,9 @@ class SealedFile:
         self._path_address: int = self._path.ctypes.data
         self._groups = np.empty(info.group_count, groups.GROUP_DTYPE)
         self._has_footer = False
+        # A background thread may set these at any time. The next SearchIndex then uses them.
+        self.bloom_filter: Words | None = None
+        self.location_run: LocationRun | None = None
         if read_version(storage, self.name) != FORMAT_VERSION:
             storage.corrupt_names.add(self.name)
         with contextlib.suppress(UnreadableFileError):
@@ -129,7 +133,7 @@ class SealedFile:
         first_key = (min(info.zone.min_id_time_ms, info.zone.max_id_time_ms) << 16, *MIN_KEY[1:])
         addresses = (self._path_address, self._groups.ctypes.data)
         group_count = info.group_count if self._has_footer else -1
-        fields = (*info.zone, first_key, info.file_id, *addresses, group_count, 0, 0)
+        fields = (*info.zone, first_key, info.file_id, *addresses, group_count)
         self.descriptor = np.array([fields], groups.FILE_DTYPE).tobytes()
 
     @property

@@ -19,7 +19,11 @@ from cerise.reservations.store.retention import (
     find_expired_files,
     list_unrestored_zones,
 )
-from cerise.reservations.store.row_files import create_filter, encode_indexed_rows
+from cerise.reservations.store.row_files import (
+    create_bloom_filter,
+    create_filter,
+    encode_indexed_rows,
+)
 from cerise.reservations.store.sealed_file import FileWriter
 from cerise.reservations.store.shift_store import FrozenTable
 from cerise.reservations.store.totals import TableRecords, compute_table_totals, encode_totals
@@ -71,6 +75,7 @@ def seal_table(
             )
             if file := writer.write_file(category, groups, times.timestamp):
                 filters[file] = create_filter(file, [(records.rows, order)])
+                file.bloom_filter = create_bloom_filter(file, [(records.rows, order)])
         writer.write_file("totals", encode_totals(compute_table_totals(records)), times.timestamp)
 
     expired = find_expired_files(previous, times)

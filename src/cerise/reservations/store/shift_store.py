@@ -90,6 +90,8 @@ class ShiftStore:
 
     def __init__(self, open_rows: Records, file_set: FileSet) -> None:
         self.file_set = file_set
+        # Called with each later `file_set`, before a kernel can miss the rows that it has taken.
+        self.handle_new_files: Callable[[FileSet], None] | None = None
         self._frozen_tables: list[FrozenTable] = []
         # Replicas freeze at different times. A row that the leader had in memory, and so did not
         # put into an entry, must still be in memory here.
@@ -158,6 +160,8 @@ class ShiftStore:
             tables.popleft()
         self.file_set = file_set
         self._index_segments()
+        if self.handle_new_files is not None:
+            self.handle_new_files(file_set)
 
     def plan_spare_table(self) -> Callable[[], Table]:
         """Return a job that creates the argument of `set_spare_table`, after a table is sealed."""
@@ -271,7 +275,7 @@ class ShiftStore:
         self.blocking_read_count += 1
         try:
             try:
-                self.file_set.rows.fill_rows(self.table.rows[row_index : row_index + 1])
+                self.file_set.search_index.fill_rows(self.table.rows[row_index : row_index + 1])
             except UnreadableFileError as error:
                 error.file.discard_corrupt()
         except (StorageError, UnreadableFileError, OSError) as error:

@@ -1,21 +1,81 @@
 """The leader's interface to the rows that only sealed files have."""
 
 from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple
 
-from cerise.protocol.records import Records
+import numpy as np
+
+from cerise.config.topology import MAX_REGION_COUNT
+from cerise.native.buffers import copy_to_array, create_sparse_array
+from cerise.native.reference import create_reference
+from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.records import REQUEST_DTYPE, Records, create_responses, view_bytes
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
-from cerise.reservations.leader.cold_messages import ColdMessages
-from cerise.reservations.leader.cold_requests import ColdRequests
-from cerise.reservations.leader.stored_rows import ColdDirectives, RowReader
+from cerise.reservations.leader.cold import layout, messages, reads, requests
+from cerise.reservations.leader.cold.layout import Cold, DeferredMessages, RowReads, WaitingRequests
+from cerise.reservations.leader.cold.reader import RowReader, create_sparse_grid
+from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE, ROW_DTYPE
 from cerise.reservations.state.batch import Chunk, Directive
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.store.shift_store import compute_warm_timestamp
+from cerise.reservations.table.residency import refresh_rows
+
+# A participant reads its own rows, and defers a bounded number of messages meanwhile. So only this
+# many delayed cancellations may await a reachable region.
+_MAX_UNRELEASED_COUNT = 2048
+_MAX_RESUMED_COUNT = 2048
+_MAX_WAITING_COUNT = layout.QUEUE_KIND_COUNT * layout.MAX_WAITING_COUNT
+
+
+class _ReadOnlyGroup(NamedTuple):
+    """Requests, their rows as of `read_timestamp`, and the index of each row's request."""
+
+    requests: Records
+    rows: Records
+    indexes: Records
+    read_timestamp: int
+
+
+def create_cold_arrays(row_reads: RowReads, max_wait_seconds: float) -> Cold:
+    header = np.zeros(1, layout.COLD_HEADER_DTYPE)
+    header["max_wait_seconds"], header["warm_period"] = max_wait_seconds, -compute_warm_timestamp(0)
+    read_only_row_count = layout.MAX_OPERATION_ROW_COUNT * layout.MAX_READ_ONLY_COUNT
+    queue_keys = create_sparse_grid(layout.SITE_QUEUE_SHAPE, np.int64)
+    waiting = WaitingRequests(
+        np.zeros(1, layout.REQUESTS_HEADER_DTYPE),
+        create_sparse_array(_MAX_WAITING_COUNT, layout.WAITING_DTYPE),
+        queue_keys,
+        create_sparse_array(queue_keys.size, layout.SITE_QUEUE_DTYPE),
+        np.empty(layout.MAX_READ_ONLY_COUNT, REQUEST_DTYPE),
+        np.empty(read_only_row_count, ROW_DTYPE),
+        np.empty(read_only_row_count, np.int64),
+        np.empty(_MAX_UNRELEASED_COUNT, ROW_DTYPE),
+        np.empty(_MAX_UNRELEASED_COUNT),
+    )
+    deferred = DeferredMessages(
+        np.zeros(MAX_REGION_COUNT, layout.UNIT_RANGE_DTYPE),
+        create_sparse_grid((MAX_REGION_COUNT, layout.MAX_UNIT_COUNT), layout.UNIT_DTYPE),
+        # A unit has at most two keys, so half of the slots stay empty.
+        create_sparse_grid(
+            (MAX_REGION_COUNT, 4 * layout.MAX_UNIT_COUNT), layout.DEFERRED_KEY_DTYPE
+        ),
+    )
+    attached_rows = np.empty(layout.MAX_ENTRY_ROW_COUNT, ROW_DTYPE)
+    prefetch_keys = np.empty((MAX_REGION_COUNT, layout.MAX_PREFETCH_KEY_COUNT), KEY_DTYPE)
+    prefetch_counts = np.zeros(MAX_REGION_COUNT, np.int64)
+    return create_reference(
+        Cold(header, row_reads, attached_rows, waiting, deferred, prefetch_keys, prefetch_counts)
+    )
 
 
 class ColdRows:
     """Attaches rows to the leader's entries, and delays the operations whose rows are being read.
 
-    An entry's operations pass through this between `begin_entry` and `end_entry`.
+    An entry's operations pass through this, or through the kernels that it calls, between
+    `begin_entry` and `end_entry`. While its replica leads, every delayed request is answered,
+    resumed or rejected.
     """
 
     def __init__(
@@ -23,58 +83,166 @@ class ColdRows:
         machine: StateMachine,
         raft: RaftMember,
         host: ReplicaHost,
+        reader: RowReader,
         send_responses: Callable[[Records], None],
         max_wait_seconds: float,
     ) -> None:
         self._machine = machine
         self._raft = raft
         self._host = host
-        self._reader = reader = RowReader(machine, host)
-        self._messages: dict[int, ColdMessages] = {}
-        self._directives = ColdDirectives(reader, raft.request_proposal)
-        self._requests = ColdRequests(machine, raft, host, reader, send_responses, max_wait_seconds)
+        self._reader = reader
+        self._send_responses = send_responses
+        self.arrays = create_cold_arrays(reader.reads, max_wait_seconds)
+        self._header = self.arrays.header[0]
+        self._header["read_budget"] = host.get_read_budget()
+        self._requests_header = self.arrays.requests.header[0]
+        self._sequences = np.empty(layout.MAX_UNIT_COUNT, np.int64)
+        self._scratch_requests = np.empty(_MAX_WAITING_COUNT, REQUEST_DTYPE)
+        self._directives: list[Directive] = []
+        self._is_closed = False
+        reader.set_files(machine.store.file_set)
+        reader.set_completion_handler(raft.request_proposal)
+        machine.store.handle_new_files = reader.set_files
 
     @property
     def has_directives(self) -> bool:
-        return bool(self._directives.queues)
+        return bool(self._directives)
 
     def reset_stream(self, peer: int) -> None:
         """Start from the replicated state of the stream from `peer`."""
-        self._messages[peer] = ColdMessages(
-            self._machine.streams, peer, self._reader, self._raft.request_proposal
-        )
+        streams, size = self._machine.streams, layout.UNIT_DTYPE.itemsize
+        data_by_sequence = streams.get_deferred_units(peer)
+        data = b"".join(unit.rjust(size, b"\0") for unit in data_by_sequence.values())
+        units = copy_to_array(data).view(layout.UNIT_DTYPE)
+        units["sequence"] = list(data_by_sequence)
+        messages.load_units(self.arrays, peer, units)
+        terms = streams.get_received_terms(peer).ljust(MESSAGE_DTYPE.itemsize, b"\0")
+        self.arrays.messages.ranges["terms"][peer] = np.frombuffer(terms, MESSAGE_DTYPE)[0]
 
     def begin_entry(self) -> None:
         """Start an entry, which may turn out to be empty."""
+        now = self._host.get_monotonic_seconds()
+        reads.begin_entry(self.arrays, now, layout.MAX_ENTRY_ROW_COUNT)
 
     def resume_messages(self, peer: int) -> list[int]:
         """Return the sequences of the deferred messages that the entry applies."""
-        return self._messages[peer].take_ready_sequences()
+        sequences = self._sequences[:_MAX_RESUMED_COUNT]
+        count = messages.resume_messages(self.arrays, self._machine.arrays, peer, sequences)
+        return sequences[:count].tolist() if count > 0 else []
 
     def can_take_messages(self, peer: int) -> bool:
-        return not self._messages[peer].is_full
+        return messages.can_take_messages(self.arrays, peer)
 
     def defer_messages(self, chunk: Chunk) -> list[int]:
         """Return the sequences of the stream's next `chunk` that the entry must defer."""
-        return self._messages[chunk.sender].defer_messages(chunk)
+        records, state = copy_to_array(chunk.messages).view(MESSAGE_DTYPE), self._machine.arrays
+        count = messages.defer_messages(
+            self.arrays, state, chunk.sender, chunk.first_sequence, records, self._sequences
+        )
+        return self._sequences[:count].tolist() if count > 0 else []
 
     def exchange_directives(self, directives: list[Directive]) -> list[Directive]:
-        """Take new `directives`. Return those, new or earlier, that can enter the log now."""
-        return self._directives.exchange_directives(directives)
+        """Take new `directives`. Return those, new or earlier, that can enter the log now.
+
+        Only those of a resend keep their order.
+        """
+        candidates, self._directives, ready = self._directives + directives, [], []
+        is_resend_delayed = False
+        for directive in candidates:
+            is_resend = directive.epochs is not None
+            if not (is_resend and is_resend_delayed) and self._attach_rows(directive):
+                ready.append(directive)
+            else:
+                self._directives.append(directive)
+                is_resend_delayed |= is_resend
+        return ready
 
     def exchange_requests(self, payload: bytearray) -> bytearray:
         """Take new requests. Return those, new or earlier, that can enter the log now."""
-        return self._requests.exchange_requests(payload)
+        cold, state, scratch = self.arrays, self._machine.arrays, self._scratch_requests
+        count = requests.resume_requests(cold, state, scratch[:_MAX_RESUMED_COUNT])
+        result = bytearray(view_bytes(scratch[:count])) if count > 0 else bytearray()
+        if payload:
+            records = np.frombuffer(payload, REQUEST_DTYPE)
+            rejected = scratch if len(records) <= len(scratch) else np.empty_like(records)
+            kept_count, rejected_count = requests.delay_requests(cold, state, records, rejected)
+            self._reject_requests(rejected[:rejected_count])
+            result += memoryview(payload)[: kept_count * REQUEST_DTYPE.itemsize]
+        return result
 
     def end_entry(self) -> bytes:
         """Return the entry's `stored_rows`."""
-        return self._reader.take_rows()
+        read_timestamp, row_count = reads.end_entry(self.arrays)
+        if self._header["is_entry_due"]:
+            self._raft.request_proposal()
+        if row_count == 0:
+            return b""
+        rows = view_bytes(self.arrays.attached_rows[:row_count])
+        return read_timestamp.to_bytes(8, "little") + rows
 
     def handle_tick(self) -> None:
-        self._requests.handle_tick()
-        for messages in self._messages.values():
-            messages.handle_tick(self._host.get_monotonic_seconds())
+        """Reject and answer delayed requests, and repeat the reads that have failed."""
+        cold, header, counts = self.arrays, self._header, self._requests_header
+        header["read_budget"] = self._host.get_read_budget()
+        self._reader.report_failed_files()
+        if counts["waiting_count"] or counts["unreleased_count"]:
+            now, rejected = self._host.get_monotonic_seconds(), self._scratch_requests
+            count = requests.expire_requests(cold, self._machine.arrays, now, rejected)
+            self._reject_requests(rejected[:count])
+        if counts["read_only_count"]:
+            self._start_read_index()
+        if counts["waiting_count"] or self._directives or cold.messages.ranges["end_index"].any():
+            header["are_requests_due"], header["due_peer_mask"] = 1, -1
+            self._raft.request_proposal()
 
     def close(self) -> None:
         """Drop all requests. The gateways send them to the next leader."""
-        self._requests.close()
+        self._is_closed = True
+        self._machine.store.handle_new_files = None
+        self._reader.set_completion_handler(None)
+        self._reader.close_files()
+
+    def _attach_rows(self, directive: Directive) -> bool:
+        if directive.kind in (Kind.RESEND_TOTALS, Kind.FINISH_RESEND):
+            return True
+        machine, keys = self._machine, copy_to_array(directive.keys).view(KEY_DTYPE)
+        source = machine.region if directive.kind == Kind.RESEND_AS_SOURCE else directive.region
+        return reads.attach_key_rows(self.arrays, machine.arrays, keys, source)
+
+    def _reject_requests(self, rejected: Records) -> None:
+        if len(rejected) > 0:
+            region = self._machine.region
+            self._send_responses(
+                create_responses(rejected, region, Status.REJECTED, Reason.OVERLOADED)
+            )
+
+    def _start_read_index(self) -> None:
+        waiting, counts = self.arrays.requests, self._requests_header
+        group = _ReadOnlyGroup(
+            waiting.read_only_requests[: counts["read_only_count"]].copy(),
+            waiting.read_only_rows[: counts["read_only_row_count"]].copy(),
+            waiting.read_only_indexes[: counts["read_only_row_count"]].copy(),
+            int(counts["read_only_timestamp"]),
+        )
+        counts["read_only_count"] = counts["read_only_row_count"] = 0
+        self._raft.request_read(partial(self._serve_reads, group))
+
+    def _serve_reads(self, group: _ReadOnlyGroup, is_current: bool) -> None:
+        """Answer the requests that still change nothing, and queue the others for the log."""
+        if self._is_closed:
+            return
+        if not is_current:
+            self._reject_requests(group.requests)
+            return
+        machine, (records, rows, indexes, read_timestamp) = self._machine, group
+        marks = np.zeros(len(records), np.bool_)
+        is_recovered = machine.streams.get_own_epoch() == self._raft.epoch
+        if is_recovered and refresh_rows(machine.table, rows, read_timestamp):
+            requests.mark_read_only(machine.arrays, records, rows, indexes, marks)
+        if not marks.all():
+            others, now = records.compress(~marks), self._host.get_monotonic_seconds()
+            self._reject_requests(others[: requests.requeue_requests(self.arrays, others, now)])
+            self._raft.request_proposal()
+        if marks.any():
+            responses = machine.serve_reads(records.compress(marks), rows.compress(marks[indexes]))
+            self._send_responses(responses)

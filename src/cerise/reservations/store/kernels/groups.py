@@ -89,9 +89,6 @@ FILE_DTYPE = np.dtype(
         ("path_address", "<i8"),
         ("groups_address", "<i8"),
         ("group_count", "<i8"),
-        # The key filter of a recent file, or 0.
-        ("filter_address", "<i8"),
-        ("filter_size", "<i8"),
     ]
 )
 ENTRY_DTYPE = np.dtype([("digest", "<i8"), ("page_index", "<u4"), ("row_index", "<u4")])

@@ -5,7 +5,6 @@ operating system does not have in memory fails like a corrupt one, and a thread 
 That thread copies index pages from the loop's cache, which then adopts those that it has read.
 """
 
-import os
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -31,7 +30,9 @@ _OPEN_COST = 9
 # Linux may submit the disk read before it reports a miss, which takes 20 µs or waits for a full
 # queue. So with a cold cache, the loop tries only about one row in a millisecond.
 _MISS_COST = 1250
-_MAX_OPEN_FILE_COUNT = 16
+_MAX_OPEN_FILE_COUNT = 64
+# From <linux/fs.h>. Python builds without preadv2 lack os.RWF_NOWAIT.
+_RWF_NOWAIT = 8
 # The rows of one batch share few pages.
 _INDEX_SLOTS_PER_ROW_SLOT = 64
 
@@ -52,7 +53,8 @@ _STATE_DTYPE = np.dtype(
         ("missed_page", "<i8", (3,)),
         ("cost", "<i8"),
         ("index_slot_count", "<i8"),
-        ("open_file_count", "<i8"),
+        # The files opened so far. The two arrays are a ring of the latest.
+        ("open_count", "<i8"),
         ("descriptors", "<i8", (_MAX_OPEN_FILE_COUNT,)),
         ("file_ids", "<i8", (_MAX_OPEN_FILE_COUNT,)),
     ]
@@ -89,27 +91,28 @@ def create_page_cache(slot_count: int, miss_policy: Any, shared: IndexPages) -> 
 
 @compile_subroutine
 def close_open_files(cache: PageCache) -> None:
-    """Call before a kernel that has loaded pages returns."""
+    """Call before the cache is dropped, and before the space of a deleted file must be free."""
     state = cache.state[0]
-    for index in range(state.open_file_count):
+    for index in range(min(state.open_count, _MAX_OPEN_FILE_COUNT)):
         close_file(state.descriptors[index])
-    state.open_file_count = 0
+    state.open_count = 0
 
 
 @compile_subroutine
 def _get_descriptor(cache: PageCache, path_address: int, file_id: int) -> Any:
     state = cache.state[0]
-    for index in range(state.open_file_count):
+    for index in range(min(state.open_count, _MAX_OPEN_FILE_COUNT)):
         if state.file_ids[index] == file_id:
             return state.descriptors[index]
-    index = min(state.open_file_count, _MAX_OPEN_FILE_COUNT - 1)
-    if index < state.open_file_count:
-        close_file(state.descriptors[index])
-    state.descriptors[index], state.file_ids[index] = open_file(path_address), file_id
-    disable_readahead(state.descriptors[index])
-    state.open_file_count = index + 1
+    descriptor, index = open_file(path_address), state.open_count % _MAX_OPEN_FILE_COUNT
     state.cost += _OPEN_COST
-    return state.descriptors[index]
+    if descriptor >= 0:
+        if state.open_count >= _MAX_OPEN_FILE_COUNT:
+            close_file(state.descriptors[index])
+        state.descriptors[index], state.file_ids[index] = descriptor, file_id
+        state.open_count += 1
+        disable_readahead(descriptor)
+    return descriptor
 
 
 @compile_cold_subroutine
@@ -118,7 +121,7 @@ def _read_page(cache: PageCache, file: tuple[int, int], page_index: Any, slot: A
     descriptor = _get_descriptor(cache, path_address, file_id)
     state.cost += _READ_COST
     state.buffer_address = cache.pages[slot].ctypes.data
-    flags = 0 if state.miss_policy == WAIT_ON_MISS else os.RWF_NOWAIT
+    flags = 0 if state.miss_policy == WAIT_ON_MISS else _RWF_NOWAIT
     size = _preadv2(descriptor, get_address(state), 1, page_index * PAGE_SIZE, flags)
     if size < 0:
         state.cost += _MISS_COST
@@ -159,13 +162,14 @@ def _copy_shared_page(cache: PageCache, file_id: int, page_index: Any, slot: Any
 
 @compile_subroutine
 def adopt_index_pages(cache: PageCache, pages: Words, tags: Words) -> None:
-    """Add the index slots of a cache that its thread no longer uses."""
+    """Move the index slots of a cache that its thread is not using into `cache`."""
     for index in range(len(tags)):
         file_id, page_index = tags[index, 0], tags[index, 1]
         slot = _hash_page(file_id, page_index) & (cache.state[0].index_slot_count - 1)
         if page_index != 0 and (cache.tags[slot, 0], cache.tags[slot, 1]) != (file_id, page_index):
             _copy_page(pages[index], cache.pages[slot])
             cache.tags[slot, 0], cache.tags[slot, 1] = file_id, page_index
+        tags[index, 1] = 0
 
 
 @compile_subroutine

@@ -1,0 +1,194 @@
+"""Owns a replica's reads of sealed rows, and the threads that wait for the disk."""
+
+import contextlib
+import ctypes
+import os
+import threading
+import weakref
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+
+import numpy as np
+
+from cerise.native.buffers import create_sparse_array
+from cerise.native.libc import LIBC
+from cerise.native.reference import create_reference
+from cerise.native.stages import Stage, StageTable
+from cerise.reservations.host import ReplicaHost
+from cerise.reservations.leader.cold import lanes
+from cerise.reservations.leader.cold.layout import (
+    ASSIGNED,
+    LANE_COUNT,
+    LANE_DTYPE,
+    READ_DTYPE,
+    READ_SLOT_COUNT,
+    READS_HEADER_DTYPE,
+    ROWS_PER_JOB,
+    SITE_BUCKET_COUNT,
+    Lanes,
+    RowReads,
+)
+from cerise.reservations.records import ROW_DTYPE
+from cerise.reservations.store.file_set import FileSet
+from cerise.reservations.store.kernels import lookup
+from cerise.reservations.store.kernels.page_cache import (
+    FAIL_ON_MISS,
+    NO_SHARED_PAGES,
+    WAIT_ON_MISS,
+    IndexPages,
+)
+from cerise.reservations.store.sealed_file import UnreadableFileError
+from cerise.reservations.store.search_index import SearchIndex
+
+# 64 MiB, which hold the index of about 15 million rows. Only used slots take memory.
+_LOOP_SLOT_COUNT = 2**14
+_LANE_SLOT_COUNT = 256
+_MAX_FAILED_FILE_COUNT = 16
+_JOIN_TIMEOUT_SECONDS = 0.1
+
+_StartFunction = ctypes.CFUNCTYPE(ctypes.c_int64, ctypes.c_int64, ctypes.c_int64)
+
+
+def create_sparse_grid(shape: tuple[int, ...], dtype: Any) -> Any:
+    return create_sparse_array(int(np.prod(shape)), dtype).reshape(shape)
+
+
+def _create_searcher(slot_count: int, miss_policy: Any, shared: IndexPages) -> lookup.Searcher:
+    """Avoid huge pages, whose faults stalled a new leader for 20 to 35 ms (journal/stalls.md)."""
+    searcher = lookup.create_searcher(slot_count, miss_policy, shared)
+    pages = create_sparse_grid(searcher.cache.pages.shape, np.int64)
+    return searcher._replace(cache=searcher.cache._replace(pages=pages))
+
+
+def _create_lanes(shared: IndexPages) -> tuple[Lanes, list[lookup.Searcher]]:
+    """Return the lanes, and for each a searcher whose pages and tags are those of its lane."""
+    searchers = [
+        lookup.create_searcher(_LANE_SLOT_COUNT, WAIT_ON_MISS, shared) for _ in range(LANE_COUNT)
+    ]
+    cache, shape = searchers[0].cache, (LANE_COUNT, ROWS_PER_JOB)
+    arrays = Lanes(
+        np.zeros(LANE_COUNT, np.int64),
+        np.zeros(LANE_COUNT, LANE_DTYPE),
+        np.empty(shape, ROW_DTYPE),
+        np.empty(shape, np.int64),
+        np.empty(shape, np.int64),
+        create_sparse_grid((LANE_COUNT, *cache.pages.shape), np.int64),
+        np.zeros((LANE_COUNT, *cache.tags.shape), np.int64),
+    )
+    return arrays, [
+        create_reference(searcher._replace(cache=searcher.cache._replace(pages=pages, tags=tags)))
+        for searcher, pages, tags in zip(searchers, arrays.pages, arrays.tags, strict=True)
+    ]
+
+
+class RowReader:
+    """Until `start_threads`, as in a simulation, each job goes through `ReplicaHost.run_job`."""
+
+    def __init__(self, host: ReplicaHost) -> None:
+        self._host = host
+        self._handle_completion: Callable[[], None] | None = None
+        # The current one is last. Jobs still use the others.
+        self._indexes: list[SearchIndex] = []
+        self._threads: list[threading.Thread] = []
+        searcher = _create_searcher(_LOOP_SLOT_COUNT, FAIL_ON_MISS, NO_SHARED_PAGES)
+        shared_pages = searcher.cache.pages[:_LOOP_SLOT_COUNT], searcher.cache.tags
+        self._lanes, self._lane_searchers = _create_lanes(shared_pages)
+        self._searcher = create_reference(searcher)
+        weakref.finalize(self, lookup.close_files, self._searcher).atexit = False
+        stages = StageTable(1)
+        stages.bind(0, Stage(lookup.search_cached_pages, self._searcher))
+        reader = weakref.proxy(self)
+        self._start_function = _StartFunction(lambda _semaphore, lane: reader._submit_job(lane))
+        header = np.zeros(1, READS_HEADER_DTYPE)
+        self.header = header[0]
+        self.header["start_address"] = ctypes.cast(self._start_function, ctypes.c_void_p).value
+        # An empty bucket then names a read that was overwritten.
+        self.header["descriptor"], self.header["next_number"] = -1, READ_SLOT_COUNT + 1
+        self.reads = create_reference(
+            RowReads(
+                header,
+                create_sparse_array(READ_SLOT_COUNT, READ_DTYPE),
+                create_sparse_array(READ_SLOT_COUNT, ROW_DTYPE),
+                create_sparse_array(READ_SLOT_COUNT, np.int64),
+                create_sparse_array(READ_SLOT_COUNT, np.int64),
+                self._lanes,
+                np.empty(_MAX_FAILED_FILE_COUNT, np.int64),
+                self._searcher,
+                stages,
+                np.full(SITE_BUCKET_COUNT, -np.inf),
+            )
+        )
+
+    @property
+    def descriptor(self) -> int:
+        return int(self.header["descriptor"])
+
+    def start_threads(self) -> int:
+        """Return an eventfd. It is signalled when a job has finished."""
+        # A secret seed keeps a client from choosing keys that collide.
+        self.header["hash_seed"] = int.from_bytes(os.urandom(8)) >> 1
+        self.header["descriptor"] = descriptor = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
+        self.header["start_address"] = ctypes.cast(LIBC.sem_post, ctypes.c_void_p).value
+        for lane, searcher in enumerate(self._lane_searchers):
+            LIBC.sem_init(self._get_semaphore(lane), 0, 0)
+            thread = threading.Thread(
+                None, lanes.serve_lane, f"rows_{lane}", (self.reads, searcher, lane), daemon=True
+            )
+            thread.start()
+            self._threads.append(thread)
+        return descriptor
+
+    def stop_threads(self) -> None:
+        """Call once no entry will follow. A thread that waits for a hung disk is left behind."""
+        for lane in range(len(self._threads)):
+            LIBC.sem_post(self._get_semaphore(lane))
+        for thread in self._threads:
+            thread.join(_JOIN_TIMEOUT_SECONDS)
+        if self._threads and not any(thread.is_alive() for thread in self._threads):
+            os.close(self.descriptor)
+            self._threads = []
+
+    def set_completion_handler(self, handler: Callable[[], None] | None) -> None:
+        self._handle_completion = handler
+
+    def handle_event(self) -> None:
+        """Call while the eventfd is readable."""
+        os.eventfd_read(self.descriptor)
+        self._report_completion()
+
+    def _report_completion(self) -> None:
+        if self._handle_completion is not None:
+            self._handle_completion()
+
+    def set_files(self, file_set: FileSet) -> None:
+        """Search `file_set` from now on."""
+        busy_addresses = self._lanes.jobs["index_address"][self._lanes.states == ASSIGNED].tolist()
+        self._indexes = [index for index in self._indexes if index.address in busy_addresses]
+        self._indexes.append(file_set.search_index)
+        self.header["index_address"] = file_set.search_index.address
+        self.close_files()
+
+    def close_files(self) -> None:
+        """Close the event loop's descriptors, which would keep the space of deleted files."""
+        lookup.close_files(self._searcher)
+
+    def report_failed_files(self) -> None:
+        """Have the files repaired that a job could not read, unless they were merged since."""
+        if failed_count := self.header["failed_file_count"]:
+            self.header["failed_file_count"] = 0
+            for file in self._indexes[-1].find_files(self.reads.failed_file_ids[:failed_count]):
+                with contextlib.suppress(UnreadableFileError):
+                    file.report_corruption()
+
+    def _get_semaphore(self, lane: int) -> ctypes.c_void_p:
+        return ctypes.c_void_p(self._lanes.jobs[lane:].ctypes.data)
+
+    def _submit_job(self, lane: int) -> int:
+        self._host.run_job(
+            "rows", partial(self._run_job, lane), lambda _result: self._report_completion()
+        )
+        return 0
+
+    def _run_job(self, lane: int) -> None:
+        lanes.run_job(self.reads, self._lane_searchers[lane], lane)
