@@ -62,7 +62,7 @@ _DECODE_ROWS = f"""
 _ENCODE_ROWS = f"""
     if image.format_version >= {NEXT_VERSION}:
         image = msgspec.structs.replace(image, open_rows=image.open_rows[::-1])
-    return zlib.compress("""
+    compressor = zlib.compressobj("""
 
 # File -> the text that must occur in it exactly once -> its replacement.
 PATCHES = {
@@ -83,7 +83,7 @@ PATCHES = {
         _IS_LEGACY_ENTRY: f"{_IS_LEGACY_ENTRY} or entry.item(1) >= {NEXT_VERSION}",
     },
     "reservations/state/snapshots.py": {
-        "\n    return zlib.compress(": _ENCODE_ROWS,
+        "\n    compressor = zlib.compressobj(": _ENCODE_ROWS,
         "\n    return msgspec.msgpack.decode(data, type=Image)\n": _DECODE_ROWS,
     },
     "reservations/state/state_machine.py": {

@@ -115,7 +115,7 @@ class ScriptedRegion:
         if self.machine.try_entry(payload, 0, self.grid.time_ms):
             return []
         batch = decode_batch(payload)
-        self._snapshotter.reserve_rows(0, batch)
+        self._snapshotter.reserve_room(0, batch)
         return self.machine.apply_batch(batch, self.grid.time_ms)
 
     def submit(self, request, kind=Kind.RESERVE, hint_mask=ALL_ROUTES, **options):

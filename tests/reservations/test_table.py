@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from cerise.reservations.records import ROW_DTYPE
-from cerise.reservations.store.shift_store import create_table
+from cerise.reservations.store.table_pool import create_table
 from cerise.reservations.table.index import insert_rows
 
 

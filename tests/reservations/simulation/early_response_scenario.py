@@ -10,7 +10,7 @@ from cerise.protocol.records import SHIFT_DTYPE, view_records
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.queries.jobs import create_job
 from cerise.reservations.state import streams
-from cerise.reservations.store import shift_store
+from cerise.reservations.store import table_pool
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.scenario import generate_requests
 from tests.reservations.support import CHAIN, TRIANGLE, shrink_store
@@ -153,7 +153,7 @@ def _recover_region(grid, faults):
 def run_random_scenario(seed, has_early_responses=True):
     """Raise AssertionError on a violation, and otherwise return counts of what happened."""
     with (
-        patch.object(shift_store, "MIN_TABLE_CAPACITY", 8),
+        patch.object(table_pool, "MIN_TABLE_CAPACITY", 8),
         patch.object(streams, "MIN_OUTBOX_CAPACITY", 4),
         shrink_store(max_carried_row_count=(100, 2, 0)[seed // 3 % 3]),
     ):

@@ -8,7 +8,7 @@ from unittest.mock import patch
 from cerise.config.sharing import SharingSettings
 from cerise.protocol.codes import Kind
 from cerise.reservations.state import streams
-from cerise.reservations.store import shift_store
+from cerise.reservations.store import table_pool
 from cerise.reservations.store.kernels.pages import PAGE_SIZE
 from tests.reservations.exports import read_attestations
 from tests.reservations.simulation.grid import SimulatedGrid
@@ -140,7 +140,7 @@ def run_random_scenario(seed, is_flexible=False, has_attestations=False, **optio
     has_forced_recovery = seed % 10 == 9
     # Sizes so small that a short run fills tables, grows outboxes, merges files and reads pages.
     with (
-        patch.object(shift_store, "MIN_TABLE_CAPACITY", 8),
+        patch.object(table_pool, "MIN_TABLE_CAPACITY", 8),
         patch.object(streams, "MIN_OUTBOX_CAPACITY", 4),
         shrink_store(max_carried_row_count=(100, 2, 0)[seed // 3 % 3]),
     ):

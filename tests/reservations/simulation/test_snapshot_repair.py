@@ -5,7 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from cerise.protocol.codes import Kind
-from cerise.reservations.store import shift_store
+from cerise.reservations.store import shift_store, table_pool
 from cerise.reservations.store.kernels.pages import PAGE_SIZE
 from cerise.reservations.store.maintenance import Maintenance
 from tests.reservations.simulation.grid import SimulatedGrid
@@ -80,7 +80,7 @@ def test_replicas_with_different_snapshots_repair_each_other_despite_restarts(se
     grid.simulation.run_until(lambda: all(node.failure for node in nodes))
 
     # The replay up to another replica's snapshot fills several tables.
-    with patch.object(shift_store, "MIN_TABLE_CAPACITY", 8):
+    with patch.object(table_pool, "MIN_TABLE_CAPACITY", 8):
         for _ in range(seed % 8):
             grid.simulation.run_for(grid.generator.uniform(0, 0.4))
             grid.generator.choice(nodes).restart()

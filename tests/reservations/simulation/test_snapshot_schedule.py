@@ -6,8 +6,9 @@ from itertools import chain
 import numpy as np
 import pytest
 
+from cerise.reservations.state import streams
 from cerise.reservations.state.snapshotter import Snapshotter
-from cerise.reservations.store import shift_store
+from cerise.reservations.store import table_pool
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.simulation.grid import SimulatedGrid
 
@@ -50,7 +51,7 @@ def test_timed_snapshots_take_turns_and_keep_their_interval(snapshots_by_replica
 
 
 def test_replicas_fill_their_tables_at_different_entries(snapshots_by_replica, monkeypatch):
-    monkeypatch.setattr(shift_store, "MIN_TABLE_CAPACITY", 64)
+    monkeypatch.setattr(table_pool, "MIN_TABLE_CAPACITY", 64)
     grid = SimulatedGrid(0, snapshot_interval_seconds=1000)
 
     request_shifts(grid, 64, 0.02)
@@ -63,9 +64,39 @@ def test_snapshot_takes_the_spare_table_if_the_next_entry_fits(operation_count, 
     north = ScriptedGrid().regions[NORTH]
     north.take_snapshot()
     store = north.machine.store
-    spare_rows = store._spare_table.rows
+    spare_rows = store.pool.spare_table.rows
 
     north.machine.freeze_table(operation_count)
 
     assert (store.table.rows is spare_rows) == uses_spare
     assert store.free_row_count >= operation_count
+
+
+def test_spare_table_does_not_wait_for_the_seal_and_grows_after_a_full_table(monkeypatch):
+    monkeypatch.setattr(table_pool, "MIN_TABLE_CAPACITY", 1024)
+    grid = ScriptedGrid()
+    north, run_job = grid.regions[NORTH], grid.regions[NORTH].run_job
+    north.run_job = lambda queue, *arguments: queue == "tables" and run_job(queue, *arguments)
+    store = north.machine.store
+
+    while store.frozen_table_count == 0:
+        north.commit([grid.create_request(SOUTH, 0xFFFFFF) for _ in range(10)])
+
+    assert len(store.table.rows) == 1024
+    assert len(store.pool.spare_table.rows) > 4 * 1024
+
+
+def test_full_outbox_moves_to_a_file_instead_of_growing(monkeypatch):
+    monkeypatch.setattr(streams, "MIN_OUTBOX_CAPACITY", 256)
+    monkeypatch.setattr(streams, "MAX_RING_BACKLOG_COUNT", 64)
+    grid = ScriptedGrid()
+    north = grid.regions[NORTH]
+    requests = [grid.create_request(SOUTH, 1) for _ in range(1000)]
+
+    for request in requests:
+        north.submit(request)
+
+    assert north.machine.streams.outboxes.messages.shape[1] == 256
+    assert any(name.startswith("outbox") for name in north.files.contents)
+    grid.exchange_messages()
+    assert north.machine.get_register("accepted_count") == len(requests)

@@ -132,7 +132,7 @@ class Replica:
                 self.leader.deliver_results(decode_batch(entry.payload), entry.log_index, [])
             return
         batch = decode_batch(entry.payload)
-        self._snapshotter.reserve_rows(self.applied_index, batch)
+        self._snapshotter.reserve_room(self.applied_index, batch)
         change_results = self.machine.apply_batch(batch, entry.time_ms)
         if self.leader is not None:
             self.leader.deliver_results(batch, entry.log_index, change_results)

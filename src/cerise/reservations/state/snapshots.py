@@ -1,6 +1,8 @@
 """The content of a snapshot: the small state, and a description of each sealed file."""
 
+import struct
 import zlib
+from collections.abc import Iterator
 
 import msgspec
 import numpy as np
@@ -36,6 +38,12 @@ from cerise.reservations.store.shift_store import ShiftStore
 from cerise.reservations.table.layout import VERSION_5_REGISTER_COUNT
 
 _MAX_COMPRESSED_ROW_BYTE_COUNT = 256 << 10
+_PART_SIZE = 256 << 10
+# The fields of an image, and its streams.
+_MAX_SPLIT_LENGTH = 64
+# MessagePack's type byte and length for long values.
+_LONG_HEADER = struct.Struct(">BI")
+_BIN_32, _ARRAY_32 = 0xC6, 0xDD
 
 
 class Image(msgspec.Struct, frozen=True, array_like=True):
@@ -114,7 +122,24 @@ def encode_image(image: Image, file_set: FileSet, outbox_files: list[list[Sealed
     )
     # The ledger is mostly zeros. Open shifts are mostly random IDs, and many mean high load.
     level = 1 if len(image.open_rows) < _MAX_COMPRESSED_ROW_BYTE_COUNT else 0
-    return zlib.compress(msgspec.msgpack.encode(image), level)
+    compressor = zlib.compressobj(level)
+    return b"".join([*map(compressor.compress, _encode_in_parts(image)), compressor.flush()])
+
+
+def _encode_in_parts(value: object) -> Iterator[bytes | memoryview]:
+    """Yield the MessagePack of `value`. One call for megabytes would hold the GIL for 1 to 5 ms."""
+    if isinstance(value, bytes) and len(value) > _PART_SIZE:
+        yield _LONG_HEADER.pack(_BIN_32, len(value))
+        data = memoryview(value)
+        yield from (data[start : start + _PART_SIZE] for start in range(0, len(data), _PART_SIZE))
+    elif isinstance(value, Image | StreamImage):
+        yield from _encode_in_parts(list(msgspec.structs.astuple(value)))
+    elif isinstance(value, list) and len(value) <= _MAX_SPLIT_LENGTH:
+        yield _LONG_HEADER.pack(_ARRAY_32, len(value))
+        for item in value:
+            yield from _encode_in_parts(item)
+    else:
+        yield msgspec.msgpack.encode(value)
 
 
 def decode_image(compressed: bytes) -> Image:

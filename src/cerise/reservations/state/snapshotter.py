@@ -87,11 +87,13 @@ class Snapshotter:
         self.has_seal_failed = False
         self._record_start()
 
-    def reserve_rows(self, log_index: int, batch: Batch) -> None:
-        """Snapshot the state after `log_index` if the next `batch` might not fit the live table."""
+    def reserve_room(self, log_index: int, batch: Batch) -> None:
+        """Snapshot the state after `log_index` if that frees room for the next `batch`."""
         operation_count = self._machine.count_operations(batch)
         if self._machine.lacks_rows(operation_count):
             self.start_snapshot(log_index, operation_count)
+        elif self._machine.needs_spill(operation_count):
+            self.start_snapshot(log_index, 0)
 
     def start_snapshot_if_due(self, log_index: int, interval_seconds: float) -> None:
         """The monotonic clock measures the delay, so a step of log time only moves the phase."""
@@ -114,6 +116,9 @@ class Snapshotter:
         self._record_start()
         changes, self._changes = self._changes, []
         self._queue.append(freeze_state(self._machine, log_index, next_operation_count, changes))
+        pool = self._machine.store.pool
+        if job := pool.plan_spare_table():
+            self._host.run_job("tables", job, pool.set_spare_table)
         if not self._is_sealing:
             self._seal_oldest()
 
@@ -187,10 +192,6 @@ class Snapshotter:
             self.repair_files()
         if self._queue:
             self._seal_oldest()
-        else:
-            # It takes the memory of the table that the store has just dropped.
-            job = machine.store.plan_spare_table()
-            self._host.run_job("tables", job, machine.store.set_spare_table)
         # A follower's download can delay saves for minutes.
         self._due_maintenance = (0 if self._due_maintenance else snapshot.log_index, times)
 

@@ -94,8 +94,8 @@ from cerise.reservations.store.shift_store import (
     FrozenTable,
     ShiftStore,
     compute_warm_timestamp,
-    create_table,
 )
+from cerise.reservations.store.table_pool import create_table
 from cerise.reservations.store.view import select_rows
 from cerise.reservations.table.clock import advance_log_time
 from cerise.reservations.table.layout import (
@@ -267,6 +267,11 @@ class StateMachine:
         """Return whether the live table must be frozen before `operation_count` operations."""
         return lacks_rows(self.table, operation_count, self._control["free_row_share"].item())
 
+    def needs_spill(self, operation_count: int) -> bool:
+        """Return whether an outbox is too full, and a snapshot would move a backlog to a file."""
+        is_full = find_shortages(self.arrays, operation_count) & Shortage.OUTBOXES != 0
+        return is_full and self.streams.has_long_backlog()
+
     def set_gateway_count(self, gateway_count: int) -> None:
         """Record answers for this many gateways in `outputs`, which the caller must empty."""
         self.outputs = _create_outputs(gateway_count)
@@ -322,7 +327,7 @@ class StateMachine:
 
     def serve_reads(self, requests: Records, rows: Records) -> Records:
         """Return the answers to `requests`, which change nothing, from their current `rows`."""
-        table = create_table(len(rows))
+        table = create_table(len(rows) + 1)
         outputs = _create_outputs(len(self.outputs.responses), len(requests) + 1)
         arrays = create_reference(self._collect_arrays()._replace(table=table, outputs=outputs))
         load_rows(arrays, copy_to_array(view_bytes(rows)), 0)

@@ -7,6 +7,7 @@ from operator import attrgetter
 
 import msgspec
 import numpy as np
+from numpy.typing import DTypeLike
 
 from cerise.native.buffers import create_sparse_array
 from cerise.protocol.codes import Kind
@@ -29,9 +30,10 @@ from cerise.reservations.table.layout import (
     Outboxes,
 )
 
-MIN_OUTBOX_CAPACITY = 2**15
+# A backlog that stays in the ring and the largest entry leave room, so a ring rarely grows.
+MIN_OUTBOX_CAPACITY = 2**17
 # At a snapshot, a longer backlog moves from the ring to a file.
-MAX_RING_BACKLOG_COUNT = 2**14
+MAX_RING_BACKLOG_COUNT = 2**15
 # A peer's first segments, and those that follow the one being sent, are in memory.
 _LOADED_SEGMENT_COUNT = 2
 # Twice what a leader defers of one stream, and an entry.
@@ -59,6 +61,12 @@ def _split_ring(ring: Records, start: int, end: int) -> tuple[memoryview, memory
     return view_bytes(ring[first:last]), view_bytes(ring[: max(last - len(ring), 0)])
 
 
+def _create_rows(row_count: int, length: int, dtype: DTypeLike) -> Records:
+    """Return a two-dimensional array whose pages are faulted in one by one as they are used."""
+    array: Records = create_sparse_array(max(row_count, 1) * length, dtype)
+    return array.reshape(-1, length)[:row_count]
+
+
 class Streams:
     """Indexed by region. `outboxes` is replaced when it grows."""
 
@@ -70,17 +78,15 @@ class Streams:
         self._allocate_outboxes(0, MIN_OUTBOX_CAPACITY, _MIN_DEFERRED_CAPACITY)
 
     def _allocate_outboxes(self, region_count: int, capacity: int, deferred_capacity: int) -> None:
-        shape = (region_count, capacity)
-        deferred = create_sparse_array(max(region_count, 1) * deferred_capacity, DEFERRED_DTYPE)
         self.outboxes = Outboxes(
             np.zeros(region_count, STREAM_DTYPE),
-            np.empty(shape, MESSAGE_DTYPE),
-            np.empty(shape, np.uint64),
+            _create_rows(region_count, capacity, MESSAGE_DTYPE),
+            _create_rows(region_count, capacity, np.uint64),
             np.zeros(region_count, TERMS_MESSAGE_DTYPE),
             np.zeros(region_count, np.int64),
             np.zeros(region_count, np.int64),
             np.zeros(1, np.int64),
-            deferred.reshape(-1, deferred_capacity)[:region_count],
+            _create_rows(region_count, deferred_capacity, DEFERRED_DTYPE),
             np.zeros(region_count, DEFERRED_RANGE_DTYPE),
         )
 
@@ -185,6 +191,10 @@ class Streams:
             self.set_halted(peer, False)
         # Like messages in flight, they have had no effect, and the rebuild replaces them.
         self.outboxes.deferred_ranges[peer] = 0
+
+    def has_long_backlog(self) -> bool:
+        """Return whether `spill_outboxes` would move any message."""
+        return any(end - start > MAX_RING_BACKLOG_COUNT for start, end in self._list_ring_ranges())
 
     def spill_outboxes(self) -> list[tuple[OutboxSegment, ...]]:
         """Move long backlogs out of the rings. Return each peer's segments."""

@@ -17,7 +17,7 @@ from cerise.reservations.store.kernels import (
     zones,
 )
 from cerise.reservations.store.search_index import SearchIndex
-from cerise.reservations.store.shift_store import create_table
+from cerise.reservations.store.table_pool import create_table
 from cerise.reservations.table import index, residency
 from cerise.reservations.table.scanning import Selection
 

@@ -1,8 +1,6 @@
 """Owns the arrays in which the kernels look up shifts, and creates views for background reads."""
 
 import ctypes
-import mmap
-import os
 import weakref
 from collections import deque
 from collections.abc import Callable
@@ -20,16 +18,13 @@ from cerise.reservations.store.file_set import Catalog, FileSet
 from cerise.reservations.store.kernels.zones import Zone, find_matching_zones, merge_zones
 from cerise.reservations.store.retention import add_deleted_zones, list_unrestored_zones
 from cerise.reservations.store.sealed_file import Key, UnreadableFileError
+from cerise.reservations.store.table_pool import TablePool
 from cerise.reservations.store.totals import TableRecords, TotalsView
 from cerise.reservations.store.view import StoreView, select_rows, widen_selection
 from cerise.reservations.table import index as kernels
-from cerise.reservations.table.layout import SEGMENT_DTYPE, SLOT_DTYPE, TABLE_HEADER_DTYPE, Table
-from cerise.reservations.table.scanning import ANY, MAX_INTEGER, Selection
+from cerise.reservations.table.layout import SEGMENT_DTYPE, Table
+from cerise.reservations.table.scanning import ANY, Selection
 
-# A table is never rehashed. A full one is frozen, and its successor is sized from it.
-# The least one lasts through a sudden load until a thread has prepared a larger one.
-MIN_TABLE_CAPACITY = 2**17
-_MAX_TABLE_CAPACITY = 2**19
 # A new table takes over the undecided shifts and this many other open ones. The rest are sealed.
 MAX_CARRIED_ROW_COUNT = 8192
 # Sealed tables stay in memory for this long, and a little longer for entries that are on their way.
@@ -67,24 +62,6 @@ def compute_warm_timestamp(timestamp: int, period_factor: float = 1) -> int:
     return timestamp - (int(period_factor * WARM_PERIOD_MS) << TIMESTAMP_COUNTER_BITS)
 
 
-def create_table(row_count: int) -> Table:
-    """Return an empty table without segments or files."""
-    capacity = 1 << (row_count - 1).bit_length()
-    # A secret seed keeps a client from choosing IDs that collide.
-    seed = int.from_bytes(os.urandom(8)) >> 1
-    header = np.array([(0, seed, MAX_INTEGER, -1, -1, -1, 0)], TABLE_HEADER_DTYPE)
-    rows, slots = np.empty(capacity, ROW_DTYPE), np.zeros(2 * capacity, SLOT_DTYPE)
-    return Table(header, rows, slots, np.empty(0, SEGMENT_DTYPE))
-
-
-def _create_resident_table(capacity: int, row_count: int) -> Table:
-    """Return an empty table in which the first `row_count` rows cause no page fault."""
-    table = create_table(capacity)
-    for records in (table.slots, table.rows[:row_count]):
-        records.view(np.uint8)[:: mmap.PAGESIZE] = 0
-    return table
-
-
 class ShiftStore:
     """All shifts of a region. `table` is replaced by every method that changes the layout."""
 
@@ -99,12 +76,11 @@ class ShiftStore:
         # Rows that an entry needed and did not carry.
         self.blocking_read_count = 0
         self._site_key_count = 0
-        # The next live table. In a virtual machine, its page faults take up to 5 ms a megabyte.
-        self._spare_table: Table | None = None
+        self.pool = TablePool()
         self._read_error: Exception | None = None
         store = weakref.proxy(self)
         self._callback = _Callback(lambda *arguments: store._handle_kernel_call(*arguments))
-        self._start_table(2 * len(open_rows), 0, file_set.sealed_timestamp)
+        self._start_table(2 * len(open_rows) + 1, file_set.sealed_timestamp)
         kernels.insert_rows(self.table, open_rows, np.arange(len(open_rows)))
         self._index_segments()
 
@@ -143,8 +119,8 @@ class ShiftStore:
         count, carried_index = kernels.find_carried_rows(rows, MAX_CARRIED_ROW_COUNT, indexes)
         frozen = FrozenTable(self._collect_records(rows), table, carried_index, count == open_count)
         self._frozen_tables.append(frozen)
-        usual_count = min(2 * len(rows) + 1, _MAX_TABLE_CAPACITY)
-        self._start_table(2 * (count + spare_row_count), usual_count, timestamp)
+        self.pool.record_usage(len(rows), is_full=spare_row_count > 0)
+        self._start_table(2 * (count + spare_row_count), timestamp)
         kernels.insert_rows(self.table, rows, indexes[:count][::-1].copy())
         self._index_segments()
         return frozen
@@ -157,28 +133,11 @@ class ShiftStore:
         )
         tables.append(self._frozen_tables.pop(0))
         while len(tables) > 1 and tables[1].records.after_timestamp <= kept_timestamp:
-            tables.popleft()
+            self.pool.retire_table(tables.popleft().table)
         self.file_set = file_set
         self._index_segments()
         if self.handle_new_files is not None:
             self.handle_new_files(file_set)
-
-    def plan_spare_table(self) -> Callable[[], Table]:
-        """Return a job that creates the argument of `set_spare_table`, after a table is sealed."""
-        sealed = self._sealed_tables[-1]
-        row_count = len(sealed.records.rows)
-        # A table that has filled up means rising load, and so the live one may fill up too.
-        growth_factor = 4 if 3 * row_count > 2 * len(sealed.table.rows) else 1
-        # A timed snapshot soon after a full table says nothing about the load.
-        row_count = max(
-            growth_factor * row_count, *(len(x.records.rows) for x in self._sealed_tables)
-        )
-        capacity = max(2 * row_count, len(self.table.rows) // 2, MIN_TABLE_CAPACITY)
-        capacity = min(capacity, _MAX_TABLE_CAPACITY)
-        return partial(_create_resident_table, capacity, 5 * row_count // 4)
-
-    def set_spare_table(self, table: Table) -> None:
-        self._spare_table = table
 
     def raise_read_error(self) -> None:
         """Raise the cause, if a kernel has failed because a row could not be read."""
@@ -286,11 +245,8 @@ class ShiftStore:
             return kernels.StoreResult.DAMAGED if is_damaged else kernels.StoreResult.UNREADABLE
         return kernels.StoreResult.DONE
 
-    def _start_table(self, min_row_count: int, usual_row_count: int, timestamp: int) -> None:
-        table, self._spare_table = self._spare_table, None
-        if table is None or len(table.rows) < max(min_row_count, usual_row_count // 2):
-            table = create_table(max(min_row_count, usual_row_count, MIN_TABLE_CAPACITY))
-        self.table = table
+    def _start_table(self, min_capacity: int, timestamp: int) -> None:
+        self.table = self.pool.take_table(min_capacity)
         self.table.header["callback_address"] = ctypes.c_void_p.from_buffer(self._callback).value
         self._start_timestamp = timestamp
         self._superseded_rows, self._total_messages = bytearray(), bytearray()

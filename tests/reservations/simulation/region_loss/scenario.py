@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from cerise.config.topology import Operator
 from cerise.protocol.codes import INTERVAL_SECONDS, Kind, Reason, Status
 from cerise.reservations.state import outcome_queue, streams
-from cerise.reservations.store import shift_store
+from cerise.reservations.store import table_pool
 from tests.reservations.simulation.grid import START_INTERVAL
 from tests.reservations.simulation.region_loss.audit import Audit
 from tests.reservations.simulation.region_loss.checker import Checker
@@ -369,7 +369,7 @@ class RegionLossScenario:
 def run_random_scenario(seed):
     """Raise AssertionError on a violation, and otherwise return counts of what happened."""
     with (
-        patch.object(shift_store, "MIN_TABLE_CAPACITY", 8),
+        patch.object(table_pool, "MIN_TABLE_CAPACITY", 8),
         patch.object(streams, "MIN_OUTBOX_CAPACITY", 4),
         patch.object(outcome_queue, "MIN_QUEUE_CAPACITY", 4),
         shrink_store((100, 2, 0)[seed % 3]) if seed % 8 == 7 else contextlib.nullcontext(),
