@@ -31,7 +31,6 @@ from cerise.reservations.table.shifts import (
     awaits_confirmation,
     get_end_interval,
     is_holding,
-    is_unacknowledged,
     view_as_revoked,
 )
 from cerise.reservations.table.source_times import convert_to_offset
@@ -43,6 +42,7 @@ from cerise.reservations.transitions.outcomes import (
     is_refusable,
     refuse_hold,
 )
+from cerise.reservations.transitions.states import Event, has_transition
 from cerise.reservations.transitions.witnesses import replace_witness
 
 _KEY_SIZE = KEY_DTYPE.itemsize
@@ -85,14 +85,16 @@ def _time_out(state: State, key: Record) -> None:
     unfinished_interval = compute_first_unfinished_interval(state.registers)
     if is_refusable(shift) and not awaits_confirmation(shift):
         refuse_hold(state, shift, Reason.TIMEOUT.value)
-    elif is_unacknowledged(shift) and get_end_interval(shift) <= unfinished_interval:
+    elif (
+        has_transition(shift, Event.ACKNOWLEDGE) and get_end_interval(shift) <= unfinished_interval
+    ):
         complete_revocation(state, shift)
 
 
 @compile_subroutine
 def _acknowledge(state: State, key: Record) -> None:
     row_index = load_row(state, key, state.registers[0].region)
-    if row_index >= 0 and is_unacknowledged(state.table.rows[row_index]):
+    if row_index >= 0 and has_transition(state.table.rows[row_index], Event.ACKNOWLEDGE):
         complete_revocation(state, state.table.rows[row_index])
 
 

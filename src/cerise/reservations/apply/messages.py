@@ -31,8 +31,8 @@ from cerise.reservations.legacy.inheritance import (
 from cerise.reservations.records import MESSAGE_DTYPE, REPEATED_OUTCOME_FLAG
 from cerise.reservations.recovery.markers import apply_marker
 from cerise.reservations.recovery.rebuilding import (
+    apply_broadcast_ending,
     apply_refusal_report,
-    apply_replaced,
     apply_report,
     import_total,
     revoke_refused_shift,
@@ -77,6 +77,11 @@ from cerise.reservations.transitions.merging import (
     read_outcome,
     trim_power,
 )
+from cerise.reservations.transitions.message_kinds import (
+    CANCEL_LOST_BOOKING,
+    REPEAT_VOTE,
+    get_message_kind,
+)
 from cerise.reservations.transitions.outcomes import (
     accept_shift,
     count_release,
@@ -91,6 +96,7 @@ from cerise.reservations.transitions.replacement import (
     pair_shifts,
     restore_pair,
 )
+from cerise.reservations.transitions.states import Event, has_transition
 from cerise.reservations.transitions.witnesses import (
     apply_witness_message,
     is_tombstone,
@@ -111,42 +117,51 @@ def apply_messages(state: State, data: Bytes, peer: int) -> int:
         if message.kind == Kind.TERMS:
             copy_prefix(terms, message)
             continue
-        if message.kind == Kind.PREPARE and message.reason == Reason.REGION_RECOVERED:
-            repeat_lost_vote(state, peer, message)
-        elif message.kind == Kind.PREPARE:
-            _apply_prepare(state, peer, message)
-        elif message.kind == Kind.COMMIT or message.kind == Kind.ABORT:
-            _apply_decision(state, peer, message)
-        elif Kind.VOTE <= message.kind <= Kind.REVOKE:
-            _apply_reply(state, peer, message)
-        elif message.kind == Kind.RELEASE or message.kind == Kind.RESTORE:
-            _apply_source_record(state, peer, message)
-            if message.kind == Kind.RESTORE:
-                restore_pair(state, message, peer)
-        elif message.kind == Kind.REPORT_RELEASE and is_tombstone(state, message):
-            restore_tombstone(state, peer, message)
-        elif Kind.REPORT <= message.kind <= Kind.REPORT_RELEASE or message.kind == Kind.REPORT_HOLD:
-            apply_report(state, peer, message)
-            restore_witness(state, peer, message)
-            restore_pair(state, message, state.registers[0].region)
-        elif message.kind == Kind.REPORT_REFUSAL:
-            apply_refusal_report(state, peer, message)
-            restore_witness(state, peer, message)
-        elif message.kind == Kind.WITNESS:
-            apply_witness_message(state, peer, message)
-        elif message.kind == Kind.REPLACED:
-            apply_replaced(state, peer, message)
-        elif (
-            message.kind == Kind.ATTESTATION
-            or Kind.REPORT_ATTESTATION <= message.kind <= Kind.REQUEST_ATTESTATION
-        ):
-            apply_attestation_message(state, peer, message)
-        elif message.kind == Kind.TOTAL:
-            import_total(state, peer, message)
-        elif message.kind == Kind.RESEND_FINISHED or message.kind == Kind.REPORTS_FINISHED:
-            apply_marker(state, peer, message)
+        _apply_message(state, peer, message)
         clear_record(terms)
     return OK
+
+
+@compile_subroutine
+def _apply_message(state: State, peer: int, message: Record) -> None:
+    kind = get_message_kind(message)
+    if kind == Kind.PREPARE:
+        _apply_prepare(state, peer, message)
+    elif kind == Kind.COMMIT or kind == Kind.ABORT:
+        _apply_decision(state, peer, message)
+    elif Kind.VOTE <= kind <= Kind.REVOKE:
+        _apply_reply(state, peer, message)
+    elif kind == Kind.RELEASE or kind == Kind.RESTORE:
+        _apply_source_record(state, peer, message)
+        if kind == Kind.RESTORE:
+            restore_pair(state, message, peer)
+    elif kind == Kind.WITNESS:
+        apply_witness_message(state, peer, message)
+    elif kind == Kind.ATTESTATION or Kind.REPORT_ATTESTATION <= kind <= Kind.REQUEST_ATTESTATION:
+        apply_attestation_message(state, peer, message)
+    else:
+        _apply_recovery_message(state, peer, message, kind)
+
+
+@compile_subroutine
+def _apply_recovery_message(state: State, peer: int, message: Record, kind: int) -> None:
+    if kind == Kind.REPORT_RELEASE and is_tombstone(state, message):
+        restore_tombstone(state, peer, message)
+    elif kind == Kind.REPORT or kind == Kind.REPORT_RELEASE or kind == Kind.REPORT_HOLD:
+        apply_report(state, peer, message)
+        restore_witness(state, peer, message)
+        restore_pair(state, message, state.registers[0].region)
+    elif kind == Kind.REPORT_REFUSAL:
+        apply_refusal_report(state, peer, message)
+        restore_witness(state, peer, message)
+    elif kind == Kind.REPLACED or kind == CANCEL_LOST_BOOKING:
+        apply_broadcast_ending(state, peer, message)
+    elif kind == REPEAT_VOTE:
+        repeat_lost_vote(state, peer, message)
+    elif kind == Kind.TOTAL:
+        import_total(state, peer, message)
+    elif kind == Kind.RESEND_FINISHED or kind == Kind.REPORTS_FINISHED:
+        apply_marker(state, peer, message)
 
 
 @compile_subroutine
@@ -226,24 +241,21 @@ def _find_lender(state: State, source: int, prepare: Record, direction: int) -> 
 def _apply_decision(state: State, source: int, decision: Record) -> None:
     """Keep or release a hold, as the source has decided."""
     row_index = load_row(state, decision, source)
-    if row_index >= 0 and is_holding(state.table.rows[row_index]):
-        shift = state.table.rows[row_index]
-        is_settled = was_accepted(shift) and keeps_finished_shifts(state.registers[0].entry_version)
-        if decision.kind == Kind.ABORT and is_settled:
+    if row_index < 0:
+        return
+    shift = state.table.rows[row_index]
+    if decision.kind == Kind.COMMIT and has_transition(shift, Event.COMMIT):
+        shift.acceptance_offset_ms = view_as_outcome(decision).acceptance_offset_ms
+        flags, power_kw = shift.flags & CURTAILING_FLAG, trim_power(shift, decision.power_kw + 0)
+        set_booking(state, shift, Status.ACCEPTED.value, flags, power_kw)
+    elif decision.kind == Kind.ABORT and has_transition(shift, Event.ABORT):
+        if was_accepted(shift) and keeps_finished_shifts(state.registers[0].entry_version):
             # The source has forgotten the shift or seen it finish, and so will not release it.
             set_status(state, shift, shift.status, 0)
-        elif decision.kind == Kind.ABORT:
+        else:
             shift.reason = decision.reason
             set_status(state, shift, Status.REFUSED.value, 0)
-        elif shift.status == Status.PENDING:
-            shift.acceptance_offset_ms = view_as_outcome(decision).acceptance_offset_ms
-            flags, power_kw = (
-                shift.flags & CURTAILING_FLAG,
-                trim_power(shift, decision.power_kw + 0),
-            )
-            set_booking(state, shift, Status.ACCEPTED.value, flags, power_kw)
-    if row_index >= 0:
-        follow_inheritance(state, state.table.rows[row_index], 0)
+    follow_inheritance(state, shift, 0)
 
 
 @compile_subroutine
@@ -329,27 +341,36 @@ def _apply_reply(state: State, participant: int, message: Record) -> None:
     if hop < 0:
         return
     direction = shift.route[hop + 1] if hop + 1 < MAX_ROUTE_LENGTH else NO_DIRECTION
-    # The site of an inherited hold may have been told `accepted`.
-    may_time_out = not is_inherited(shift)
-    if reply.kind == Kind.VOTE and is_inherited(shift):
-        count_inherited_vote(state, shift, hop, reply)
-    if reply.kind == Kind.REVOKE and _has_finished(state, shift):
+    if reply.kind == Kind.VOTE:
+        _apply_vote(state, shift, reply, hop, direction)
+    elif reply.kind == Kind.RELEASED:
+        if has_transition(shift, Event.RELEASED):
+            count_release(state, shift, hop)
+    elif _has_finished(state, shift):
         # The participant then stops awaiting the revocation.
         send_message(state, participant, shift, Kind.ABORT.value, Reason.EXPIRED.value)
-    elif reply.kind == Kind.REVOKE:
+    else:
         curtail_shift(state, shift, direction, reply.limiting_interval)
-    elif reply.kind == Kind.VOTE and shift.status == Status.PENDING:
-        shift.awaited_mask &= ~(1 << hop)
-        if reply.reason != Reason.NONE:
-            set_limiting_line(shift, direction, reply.limiting_interval, reply.free_kw)
-            refuse_shift(state, shift, note_no_vote(state, shift, reply))
-            return
-        power_kw = apply_grant(shift, shift.power_kw, reply.granted_kw)
-        if power_kw != shift.power_kw:
-            set_booking(state, shift, shift.status + 0, shift.flags + 0, power_kw)
-        if shift.awaited_mask == 0 and may_time_out and is_vote_late(state, shift):
-            refuse_hold(state, shift, Reason.TIMEOUT.value)
-        elif shift.awaited_mask == 0:
-            accept_shift(state, shift)
-    elif reply.kind == Kind.RELEASED and shift.status == Status.CANCELLING:
-        count_release(state, shift, hop)
+
+
+@compile_subroutine
+def _apply_vote(state: State, shift: Record, vote: Record, hop: int, direction: int) -> None:
+    """Count the vote of the region at the end of `route[hop]` on its line `direction`."""
+    # The site of an inherited hold may have been told `accepted`.
+    may_time_out = not is_inherited(shift)
+    if is_inherited(shift):
+        count_inherited_vote(state, shift, hop, vote)
+    if not has_transition(shift, Event.VOTE):
+        return
+    shift.awaited_mask &= ~(1 << hop)
+    if vote.reason != Reason.NONE:
+        set_limiting_line(shift, direction, vote.limiting_interval, vote.free_kw)
+        refuse_shift(state, shift, note_no_vote(state, shift, vote))
+        return
+    power_kw = apply_grant(shift, shift.power_kw, vote.granted_kw)
+    if power_kw != shift.power_kw:
+        set_booking(state, shift, shift.status + 0, shift.flags + 0, power_kw)
+    if shift.awaited_mask == 0 and may_time_out and is_vote_late(state, shift):
+        refuse_hold(state, shift, Reason.TIMEOUT.value)
+    elif shift.awaited_mask == 0:
+        accept_shift(state, shift)

@@ -1,5 +1,7 @@
 """Applies the requests of sites, in the source region."""
 
+from typing import Any
+
 import numpy as np
 
 from cerise.config.version_rules import (
@@ -38,7 +40,6 @@ from cerise.reservations.table.shifts import (
     is_below_floors,
     is_inherited,
     is_replacement,
-    is_unacknowledged,
 )
 from cerise.reservations.transitions.effects import (
     announce_hold,
@@ -61,6 +62,7 @@ from cerise.reservations.transitions.replacement import (
     load_base,
     pair_shifts,
 )
+from cerise.reservations.transitions.states import Event, has_transition
 from cerise.reservations.transitions.terms import (
     find_choice_validation_error,
     has_options,
@@ -86,7 +88,7 @@ def apply_requests(state: State, data: Bytes) -> int:
             _reject_invalid(state, request, validation_error)
             continue
         if is_rebuilding:
-            respond_without_shift(state, request, Status.REJECTED.value, Reason.REBUILDING.value, 0)
+            _reject_request(state, request, Reason.REBUILDING.value)
             continue
         row_index = load_row(state, request, region)
         if row_index >= 0 and not _is_retained_for_pair(state, state.table.rows[row_index]):
@@ -108,6 +110,11 @@ def _is_retained_for_pair(state: State, shift: Record) -> bool:
         and keeps_forgotten_outcomes(registers.entry_version)
         and is_below_floors(shift, registers.refusal_floor_ms, registers.retention_floor_interval)
     )
+
+
+@compile_subroutine
+def _reject_request(state: State, request: Record, reason: int) -> None:
+    respond_without_shift(state, request, Status.REJECTED.value, reason, InvalidField.NONE.value)
 
 
 @compile_subroutine
@@ -200,43 +207,51 @@ def _apply_to_known_shift(state: State, request: Record, shift: Record) -> None:
     is_tombstone = shift.power_kw == 0
     if request.kind == Kind.RESERVE and not (is_tombstone or is_retry(request, shift)):
         _reject_invalid(state, request, InvalidField.ID_CONFLICT.value)
-        return
-    if _may_repeat_lost_ending(state, request, shift):
-        respond_without_shift(state, request, Status.REJECTED.value, Reason.REBUILDING.value, 0)
-        return
-    if _may_cancel_used_time(state, request, shift):
-        respond_without_shift(state, request, Status.REJECTED.value, Reason.CLOCK_AHEAD.value, 0)
-        return
-    may_have_lost_release = _may_have_lost_release(state, shift)
-    had_waiter = has_waiter(shift) and not may_have_lost_release
-    has_ended = get_end_interval(shift) <= state.registers[0].current_interval
-    reason = shift.reason
-    if is_unacknowledged(shift):
-        is_stopped = request.kind == Kind.CANCEL or request.kind == Kind.ACKNOWLEDGE_REVOCATION
-        # While a report may still undo the replacement, the response is REBUILDING.
-        if is_stopped and not (reason == Reason.REPLACED and has_unverified_ending(state, shift)):
-            complete_revocation(state, shift)
-    elif request.kind == Kind.CANCEL:
-        if shift.status == Status.ACCEPTED and has_ended:
-            reason = Reason.EXPIRED.value
-        elif shift.status == Status.ACCEPTED or shift.status == Status.PENDING:
-            start_cancellation(state, shift)
-    elif request.kind == Kind.ACKNOWLEDGE_REVOCATION and _may_have_lost_revocation(state, shift):
-        # The site has stopped the load for a revocation that the forced recovery lost.
-        shift.reason = reason = Reason.REGION_RECOVERED.value
-        complete_revocation(state, shift)
-
-    if has_waiter(shift):
-        # A row has room for one waiter, so the previous one must ask again.
-        if had_waiter and (
-            shift.tag != request.tag or shift.gateway_index != request.gateway_index
-        ):
-            respond_with_shift(state, shift, shift, reason, REPEAT_FLAG)
+    elif _may_repeat_lost_ending(state, request, shift):
+        _reject_request(state, request, Reason.REBUILDING.value)
+    elif _may_cancel_used_time(state, request, shift):
+        _reject_request(state, request, Reason.CLOCK_AHEAD.value)
+    elif _may_have_lost_release(state, shift):
         set_requester(shift, request)
-    if may_have_lost_release:
-        respond_without_shift(state, request, Status.REJECTED.value, Reason.REBUILDING.value, 0)
+        _reject_request(state, request, Reason.REBUILDING.value)
     else:
+        had_waiter = has_waiter(shift)
+        reason = _stop_shift(state, request, shift)
+        if has_waiter(shift):
+            _replace_waiter(state, request, shift, had_waiter)
         respond_with_shift(state, request, shift, reason, 0)
+
+
+@compile_subroutine
+def _stop_shift(state: State, request: Record, shift: Record) -> Any:
+    """Apply `request` if it cancels or acknowledges `shift`. Return the reason of its answer."""
+    is_acknowledgement = request.kind == Kind.ACKNOWLEDGE_REVOCATION
+    if not (is_acknowledgement or request.kind == Kind.CANCEL):
+        return shift.reason + 0
+    if has_transition(shift, Event.ACKNOWLEDGE):
+        # While a report may still undo the replacement, the response is REBUILDING.
+        if not (shift.reason == Reason.REPLACED and has_unverified_ending(state, shift)):
+            complete_revocation(state, shift)
+    elif is_acknowledgement:
+        if _may_have_lost_revocation(state, shift):
+            # The site has stopped the load for a revocation that the forced recovery lost.
+            shift.reason = Reason.REGION_RECOVERED.value
+            complete_revocation(state, shift)
+    elif has_transition(shift, Event.CANCEL):
+        has_ended = get_end_interval(shift) <= state.registers[0].current_interval
+        if shift.status == Status.ACCEPTED and has_ended:
+            return Reason.EXPIRED.value
+        start_cancellation(state, shift)
+    return shift.reason + 0
+
+
+@compile_subroutine
+def _replace_waiter(state: State, request: Record, shift: Record, had_waiter: bool) -> None:
+    """A row has room for one waiter, so the previous one must ask again."""
+    is_other = shift.tag != request.tag or shift.gateway_index != request.gateway_index
+    if had_waiter and is_other:
+        respond_with_shift(state, shift, shift, shift.reason, REPEAT_FLAG)
+    set_requester(shift, request)
 
 
 @compile_subroutine
@@ -299,7 +314,7 @@ def _decide_new_shift(state: State, request: Record) -> None:
         return
     if base_index >= 0 and is_inherited(state.table.rows[base_index]):
         # The site may know that the base is accepted, so it must not be refused as undecided.
-        respond_without_shift(state, request, Status.REJECTED.value, Reason.NO_LEADER.value, 0)
+        _reject_request(state, request, Reason.NO_LEADER.value)
         return
     shift = insert_row(state.table, request, registers.region)
     set_requester(shift, request)

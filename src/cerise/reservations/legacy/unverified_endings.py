@@ -23,7 +23,12 @@ from cerise.reservations.table.shifts import (
     was_accepted,
 )
 from cerise.reservations.table.source_times import get_acceptance_offset, get_ending_offset
-from cerise.reservations.transitions.effects import repeat_to_participants, send_shift
+from cerise.reservations.transitions.effects import (
+    finish_message,
+    repeat_to_participants,
+    start_shift_message,
+    view_as_outcome,
+)
 
 
 @compile_subroutine
@@ -43,10 +48,9 @@ def has_unverified_ending(state: State, shift: Record) -> Any:
 @compile_cold_subroutine
 def send_without_ending(state: State, participant: int, shift: Record) -> None:
     """Send only the acceptance, so that a `participant` that lost `shift` holds its line."""
-    ended_timestamp, reason = shift.ended_timestamp, shift.reason
-    shift.ended_timestamp, shift.reason = 0, Reason.NONE.value
-    send_shift(state, participant, shift, Kind.RESTORE.value)
-    shift.ended_timestamp, shift.reason = ended_timestamp, reason
+    message = start_shift_message(state, participant, shift, Kind.RESTORE.value, 0)
+    message.reason, view_as_outcome(message).ending_offset_ms = Reason.NONE.value, 0
+    finish_message(state, participant, message)
 
 
 @compile_cold_subroutine

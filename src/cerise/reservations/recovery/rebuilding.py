@@ -77,6 +77,8 @@ from cerise.reservations.transitions.effects import (
     send_message,
     send_shift,
     start_message,
+    start_message_about,
+    start_shift_message,
     view_as_outcome,
 )
 from cerise.reservations.transitions.holds import (
@@ -97,6 +99,11 @@ from cerise.reservations.transitions.merging import (
     merge_outcome,
     read_outcome,
     trim_power,
+)
+from cerise.reservations.transitions.message_kinds import (
+    CANCEL_LOST_BOOKING,
+    REPEAT_VOTE,
+    set_message_kind,
 )
 from cerise.reservations.transitions.outcomes import (
     await_participants,
@@ -146,7 +153,7 @@ def request_booking(state: State, key: Record) -> None:
         return
     shift = state.table.rows[row_index]
     shift_key = Key(shift.id_high, shift.id_low, shift.site_key)
-    _broadcast_ending(state, shift, shift_key, Reason.NONE.value, get_release_offset(shift))
+    _broadcast_ending(state, shift, shift_key, CANCEL_LOST_BOOKING, get_release_offset(shift))
     is_old = get_id_time_ms(shift) // INTERVAL_MS < state.registers[0].retention_floor_interval
     if is_old and shift.status == Status.CANCELLING:
         # The peers may have forgotten it.
@@ -199,9 +206,10 @@ def resend_as_source(state: State, participant: int, key: Record) -> None:
         return
     if is_inherited(shift):
         if shift.missing_vote_mask >> hop & 1:
-            # The vote is lost with the stream. `repeat_lost_vote` answers this prepare.
-            reason = Reason.REGION_RECOVERED.value
-            send_message(state, participant, shift, Kind.PREPARE.value, reason)
+            # The vote is lost with the stream.
+            message = start_message_about(state, participant, shift, 0, 0)
+            set_message_kind(message, REPEAT_VOTE)
+            finish_message(state, participant, message)
         if shift.status == Status.PENDING:
             # The participant may have lost its hold, or never have checked its line.
             revoke_shift(state, shift, Reason.REGION_RECOVERED.value)
@@ -229,7 +237,7 @@ def resend_as_participant(state: State, source: int, key: Record) -> None:
 
 @compile_subroutine
 def _lacks_decision(state: State, shift: Record) -> Any:
-    """Return whether a participant has a timed hold, and at most the ending of `apply_replaced`."""
+    """Return whether a participant has a timed hold, and at most a broadcast ending."""
     is_replaced = shift.reason == Reason.REPLACED and not was_accepted(shift) and is_holding(shift)
     return (shift.status == Status.PENDING or is_replaced) and get_hold_offset(state, shift) != 0
 
@@ -239,9 +247,11 @@ def _report_refusal(state: State, source: int, shift: Record) -> None:
     """Report the REFUSED `shift`, with the time at which its ABORT arrived as the ending."""
     # A row with an ending was revoked, and aborted only because its source had forgotten it.
     if shift.ended_timestamp == 0:
-        shift.ended_timestamp = shift.decided_timestamp
-        send_shift(state, source, shift, Kind.REPORT_REFUSAL.value)
-        shift.ended_timestamp = 0
+        report = start_shift_message(state, source, shift, Kind.REPORT_REFUSAL.value, 0)
+        if shift.decided_timestamp != 0:
+            offset = convert_to_offset(shift, shift.decided_timestamp)
+            view_as_outcome(report).ending_offset_ms = shift.ending_offset_ms + 0 or offset
+        finish_message(state, source, report)
 
 
 @compile_cold_subroutine
@@ -454,15 +464,13 @@ def _broadcast_replacement(state: State, replacement: Record) -> None:
     """Have every region that stores the base of `replacement` end it and report it."""
     key = Key(replacement.replaced_id_high, replacement.replaced_id_low, replacement.site_key)
     ending_offset = get_replacement_offset(replacement)
-    _broadcast_ending(state, replacement, key, Reason.REPLACED.value, ending_offset)
+    _broadcast_ending(state, replacement, key, Kind.REPLACED.value, ending_offset)
 
 
 @compile_cold_subroutine
-def _broadcast_ending(
-    state: State, shift: Record, key: Key, reason: int, ending_offset: Any
-) -> None:
+def _broadcast_ending(state: State, shift: Record, key: Key, kind: int, ending_offset: Any) -> None:
     """End the shift of `key`. If `shift` is its accepted replacement, attach that one's booking."""
-    has_booking = reason == Reason.REPLACED and was_accepted(shift)
+    has_booking = kind == Kind.REPLACED and was_accepted(shift)
     for peer in range(len(state.outboxes.streams)):
         if peer != state.registers[0].region:
             message = start_message(state, peer)
@@ -470,8 +478,7 @@ def _broadcast_ending(
             message.id_high = key.id_high
             message.id_low = key.id_low
             message.site_key = key.site_key
-            message.kind = Kind.REPLACED.value
-            message.reason = reason
+            set_message_kind(message, kind)
             view_as_outcome(message).ending_offset_ms = ending_offset
             if has_booking and records_overlaps(state.registers[0].entry_version):
                 message.power_kw = shift.power_kw
@@ -482,7 +489,7 @@ def _broadcast_ending(
 
 
 @compile_cold_subroutine
-def apply_replaced(state: State, source: int, message: Record) -> None:
+def apply_broadcast_ending(state: State, source: int, message: Record) -> None:
     """End a shift whose replacement or booking its source had lost, and report it again."""
     row_index, outcome = load_row(state, message, source), read_outcome(state, source, message)
     if row_index < 0:

@@ -362,6 +362,7 @@ def find_carried_rows(rows: Records, max_decided_count: int, indexes: Any) -> tu
     for index in range(len(rows) - 1, -1, -1):
         if count == len(indexes):
             break
+        prefetch_record(rows[max(index - 4 * _PREFETCH_DISTANCE, 0)])
         if rows[index].status != Status.PENDING:
             if carried_index > 0 or not is_open(rows[index]):
                 continue
@@ -376,5 +377,10 @@ def find_carried_rows(rows: Records, max_decided_count: int, indexes: Any) -> tu
 
 @compile_loop_kernel
 def insert_rows(table: Table, rows: Records, indexes: Any) -> None:
-    for index in indexes:
+    seed, last_position = table.header[0].hash_seed, len(indexes) - 1
+    for position, index in enumerate(indexes):
+        prefetch_record(rows[indexes[min(position + 2 * _PREFETCH_DISTANCE, last_position)]])
+        later_row = rows[indexes[min(position + _PREFETCH_DISTANCE, last_position)]]
+        home_index = compute_home_index(later_row, hash_key(seed, later_row))
+        prefetch(table.slots[home_index & (len(table.slots) - 1)])
         table.rows[allocate_row(table, rows[index], rows[index].source)] = rows[index]

@@ -77,7 +77,7 @@ def start_message(state: State, peer: int) -> Record:
 
 
 @compile_subroutine
-def _start_message_about(state: State, peer: int, shift: Record, kind: int, reason: int) -> Record:
+def start_message_about(state: State, peer: int, shift: Record, kind: int, reason: int) -> Record:
     message = start_message(state, peer)
     copy_prefix(message, shift)
     message.kind = kind
@@ -98,7 +98,7 @@ def finish_message(state: State, peer: int, message: Record) -> None:
 @compile_subroutine
 def send_message(state: State, peer: int, shift: Record, kind: int, reason: int) -> None:
     """Send `kind` with the key, booking and route of a row or a received message."""
-    finish_message(state, peer, _start_message_about(state, peer, shift, kind, reason))
+    finish_message(state, peer, start_message_about(state, peer, shift, kind, reason))
 
 
 @compile_subroutine
@@ -106,7 +106,7 @@ def send_reply(
     state: State, source: int, shift: Record, kind: int, check_result: CheckResult
 ) -> None:
     """Send `source` a VOTE or REVOKE about this region's line."""
-    message = _start_message_about(state, source, shift, kind, check_result.reason)
+    message = start_message_about(state, source, shift, kind, check_result.reason)
     reply = view_as_reply(message)
     reply.limiting_interval = check_result.limiting_interval
     reply.free_kw = check_result.free_kw
@@ -137,6 +137,12 @@ def repeat_to_participants(state: State, shift: Record) -> None:
 
 @compile_subroutine
 def _send_flagged_shift(state: State, peer: int, shift: Record, kind: int, flags: Any) -> None:
+    finish_message(state, peer, start_shift_message(state, peer, shift, kind, flags))
+
+
+@compile_subroutine
+def start_shift_message(state: State, peer: int, shift: Record, kind: int, flags: Any) -> Record:
+    """Send the TERMS message of `shift` if it needs one, and return its unfinished message."""
     outcome_flags = flags | INHERITED_OUTCOME_FLAG * is_inherited(shift)
     attested_mask = get_attested_mask(shift)
     has_release_state = attested_mask != 0 or (has_release_offset(shift) and not is_holding(shift))
@@ -155,12 +161,12 @@ def _send_flagged_shift(state: State, peer: int, shift: Record, kind: int, flags
             terms.attested_mask = attested_mask
             terms.release_offset_ms = view_as_revoked(shift).release_offset_ms
         finish_message(state, peer, message)
-    message = _start_message_about(state, peer, shift, kind, shift.reason + 0)
+    message = start_message_about(state, peer, shift, kind, shift.reason + 0)
     if kind != Kind.PREPARE and kind != Kind.ABORT:
         attach_times(view_as_outcome(message), shift)
     if kind == Kind.PREPARE or kind == Kind.REPORT_HOLD:
         view_as_outcome(message).acceptance_offset_ms = get_hold_offset(state, shift)
-    finish_message(state, peer, message)
+    return message
 
 
 @compile_subroutine

@@ -46,11 +46,23 @@ from cerise.reservations.table.source_times import (
 )
 from cerise.reservations.transitions.effects import view_as_outcome
 from cerise.reservations.transitions.holds import get_hold_offset, get_reported_acceptance
+from cerise.reservations.transitions.message_kinds import (
+    CANCEL_LOST_BOOKING,
+    get_message_kind,
+)
 from cerise.reservations.transitions.releases import (
     get_attested_flag,
     set_release_offset,
 )
 from cerise.reservations.transitions.terms import copy_terms
+
+# A cancellation releases the shift when it ends it.
+_RELEASING_KINDS = (
+    Kind.RELEASE.value,
+    Kind.REPORT_RELEASE.value,
+    Kind.WITNESS.value,
+    CANCEL_LOST_BOOKING,
+)
 
 
 class Outcome(NamedTuple):
@@ -77,10 +89,7 @@ def create_ending(ending_offset: Any, reason: Any, overlap: Any) -> Outcome:
 @compile_subroutine
 def read_outcome(state: State, peer: int, message: Record) -> Outcome:
     record, terms = view_as_outcome(message), state.outboxes.received_terms[peer]
-    is_released = record.kind == Kind.RELEASE or record.kind == Kind.REPORT_RELEASE
-    is_released |= record.kind == Kind.WITNESS
-    # A cancellation releases the shift when it ends it.
-    is_released |= record.kind == Kind.REPLACED and record.reason == Reason.NONE
+    is_released = get_message_kind(record) in _RELEASING_KINDS
     default_offset = max(record.ending_offset_ms + 0, 1) if is_released else NO_RELEASE_OFFSET
     return Outcome(
         get_reported_acceptance(record),
@@ -192,75 +201,132 @@ def trim_power(shift: Record, granted_kw: int) -> Any:
     return min(shift.power_kw + 0, granted_kw) if is_flexible(shift) else shift.power_kw + 0
 
 
+class _Additions(NamedTuple):
+    """Which parts of an Outcome a row lacks."""
+
+    acceptance: Any
+    # Of two acceptances, the earlier is from an entry that a cut-off leader never committed.
+    later_acceptance: Any
+    # Its first ending, or an earlier one.
+    ending: Any
+    overlap: Any
+    release: Any
+    release_time: Any
+
+
+@compile_subroutine
+def _merge_release(state: State, shift: Record, outcome: Outcome) -> tuple[Any, Any]:
+    """Return the attested mask and the release offset that the merged shift has."""
+    attested_mask, release_offset = get_attested_mask(shift), get_release_offset(shift)
+    has_ending = outcome.is_released or outcome.ending_offset_ms != 0
+    if has_ending and records_release_times(state.registers[0].entry_version):
+        attested_mask |= outcome.attested_mask if is_holding(shift) else 0
+        release_offset = min(release_offset, outcome.release_offset_ms)
+    return attested_mask, release_offset
+
+
+@compile_subroutine
+def _adds_ending(shift: Record, outcome: Outcome) -> Any:
+    if shift.ended_timestamp == 0:
+        return outcome.is_released or outcome.ending_offset_ms != 0
+    return 0 < outcome.ending_offset_ms < get_ending_offset(shift)
+
+
+@compile_subroutine
+def _find_additions(state: State, shift: Record, outcome: Outcome) -> _Additions:
+    is_later = 0 < get_acceptance_offset(shift) < outcome.acceptance_offset_ms
+    is_later &= reconciles_bookings(state.registers[0].entry_version)
+    is_first = outcome.acceptance_offset_ms != 0 and shift.decided_timestamp == 0
+    is_same_ending = outcome.ending_offset_ms == get_ending_offset(shift)
+    is_same_ending &= outcome.reason == shift.reason
+    attested_mask, release_offset = _merge_release(state, shift, outcome)
+    adds_time = has_release_offset(shift) and release_offset != get_release_offset(shift)
+    adds_release = outcome.is_released and is_holding(shift)
+    return _Additions(
+        is_first or is_later,
+        is_later,
+        _adds_ending(shift, outcome),
+        is_same_ending and outcome.overlap != 0 and get_overlap(shift) == 0,
+        adds_release or adds_time or attested_mask != get_attested_mask(shift),
+        adds_time,
+    )
+
+
+@compile_subroutine
+def _supersede_counted_row(state: State, shift: Record, adds: _Additions) -> Any:
+    """Take what `adds` replaces out of the totals. Return whether the ending needs a timestamp.
+
+    The totals replace a counted ending, its overlap and its release together. In the event feed,
+    the ending must follow an acceptance that this region learns of after it.
+    """
+    has_ending = shift.ended_timestamp != 0
+    replaces_release = adds.overlap or (
+        adds.release_time and get_release_offset(shift) != NO_RELEASE_OFFSET
+    )
+    if adds.later_acceptance:
+        call_store(state.table, StoreCall.RECORD_SUPERSEDED_ACCEPTANCE.value, get_address(shift))
+    elif replaces_release or (adds.ending and has_ending):
+        call_store(state.table, StoreCall.RECORD_SUPERSEDED_ROW.value, get_address(shift))
+    return adds.ending or replaces_release or (adds.acceptance and has_ending)
+
+
+@compile_subroutine
+def _merge_status(shift: Record, outcome: Outcome, adds: _Additions) -> tuple[Any, Any]:
+    """Return the status and the flags of the merged shift, apart from its release."""
+    if not adds.ending:
+        status = Status.ACCEPTED.value if shift.status == Status.PENDING else shift.status + 0
+        return status, shift.flags & REVOKING_FLAGS
+    status = Status.CANCELLED.value if outcome.reason == Reason.NONE else Status.REVOKED.value
+    return status, REVOKING_FLAGS if is_holding(shift) else 0
+
+
+@compile_subroutine
+def _set_ending_time(state: State, shift: Record, ending_offset: Any) -> None:
+    # Otherwise `limiting_interval` is the participant's `curtailment_offset_ms`.
+    if shift.source == state.registers[0].region or not shift.flags & CURTAILING_FLAG:
+        shift.limiting_direction, shift.limiting_interval = NO_DIRECTION, 0
+    shift.ending_offset_ms = ending_offset
+    shift.ended_timestamp = take_timestamp(state)
+
+
+@compile_subroutine
+def _merge_transitions(state: State, shift: Record, outcome: Outcome, adds: _Additions) -> Any:
+    """Give the row its acceptance and ending, but not yet their status. Return its new power."""
+    power_kw, overlap = shift.power_kw + 0, get_overlap(shift)
+    ending_offset = outcome.ending_offset_ms if adds.ending else get_ending_offset(shift)
+    has_new_ending = _supersede_counted_row(state, shift, adds)
+    set_overlap(shift, 0)
+    if adds.acceptance:
+        power_kw = trim_power(shift, outcome.power_kw)
+        shift.acceptance_offset_ms = outcome.acceptance_offset_ms
+        shift.decided_timestamp = take_timestamp(state)
+    if adds.ending:
+        shift.reason = outcome.reason
+    if has_new_ending:
+        _set_ending_time(state, shift, ending_offset)
+    set_overlap(shift, outcome.overlap if adds.ending or adds.overlap else overlap)
+    return power_kw
+
+
 @compile_cold_subroutine
 def merge_outcome(state: State, shift: Record, outcome: Outcome) -> bool:
     """Return whether `outcome` has changed the shift."""
-    acceptance_offset, ending_offset, reason, granted_kw, is_release = outcome[:5]
-    known_ending_offset = get_ending_offset(shift)
-    version = state.registers[0].entry_version
-    # Of two acceptances, the earlier is from an entry that a cut-off leader never committed.
-    replaces_acceptance = reconciles_bookings(version) and (
-        0 < get_acceptance_offset(shift) < acceptance_offset
-    )
-    adds_acceptance = replaces_acceptance or (
-        acceptance_offset != 0 and shift.decided_timestamp == 0
-    )
-    adds_release = is_release and is_holding(shift)
-    if known_ending_offset == 0:
-        adds_ending = is_release or ending_offset != 0
-    else:
-        adds_ending = 0 < ending_offset < known_ending_offset
-    known_mask, known_release_offset = get_attested_mask(shift), get_release_offset(shift)
-    attested_mask, release_offset = known_mask, known_release_offset
-    if records_release_times(version) and (is_release or ending_offset != 0):
-        attested_mask |= outcome.attested_mask if is_holding(shift) else 0
-        release_offset = min(release_offset, outcome.release_offset_ms)
-    adds_release_time = has_release_offset(shift) and release_offset != known_release_offset
-    adds_release |= adds_release_time or attested_mask != known_mask
-    is_same_ending = ending_offset == known_ending_offset and reason == shift.reason
-    adds_overlap = is_same_ending and outcome.overlap != 0 and get_overlap(shift) == 0
-    overlap = outcome.overlap if adds_ending or adds_overlap else get_overlap(shift)
-    has_changed = adds_acceptance or adds_ending or adds_release or adds_overlap
+    adds = _find_additions(state, shift, outcome)
+    has_changed = adds.acceptance or adds.ending or adds.overlap or adds.release
     if shift.status == Status.REFUSED or not has_changed:
         return False
-
-    # The totals replace a counted ending, its overlap and its release together.
-    replaces_release = adds_release_time and known_release_offset != NO_RELEASE_OFFSET
-    replaces_release |= adds_overlap
-    if replaces_acceptance:
-        call_store(state.table, StoreCall.RECORD_SUPERSEDED_ACCEPTANCE.value, get_address(shift))
-    elif replaces_release or (adds_ending and known_ending_offset != 0):
-        call_store(state.table, StoreCall.RECORD_SUPERSEDED_ROW.value, get_address(shift))
-    status, flags, power_kw = shift.status + 0, shift.flags & REVOKING_FLAGS, shift.power_kw + 0
-    known_ended_timestamp = shift.ended_timestamp
-    set_overlap(shift, 0)
-    if adds_acceptance:
-        power_kw = trim_power(shift, granted_kw)
-        shift.acceptance_offset_ms = acceptance_offset
-        shift.decided_timestamp = take_timestamp(state)
-    if adds_ending:
-        shift.reason = reason
-        status = Status.CANCELLED.value if reason == Reason.NONE else Status.REVOKED.value
-        flags = REVOKING_FLAGS if is_holding(shift) else 0
-    elif status == Status.PENDING:
-        status = Status.ACCEPTED.value
-    # In the event feed, the ending must follow an acceptance that this region learns of after it.
-    if adds_ending or replaces_release or (adds_acceptance and known_ending_offset != 0):
-        # Otherwise `limiting_interval` is the participant's `curtailment_offset_ms`.
-        if shift.source == state.registers[0].region or not shift.flags & CURTAILING_FLAG:
-            shift.limiting_direction, shift.limiting_interval = NO_DIRECTION, 0
-        shift.ending_offset_ms = ending_offset if adds_ending else known_ending_offset
-        shift.ended_timestamp = take_timestamp(state)
-    set_overlap(shift, overlap)
+    status, flags = _merge_status(shift, outcome, adds)
+    attested_mask, release_offset = _merge_release(state, shift, outcome)
+    ended_timestamp = shift.ended_timestamp
+    power_kw = _merge_transitions(state, shift, outcome, adds)
     if status != Status.REVOKED and has_release_offset(shift):
         view_as_revoked(shift).release_offset_ms = 0
     if attested_mask != 0:
         view_as_revoked(shift).attested_mask = attested_mask
         flags |= get_attested_flag(state, shift, attested_mask)
-    set_booking(state, shift, status, 0 if is_release else flags, power_kw)
-    has_new_ending = (
-        records_release_times(version) and shift.ended_timestamp != known_ended_timestamp
-    )
-    if status == Status.REVOKED and (has_new_ending or adds_release_time):
+    set_booking(state, shift, status, 0 if outcome.is_released else flags, power_kw)
+    has_new_ending = shift.ended_timestamp != ended_timestamp
+    has_new_ending &= records_release_times(state.registers[0].entry_version)
+    if status == Status.REVOKED and (has_new_ending or adds.release_time):
         set_release_offset(state, shift, release_offset)
     return True

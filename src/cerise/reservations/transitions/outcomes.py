@@ -53,6 +53,7 @@ from cerise.reservations.transitions.protection import (
 )
 from cerise.reservations.transitions.releases import finish_hold, start_hold
 from cerise.reservations.transitions.replacement import load_base
+from cerise.reservations.transitions.states import Event, has_transition
 from cerise.reservations.transitions.witnesses import finish_release
 
 
@@ -91,14 +92,14 @@ def _has_ended_base(state: State, replacement: Record) -> bool:
     if not checks_base_at_acceptance(state.registers[0].entry_version):
         return False
     base_index = load_base(state, replacement, replacement.source + 0)
-    return bool(base_index < 0 or state.table.rows[base_index].status != Status.ACCEPTED)
+    return bool(base_index < 0 or not has_transition(state.table.rows[base_index], Event.REPLACE))
 
 
 @compile_cold_subroutine
 def _end_replaced_shift(state: State, replacement: Record) -> None:
     """Revoke the base, which its site runs until it has heard of the replacement."""
     base_index = load_base(state, replacement, replacement.source + 0)
-    if base_index >= 0 and state.table.rows[base_index].status == Status.ACCEPTED:
+    if base_index >= 0 and has_transition(state.table.rows[base_index], Event.REPLACE):
         base = state.table.rows[base_index]
         if replacement.acceptance_offset_ms != 0:
             base.ending_offset_ms = get_replacement_offset(replacement)
@@ -109,7 +110,7 @@ def _end_replaced_shift(state: State, replacement: Record) -> None:
 @compile_subroutine
 def is_refusable(shift: Record) -> Any:
     """Return whether the shift is undecided, and no site can have been told otherwise."""
-    return shift.status == Status.PENDING and not (is_in_doubt(shift) or is_inherited(shift))
+    return has_transition(shift, Event.ABANDON) and not (is_in_doubt(shift) or is_inherited(shift))
 
 
 @compile_subroutine
@@ -258,7 +259,7 @@ def complete_revocation(state: State, shift: Record) -> None:
 @compile_subroutine
 def curtail_shift(state: State, shift: Record, direction: int, interval: int) -> None:
     """End a shift, in any status, that an over-booked line's owner has selected."""
-    if shift.status == Status.PENDING or shift.status == Status.ACCEPTED:
+    if has_transition(shift, Event.CURTAIL):
         set_limiting_line(shift, direction, interval, 0)
         if awaits_confirmation(shift) or is_derivable(state, shift):
             # An ending now would lose an acceptance (`apply_deferred_revocation`).
