@@ -29,6 +29,7 @@ from cerise.raft.driver.node import create_driver
 from cerise.reservations.destinations import (
     DESTINATION_COUNT,
     get_gateway_destination,
+    get_peer_source,
 )
 from cerise.reservations.host import THREAD_COUNTS, TICK_SECONDS, JobQueue, Payload, Result
 from cerise.reservations.node.allocator import retain_freed_memory
@@ -109,6 +110,7 @@ class ReplicaServer:
         router.add_connect_handler(self._handle_connect)
         router.add_frame_handler(FrameKind.REQUESTS, self._handle_requests)
         router.add_frame_handler(STREAM_FRAME_KIND, self._handle_stream_frame)
+        self._engine.bind_frame_stage([STREAM_FRAME_KIND], self._replica.peers.frame_stage)
         router.add_call_handler(CONTROL_CALL_METHOD, self._handle_call)
         router.add_call_handler(CONFIRM_LOG_METHOD, self._confirm_log)
         router.add_call_handler(_FETCH_METHOD, self._handle_fetch)
@@ -238,6 +240,8 @@ class ReplicaServer:
         if connection.peer.role is Role.REPLICA:
             if connection.peer.region_index != self._region:
                 self._engine.attach_connection(connection, is_input=True)
+                source = get_peer_source(connection.peer.region_index, connection.peer.index)
+                self._engine.set_source(connection, [STREAM_FRAME_KIND], source)
             return
         self._check_gateway(connection)
         self._engine.attach_connection(connection, is_input=True)
