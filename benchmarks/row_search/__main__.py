@@ -25,10 +25,10 @@ from benchmarks.row_search.generation import FULL_RATE, HOUR_MS, History, write_
 from cerise.bench.shifts.eviction import evict_files
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import Records, copy_prefixes
-from cerise.reservations.leader.cold.precompile import load_cold_kernels
 from cerise.reservations.leader.cold.reader import RowReader
 from cerise.reservations.leader.cold.rows import ColdRows
 from cerise.reservations.node.server import READ_BUDGET
+from cerise.reservations.precompile import load_kernels
 from cerise.reservations.records import MESSAGE_DTYPE, ROW_DTYPE
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.shift_store import ShiftStore
@@ -91,7 +91,7 @@ def measure_phase(machine: StateMachine, expected: Records, read_budget: int) ->
 
 def measure_store(history: History, directory: Path) -> None:
     machine = StateMachine(1)
-    load_cold_kernels(machine.arrays)
+    load_kernels()
     file_set = write_history(history, directory, len(os.sched_getaffinity(0)))
     machine.store = ShiftStore(np.empty(0, ROW_DTYPE), file_set)
     machine.registers["timestamp"] = file_set.sealed_timestamp + 1

@@ -89,7 +89,6 @@ def load_kernels() -> None:
     machine = StateMachine(region=0)
     machine.streams.add_regions(1)
     machine.refresh_arrays()
-    load_cold_kernels(machine.arrays)
     keys = np.empty(0, REQUEST_DTYPE)
     _load_entry_kernels()
     compute_first_unfinished_interval(machine.register_array)
@@ -113,7 +112,7 @@ def load_kernels() -> None:
     encode_runs.compile((typeof(machine.arrays), int64, int64, typeof(runs)))  # type: ignore[attr-defined]
     encode_site_ranges(machine.arrays, 0, hints.site_ranges[0])
     planning.add_route_hints(machine.routing.routes, create_reference(hints), keys)
-    load_peer_kernels(machine.arrays)
+    load_cold_kernels(machine.arrays, load_peer_kernels(machine.arrays))
     load_leader_kernels(machine)
     for mark_victims in (planning.select_victims, planning.spare_victims):
         mark_victims(np.empty(0, VICTIM_DTYPE), np.empty(0, VICTIM_DTYPE), 0, np.empty(0, np.int64))

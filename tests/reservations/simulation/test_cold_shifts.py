@@ -414,3 +414,23 @@ def test_replacement_of_a_sealed_shift_delays_only_the_rest_of_its_batch(grid, o
     grid.simulation.run_for(0.06)
 
     assert earlier.statuses == later.statuses == {Status.ACCEPTED}
+
+
+@pytest.mark.parametrize("read_budget", [100, 0])
+@shrink_store()
+def test_replacement_of_a_sealed_shift_is_timely_on_slow_disks(read_budget, monkeypatch):
+    monkeypatch.setattr(SimulatedHost, "get_read_budget", lambda _host: read_budget)
+    grid = SimulatedGrid(0, snapshot_interval_seconds=0.4, admission_window_seconds=1)
+    base = grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(4.5)
+
+    def run_job(node, _queue, job, handle_result):
+        node.call_later(0.09, lambda: handle_result(job()))
+
+    for node in grid.simulation.nodes:
+        node.application.host.run_job = partial(run_job, node)
+    replacement = grid.request_shift(NORTH, SOUTH, 2, replaces=base.request)
+    grid.simulation.run_for(1.0)
+
+    assert replacement.last_status == Status.ACCEPTED
+    assert replacement.answer_seconds < 0.2

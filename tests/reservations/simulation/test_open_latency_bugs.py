@@ -1,7 +1,6 @@
 """Late decisions. Each test has a passing case that differs only by the cause."""
 
 from dataclasses import replace
-from functools import partial
 
 import numpy as np
 import pytest
@@ -9,7 +8,6 @@ import pytest
 from cerise.protocol.codes import Status
 from cerise.reservations.state.entry_codec import measure_entry
 from tests.reservations.simulation.grid import SimulatedGrid
-from tests.reservations.simulation.nodes import SimulatedHost
 from tests.reservations.simulation.test_open_stall_bugs import expect_failure
 from tests.reservations.simulation.test_participant_failover import request_around_fault
 from tests.reservations.support import (
@@ -18,7 +16,6 @@ from tests.reservations.support import (
     SOUTH,
     change_fields,
     create_request,
-    shrink_store,
 )
 
 DEADLINE_SECONDS = 0.2
@@ -70,25 +67,3 @@ def test_failover_is_timely_beside_a_site_that_sends_batches(batch_size):
 
     assert shift.last_status == Status.ACCEPTED
     assert shift.answer_seconds < DEADLINE_SECONDS
-
-
-@pytest.mark.parametrize(
-    "read_budget", [100, expect_failure(0, "KR44: each region reads the old shift in turn")]
-)
-@shrink_store()
-def test_replacement_of_a_sealed_shift_is_timely_on_slow_disks(read_budget, monkeypatch):
-    monkeypatch.setattr(SimulatedHost, "get_read_budget", lambda _host: read_budget)
-    grid = SimulatedGrid(0, snapshot_interval_seconds=0.4, admission_window_seconds=1)
-    base = grid.request_shift(NORTH, SOUTH, 1)
-    grid.simulation.run_for(4.5)
-
-    def run_job(node, _queue, job, handle_result):
-        node.call_later(0.09, lambda: handle_result(job()))
-
-    for node in grid.simulation.nodes:
-        node.application.host.run_job = partial(run_job, node)
-    replacement = grid.request_shift(NORTH, SOUTH, 2, replaces=base.request)
-    grid.simulation.run_for(1.0)
-
-    assert replacement.last_status == Status.ACCEPTED
-    assert replacement.answer_seconds < DEADLINE_SECONDS

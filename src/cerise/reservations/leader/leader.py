@@ -87,6 +87,7 @@ class RegionLeader:
         # No line export whose pages this leader serves has started later.
         self.export_start_seconds = now
         peers.start_term(raft.epoch, raft.term, self._cold_rows.reset_stream)
+        peers.bind_prefetch_stage(self._cold_rows.prefetch_stage)
         self.update_alliance(alliance)
 
     def update_alliance(self, alliance: Alliance) -> None:

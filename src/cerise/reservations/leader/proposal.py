@@ -8,6 +8,7 @@ from cerise.config.alliance import Alliance
 from cerise.protocol.records import REQUEST_DTYPE, view_bytes
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
+from cerise.reservations.leader.cold.prefetch import send_prefetch_keys
 from cerise.reservations.leader.cold.rows import ColdRows
 from cerise.reservations.leader.commands import CommandQueue
 from cerise.reservations.leader.log_status import LogStatus
@@ -85,6 +86,8 @@ class Proposer:
         requests = bytearray(view_bytes(self._path.entry_requests[:count]))
         requests = self._cold_rows.exchange_requests(requests)
         stored_rows = self._cold_rows.end_entry()
+        send_prefetch_keys(self._cold_rows.arrays, self._peers.arrays, now)
+        self._host.flush_frames()
         has_changes = commands.changes or commands.invalid_changes
         is_due = include_empty or self._registers.awaited_index > self._registers.proposed_index
         if not (requests or chunks or resumptions or directives or has_changes or is_due):

@@ -10,12 +10,13 @@ from cerise.native.stages import NO_DATA, Stage
 from cerise.raft.shared import ClockRegisters, SharedArrays, StatusRegisters
 from cerise.reservations.peers import channels, chunks, receiving, sending, timers, vote_timeouts
 from cerise.reservations.peers.allocation import create_peers
-from cerise.reservations.peers.layout import Control
+from cerise.reservations.peers.layout import Control, Peers
 from cerise.reservations.statistics import create_statistics
 from cerise.reservations.table.layout import State
 
 
-def load_peer_kernels(state: State) -> None:
+def load_peer_kernels(state: State) -> Peers:
+    """Return an example of the kernels' first argument."""
     shared = view_for_kernels(SharedArrays(StatusRegisters(), ClockRegisters()))
     frames = create_frame_queue(0, 0)
     peers = create_reference(create_peers(Control(), state, shared, create_statistics(), frames))
@@ -39,3 +40,4 @@ def load_peer_kernels(state: State) -> None:
     ):
         kernel.compile(tuple(map(typeof, (peers, *arguments))))  # type: ignore[union-attr]
     Stage(receiving.handle_frame, peers)
+    return peers

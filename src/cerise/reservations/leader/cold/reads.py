@@ -20,7 +20,6 @@ from cerise.reservations.leader.cold.layout import (
     ANYWHERE,
     MAX_ENTRY_ROW_COUNT,
     NO_ROOM,
-    ON_THREAD,
     READY,
     Cold,
 )
@@ -35,9 +34,6 @@ from cerise.reservations.table.layout import Key, State
 from cerise.reservations.table.memory import Record, get_address, get_record_at
 from cerise.reservations.table.scanning import MAX_INTEGER
 from cerise.reservations.table.shifts import get_last_timestamp, is_paired
-
-# A prefetch is dropped while this many reads await a thread.
-_MAX_PREFETCH_BACKLOG_COUNT = 512
 
 
 @compile_loop_kernel
@@ -130,16 +126,3 @@ def attach_key_rows(cold: Cold, state: State, keys: Records, source: int) -> boo
     if highest_state != READY:
         cold.header[0].row_count = row_count
     return bool(highest_state == READY)
-
-
-@compile_loop_kernel
-def prefetch_key_rows(cold: Cold, state: State, keys: Records, source: int, now: float) -> None:
-    """Start reading rows that messages of `source` will need. Call it between entries."""
-    header = cold.header[0]
-    advance_time(cold, now)
-    header.max_row_count = MAX_ENTRY_ROW_COUNT
-    for key in keys:
-        header.row_count = 0
-        if count_queued_reads(cold.reads) < _MAX_PREFETCH_BACKLOG_COUNT:
-            attach_shift(cold, state, key, source, ON_THREAD)
-    start_jobs(cold.reads)

@@ -9,12 +9,14 @@ import numpy as np
 from cerise.config.topology import MAX_REGION_COUNT
 from cerise.native.buffers import copy_to_array, create_sparse_array
 from cerise.native.reference import create_reference
+from cerise.native.stages import Stage
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import REQUEST_DTYPE, Records, create_responses, view_bytes
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.leader.cold import layout, messages, reads, requests
 from cerise.reservations.leader.cold.layout import Cold, DeferredMessages, RowReads, WaitingRequests
+from cerise.reservations.leader.cold.prefetch import Prefetcher, prefetch_rows
 from cerise.reservations.leader.cold.reader import RowReader, create_sparse_grid
 from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE, ROW_DTYPE
 from cerise.reservations.state.batch import Chunk, Directive
@@ -100,6 +102,8 @@ class ColdRows:
         self._scratch_requests = np.empty(_MAX_WAITING_COUNT, REQUEST_DTYPE)
         self._directives: list[Directive] = []
         self._is_closed = False
+        prefetcher = create_reference(Prefetcher(self.arrays, machine.arrays))
+        self.prefetch_stage = Stage(prefetch_rows, prefetcher)
         reader.set_files(machine.store.file_set)
         reader.set_completion_handler(raft.request_proposal)
         machine.store.handle_new_files = reader.set_files
