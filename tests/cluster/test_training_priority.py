@@ -7,11 +7,13 @@ import pytest
 
 # Prints an operator's CPU time divided by that of an ordinary process on the same core.
 PROGRAM = """
-import os, time
+import os, sys, time
 from unittest.mock import Mock
 from cerise.cluster.roles import Role, load_role
 
 context = Mock()
+context.node.host = "Plant"
+context.alliance.nodes = [context.node, Mock(role=Role[sys.argv[1]], host=sys.argv[2])]
 context.node.role, context.alliance.topology.training.enabled = Role.OPERATOR, False
 os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
 end_time = time.monotonic() + 0.5
@@ -27,6 +29,15 @@ print((time.process_time() - start_seconds) / max(usage.ru_utime + usage.ru_stim
 """
 
 
-@pytest.mark.xfail(reason="KT23: training has niceness 10", raises=AssertionError, strict=False)
-def test_operator_gets_half_the_cpu_time_of_a_busy_process():
-    assert float(subprocess.check_output([sys.executable, "-c", PROGRAM])) > 0.5
+def measure_cpu_share(other_role, other_host):
+    return float(subprocess.check_output([sys.executable, "-c", PROGRAM, other_role, other_host]))
+
+
+@pytest.mark.parametrize("other_node", [("REPLICA", "elsewhere"), ("AGGREGATOR", "plant")])
+def test_operator_gets_half_the_cpu_time_of_a_busy_process(other_node):
+    assert measure_cpu_share(*other_node) > 0.5
+
+
+@pytest.mark.parametrize("role", ["REPLICA", "GATEWAY"])
+def test_operator_yields_to_shifts_on_its_host(role):
+    assert measure_cpu_share(role, "plant") < 0.5

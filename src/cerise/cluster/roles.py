@@ -65,7 +65,9 @@ def load_role(context: "NodeContext") -> "RoleFunction":
     """Configure this process for the node's role, then import the role."""
     if context.node.role not in TRAINING_ROLES:
         return _import_role(context.node.role)
-    os.nice(_TRAINING_NICENESS)
+    hosts = {node.host.lower() for node in context.alliance.nodes if node.role in RESERVATION_ROLES}
+    if context.node.host.lower() in hosts:
+        os.nice(_TRAINING_NICENESS)
     if not context.alliance.topology.training.enabled:
         # Such an alliance has no aggregators.
         return _issue_tokens_then_train
