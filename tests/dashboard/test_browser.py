@@ -86,6 +86,9 @@ def test_login_refuses_a_site_token_and_logout_hides_the_figures(cluster, url, b
     wait_for_text(browser, "login-error", "a site token cannot read this")
     assert not browser.find_element(By.TAG_NAME, "main").is_displayed()
 
+    browser.get(f"{url}#token={'a' * 20_000}")
+    wait_for_text(browser, "login-error", "This is not a token")
+
     log_in(browser, issue_test_token(cluster, TokenRole.VIEWER))
     wait_for_text(browser, "summary", "3 of 3")
     browser.find_element(By.ID, "log-out").click()
@@ -145,6 +148,29 @@ def test_figures_are_exact_and_usable_by_touch_on_a_phone(cluster, url, browser,
         )
         >= 11
     )
+
+
+def test_long_region_names_stay_inside_the_map_on_a_phone(cluster, url, browser):
+    browser.browsing_context.set_viewport(
+        context=browser.current_window_handle, viewport={"width": 390, "height": 800}
+    )
+    browser.get(url)
+    log_in(browser, issue_test_token(cluster, TokenRole.VIEWER))
+    wait_for_text(browser, "map", "north")
+
+    overflows = browser.execute_async_script("""
+        const { renderMap } = await import("./map.js");
+        const { fetchState } = await import("./main.js");
+        const { body } = await fetchState(sessionStorage.getItem("cerise-token"));
+        const text = JSON.stringify(body);
+        renderMap(JSON.parse(text.replace(/"(north|central|south)"/g, '"upper-bavaria-$1"')), []);
+        const { left, right } = document.querySelector("#map svg").getBoundingClientRect();
+        const labels = [...document.querySelectorAll("#map circle + text")];
+        const boxes = labels.map((each) => each.getBoundingClientRect());
+        arguments[0](boxes.map((box) => box.left < left || box.right > right));
+    """)
+
+    assert overflows == [False] * 3
 
 
 def test_page_is_marked_stale_and_tells_gateways_from_replicas(cluster, server, url, browser):

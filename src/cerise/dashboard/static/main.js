@@ -91,7 +91,7 @@ export async function fetchState(token) {
 async function refreshState() {
   const token = sessionStorage.getItem(TOKEN_KEY);
   if (!token) return showLogin(true);
-  if (!/^[\w.-]+$/.test(token)) return logOut("This is not a token. Paste the whole output of the command.");
+  if (!/^[\w.-]{1,1024}$/.test(token)) return logOut("This is not a token. Paste the whole output of the command.");
   const startMs = performance.now();
   const { status, body } = await fetchState(token);
   if (token !== sessionStorage.getItem(TOKEN_KEY)) return;

@@ -76,4 +76,9 @@ export function renderMap(state, earlierStates) {
     ...state.region_names.map(drawRegion),
   );
   replaceContent("map", map);
+  // A name's width is known only once it is in the document.
+  for (const label of document.querySelectorAll("#map circle + text")) {
+    const halfWidth = label.getComputedTextLength() / 2 + 1;
+    label.setAttribute("x", Math.max(halfWidth, Math.min(width - halfWidth, label.getAttribute("x"))));
+  }
 }
