@@ -3,16 +3,26 @@
 import json
 import os
 import re
+import signal
 from pathlib import Path
 
 import pytest
 
 from cerise.cluster import machine
+from cerise.cluster.admin_client import fetch_node_status
 from cerise.cluster.placement import place_nodes
+from cerise.config.layout import NodeDirectory
 from cerise.config.topology_file import parse_topology
 from cerise.errors import CeriseError
 from cerise.identity.tokens import TokenVerifier
-from tests.support.clusters import create_cluster, run_cerise, run_cerise_json
+from cerise.runtime.lock import get_lock_holder
+from tests.support.clusters import (
+    create_cluster,
+    format_topology,
+    run_cerise,
+    run_cerise_json,
+    wait_until,
+)
 from tests.support.documentation import REPOSITORY
 
 COMPOSE_TOPOLOGY = (REPOSITORY / "deploy" / "compose-topology.toml").read_text()
@@ -41,7 +51,8 @@ def test_machine_joins_with_one_file_and_starts_its_units(tmp_path: Path, monkey
         json.dumps(json.loads(Path(result["request"]).read_text())[:1])
     )
     run_cerise(*approve, tmp_path / "part.json", exit_code=2)
-    run_cerise(*approve, result["request"])
+    output = run_cerise(*approve, result["request"]).stdout
+    assert re.findall(r"fingerprint ([^)]+)", output) == [result["fingerprint"]] * 2
     run_cerise("member", "install", path, *manifest)
     (tmp_path / "systemctl").write_text(f'#!/bin/sh\necho "$@" >> {tmp_path}/calls\n')
     (tmp_path / "systemctl").chmod(0o755)
@@ -56,6 +67,19 @@ def test_machine_joins_with_one_file_and_starts_its_units(tmp_path: Path, monkey
     calls = (tmp_path / "calls").read_text()
     assert calls == "enable --now cerise@north-gateway-0 cerise@north-replica-0\n"
     assert not list(cluster.path.rglob("node.key"))
+
+
+def test_one_node_starts_in_the_background(tmp_path: Path) -> None:
+    cluster = create_cluster(tmp_path / "cluster", format_topology(("north", "south")))
+    path = cluster.get_node_directory("north-replica-0").path.rename(tmp_path / "node")
+    manifest = "--manifest", cluster.path / "alliance.json"
+
+    run_cerise("member", "install", path, *manifest, "--start", "background")
+
+    try:
+        assert wait_until(lambda: fetch_node_status(NodeDirectory(path)))
+    finally:
+        os.kill(get_lock_holder(NodeDirectory(path)), signal.SIGKILL)
 
 
 def test_tokens_are_issued_in_bulk(tmp_path: Path) -> None:

@@ -155,11 +155,12 @@ def approve_membership(
     replace: bool,
 ) -> None:
     """Certify the keys in each REQUEST. Run it in the authority's directory."""
-    requests = []
+    requests, fingerprint_by_name = [], dict[str, str]()
     for path in request_paths:
         file_requests = decode_requests(_read_input_file(path), path)
         requests += file_requests
         fingerprint = compute_fingerprint(file_requests)
+        fingerprint_by_name |= {each.node_name: fingerprint for each in file_requests}
         if fingerprints and fingerprint not in fingerprints:
             raise InputError(
                 f"{path} has fingerprint {fingerprint}, which no --fingerprint names; "
@@ -171,7 +172,7 @@ def approve_membership(
     alliance = approve_requests(directory, requests, allow_replacement=replace)
     changes = [
         f"{'keep the key of' if is_key_listed(previous, each) else 'approve'} {each.node_name} "
-        f"(fingerprint {each.fingerprint})"
+        f"(fingerprint {fingerprint_by_name[each.node_name]})"
         for each in requests
     ]
     # A first approval revokes nothing, and its nodes get it through `member install`.

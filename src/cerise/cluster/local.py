@@ -84,6 +84,10 @@ class LocalCluster:
         return load_alliance(self.path)
 
     def get_node_directory(self, name: str) -> NodeDirectory:
+        """`path` may itself be the directory of that node."""
+        own = NodeDirectory(self.path)
+        if own.settings_path.exists() and own.load_settings().name == name:
+            return own
         return ClusterDirectory(self.path).get_node_directory(name)
 
     def list_nodes(self, roles: Collection[Role] | None = None) -> list[Node]:

@@ -69,10 +69,11 @@ def start_machine(path: Path, uses_systemd: bool) -> list[str]:
     directories = list_node_directories(path, load_alliance(path))
     if uses_systemd and directories[0].path.resolve().parent != SYSTEMD_DIRECTORY.resolve():
         raise InputError(f"the systemd unit runs nodes in {SYSTEMD_DIRECTORY}; move them there")
-    if not uses_systemd and directories[0].path == path:
-        raise InputError(f"{path} is the directory of one node; start it with `cerise node run`")
     problems: dict[str, list[str]] = {"ok": [], "warning": [], "error": []}
-    names = [each.path.resolve().name for each in directories]
+    names = [
+        each.path.resolve().name if uses_systemd else each.load_settings().name
+        for each in directories
+    ]
     for name, directory in zip(names, directories, strict=True):
         for check in run_preflight(directory):
             problems[check.result].append(f"{name}: {check.name}: {check.detail}")
