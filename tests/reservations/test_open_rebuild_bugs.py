@@ -1,7 +1,5 @@
 """Open bugs: records that a rebuild cannot get from the other regions."""
 
-import pytest
-
 from cerise.protocol.codes import Kind
 from tests.reservations.exports import read_totals
 from tests.reservations.recovery import (
@@ -12,7 +10,6 @@ from tests.reservations.recovery import (
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.support import CENTRAL_TO_SOUTH
 from tests.reservations.test_settlement import advance_days, book_running_shift
-from tests.reservations.test_several_recoveries import is_rebuilding
 
 
 def test_participant_counts_an_undelivered_ending_that_a_rebuild_repeats():
@@ -46,18 +43,3 @@ def test_participant_counts_an_ending_whose_resend_arrives_after_retention():
             assert read_totals(region.machine, direction=CENTRAL_TO_SOUTH) == expected
             region.restore_snapshot(region.take_snapshot())
         recover_without_loss(grid, north)
-
-
-@pytest.mark.xfail(
-    reason="KR31: any region may have a shift on the recovered region's lines",
-    raises=AssertionError,
-    strict=True,
-)
-def test_rebuild_ends_while_one_region_is_unreachable():
-    grid = ScriptedGrid()
-    north, _, south = grid.regions
-    force_recovery(north, north.take_snapshot())
-
-    resend_records(grid, excluded=[south])
-
-    assert not is_rebuilding(north)

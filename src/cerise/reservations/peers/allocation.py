@@ -127,4 +127,4 @@ def reset_channel(peers: Peers, peer: int, replica_count: int, now: float) -> No
         checkpoint_sequence=-1,
     )
     peers.channels[peer : peer + 1].view(np.uint8)[:] = np.frombuffer(channel, np.uint8)  # type: ignore[call-overload]
-    peers.sent_sequences[peer] = peers.samples[peer] = 0
+    peers.sent_sequences[peer], peers.samples[peer] = 0, (-math.inf, 0)

@@ -136,7 +136,8 @@ class Channel(Registers):
     # `complete_seconds` becomes the time once the sequence is applied. The sequence may be -1.
     checkpoint_sequence: int
     checkpoint_seconds: float
-    tick_count: int
+    # The latest one of the peer's `Peers.samples`.
+    sample_index: int
 
 
 class Peers(NamedTuple):
@@ -159,7 +160,7 @@ class Peers(NamedTuple):
     notice_seconds: NDArray[np.float64]  # [peer, slot]
     channels: Records
     sent_sequences: NDArray[np.int64]  # [peer, slot]
-    samples: Records  # [peer, tick modulo SAMPLE_COUNT]
+    samples: Records  # [peer, sample index]
     # The regions that may be witnesses, nearest first, padded with NO_REGION.
     responsive_peers: NDArray[np.uint8]
     # The peers' latest hints, and by direction the bytes of those that are not in the log, or -1.

@@ -1,5 +1,7 @@
 """A leader's tick: heartbeats, retransmission, copies for the peers' followers, and health."""
 
+import math
+
 import numpy as np
 
 from cerise.config.topology import MAX_REGION_COUNT
@@ -34,6 +36,7 @@ def handle_tick(peers: Peers, now: float) -> int:
         if has_channel(peers, peer):
             update_progress(peers, peer, now)
             _rewind_if_stalled(peers, peer, now)
+            _check_echo(peers, peer, now)
             _send_due_frames(peers, peer, now)
             unreachable_mask |= (not is_reachable(peers, peer, now)) << peer
             # Messages that nobody awaits have requested no entry.
@@ -51,21 +54,29 @@ def handle_tick(peers: Peers, now: float) -> int:
 def _rewind_if_stalled(peers: Peers, peer: int, now: float) -> None:
     """Have the unacknowledged messages sent again, if the peer is heard but lacks them."""
     channel, inbox = peers.channels[peer], peers.inboxes[peer]
-    backlog_count = count_backlog(peers, peer)
     stall_seconds = now - max(channel.progress_seconds, channel.rewind_seconds)
     is_heard = inbox.last_contact_seconds > channel.rewind_seconds
-    if backlog_count > 0 and is_heard and stall_seconds > peers.control.timeout_seconds:
+    is_stalled = count_backlog(peers, peer) > 0 and stall_seconds > peers.control.timeout_seconds
+    if is_stalled and is_heard:
         channel.rewind_seconds = now
         peers.sent_sequences[peer, inbox.leader_slot] = 0
-    # A lost packet blocks its connection, so the peer keeps echoing the last frame before it.
+
+
+@compile_subroutine
+def _check_echo(peers: Peers, peer: int, now: float) -> None:
+    """Start to use the spare connection if a lost packet blocks the first one.
+
+    The peer then keeps echoing the last frame before that packet.
+    """
+    channel, inbox = peers.channels[peer], peers.inboxes[peer]
     echo_age_seconds = inbox.last_contact_seconds - get_echoed_seconds(peers, peer)
-    if backlog_count > _MAX_COPIED_BACKLOG_COUNT:
-        channel.spare_end_seconds = min(channel.spare_end_seconds, now)
-    elif echo_age_seconds > get_reply_seconds(peers, peer) and now >= channel.spare_end_seconds:
-        is_recent = now - inbox.last_contact_seconds < peers.control.peer_silence_seconds
-        if is_recent:
-            channel.spare_end_seconds = now + _SPARE_SECONDS
-            peers.sent_sequences[peer, inbox.leader_slot] = 0
+    is_heard = now - inbox.last_contact_seconds < peers.control.peer_silence_seconds
+    is_blocked = is_heard and echo_age_seconds > get_reply_seconds(peers, peer)
+    if count_backlog(peers, peer) > _MAX_COPIED_BACKLOG_COUNT:
+        channel.spare_end_seconds = -math.inf
+    elif is_blocked and now >= channel.spare_end_seconds:
+        channel.spare_end_seconds = now + _SPARE_SECONDS
+        peers.sent_sequences[peer, inbox.leader_slot] = 0
 
 
 @compile_subroutine
@@ -89,13 +100,14 @@ def _sample_outbox(peers: Peers, peer: int, now: float) -> int:
     failed. So copies can wait, and most messages are acknowledged meanwhile.
     """
     channel, samples = peers.channels[peer], peers.samples[peer]
-    sample = samples[channel.tick_count % SAMPLE_COUNT]
-    sample.seconds, sample.next_sequence = now, peers.state.outboxes.streams[peer].next_sequence
-    channel.tick_count += 1
-    # With a long delay, the oldest sample stands in.
-    sequence = samples[channel.tick_count % SAMPLE_COUNT].next_sequence
+    delay_seconds, sequence = peers.control.copy_delay_seconds, 0
+    # At this spacing, the oldest sample is older than the delay.
+    if now - samples[channel.sample_index].seconds >= 2 * delay_seconds / SAMPLE_COUNT:
+        channel.sample_index = (channel.sample_index + 1) % SAMPLE_COUNT
+        sample = samples[channel.sample_index]
+        sample.seconds, sample.next_sequence = now, peers.state.outboxes.streams[peer].next_sequence
     for sample in samples:
-        if now - sample.seconds >= peers.control.copy_delay_seconds:
+        if now - sample.seconds >= delay_seconds:
             sequence = max(sequence, sample.next_sequence)
     return int(sequence)
 
