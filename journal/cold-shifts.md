@@ -170,3 +170,29 @@ the six leaders then miss 17,000 rows a second. The virtual disk, which also tak
 The last three changes were made after that benchmark, and their gain in latency is not measured.
 Two regions on four busy cores, at 2,000 requests a second, then had a p99 of 94 and 104 ms cold and of 190 and 112 ms warm, with every answer right.
 That is too noisy to judge the target.
+
+## Later: kernels, and threads without the GIL
+Three Python classes did all of the above, with a step for each entry, deferred message and job. A compiled leader cannot call them, and once the store
+exceeds the page cache the slow path is the steady state. [The search itself](row-search.md) has its own entry.
+
+One function now gets a row: from a sealed table, from a ring of the latest 32,768 reads, on the loop, or by queueing a read. A delayed request, message or directive
+holds no read of its own. It only asks again when a job has finished, or at a tick. That removed the groups, jobs and callbacks of each class, and a prefetch is the same call with its result ignored.
+
+| Choice | Reason |
+| --- | --- |
+| The loop still reads cached pages, for a tenth of its time instead of half | At 5,000 rows a second, nearly every row would otherwise wake a thread and wait for the next entry. Reading all on threads was considered only |
+| Eight lanes, each with one job, one semaphore and one state word | No lock and no queue that two threads share. A pipe of slot numbers was considered, but would have put system calls into the simulator |
+| Not io_uring | Considered only. Each page of a search names the next, so the search would become a state machine, and threads are needed anyway where io_uring is forbidden |
+| A job starts through a function pointer | It is `sem_post` in a server, and a callback in the simulator, which so keeps control of the timing |
+| Lookups still use a ReadIndex, started by Python once in a tick | Logging them would seal each row again, on every replica |
+| A cached row is reused if no file sealed since its read may have the key | That is the test which every replica applies to a carried row. If it fails while an operation waits, the row is used anyway, since slow reads could otherwise repeat forever |
+
+Three first versions failed a test:
+
+- A request got its start time on arrival, and was queued if that preceded its expiry. In a flood every request then started just before it expired, and the tick rejected it first. A site got 5,800 lookups a second
+  instead of 12,800. The start must now lie in the first half of the wait.
+- The sites that waited shared all 512 reads, so one site took them all, and the next waited for a whole read. One share now stays free.
+- A message's read started only when the earlier messages of its shifts were applied. A long chain then took one read's time for each message.
+
+**Replacements.** The source read the replaced shift, and only then did each transit region read it: 222 ms with reads of 90 ms. The source now sends the key when it starts its own read, in a frame
+that is neither logged nor repeated. The destination gets none, since it does not need the base to vote.

@@ -1,0 +1,72 @@
+# A search that does not depend on the number of files
+
+## The problem
+Default traffic cancels and replaces shifts of every age, so the busiest leader searches its sealed files about 5,300 times a second.
+A search probed every file whose IDs surround the key's. An `overlay` file holds the later states of one period, so it surrounds nearly every key,
+and one of 4 to 8 million rows is never merged again. The usual search, for a shift that still stands, had to prove the key absent from all of them.
+
+Release 0.4.0, with its six leaders in simulated time on one busy core (`benchmarks/leader_cost.py --rate 25000 --batch-size 1 --duration 605`):
+
+| Minute | 1 | 2 | 4 | 6 | 8 | 10 |
+| --- | --- | --- | --- | --- | --- | --- |
+| `overlay` files | 0 | 22 | 43 | 46 | 49 | 46 |
+| µs for a row | 5 | 13 | 23 | 27 | 33 | 30 |
+
+That looks like a plateau, and is none. With the files of two days it was **530 µs and 80 disk pages for one row**: nearly three cores at the rated load.
+
+## Options
+| Option | Result |
+| --- | --- |
+| Search the newest file first, and stop at the first hit | Built, as a test of timestamps: merges and repairs mix periods, so the order of files proves nothing. It spares the reads behind a changed shift. A standing shift is in the oldest file, and gains nothing |
+| One filter of all keys that are in two files | From the initial plan: 67 µs became 34. Two days have 900 million such keys, and a hit still searches every file |
+| Partition `overlay` files by ID, and merge within a partition | Considered only. The event feed and `--since` read by time. The first page from an old cursor would touch every group of 48 hours, about 100 times today's. With 10 times larger levels, every replica would also rewrite each row about 15 times |
+| A bit for each superseded row | Considered only. It needs the old row's position, so followers would have to search too |
+| A Bloom filter for every file | Considered only. 2 bytes for each of 4 billion cancellations in nine days |
+| **Bloom filters for the files that will still be merged** | Chosen. Those hold a bounded number of rows |
+| **Runs of locations for the other `overlay` files** | Chosen. Only an index is partitioned by ID, and the rows stay ordered by time |
+
+A *location* is one word: the ID's time, 16 bits of the key's digest, and the file. It packs into under 4 bytes, a sixth of a row, and merging words is a
+plain sort. So runs are merged eagerly, and all but two have at least 128 files. A search reads one page of each run that surrounds its key: at most
+four at the rated load. At ten times the load it would be about 15, so the count of files is divided by 128, not removed.
+
+Runs are derived data in their own directory. No snapshot names them, so there is no new format to activate, to transfer or to repair, and 0.4.0 ignores them.
+A run names immutable files by their random IDs, so it cannot be stale. If its page is unreadable, that search probes all of the run's files.
+An unlinked temporary file would have been simpler still, but after a rolling restart each new leader would have searched slowly for minutes.
+
+A third array maps each range of ID times to its files, so that the 1,400 files of nine days are not scanned either.
+
+## What each part gains
+`benchmarks/row_search` writes the busiest region's files. For two days it has a tenth of the rows in as many files, 7.6 GB. Its cancellations reach back
+over the whole horizon, which is the worst case. These are single runs of a tight loop on a busy machine, for shifts that stand:
+
+| Store | Search | µs for a row, all pages cached | Disk pages for a row, none cached |
+| --- | --- | --- | --- |
+| 10 minutes, 81 files | Before | 19 | 5.5 |
+| | Ranges and the early end, without filters | 22 | 6.9 |
+| | And Bloom filters | 7 | 2.2 |
+| 2 days, 494 files | Before | 532 | 80 |
+| | Ranges and the early end | 578 | 80 |
+| | And Bloom filters | 606 | 79 |
+| | And runs | 28 | 6.6 |
+
+The second row lacks the exact filters of recent files, which the old search used. Runs took 370 MB, and filters 19 MB at the full rate.
+What remains after two days is two or three pages of runs, the index of both kinds of `accepted` file, and the row. Few of those are in the leader's own
+64 MiB, so each costs a system call and a checksum. The event loop has a budget of a tenth of its time for that, and threads do the rest.
+
+## Beyond the page cache, and a new leader
+The machine has 125 GB of memory, so the benchmark evicts the files instead. At 5,000 rows a second through a new leader's threads:
+
+| Store | Page cache | Disk pages for a row | The loop's search, µs for a row | Threads' CPU, µs | Wait for a row, p50; p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 10 minutes | Empty at the start | 0.9 | 2.5 | 40 | 0.4; 2.1 |
+| | Evicted ten times a second | 1.5 | 2.4 | 63 | 0.5; 2.9 |
+| 2 days | Empty at the start | 3.8 | 1.7 | 116 | 0.8; 6.1 |
+| | Evicted ten times a second | 5.3 | 1.3 | 151 | 1.0; 7.3 |
+
+So a successor needs no warm cache. It has the filters and runs already, since every replica seals and merges for itself. A restart opens the runs, and
+rebuilds the filters of the smallest 4 million rows at once and the others in the background. The two days had 225 million shifts. The real size was not run: it
+has the same files with ten times the rows, and would need about 27,000 reads a second from a disk that no cache helps.
+
+## Wrong guesses
+- That searching the newest file first would help the common case. Proving that a key is absent is the cost.
+- That ten minutes show the steady state. Merges hold the count of small files level, and the large ones begin only after about 20 minutes.
