@@ -25,8 +25,8 @@ def plant_unprotected_responses(monkeypatch):
 
         return send_all
 
-    monkeypatch.setattr(RequestPath, "deliver_outputs", hide_releases(RequestPath.deliver_outputs))
-    monkeypatch.setattr(RequestPath, "send_responses", hide_releases(RequestPath.send_responses))
+    for name in ("deliver_entry", "deliver_outputs", "send_responses"):
+        monkeypatch.setattr(RequestPath, name, hide_releases(getattr(RequestPath, name)))
     # What the tests without a leader call.
     monkeypatch.setattr(scripted, "shows_unprotected_release", lambda *_: False)
 

@@ -2,9 +2,10 @@
 
 from collections.abc import Callable, Iterable
 from pathlib import Path
-from typing import Literal, Protocol, TypeVar
+from typing import Literal, NamedTuple, Protocol, TypeVar
 
 from cerise.native.frames import FrameQueue
+from cerise.native.stages import Stage
 from cerise.reservations.statistics import Statistics
 
 TICK_SECONDS = 0.01
@@ -16,6 +17,14 @@ JobQueue = Literal[
     "sealing", "tables", "maintenance", "repair", "leader", "open_shifts", "queries", "rows"
 ]
 THREAD_COUNTS: dict[JobQueue, int] = {"open_shifts": 2, "queries": 3, "rows": 8}
+
+
+class LeaderStages(NamedTuple):
+    """The frame stage of a gateway's requests, and Raft's `propose` and `deliver` stages."""
+
+    requests: Stage
+    propose: Stage
+    deliver: Stage
 
 
 class FileStorage(Protocol):
@@ -63,6 +72,9 @@ class ReplicaHost(Protocol):
 
     def schedule_tick(self) -> None:
         """Call `Replica.handle_tick` once after TICK_SECONDS, in place of any earlier request."""
+
+    def bind_leader_stages(self, stages: LeaderStages | None) -> None:
+        """A host may call these in place of the replica's methods, until it is given None."""
 
     def flush_frames(self) -> None:
         """Have the contents of `frames` sent. Python calls it after a kernel."""

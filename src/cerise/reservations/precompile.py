@@ -8,7 +8,6 @@ import gc
 import numpy as np
 from numba import int64, typeof
 
-from cerise.native.reference import create_reference
 from cerise.native.stages import NO_DATA
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import (
@@ -89,7 +88,6 @@ def load_kernels() -> None:
     machine = StateMachine(region=0)
     machine.streams.add_regions(1)
     machine.refresh_arrays()
-    keys = np.empty(0, REQUEST_DTYPE)
     _load_entry_kernels()
     compute_first_unfinished_interval(machine.register_array)
     inherit_holds(machine.arrays)
@@ -111,9 +109,7 @@ def load_kernels() -> None:
     runs = np.empty(0, RUN_DTYPE)
     encode_runs.compile((typeof(machine.arrays), int64, int64, typeof(runs)))  # type: ignore[attr-defined]
     encode_site_ranges(machine.arrays, 0, hints.site_ranges[0])
-    planning.add_route_hints(machine.routing.routes, create_reference(hints), keys)
-    load_cold_kernels(machine.arrays, load_peer_kernels(machine.arrays))
-    load_leader_kernels(machine)
+    load_leader_kernels(load_peer_kernels(machine.arrays), load_cold_kernels(machine.arrays))
     for mark_victims in (planning.select_victims, planning.spare_victims):
         mark_victims(np.empty(0, VICTIM_DTYPE), np.empty(0, VICTIM_DTYPE), 0, np.empty(0, np.int64))
     send_unverified_endings(machine.arrays, machine.select_pending_shifts())

@@ -75,6 +75,9 @@ class SimulatedHost:
             TICK_SECONDS, lambda: number == self._tick_number and self.replica.handle_tick()
         )
 
+    def bind_leader_stages(self, _stages):
+        """The replica's methods call the same stages, and tests can wrap those."""
+
     def flush_frames(self):
         for destination, kind, payload in take_frames(self.frames):
             if kind != STREAM_FRAME_KIND:
@@ -136,7 +139,7 @@ class SimulatedReplica(Replica):
         if grid.has_early_responses and self.leader is not None:
             first_leader = grid.first_leader_by_region.setdefault(self.machine.region, self.leader)
             grid.writes_version_4 &= first_leader is self.leader
-            self.leader.status.entry_version = (
+            self.leader.path.registers.entry_version = (
                 4 if grid.writes_version_4 else self.alliance.active_version
             )
         payload = super().take_proposal()

@@ -8,12 +8,14 @@ import numba
 import numpy as np
 import pytest
 
+from cerise.native.stages import NEEDS_PYTHON
 from cerise.protocol.codes import Kind
-from cerise.reservations.leader import proposal
 from cerise.reservations.leader.cold import messages
-from cerise.reservations.leader.cold.rows import ColdRows
+from cerise.reservations.leader.proposal import Proposer
+from cerise.reservations.leader.stages import proposal
 from cerise.reservations.peers import peer_streams
 from cerise.reservations.records import MESSAGE_DTYPE
+from cerise.reservations.state.entry_codec import decode_batch, finish_entry
 from cerise.reservations.state.streams import Streams
 from tests.reservations.simulation.scenario import run_random_scenario
 
@@ -23,51 +25,64 @@ _CHUNK_MESSAGE_COUNT = 3
 _CASES = {"barrier", "queued", "split_terms", "dropped"}
 
 
-@functools.cache
-def compile_mutant(kernel, *replacements):
-    """Return `kernel` with each (old, new) of `replacements` applied to its source."""
+def compile_mutant(kernel, *replacements, **callees):
+    """Return `kernel` with each (old, new) of `replacements` applied, and with other `callees`."""
     source = inspect.getsource(kernel.py_func).partition("\n")[2]
     for old, new in replacements:
         assert source.count(old) == 1, old
         source = source.replace(old, new)
-    exec(source, vars(messages), namespace := {})
+    exec(source, kernel.py_func.__globals__ | callees, namespace := {})
     return numba.njit(_nrt=False)(namespace[kernel.__name__])
+
+
+@functools.cache
+def compile_proposal(keeps_order):
+    """Return a `begin_proposal` with short chunks, many deferrals and slow reads."""
+    order = "_follows_deferred_message(cold, peer, terms, message)"
+    forced = f"(first_sequence + index) % 4 == 0 or {order if keeps_order else False}"
+    # The row of every third message can be read only once in 0.3 s, and another's once in 0.02 s.
+    slow = "int(header.now * 100 + unit.sequence // 3) % (1, 2, 30)[unit.sequence % 3] == 0"
+    add_messages = compile_mutant(
+        proposal._add_peer_messages,
+        ("max_count - count", str(_CHUNK_MESSAGE_COUNT)),
+        defer_messages=compile_mutant(messages.defer_messages, (order, forced)),
+        resume_messages=compile_mutant(
+            messages.resume_messages, ("is_next and", f"is_next and {slow} and")
+        ),
+    )
+    return compile_mutant(proposal.begin_proposal, _add_peer_messages=add_messages)
 
 
 def force_deferrals(monkeypatch, *, keeps_order=True):
     """Treat every fourth message as cold and read slowly. Return the counts of covered cases."""
     counts = Counter()
-    defer_messages, reset_stream = ColdRows.defer_messages, Streams.reset_stream
+    begin_proposal, reset_stream = compile_proposal(keeps_order), Streams.reset_stream
 
-    def count_deferrals(cold_rows, chunk):
-        deferred = cold_rows.arrays.messages
-        first_index, end_index, _, terms = deferred.ranges[chunk.sender]
-        has_terms = terms["kind"] == Kind.TERMS
-        id_lows = deferred.units[chunk.sender, first_index:end_index]["message"]["id_low"].copy()
-        sequences = defer_messages(cold_rows, chunk)
-        indexes = np.array(sequences, int) - chunk.first_sequence
-        records = np.frombuffer(chunk.messages, MESSAGE_DTYPE)[indexes]
-        counts["barrier"] += Kind.RESEND_FINISHED in records["kind"]
-        counts["queued"] += np.isin(records["id_low"], id_lows[id_lows != 0]).any()
-        counts["split_terms"] += has_terms and chunk.first_sequence in sequences
-        return sequences
+    def count_deferrals(sources, entry, now):
+        deferred, earlier = sources.cold.messages, {}
+        for peer in range(sources.peers.control.region_count):
+            first_index, end_index, _, terms = deferred.ranges[peer]
+            id_lows = deferred.units[peer, first_index:end_index]["message"]["id_low"]
+            earlier[peer] = id_lows[id_lows != 0], terms["kind"] == Kind.TERMS
+        begin_proposal(sources, entry, now)
+        batch = decode_batch(finish_entry(entry))
+        for chunk in batch.chunks:
+            sequences = batch.deferred_sequences.get(chunk.sender, [])
+            id_lows, has_terms = earlier[chunk.sender]
+            indexes = np.array(sequences, int) - chunk.first_sequence
+            records = np.frombuffer(chunk.messages, MESSAGE_DTYPE)[indexes]
+            counts["barrier"] += Kind.RESEND_FINISHED in records["kind"]
+            counts["queued"] += np.isin(records["id_low"], id_lows).any()
+            counts["split_terms"] += has_terms and chunk.first_sequence in sequences
 
     def count_dropped_units(streams, peer):
         counts["dropped"] += len(streams.get_deferred_units(peer))
         reset_stream(streams, peer)
 
-    order = "_follows_deferred_message(cold, peer, terms, message)"
-    forced = f"(first_sequence + index) % 4 == 0 or {order if keeps_order else False}"
-    # The row of every third message can be read only once in 0.3 s, and another's once in 0.02 s.
-    slow = "int(header.now * 100 + unit.sequence // 3) % (1, 2, 30)[unit.sequence % 3] == 0"
-    for kernel, replacement in (
-        (messages.defer_messages, (order, forced)),
-        (messages.resume_messages, ("is_next and", f"is_next and {slow} and")),
-    ):
-        monkeypatch.setattr(messages, kernel.__name__, compile_mutant(kernel, replacement))
-    monkeypatch.setattr(ColdRows, "defer_messages", count_deferrals)
+    monkeypatch.setattr(proposal, "begin_proposal", count_deferrals)
+    # The stage has the original kernel compiled in.
+    monkeypatch.setattr(Proposer, "_run_stage", lambda _proposer: NEEDS_PYTHON)
     monkeypatch.setattr(Streams, "reset_stream", count_dropped_units)
-    monkeypatch.setattr(proposal, "_MAX_CHUNK_MESSAGE_COUNT", _CHUNK_MESSAGE_COUNT)
     monkeypatch.setattr(peer_streams, "_MAX_FRAME_COUNT", _CHUNK_MESSAGE_COUNT)
     return counts
 

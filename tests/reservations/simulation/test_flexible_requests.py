@@ -62,8 +62,8 @@ def plant_release_before_the_site_has_heard(monkeypatch):
     def acknowledge_replaced(leader):
         rows = leader._machine.store.live_rows
         rows = rows[(rows["reason"] == Reason.REPLACED) & (rows["flags"] != 0)]
-        leader.commands.directives += create_directives(
-            Kind.ACKNOWLEDGE_REVOCATION, leader._machine.region, rows
+        leader.commands.add_directives(
+            create_directives(Kind.ACKNOWLEDGE_REVOCATION, leader._machine.region, rows)
         )
         handle_tick(leader)
 

@@ -267,15 +267,15 @@ def test_export_is_unavailable_until_the_lost_bookings_are_rebuilt():
 
 
 def plant_acceptance_without_votes(monkeypatch):
-    deliver_results = RegionLeader.deliver_results
+    send_stream_messages = RegionLeader.send_stream_messages
 
-    def accept_holds(leader, *arguments):
+    def accept_holds(leader):
         responses = convert_to_public(leader._machine.select_pending_shifts(), RESPONSE_DTYPE)
         responses["status"] = Status.ACCEPTED
         leader._host.send_to_gateway(0, FrameKind.ANSWERS, responses.tobytes())
-        deliver_results(leader, *arguments)
+        send_stream_messages(leader)
 
-    monkeypatch.setattr(RegionLeader, "deliver_results", accept_holds)
+    monkeypatch.setattr(RegionLeader, "send_stream_messages", accept_holds)
 
 
 def plant_double_release(monkeypatch):

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from cerise.protocol.control import ChangeResult, LineChange
 from cerise.raft.member.member import RaftMember
+from cerise.reservations.leader.stages.state import LeaderRegisters
 from cerise.reservations.state.batch import Batch, Directive
 
 # Called with the result, or with None if leadership ends before the change is known to commit.
@@ -16,8 +17,9 @@ CommitCallback = Callable[[bool], None]
 class CommandQueue:
     """Belongs to one term."""
 
-    def __init__(self, raft: RaftMember) -> None:
+    def __init__(self, raft: RaftMember, registers: LeaderRegisters) -> None:
         self._raft = raft
+        self._registers = registers
         self._term = raft.term
         # These three await the next entry.
         self.directives: list[Directive] = []
@@ -36,7 +38,13 @@ class CommandQueue:
             return
         self.directives.append(directive)
         self._directive_callbacks[id(directive)] = callback
-        self._raft.request_proposal()
+        self._request_proposal()
+
+    def add_directives(self, directives: list[Directive]) -> None:
+        """Commit `directives`, whose results nobody awaits."""
+        if directives:
+            self.directives += directives
+            self._request_proposal()
 
     def submit_change(self, change: LineChange, callback: ChangeCallback) -> None:
         if not self._is_leading():
@@ -44,13 +52,13 @@ class CommandQueue:
             return
         self.changes.append(change)
         self._change_callbacks.append((change, callback))
-        self._raft.request_proposal()
+        self._request_proposal()
 
     def submit_invalid_change(self, change: LineChange, callback: CommitCallback) -> None:
         """Commit that `change` is invalid."""
         self.invalid_changes.append(change)
         self._invalid_callbacks.append((change, callback))
-        self._raft.request_proposal()
+        self._request_proposal()
 
     def list_unapplied_changes(self) -> list[LineChange]:
         return [change for change, _ in self._change_callbacks]
@@ -85,6 +93,10 @@ class CommandQueue:
             report_commit(False)
         for report_commit in self._directive_callbacks.values():
             report_commit(False)
+
+    def _request_proposal(self) -> None:
+        self._registers.has_rare_content = True
+        self._raft.request_proposal()
 
     def _is_leading(self) -> bool:
         return self._raft.is_leader and self._raft.term == self._term

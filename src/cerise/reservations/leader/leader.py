@@ -51,12 +51,23 @@ class RegionLeader:
         settings, now = alliance.topology.reservations, host.get_monotonic_seconds()
         self.peers = peers
         self.peer_clocks = PeerClocks(machine.region, raft, peers)
+        self._cold_rows = ColdRows(
+            machine,
+            raft,
+            host,
+            row_reader,
+            lambda responses: self.path.send_responses(responses),
+            settings.max_wait_seconds,
+        )
         inherited_keys = copy_prefixes(machine.select_pending_shifts(), KEY_DTYPE)
-        self.path = path = RequestPath(machine, raft, host, settings, len(inherited_keys))
+        self.path: RequestPath = RequestPath(
+            machine, raft, host, settings, peers.arrays, self._cold_rows.arrays, len(inherited_keys)
+        )
+        path = self.path
         # Inherited prepares are sent again, so their time starts again.
         add_holds(path.state, inherited_keys, now)
         self.status = status = LogStatus(machine, raft, host, peers, path.registers)
-        self.commands = commands = CommandQueue(raft)
+        self.commands = commands = CommandQueue(raft, path.registers)
         self.commit_records = CommitRecords(raft, machine, path.registers)
         self.cold_start = ColdStart(machine, peers, commands.submit_directive)
         self.queries = QueryScheduler(host)
@@ -70,25 +81,14 @@ class RegionLeader:
             commands.submit_directive,
             settings.deadline_ms / 1000,
         )
-        self._cold_rows: ColdRows = ColdRows(
-            machine, raft, host, row_reader, path.send_responses, settings.max_wait_seconds
-        )
-        self.proposer = Proposer(
-            machine,
-            raft,
-            host,
-            status=status,
-            path=path,
-            cold_rows=self._cold_rows,
-            peers=peers,
-            commands=commands,
-        )
+        self.proposer = Proposer(machine, raft, status, path, self._cold_rows, commands)
         self._tick_callbacks: list[Callable[[bool], None]] = []
         # No line export whose pages this leader serves has started later.
         self.export_start_seconds = now
         peers.start_term(raft.epoch, raft.term, self._cold_rows.reset_stream)
         peers.bind_prefetch_stage(self._cold_rows.prefetch_stage)
         self.update_alliance(alliance)
+        host.bind_leader_stages(path.stages)
 
     def update_alliance(self, alliance: Alliance) -> None:
         self._alliance = alliance
@@ -99,6 +99,7 @@ class RegionLeader:
         self.status.refresh_registers()
 
     def close(self) -> None:
+        self._host.bind_leader_stages(None)
         self._machine.set_gateway_count(0)
         self.peers.end_term()
         self._cold_rows.close()
@@ -176,7 +177,7 @@ class RegionLeader:
         if not (self.commands.directives or self._cold_rows.has_directives):
             self._time_out_shifts(self.revocations.take_ended_rows())
             if directive := self._scans.take_directive(now):
-                self.commands.directives.append(directive)
+                self.commands.add_directives([directive])
         if is_unconfirmed := status.is_unconfirmed():
             self.cold_start.handle_tick(len(self._alliance.topology.regions))
         is_rolled_back = is_unconfirmed or status.is_rebuild_due() or status.detect_rollback()
@@ -191,7 +192,6 @@ class RegionLeader:
         status.refresh_registers()
         self.commit_records.run_callbacks()
         self.path.run_timers(now)
-        self.proposer.handle_tick()
 
     def _run_tick_callbacks(self, *, is_leading: bool) -> None:
         callbacks, self._tick_callbacks = self._tick_callbacks, []
@@ -200,4 +200,6 @@ class RegionLeader:
 
     def _time_out_shifts(self, keys: Records) -> None:
         if len(keys) > 0:
-            self.commands.directives += create_directives(Kind.TIME_OUT, self._machine.region, keys)
+            self.commands.add_directives(
+                create_directives(Kind.TIME_OUT, self._machine.region, keys)
+            )

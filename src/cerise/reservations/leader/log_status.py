@@ -29,8 +29,7 @@ class LogStatus:
         self._host = host
         self._peers = peers
         self._registers = registers
-        # The cluster version of the next entry. Only `raise_version` changes it.
-        self.entry_version = max(machine.log_version, peers.control.log_version)
+        registers.entry_version = max(machine.log_version, peers.control.log_version)
         self.clock_state = raft.get_clock_state()
         # The latest ID time that a rolled-back log can have admitted, once this leader knows of it.
         self._lost_id_ceiling_ms = _MAX_TIME_MS
@@ -46,8 +45,7 @@ class LogStatus:
         Another region's frame proves an activation as well as the manifest does, and may come
         first. Waiting for the manifest would stall that region's shifts.
         """
-        if version > self.entry_version:
-            self.entry_version = version
+        self._registers.entry_version = max(self._registers.entry_version, version)
 
     def get_time_ms(self) -> int:
         """Return the log time that an entry would get now."""
@@ -63,9 +61,7 @@ class LogStatus:
 
     def detect_rollback(self) -> bool:
         """Return whether the region's log has lost entries, or else this leader is deposed."""
-        is_recorded = self._machine.region in self._machine.streams.halted_regions
-        is_recorded &= self._machine.streams.get_own_epoch() == self._raft.epoch
-        return is_recorded or self._peers.detect_rollback()
+        return self._is_halted() or self._peers.detect_rollback()
 
     def is_rolled_back(self) -> bool:
         """Like `detect_rollback`, once a committed entry has halted a stream."""
@@ -75,7 +71,7 @@ class LogStatus:
         """Return whether the log may be an old copy, which no peer has contradicted so far."""
         return (
             self._machine.recovery.cold_region_count > 0
-            and confirms_cold_start(self.entry_version)
+            and confirms_cold_start(self._registers.entry_version)
             and not self.is_rebuild_due()
             and self._machine.region not in self._machine.streams.halted_regions
         )
@@ -83,10 +79,15 @@ class LogStatus:
     def refresh_registers(self) -> None:
         """Tell the kernels of these states. Call at each tick, and after Python has applied."""
         machine, registers = self._machine, self._registers
-        if self.clock_state in UNUSABLE_CLOCK_STATES:
+        clock_state, is_unconfirmed = self.clock_state, self.is_unconfirmed()
+        if clock_state in UNUSABLE_CLOCK_STATES:
             registers.rejection_reason = Reason.NO_LEADER
         else:
-            registers.rejection_reason = Reason.REBUILDING if self.is_unconfirmed() else Reason.NONE
+            registers.rejection_reason = Reason.REBUILDING if is_unconfirmed else Reason.NONE
+        registers.has_rare_content |= clock_state == "unknown"
+        # A region that is ahead takes no line changes, and an old log may have lost some.
+        registers.is_closed = clock_state == "ahead" or is_unconfirmed
+        registers.is_halted = self._is_halted()
         registers.has_storage = self.has_storage()
         registers.is_rolled_back = self.is_rolled_back()
         if registers.is_rolled_back:
@@ -97,3 +98,8 @@ class LogStatus:
             registers.lost_id_ceiling_ms = (
                 self._lost_id_ceiling_ms if are_all_halted else _MAX_TIME_MS
             )
+
+    def _is_halted(self) -> bool:
+        """Return whether an entry of this epoch has recorded a rollback."""
+        streams = self._machine.streams
+        return self._machine.region in streams.halted_regions and not self.is_rebuild_due()

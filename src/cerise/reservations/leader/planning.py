@@ -5,29 +5,10 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from cerise.jit import compile_kernel, compile_loop_kernel, compile_subroutine
-from cerise.protocol.codes import NO_DIRECTION, Kind
+from cerise.jit import compile_kernel, compile_subroutine
 from cerise.protocol.records import Records
-from cerise.reservations.capacity.hints import appears_to_fit
-from cerise.reservations.table.layout import Hints
 from cerise.reservations.table.memory import Record
 from cerise.reservations.table.shifts import get_end_interval
-from cerise.reservations.transitions.terms import has_options
-
-
-@compile_loop_kernel
-def add_route_hints(routes: NDArray[np.uint8], hints: Hints, requests: Records) -> bool:
-    """Set each request's `route_mask`. Return whether one is flexible, and needs whole hints."""
-    needs_hints = False
-    for request in requests:
-        needs_hints |= has_options(request)
-        request.route_mask = 0
-        if request.kind == Kind.RESERVE and request.destination < len(routes):
-            for route_index in range(routes.shape[1]):
-                route = routes[request.destination, route_index]
-                if route[0] != NO_DIRECTION and appears_to_fit(hints, route, request):
-                    request.route_mask |= 1 << route_index
-    return needs_hints
 
 
 @compile_subroutine

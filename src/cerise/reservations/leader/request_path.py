@@ -5,15 +5,14 @@ import math
 import numpy as np
 
 from cerise.config.reservations import ReservationSettings
-from cerise.native.buffers import copy_to_array, view_bytes
-from cerise.native.frames import create_frame_queue
+from cerise.native.buffers import copy_to_array, create_sparse_array, view_bytes
 from cerise.native.reference import create_reference
-from cerise.native.registers import view_as_record
 from cerise.native.stages import NO_DATA, Stage
 from cerise.protocol.records import REQUEST_DTYPE, Records
 from cerise.raft.member.member import RaftMember
-from cerise.raft.shared import ClockRegisters, SharedArrays, StatusRegisters
-from cerise.reservations.host import ReplicaHost
+from cerise.reservations.entry.layout import ENTRY_HEADER_SIZE, MAX_ENTRY_RECORD_COUNT
+from cerise.reservations.host import LeaderStages, ReplicaHost
+from cerise.reservations.leader.cold.layout import Cold
 from cerise.reservations.leader.stages import (
     admission,
     delivery,
@@ -24,27 +23,38 @@ from cerise.reservations.leader.stages import (
     timers,
 )
 from cerise.reservations.leader.stages.searches import MAX_WORK_NS
+from cerise.reservations.peers.layout import Peers
 from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.state.batch import Batch
 from cerise.reservations.state.state_machine import StateMachine
-from cerise.reservations.statistics import create_statistics
 
 # Bounds the snapshots and scans of an isolated region's unprotected outcomes, at 10 MiB.
 _MAX_RELEASE_COUNT = 2**16
 
 
-def load_leader_kernels(machine: StateMachine) -> None:
-    """Call every kernel once, with nothing to do."""
-    shared = SharedArrays(view_as_record(StatusRegisters()), view_as_record(ClockRegisters()))
-    frames, registers = create_frame_queue(0, 0), state.LeaderRegisters()
-    leader = create_reference(
-        state.create_state(registers, shared, machine.arrays, frames, create_statistics(), 0)
+def _create_stages(leader: state.LeaderState, sources: proposal.Sources) -> LeaderStages:
+    return LeaderStages(
+        Stage(admission.admit_requests, leader),
+        Stage(proposal.propose_entry, sources),
+        Stage(delivery.deliver_entry, sources),
     )
+
+
+def _create_sources(leader: state.LeaderState, peers: Peers, cold: Cold) -> proposal.Sources:
+    sequences = create_sparse_array(MAX_ENTRY_RECORD_COUNT, np.int64)
+    return create_reference(proposal.Sources(leader, peers, cold, sequences))
+
+
+def load_leader_kernels(peers: Peers, cold: Cold) -> None:
+    """Call every kernel once, with nothing to do."""
+    fields = peers.shared, peers.state, peers.frames, peers.statistics
+    leader = create_reference(state.create_state(state.LeaderRegisters(), *fields, 0))
+    sources, entry = _create_sources(leader, peers, cold), np.empty(ENTRY_HEADER_SIZE, np.uint8)
+    _create_stages(leader, sources)
+    proposal.begin_proposal(sources, entry, 0.0)
+    proposal.end_proposal(sources, entry, False, 0.0)
     keys = np.empty(0, KEY_DTYPE)
-    Stage(admission.admit_requests, leader)
     admission.is_overloaded(leader, 0.0)
-    proposal.select_requests(leader, 0.0)
-    proposal.record_entry(leader, 0, 0, 0.0, 0.0)
     delivery.deliver_outputs(leader, 0, 0, 0, False, 0.0)
     responses.send_unlogged_responses(leader, NO_DATA, 0.0)
     holds.add_holds(leader, keys, 0.0)
@@ -62,12 +72,13 @@ class RequestPath:
         raft: RaftMember,
         host: ReplicaHost,
         settings: ReservationSettings,
+        peers: Peers,
+        cold: Cold,
         inherited_hold_count: int,
     ) -> None:
         self._machine = machine
         self._raft = raft
         self._host = host
-        self._status = StatusRegisters()
         self.registers = state.LeaderRegisters(
             max_wait_seconds=settings.max_wait_seconds,
             max_answer_seconds=settings.max_vote_delay_ms / 1000,
@@ -77,32 +88,27 @@ class RequestPath:
             search_refill_seconds=host.get_monotonic_seconds(),
             sweep_count=machine.unprotected.sweep_count,
         )
-        shared = SharedArrays(
-            view_as_record(self._status), view_as_record(raft.clock, ClockRegisters)
+        fields = raft.shared, machine.arrays, host.frames, host.statistics
+        self.state = create_reference(
+            state.create_state(self.registers, *fields, inherited_hold_count)
         )
-        arrays = state.create_state(
-            self.registers,
-            shared,
-            machine.arrays,
-            host.frames,
-            host.statistics,
-            inherited_hold_count,
-        )
-        self.entry_requests = arrays.queues.entry_requests
-        self.state = create_reference(arrays)
-        self.admission_stage = Stage(admission.admit_requests, self.state)
+        self.sources = _create_sources(self.state, peers, cold)
+        self.stages = _create_stages(self.state, self.sources)
 
     def admit_requests(self, gateway_index: int, payload: bytes) -> int:
-        """Return the status of `admission_stage`."""
+        """Return the status of the `requests` stage."""
         now_ns = round(self._host.get_monotonic_seconds() * 1e9)
-        status = admission.admit_requests(
-            self.state, copy_to_array(payload), gateway_index, 0, now_ns
-        )
+        status = self.stages.requests(copy_to_array(payload), gateway_index, 0, now_ns)
         self.perform_effects()
         return status
 
     def is_overloaded(self) -> bool:
         return bool(admission.is_overloaded(self.state, self._host.get_monotonic_seconds()))
+
+    def deliver_entry(self, payload: bytes, log_index: int) -> None:
+        """Deliver an entry that the `apply` stage has applied."""
+        self.stages.deliver(copy_to_array(payload), log_index)
+        self.perform_effects()
 
     def deliver_outputs(self, batch: Batch, log_index: int) -> None:
         delivery.deliver_outputs(
@@ -128,6 +134,6 @@ class RequestPath:
     def perform_effects(self) -> None:
         """Send the frames that a kernel has queued, and pass on its request for a proposal."""
         self._host.flush_frames()
-        if self._status.is_proposal_requested:
-            self._status.is_proposal_requested = False
+        if self._raft.state.is_proposal_requested:
+            self._raft.state.is_proposal_requested = False
             self._raft.request_proposal()

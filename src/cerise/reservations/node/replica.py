@@ -1,18 +1,16 @@
 """One replica of a region's reservation log, without I/O.
 
-A request's path: `handle_requests` adds it to the leader's open batch, `RaftLoop` takes the batch
-with `take_proposal` and commits it, and `apply_entries` decides it and sends the prepares. The
-votes come back through `handle_stream_frame`, and `deliver_results` responds. Requests and messages
-that name sealed shifts first wait on the leader, until it has read their rows.
+A request's path: the `requests` stage queues it on the leader, `propose` puts it in an entry, Raft
+commits that, `apply` decides it, and `deliver` sends the prepares. The votes come back through the
+streams' frame stage, and pass through the last three again. A server's engine calls these stages
+itself. The methods here call the same ones, and do what they leave to Python.
 """
 
-import math
 from collections.abc import Callable, Sequence
 
 import structlog
 
 from cerise.config.alliance import Alliance, Role
-from cerise.native.registers import view_for_kernels
 from cerise.native.stages import OK
 from cerise.protocol.records import (
     REQUEST_DTYPE,
@@ -21,7 +19,6 @@ from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind, Lead
 from cerise.raft.core.health import Dependency
 from cerise.raft.interface import Entry, Snapshot
 from cerise.raft.member.member import RaftMember
-from cerise.raft.shared import ClockRegisters, SharedArrays, StatusRegisters
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.leader.cold.reader import RowReader
 from cerise.reservations.leader.leader import RegionLeader
@@ -64,9 +61,8 @@ class Replica:
         # The replicas of a region take turns, and so do regions, which may share machines.
         self._snapshot_phase = (slot + region / len(regions)) / regions[region].replica_count
         self._snapshotter = Snapshotter(self.machine, raft, host, self._snapshot_phase)
-        self._status = StatusRegisters()
-        shared = view_for_kernels(SharedArrays(self._status, ClockRegisters()))
-        self.peers = PeerStreams(self.machine, shared, host, alliance)
+        self.peers = PeerStreams(self.machine, raft.shared, host, alliance)
+        raft.bind_stages(apply=self.machine.apply_stage)
         self._tick_count = 0
         self._corrupt_names: list[str] = []
 
@@ -84,17 +80,10 @@ class Replica:
 
     def handle_stream_frame(self, peer: int, slot: int, payload: bytes) -> None:
         """Take a frame whose sender's certificate names the replica `slot` of the region `peer`."""
-        is_failing_over = self.raft.core.is_failing_over(self.host.get_monotonic_seconds())
-        self._status.failover_time = -math.inf if is_failing_over else math.inf
         self.peers.handle_frame(peer, slot, payload)
         if self.leader is not None:
             self.leader.status.raise_version(self.peers.control.log_version)
-            self._forward_proposal_request()
-
-    def _forward_proposal_request(self) -> None:
-        if self._status.is_proposal_requested:
-            self._status.is_proposal_requested = False
-            self.raft.request_proposal()
+            self.leader.path.perform_effects()
 
     def handle_fetch(self, request: bytes, reply: Callable[[bytes | None], None]) -> None:
         """Answer another replica's `ReplicaHost.call_member`."""
@@ -126,10 +115,14 @@ class Replica:
         interval_seconds = self.alliance.topology.reservations.snapshot_interval_seconds
         self._snapshotter.start_snapshot_if_due(self.applied_index, interval_seconds)
 
+    def deliver_entry(self, entry: Entry) -> None:
+        """Send the results of an entry that the `apply` stage has applied."""
+        if self.leader is not None:
+            self.leader.path.deliver_entry(entry.payload, entry.log_index)
+
     def _apply_entry(self, entry: Entry) -> None:
         if self.machine.try_entry(entry.payload, entry.log_index, entry.time_ms):
-            if self.leader is not None:
-                self.leader.deliver_results(decode_batch(entry.payload), entry.log_index, [])
+            self.deliver_entry(entry)
             return
         batch = decode_batch(entry.payload)
         self._snapshotter.reserve_room(self.applied_index, batch)
@@ -147,6 +140,7 @@ class Replica:
         )
         self.machine.applied_index = snapshot.log_index
         self.peers.replace_machine(self.machine)
+        self.raft.bind_stages(apply=self.machine.apply_stage)
         self._snapshotter.close()
         self._snapshotter = Snapshotter(self.machine, self.raft, self.host, self._snapshot_phase)
 
@@ -169,7 +163,6 @@ class Replica:
         if self.leader is not None:
             self.host.schedule_tick()
             self.leader.handle_tick()
-            self._forward_proposal_request()
             self._report_storage()
             self._tick_count += 1
             if self._tick_count % _TICKS_PER_ANNOUNCEMENT == 0:

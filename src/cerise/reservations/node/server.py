@@ -31,7 +31,14 @@ from cerise.reservations.destinations import (
     get_gateway_destination,
     get_peer_source,
 )
-from cerise.reservations.host import THREAD_COUNTS, TICK_SECONDS, JobQueue, Payload, Result
+from cerise.reservations.host import (
+    THREAD_COUNTS,
+    TICK_SECONDS,
+    JobQueue,
+    LeaderStages,
+    Payload,
+    Result,
+)
 from cerise.reservations.node.allocator import retain_freed_memory
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.metrics import (
@@ -166,6 +173,11 @@ class ReplicaServer:
             TICK_SECONDS, self._run_or_stop, self._replica.handle_tick
         )
 
+    def bind_leader_stages(self, stages: LeaderStages | None) -> None:
+        requests, propose, deliver = stages or (None, None, None)
+        self._engine.bind_frame_stage([FrameKind.REQUESTS], requests)
+        self._driver.member.bind_stages(propose=propose, deliver=deliver)
+
     def send_to_gateway(self, gateway_index: int, kind: int, payload: Payload) -> None:
         self._engine.send_frame(get_gateway_destination(gateway_index), kind, payload)
 
@@ -250,6 +262,7 @@ class ReplicaServer:
             previous.close("replaced by a new connection")
         self._gateways[connection.peer.index] = connection
         self._engine.set_destination(get_gateway_destination(connection.peer.index), connection)
+        self._engine.set_source(connection, [FrameKind.REQUESTS], connection.peer.index)
         self._replica.synchronize_gateway(connection.peer.index)
 
     def _check_gateway(self, connection: Connection) -> None:

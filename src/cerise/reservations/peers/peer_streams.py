@@ -62,7 +62,6 @@ class PeerStreams:
         )
         self._arrays = create_peers(control, machine.arrays, shared, host.statistics, host.frames)
         self.arrays = create_reference(self._arrays)
-        self.hints = create_reference(self._arrays.hints)
         # The peers that have a channel.
         self.channel_peers: list[int] = []
         self._epochs: list[int] = []

@@ -8,7 +8,7 @@ from cerise.native.reference import create_reference
 from cerise.native.registers import view_for_kernels
 from cerise.native.stages import NO_DATA, Stage
 from cerise.raft.shared import ClockRegisters, SharedArrays, StatusRegisters
-from cerise.reservations.peers import channels, chunks, receiving, sending, timers, vote_timeouts
+from cerise.reservations.peers import channels, receiving, sending, timers, vote_timeouts
 from cerise.reservations.peers.allocation import create_peers
 from cerise.reservations.peers.layout import Control, Peers
 from cerise.reservations.statistics import create_statistics
@@ -16,7 +16,7 @@ from cerise.reservations.table.layout import State
 
 
 def load_peer_kernels(state: State) -> Peers:
-    """Return an example of the kernels' first argument."""
+    """Return the empty arrays for which they were loaded."""
     shared = view_for_kernels(SharedArrays(StatusRegisters(), ClockRegisters()))
     frames = create_frame_queue(0, 0)
     peers = create_reference(create_peers(Control(), state, shared, create_statistics(), frames))
@@ -34,8 +34,6 @@ def load_peer_kernels(state: State) -> Peers:
         (channels.count_backlog, 0),
         (channels.detect_rollback,),
         (channels.find_spilled_acknowledgement, 0),
-        (chunks.take_chunk, 0, 0, False),
-        (chunks.has_messages, 0),
         (vote_timeouts.get_vote_timeout_seconds, 0, 0.0, 0.0),
     ):
         kernel.compile(tuple(map(typeof, (peers, *arguments))))  # type: ignore[union-attr]

@@ -10,17 +10,16 @@ from cerise.native.stages import Stage
 from cerise.protocol.records import REQUEST_DTYPE
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.leader.cold import lanes, messages, reads, requests
-from cerise.reservations.leader.cold.layout import UNIT_DTYPE
-from cerise.reservations.leader.cold.prefetch import Prefetcher, prefetch_rows, send_prefetch_keys
+from cerise.reservations.leader.cold.layout import UNIT_DTYPE, Cold
+from cerise.reservations.leader.cold.prefetch import Prefetcher, prefetch_rows
 from cerise.reservations.leader.cold.reader import RowReader
 from cerise.reservations.leader.cold.rows import create_cold_arrays
-from cerise.reservations.peers.layout import Peers
 from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE, ROW_DTYPE
 from cerise.reservations.table.layout import State
 
 
-def load_cold_kernels(state: State, peers: Peers) -> None:
-    """Call every kernel once, on empty arrays. No read starts, so the reader needs no host."""
+def load_cold_kernels(state: State) -> Cold:
+    """Call every kernel once, on the empty arrays that it returns. The reader needs no host."""
     reader = RowReader(cast(ReplicaHost, None))
     cold = create_cold_arrays(reader.reads, 0.0)
     records, words = np.empty(0, REQUEST_DTYPE), np.empty(0, np.int64)
@@ -39,6 +38,6 @@ def load_cold_kernels(state: State, peers: Peers) -> None:
     requests.requeue_requests(cold, records, 0.0)
     reader.close_files()
     Stage(prefetch_rows, create_reference(Prefetcher(cold, state)))
-    send_prefetch_keys(cold, peers, 0.0)
     for kernel in (lanes.run_job, lanes.serve_lane):
         cast(Any, kernel).compile((typeof(reader.reads), typeof(reader.reads.searcher), int64))
+    return cold

@@ -1,8 +1,11 @@
 """The third stage of a request: the leader sends the results of an applied entry."""
 
 from cerise.jit import compile_loop_kernel
+from cerise.native.stages import OK
+from cerise.reservations.entry.layout import get_entry_header
 from cerise.reservations.leader.stages.frames import finish_frame
 from cerise.reservations.leader.stages.holds import add_holds
+from cerise.reservations.leader.stages.proposal import Sources
 from cerise.reservations.leader.stages.request_queue import finish_proposal
 from cerise.reservations.leader.stages.responses import (
     release_responses,
@@ -11,6 +14,8 @@ from cerise.reservations.leader.stages.responses import (
     send_recorded_results,
 )
 from cerise.reservations.leader.stages.state import LeaderState
+from cerise.reservations.peers.sending import send_new_messages
+from cerise.reservations.table.packing import Bytes
 
 # If no entry follows one with operations, an empty one records its commit after this time.
 _COMMIT_RECORD_SECONDS = 0.01
@@ -51,3 +56,14 @@ def deliver_outputs(
     counts.revocation_count = counts.hold_count = 0
     if registers.awaited_index > registers.proposed_index:
         leader.raft.status.is_proposal_requested = True
+
+
+@compile_loop_kernel
+def deliver_entry(sources: Sources, entry: Bytes, log_index: int) -> int:
+    """Raft's `deliver` stage. An entry that the `apply` stage took has nothing for Python."""
+    leader, header = sources.leader, get_entry_header(entry)
+    now, has_operations = leader.raft.status.now, header.record_count + header.row_count > 0
+    request_count = header.request_count + 0
+    deliver_outputs(leader, log_index, header.commit_index, request_count, has_operations, now)
+    send_new_messages(sources.peers, now)
+    return OK

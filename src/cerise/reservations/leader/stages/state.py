@@ -69,10 +69,16 @@ class LeaderRegisters(Registers):
     # rejected with it.
     rejection_reason: int
     has_storage: bool
+    # The next entries tell the region's own lines to refuse, or record that the log is rolled back.
+    is_closed: bool
+    is_halted: bool
     # While this is set, only IDs after `lost_id_ceiling_ms` are served.
     is_rolled_back: bool
     lost_id_ceiling_ms: int
 
+    # The cluster version of the next entry, and whether Python must propose it.
+    entry_version: int
+    has_rare_content: bool
     # This term's entries, and the requests of those that are not applied.
     proposed_count: int
     delivered_count: int
