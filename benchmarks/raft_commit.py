@@ -1,6 +1,6 @@
 """Measure Raft alone: three processes with TLS and fsync, and an open-loop load in the leader.
 
-Usage: python -m benchmarks.raft_commit [--rate N] [--request-bytes N] [--syncer NAME ...]
+Usage: python -m benchmarks.raft_commit [--rate N] [--request-bytes N] [--writer NAME ...]
 """
 
 import argparse
@@ -28,7 +28,6 @@ from cerise.raft.driver.driver import RaftDriver, RaftPeer, initialize_storage
 from cerise.raft.interface import Entry, Snapshot
 from cerise.raft.member.member import RaftMember
 from cerise.transport import Listener, Router
-from experiments.raft_syncers import SYNCER_BY_NAME
 from tests.support.clusters import create_cluster, format_topology
 
 LAST_PAYLOAD = b"end"
@@ -99,7 +98,7 @@ class LoadApplication:
 
 
 async def run_member(
-    cluster: LocalCluster, slot: int, syncer: str, arguments: argparse.Namespace, results: Queue
+    cluster: LocalCluster, slot: int, writer: str, arguments: argparse.Namespace, results: Queue
 ) -> None:
     structlog.configure(wrapper_class=structlog.make_filtering_bound_logger(logging.WARNING))
     nodes = cluster.alliance.list_nodes(Role.REPLICA, 0)
@@ -114,7 +113,7 @@ async def run_member(
         get_tls_context=lambda: tls.peer_client,
         router=router,
         options=RaftOptions(),
-        create_syncer=SYNCER_BY_NAME[syncer],
+        uses_io_uring=writer == "ring",
     )
     application = LoadApplication(driver.member, arguments)
     driver.start(application)
@@ -135,14 +134,14 @@ async def run_member(
     listener.close()
 
 
-def measure_syncer(syncer: str, arguments: argparse.Namespace) -> dict[str, object]:
+def measure_writer(writer: str, arguments: argparse.Namespace) -> dict[str, object]:
     with tempfile.TemporaryDirectory() as name:
         cluster = create_cluster(Path(name) / "cluster", format_topology(["north", "south"]))
         results: Queue = multiprocessing.Queue()
         processes = [
             multiprocessing.Process(
                 target=lambda slot=slot: uvloop.run(
-                    run_member(cluster, slot, syncer, arguments, results)
+                    run_member(cluster, slot, writer, arguments, results)
                 ),
                 daemon=True,
             )
@@ -158,7 +157,7 @@ def measure_syncer(syncer: str, arguments: argparse.Namespace) -> dict[str, obje
     if len({member[3] for member in members}) != 1:
         raise RuntimeError("the members applied different entries")
     return {
-        "syncer": syncer,
+        "writer": writer,
         "entries_per_s": round(status.commit_index / arguments.duration),
         **{
             name: round(1000 * latencies[int(fraction * len(latencies))], 2)
@@ -178,10 +177,10 @@ def main() -> None:
     parser.add_argument("--request-bytes", type=int, default=64)
     parser.add_argument("--apply-microseconds", type=float, default=0, help="busy time per entry")
     parser.add_argument("--duration", type=float, default=5)
-    parser.add_argument("--syncer", nargs="+", choices=SYNCER_BY_NAME, default=["ring"])
+    parser.add_argument("--writer", nargs="+", choices=["ring", "threads"], default=["ring"])
     arguments = parser.parse_args()
-    for syncer in arguments.syncer:
-        print(json.dumps(measure_syncer(syncer, arguments)), flush=True)
+    for writer in arguments.writer:
+        print(json.dumps(measure_writer(writer, arguments)), flush=True)
 
 
 if __name__ == "__main__":

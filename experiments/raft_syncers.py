@@ -1,6 +1,6 @@
 """Ways to make a log write durable that lost; see journal/raft-fsync-placement.md.
 
-`python -m benchmarks.raft_commit --syncer NAME` measures them.
+`python -m benchmarks.raft_commit --syncer NAME` measures them, on commit 415c508.
 """
 
 import asyncio

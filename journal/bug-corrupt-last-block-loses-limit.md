@@ -1,5 +1,7 @@
 # A corrupt last block of a log lost an applied limit
 
+Superseded by [one-durable-write.md](one-durable-write.md) once cluster version 6 is active.
+
 `storage/corrupt_last_block_loses_limit` and KR3, found by an independent tester (a model). One follower lagged, the region lost power, and the other follower's last log block was zeroed. After `node resume` without the leader, 300 MW were accepted on a line whose limit of 0 kW was `applied`.
 
 - **Cause.** Nothing told a destroyed last frame from a torn write, so the disk still counted as established.

@@ -1,5 +1,7 @@
 # Where the log write runs
 
+The writer is now compiled, with several writes in flight: [one-durable-write.md](one-durable-write.md).
+
 ## Problem
 An acceptance waits for three commits and a refusal for one, so the log write is on every request's
 path. The initial plan warned that a busy event loop starves a Python thread. With the first version, a

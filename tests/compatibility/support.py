@@ -16,13 +16,13 @@ from cerise.raft.core.timing import RaftOptions
 from cerise.raft.driver.loop import RaftLoop
 from cerise.raft.interface import Application, Entry
 from cerise.raft.storage.directory import MemberDirectory
-from cerise.raft.storage.segmented_log import SegmentedLog
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.store.directory import DirectoryStorage
 from cerise.rounds.log.application import RoundLog
 from cerise.site.directory import SiteDirectory
 from cerise.site.follower import ModelFollower
 from cerise.site.view import AllianceView
+from tests.raft.storage import create_reader
 from tests.support.documentation import REPOSITORY
 
 ARCHIVE_PATHS = sorted(Path(__file__).parent.glob("*.tar.xz"))
@@ -44,7 +44,7 @@ def extract_release(config: pytest.Config, commit: str) -> Path:
 def replay_log(directory: NodeDirectory, application: Application, has_tail: bool = True) -> None:
     """Restore the snapshot and, with `has_tail`, apply the entries after it."""
     member_directory = MemberDirectory(directory.raft_directory)
-    log_store = SegmentedLog(member_directory, mock.Mock(), mock.Mock())
+    log_store = create_reader(member_directory)
     host = mock.Mock(read_clocks=lambda: (0.0, 0, 0.0), get_clock_offset_ms=lambda: None)
     loop = RaftLoop(0, 3, RaftOptions(), host, log_store, member_directory, random.Random(0))
     loop.start(application)

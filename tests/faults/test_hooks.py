@@ -11,25 +11,27 @@ import pytest
 from cerise.bench.faults.hooks import STARTUP_DIRECTORY, Switch, map_switches
 
 PROGRAM = """
-import asyncio, sys, time
+import sys, time
 from pathlib import Path
 from cerise.raft.storage.directory import MemberDirectory
-from cerise.raft.storage.ring_syncer import create_syncer
+from tests.raft.test_write_queue import WriteQueue, create_parts, write_parts
 
-async def write_log():
-    written, syncer = asyncio.Event(), create_syncer()
-    with (directory.path / "log-file").open("wb") as file:
-        syncer.write_durably(file.fileno(), bytearray(8), 0, lambda _: written.set())
-        await written.wait()
-
+queue = WriteQueue()
 directory = MemberDirectory(Path(sys.argv[-1], "data"))
 directory.create()
 start = time.monotonic()
 directory.write_file("state", 0, b"data")
 middle = time.monotonic()
-asyncio.run(write_log())
+with (directory.path / "log-file").open("wb") as file:
+    assert write_parts(queue, file.fileno(), create_parts(8)) == [0]
 print(time.time(), min(middle - start, time.monotonic() - middle))
 """
+
+
+@pytest.fixture
+def tmp_path(tmp_path):
+    (tmp_path / "north-replica-0").mkdir()
+    return tmp_path / "north-replica-0"
 
 
 def run_with_switch(tmp_path, switch, value, program=PROGRAM):

@@ -90,7 +90,7 @@ async def test_failed_sync_stops_the_member(group: RealGroup, _: Path) -> None:
     failing = group.members[(leader.slot + 1) % 3]
     # A read-only descriptor in place of the segment's makes the next write fail.
     with Path(os.devnull).open("rb") as file:
-        os.dup2(file.fileno(), failing.driver._log._descriptor)
+        os.dup2(file.fileno(), failing.driver._log._writer.segment.descriptor)
     await group.commit_payloads(2)
     with pytest.raises(StorageError, match=os.strerror(errno.EBADF)):
         await failing.task
@@ -177,7 +177,11 @@ async def test_damaged_backup_is_refused(group: RealGroup, tmp_path: Path) -> No
         lambda: flip_bit(next((path / "files").glob("part-*")), 300_000),
         lambda: next((path / "files").glob("part-*")).unlink(),
         lambda: (path / "files" / "raft-manifest").unlink(),
-        lambda: flip_bit(list_segment_paths(path / "log")[-1], HEADER_BYTES + 30),
+        # The parity block would repair one of these.
+        lambda: [
+            flip_bit(list_segment_paths(path / "log")[-1], block_count * HEADER_BYTES + 30)
+            for block_count in (1, 2)
+        ],
         lambda: list_segment_paths(path / "log")[-1].unlink(),
     ):
         shutil.copytree(tmp_path / "backup", path)

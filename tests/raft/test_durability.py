@@ -1,22 +1,22 @@
 """Whatever is reported as durable has been synced. Killing a process cannot show that."""
 
 import asyncio
+import contextlib
 import ctypes
 import fcntl
 import os
-import struct
+from pathlib import Path
 
 import pytest
 import uvloop
 
 from cerise.files import write_file_atomically
-from cerise.raft.storage import ring_syncer
-from cerise.raft.storage.syncer import ThreadSyncer
+from cerise.raft.storage import io_ring
+from cerise.raft.storage.segmented_log import SegmentedLog
 from cerise.reservations.store.directory import DirectoryStorage
 from tests.raft.real_group import RealGroup
 
 _SYSCALL_CACHESTAT = 451
-_RWF_DSYNC = 2
 
 
 def count_unsynced_pages(path):
@@ -36,9 +36,9 @@ def observed_directory(tmp_path):
 
 
 @pytest.fixture(params=["io_uring", "thread"])
-def _each_syncer(request, monkeypatch):
+def _each_backend(request, monkeypatch):
     if request.param == "thread":
-        monkeypatch.setattr(ring_syncer, "RingSyncer", ThreadSyncer)
+        monkeypatch.setattr(io_ring, "create_ring", io_ring.create_absent_ring)
 
 
 def run_group(path):
@@ -58,7 +58,7 @@ def run_group(path):
     return uvloop.run(asyncio.wait_for(commit_and_stop(), 60))
 
 
-@pytest.mark.usefixtures("_each_syncer")
+@pytest.mark.usefixtures("_each_backend")
 def test_member_leaves_no_dirty_page(observed_directory):
     directories = run_group(observed_directory / "cluster")
     paths = [path for directory in directories for path in directory.rglob("*") if path.is_file()]
@@ -75,34 +75,27 @@ def test_file_writers_leave_no_dirty_page(observed_directory):
     assert count_unsynced_pages(observed_directory / "sealed") == 0
 
 
-@pytest.mark.usefixtures("_each_syncer")
+@pytest.mark.usefixtures("_each_backend")
 def test_every_log_write_asks_the_kernel_to_sync(tmp_path, monkeypatch):
     """Unlike the page counts, this works on every kernel, and covers direct writes."""
-    is_synced_by_inode = {}
-    write_buffers, submission = os.pwritev, ring_syncer._SUBMISSION
+    is_synced_by_path = {}
+    close_log = SegmentedLog.close
 
-    def record_write(descriptor, flags):
-        open_flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
-        is_synced = bool(flags & _RWF_DSYNC or open_flags & os.O_DSYNC)
-        is_synced_by_inode[os.fstat(descriptor).st_ino] = is_synced
+    def record_descriptors(log):
+        for request in log._queue.requests:
+            with contextlib.suppress(OSError):
+                path = Path(f"/proc/self/fd/{request.descriptor}").readlink()
+                if request.size and path.parent.name == "log":
+                    flags = fcntl.fcntl(request.descriptor, fcntl.F_GETFL)
+                    is_synced_by_path[path] = flags & os.O_DSYNC != 0
+        close_log(log)
 
-    def record_pwritev(descriptor, buffers, offset, flags=0):
-        record_write(descriptor, flags)
-        return write_buffers(descriptor, buffers, offset, flags)
+    monkeypatch.setattr(SegmentedLog, "close", record_descriptors)
+    directories = run_group(tmp_path)
 
-    def record_sync(descriptor):
-        is_synced_by_inode[os.fstat(descriptor).st_ino] = True
-
-    class RecordingSubmission(struct.Struct):
-        def pack_into(self, buffer, offset, *fields):
-            super().pack_into(buffer, offset, *fields)
-            # Of io_uring_sqe: fd and rw_flags.
-            record_write(*struct.unpack_from("=4xi20xI", buffer, offset))
-
-    monkeypatch.setattr(os, "pwritev", record_pwritev)
-    monkeypatch.setattr(os, "fsync", record_sync)
-    monkeypatch.setattr(os, "fdatasync", record_sync)
-    monkeypatch.setattr(ring_syncer, "_SUBMISSION", RecordingSubmission(submission.format))
-    segments = [path for directory in run_group(tmp_path) for path in directory.glob("log/*.log")]
-
-    assert {is_synced_by_inode[path.stat().st_ino] for path in segments} == {True}
+    expected_paths = [
+        path
+        for directory in directories
+        for path in (directory / "log/end-marker", *directory.glob("log/*2.log"))
+    ]
+    assert is_synced_by_path == dict.fromkeys(expected_paths, True)

@@ -9,10 +9,9 @@ import pytest
 from cerise import files
 from cerise.raft.core.messages import DiskState, LogPosition, Record
 from cerise.raft.interface import Snapshot
-from cerise.raft.storage.segmented_log import SegmentedLog
 from cerise.raft.storage.snapshots import SnapshotStore
 from cerise.raft.storage.startup import load_state
-from tests.raft.storage import SynchronousLog
+from tests.raft.storage import SynchronousLog, create_reader
 
 FILE_PATTERNS = ["log/*1.log", "log/end-marker", "files/raft-manifest", "files/raft-data-*"]
 
@@ -45,7 +44,7 @@ def fail_reads(monkeypatch, log, pattern, error_number, failure_count):
 
 
 def load_storage(log):
-    return load_state(SegmentedLog(log.directory, log, log), SnapshotStore(log.directory), 1000)
+    return load_state(create_reader(log.directory), SnapshotStore(log.directory), 1000)
 
 
 def assert_intact(log):

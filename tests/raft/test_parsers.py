@@ -88,7 +88,7 @@ def test_frame_round_trips_and_any_changed_byte_is_detected(
     write = LogWrite(HardState(1, 2, (0, 3)), 4, 2, frame_records)
     frame = encode_frame(write)
     seal_frame(frame, SALT, 17)
-    assert decode_frame(bytes(frame), 0, SALT) == (17, write, len(frame))
+    assert decode_frame(bytes(frame), 0, SALT) == (17, write, len(frame), 17, False)
     assert decode_frame(change_byte(frame, offset, mask) + bytes(300), 0, SALT) is None
     assert decode_frame(bytes(frame[: offset % len(frame)]), 0, SALT) is None
 

@@ -17,21 +17,24 @@ from hypothesis import strategies as st
 from cerise.errors import StorageError
 from cerise.raft.core.log import LogWrite
 from cerise.raft.core.messages import DiskState, Record
-from cerise.raft.storage import segment_format, segmented_log, segments
+from cerise.raft.storage import segment_format, segment_supply, segments
+from cerise.raft.storage.backup import create_backup
+from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.segment_format import HEADER_BYTES
 from cerise.raft.storage.snapshots import SnapshotStore, UnsupportedVersionError
 from cerise.raft.storage.startup import load_state
-from tests.raft.storage import HARD_STATE, SynchronousLog, flip_bit, overwrite_bytes
+from tests.raft.storage import HARD_STATE, SynchronousLog, create_reader, flip_bit, overwrite_bytes
 
 SEGMENT_BYTES = 2 * HEADER_BYTES
 RECORD_COUNT = 30
+each_format = pytest.mark.parametrize("uses_parity", [False, True])
 
 
 @pytest.fixture(autouse=True, scope="module")
 def use_small_segments() -> Iterator[None]:
     with pytest.MonkeyPatch.context() as monkeypatch:
-        monkeypatch.setattr(segmented_log, "MIN_SEGMENT_BYTES", SEGMENT_BYTES)
-        monkeypatch.setattr(segmented_log, "MAX_SEGMENT_BYTES", SEGMENT_BYTES)
+        monkeypatch.setattr(segment_supply, "MIN_SEGMENT_BYTES", SEGMENT_BYTES)
+        monkeypatch.setattr(segment_supply, "MAX_SEGMENT_BYTES", SEGMENT_BYTES)
         yield
 
 
@@ -55,7 +58,7 @@ def test_writes_are_buffered_where_sectors_may_exceed_a_block(
     log = SynchronousLog(tmp_path)
     append_records(log, 1, 3)
 
-    assert not fcntl.fcntl(log.store._descriptor, fcntl.F_GETFL) & os.O_DIRECT
+    assert not fcntl.fcntl(log.store._writer.segment.descriptor, fcntl.F_GETFL) & os.O_DIRECT
     log.close()
 
 
@@ -70,15 +73,16 @@ operations = st.lists(
 
 
 @settings(max_examples=60, deadline=None, derandomize=True)
-@given(operations, st.sampled_from([1, 3000, 10**6]))
+@given(operations, st.sampled_from([1, 3000, 10**6]), st.integers(0, 25))
 def test_log_equals_a_list_after_any_operations(
-    steps: list[tuple[str, float, list[int]]], max_bytes: int
+    steps: list[tuple[str, float, list[int]]], max_bytes: int, activation_term: int
 ) -> None:
     with tempfile.TemporaryDirectory() as name:
         log = SynchronousLog(Path(name))
         expected = [Record(0, 0)]
         compacted_index = 0
         for term, (action, fraction, sizes) in enumerate([*steps, ("reopen", 0, [])], 1):
+            log.uses_parity = term >= activation_term
             chosen_index = compacted_index + int(fraction * (len(expected) - 1 - compacted_index))
             if action == "compact":
                 compacted_index = chosen_index
@@ -113,13 +117,13 @@ def test_torn_last_write_is_dropped_and_is_no_damage(tmp_path: Path, start: int,
         pytest.fail,
     )
     log.close()
-    *_, (_, (*_, previous, last)) = filter(
+    *_, (segment, (*_, previous, last)) = filter(
         itemgetter(1), segments.replay_segments(tmp_path / "log")
     )
     assert last.write.previous_index == RECORD_COUNT - 1
     offset, size = previous.end_offset, last.end_offset - previous.end_offset
-    torn_bytes = log.last_path.read_bytes()[offset + start : offset + min(end, size)]
-    overwrite_bytes(log.last_path, offset + start, bytes(byte ^ 255 for byte in torn_bytes))
+    torn_bytes = segment.path.read_bytes()[offset + start : offset + min(end, size)]
+    overwrite_bytes(segment.path, offset + start, bytes(byte ^ 255 for byte in torn_bytes))
 
     log = SynchronousLog(tmp_path)
     assert (log.stored.corruption, log.stored.log.last_index) == (None, RECORD_COUNT - 1)
@@ -130,9 +134,10 @@ def test_torn_last_write_is_dropped_and_is_no_damage(tmp_path: Path, start: int,
 
 
 def load_disk_state(path: Path) -> DiskState:
-    log = SynchronousLog(path)
-    store = segmented_log.SegmentedLog(log.directory, log, log)
-    return load_state(store, SnapshotStore(log.directory), 1000).hard_state.disk_state
+    directory = MemberDirectory(path)
+    return load_state(
+        create_reader(directory), SnapshotStore(directory), 1000
+    ).hard_state.disk_state
 
 
 @pytest.mark.parametrize("corruption", ["bit", "block", "file", "all files"])
@@ -246,10 +251,10 @@ def test_newer_version_is_refused_and_left_alone(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     with monkeypatch.context() as patch:
-        patch.setattr(segment_format, "_VERSION", 3)
+        patch.setattr(segment_supply, "PACKED_VERSION", 4)
         create_log(tmp_path)
     paths = sorted(tmp_path.rglob("*"))
-    with pytest.raises(UnsupportedVersionError, match="version=3"):
+    with pytest.raises(UnsupportedVersionError, match="version=4"):
         SynchronousLog(tmp_path)
     assert sorted(tmp_path.rglob("*")) == paths
 
@@ -269,20 +274,78 @@ def test_recycled_segments_bound_the_files_and_revive_no_entry(tmp_path: Path) -
     assert (stored.corruption, stored.log.last_index) == (None, 400)
 
 
-def test_failed_sync_is_never_reported_as_durable(tmp_path: Path) -> None:
-    log = SynchronousLog(tmp_path)
-    log.sync_error = OSError(errno.EIO, "input/output error")
+@each_format
+def test_failed_sync_is_never_reported_as_durable(tmp_path: Path, uses_parity: bool) -> None:
+    log = SynchronousLog(tmp_path, uses_parity)
+    log.write_error_number = errno.EIO
     assert not log.write_records((0, 0), [Record(1, 1)])
     assert isinstance(log.failure, StorageError)
 
 
+@each_format
+def test_overwrite_waits_while_a_copy_on_write_disk_is_full(
+    tmp_path: Path, uses_parity: bool
+) -> None:
+    log = SynchronousLog(tmp_path, uses_parity)
+    log.write_error_number = errno.ENOSPC
+    assert not log.write_records((0, 0), [Record(1, 1)])
+    log.timers.pop()()
+    log.run_calls()
+    assert (log.results, log.failure) == ([], None)
+
+    log.write_error_number = 0
+    while log.timers:
+        log.timers.pop()()
+        log.run_calls()
+
+    assert log.results
+    log.close()
+    stored = SynchronousLog(tmp_path).stored
+    assert (stored.corruption, stored.log.last_index) == (None, 1)
+
+
+def test_segments_get_parity_frames_only_after_the_activation(tmp_path: Path) -> None:
+    def list_versions() -> list[int]:
+        return [each.header.version for each, _ in segments.replay_segments(tmp_path / "log")]
+
+    log = SynchronousLog(tmp_path)
+    append_records(log, 1, RECORD_COUNT)
+    assert (set(list_versions()), log.store.max_write_count) == ({2}, 1)
+
+    log.uses_parity = True
+    append_records(log, RECORD_COUNT + 1, 2 * RECORD_COUNT)
+
+    assert (list_versions()[-1], log.store.max_write_count) == (3, 32)
+    assert len(log.read_records(1, 2 * RECORD_COUNT, 3000)) == 2 * RECORD_COUNT
+    log.close()
+
+
+def test_frame_above_the_writers_buffers_is_written_and_repaired(tmp_path: Path) -> None:
+    log, records = SynchronousLog(tmp_path, uses_parity=True), [Record(1, 1, os.urandom(3 << 20))]
+    assert log.write_records((0, 0), records)
+    flip_bit(log.last_path, 2 << 20)
+
+    assert log.read_records(1, 1, 1) == records
+    log.close()
+
+
+def test_backup_has_a_last_segment_whose_first_block_is_corrupt(tmp_path: Path) -> None:
+    log = SynchronousLog(tmp_path / "member", uses_parity=True)
+    append_records(log, 1, 2)
+    log.close()
+    overwrite_bytes(log.last_path, HEADER_BYTES, bytes(HEADER_BYTES))
+
+    assert create_backup(log.directory.path, tmp_path / "copy", group="").storage.last_index == 2
+
+
+@each_format
 def test_write_waits_while_the_disk_is_full(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, uses_parity: bool
 ) -> None:
     def fail_write(*_arguments: object) -> None:
         raise OSError(errno.ENOSPC, "no space left on device")
 
-    log = SynchronousLog(tmp_path)
+    log = SynchronousLog(tmp_path, uses_parity)
     append_records(log, 1, 1)
     log_index = 1
     with monkeypatch.context() as patch:

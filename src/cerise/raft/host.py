@@ -76,9 +76,9 @@ class StoredLog(NamedTuple):
 class LogStore(Protocol):
     """The durable sequence of group commits."""
 
-    # How many writes may be pending. It changes only within `write_log` or `finish_writes`, or
-    # before a callback.
-    max_write_count: int
+    @property
+    def max_write_count(self) -> int:
+        """How many writes may be pending. Read it again after each call and callback."""
 
     def load_log(self, max_cached_bytes: int) -> StoredLog:
         """Replay the stored writes. Call once, before `write_log`."""

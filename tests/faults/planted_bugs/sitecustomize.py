@@ -2,31 +2,37 @@
 
 import os
 import sys
+from functools import partial
 from pathlib import Path
 
 from cerise.bench.faults.hooks import install_hooks
-from cerise.raft.storage import ring_syncer
-from cerise.raft.storage.end_marker import END_MARKER_NAME
-from cerise.raft.storage.syncer import ThreadSyncer
 
 MARKER_PATH = Path(os.environ["MARKER_DIRECTORY"], "drop-writes")
 
 
 def _acknowledge_without_writing():
     """From the creation of MARKER_PATH until the process ends, save no log entry or snapshot."""
+    from cerise.native.buffers import view_address
+    from cerise.raft.storage import write_queue
     from cerise.reservations.state.snapshotter import Snapshotter
 
-    write_buffers, start_snapshot = os.pwritev, Snapshotter.start_snapshot_if_due
+    start_snapshot = Snapshotter.start_snapshot_if_due
 
-    def drop_log_write(descriptor, buffers, offset, flags=0):
-        # An end marker beyond the log's end would let the replica detect the loss by itself.
-        is_log = os.path.realpath(f"/proc/self/fd/{descriptor}").endswith((".log", END_MARKER_NAME))
-        if MARKER_PATH.exists() and is_log:
-            return sum(map(len, buffers))
-        return write_buffers(descriptor, buffers, offset, flags)
+    def serve_requests(queue):
+        while index := os.read(queue.pipes.request_reader, 1):
+            request = queue.requests[index[0]]
+            # End markers are dropped too, or the replica would detect the loss by itself.
+            if not MARKER_PATH.exists():
+                data = view_address(request.address, request.size)
+                os.pwritev(request.descriptor, [data], request.offset)
+            os.write(queue.pipes.completion_writer, index)
 
-    os.pwritev = drop_log_write
-    ring_syncer.RingSyncer = ThreadSyncer
+    class DroppingQueue(write_queue.WriteQueue):
+        def _create_worker(self):
+            return partial(serve_requests, self)
+
+    install_hooks()
+    write_queue.WriteQueue = lambda **_: DroppingQueue(uses_ring=False, thread_count=1)
     Snapshotter.start_snapshot_if_due = lambda *arguments: (
         MARKER_PATH.exists() or start_snapshot(*arguments)
     )
@@ -45,8 +51,9 @@ def _inflate_limits():
     )
 
 
-install_hooks()
 if any("-replica-" in argument for argument in sys.orig_argv) and not MARKER_PATH.exists():
     _acknowledge_without_writing()
+else:
+    install_hooks()
 if any("-gateway-" in argument for argument in sys.orig_argv):
     _inflate_limits()

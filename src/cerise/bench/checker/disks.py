@@ -16,34 +16,84 @@ from cerise.reservations.inspection import iterate_stored_shifts
 from cerise.reservations.state.batch import encode_message
 from cerise.reservations.state.entry_codec import decode_batch
 
-_SEGMENT_HEADER_SIZE = 4096
+_BLOCK_SIZE = 4096
+_VERSION_OFFSET = 8
 _SALT = slice(28, 36)
-_FRAME_HEADER = struct.Struct("<8sIQI")
+_PACKED_FRAME_HEADER = struct.Struct("<8sIQI")
+# Of version 3: salt, checksum, size of the records, and `previous_index`.
+_FRAME_HEADER = struct.Struct("<8sqq16xq48x")
+# The size of the payload, and the number of admissions.
+_RECORD_HEADER = struct.Struct("<16xIH2x")
+
+# `previous_index`, and the payloads after it.
+_Write = tuple[int, list[bytes]]
 
 
-def _iterate_log_writes(raft_directory: Path) -> Iterator[list[Any]]:
-    for path in sorted(
-        (raft_directory / "log").glob("*.log"), key=lambda path: path.stem.zfill(32)
-    ):
+def _iterate_packed_writes(data: bytes) -> Iterator[_Write]:
+    offset = _BLOCK_SIZE
+    while offset + _PACKED_FRAME_HEADER.size <= len(data):
+        salt, checksum, _, size = _PACKED_FRAME_HEADER.unpack_from(data, offset)
+        end = offset + _PACKED_FRAME_HEADER.size + size
+        if salt != data[_SALT] or checksum != zlib.crc32(data[offset + 12 : end]):
+            break
+        _, previous_index, _, records = msgspec.msgpack.decode(data[end - size : end])
+        yield previous_index, [record[2] if len(record) > 2 else b"" for record in records]
+        offset = end
+
+
+def _iterate_repairs(blocks: Any, salt: bytes) -> Iterator[bytes]:
+    """Yield what the frame at the start of `blocks` may be, if at most one block is corrupt."""
+    error = blocks[0].copy()
+    for count in range(1, len(blocks)):
+        error ^= blocks[count]
+        for header, indexes in ((blocks[0], [None, *range(1, count)]), (blocks[0] ^ error, [0])):
+            frame_salt, _, size, _ = _FRAME_HEADER.unpack_from(header)
+            if frame_salt == salt and (_FRAME_HEADER.size + size - 1) // _BLOCK_SIZE == count - 1:
+                for index in indexes:
+                    content = blocks[:count].copy()
+                    if index is not None:
+                        content[index] ^= error
+                    yield content.tobytes()[: _FRAME_HEADER.size + size]
+
+
+def _has_checksum(frame: bytes, first_block_index: int) -> bool:
+    starts = range(0, len(frame), _BLOCK_SIZE)
+    crcs = (zlib.crc32(frame[max(i, 16) : i + _BLOCK_SIZE], first_block_index) for i in starts)
+    checksum: int = _FRAME_HEADER.unpack_from(frame)[1]
+    return checksum == sum((2 * index + 1) * crc for index, crc in enumerate(crcs))
+
+
+def _iterate_parity_writes(data: bytes) -> Iterator[_Write]:
+    blocks = np.frombuffer(data, np.uint8, len(data) - len(data) % _BLOCK_SIZE)
+    blocks, index = blocks.reshape(-1, _BLOCK_SIZE), 1
+    while index < len(blocks):
+        repairs = _iterate_repairs(blocks[index:], data[_SALT])
+        if (frame := next((each for each in repairs if _has_checksum(each, index)), None)) is None:
+            break
+        payloads, offset = [], _FRAME_HEADER.size
+        while offset < len(frame):
+            size, admission_count = _RECORD_HEADER.unpack_from(frame, offset)
+            offset += _RECORD_HEADER.size
+            payloads.append(frame[offset : offset + size])
+            offset += size + -size % 8 + 16 * admission_count
+        yield _FRAME_HEADER.unpack_from(frame)[3], payloads
+        index += (len(frame) - 1) // _BLOCK_SIZE + 2
+
+
+def _iterate_log_writes(raft_directory: Path) -> Iterator[_Write]:
+    for path in sorted((raft_directory / "log").glob("*.log")):
         data = path.read_bytes()
-        offset = _SEGMENT_HEADER_SIZE
-        while offset + _FRAME_HEADER.size <= len(data):
-            salt, checksum, _, size = _FRAME_HEADER.unpack_from(data, offset)
-            end = offset + _FRAME_HEADER.size + size
-            if salt != data[_SALT] or checksum != zlib.crc32(data[offset + 12 : end]):
-                break
-            yield msgspec.msgpack.decode(data[end - size : end])
-            offset = end
+        has_parity = data.startswith(b"\3", _VERSION_OFFSET)
+        yield from (_iterate_parity_writes if has_parity else _iterate_packed_writes)(data)
 
 
 def _read_log_payloads(raft_directory: Path) -> list[bytes]:
     """Return the payloads of the entries that no later write has replaced."""
     entries: list[tuple[int, bytes]] = []
-    for _, previous_index, _, records in _iterate_log_writes(raft_directory):
-        while records and entries and entries[-1][0] > previous_index:
+    for previous_index, payloads in _iterate_log_writes(raft_directory):
+        while payloads and entries and entries[-1][0] > previous_index:
             entries.pop()
-        for index, record in enumerate(records, previous_index + 1):
-            entries.append((index, record[2] if len(record) > 2 else b""))
+        entries += enumerate(payloads, previous_index + 1)
     return [payload for _, payload in entries]
 
 

@@ -5,7 +5,6 @@ standard library through which a node reaches the disk and the wall clock, and t
 bypasses them.
 """
 
-import asyncio
 import enum
 import errno
 import mmap
@@ -14,10 +13,11 @@ import shutil
 import sys
 import time
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
-
-from cerise.raft.storage.ring_syncer import RingSyncer
+from unittest import mock
 
 STARTUP_DIRECTORY = Path(__file__).with_name("startup")
 _POLL_SECONDS = 0.02
@@ -26,9 +26,9 @@ _POLL_SECONDS = 0.02
 class Switch(enum.IntEnum):
     CLOCK_OFFSET_SECONDS = 0
     WRITE_DELAY_SECONDS = 1
-    IS_DISK_FULL = 2
-    IS_UPLOAD_CORRUPT = 3
-    IS_DISK_HUNG = 4
+    IS_DISK_HUNG = 2
+    IS_DISK_FULL = 3
+    IS_UPLOAD_CORRUPT = 4
 
 
 def map_switches(node_directory: Path) -> "memoryview[float]":
@@ -36,6 +36,14 @@ def map_switches(node_directory: Path) -> "memoryview[float]":
     with (node_directory / "fault-switches").open("a+b") as file:
         file.truncate(8 * len(Switch))
         return memoryview(mmap.mmap(file.fileno(), 0)).cast("d")
+
+
+@contextmanager
+def use_hooks() -> Iterator[None]:
+    """Give the hooks to the nodes that start in the block. They must not be forked."""
+    paths = filter(None, (os.environ.get("PYTHONPATH"), str(STARTUP_DIRECTORY)))
+    with mock.patch.dict(os.environ, PYTHONPATH=os.pathsep.join(paths)):
+        yield
 
 
 def install_hooks() -> None:
@@ -47,7 +55,8 @@ def install_hooks() -> None:
     switches = map_switches(node_directory)
     _wrap_clock(switches)
     _wrap_disk(switches, str(node_directory / "data"))
-    _wrap_ring_syncer(switches)
+    if "-replica-" in node_directory.name or node_directory.name.startswith("aggregator-"):
+        _wrap_log_writes(switches)
     if node_directory.name.startswith("operator-"):
         _wrap_encryption(switches)
 
@@ -118,15 +127,11 @@ def _wrap_disk(switches: "memoryview[float]", data_directory: str) -> None:
     sys.addaudithook(refuse_new_files)
 
 
-def _wrap_ring_syncer(switches: "memoryview[float]") -> None:
-    write_durably = RingSyncer.write_durably
+def _wrap_log_writes(switches: "memoryview[float]") -> None:
+    # The node sets this only after this import has loaded NumPy.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    from cerise.bench.faults.slow_queue import SlowWriteQueue
+    from cerise.raft.storage import write_queue
 
-    def write_after_delay(*arguments: Any) -> None:
-        if switches[Switch.IS_DISK_HUNG]:
-            asyncio.get_running_loop().call_later(_POLL_SECONDS, write_after_delay, *arguments)
-        elif delay_seconds := switches[Switch.WRITE_DELAY_SECONDS]:
-            asyncio.get_running_loop().call_later(delay_seconds, write_durably, *arguments)
-        else:
-            write_durably(*arguments)
-
-    RingSyncer.write_durably = write_after_delay  # type: ignore[method-assign, assignment]
+    delays = switches[Switch.WRITE_DELAY_SECONDS : Switch.IS_DISK_HUNG + 1]
+    write_queue.WriteQueue = partial(SlowWriteQueue, delays)  # type: ignore[misc, assignment]

@@ -1,19 +1,17 @@
 """A run with seeded faults on a local cluster, or with outside faults on a running one."""
 
 import contextlib
-import os
 import random
 import tempfile
 import time
 from contextlib import ExitStack
 from pathlib import Path
-from unittest import mock
 
 from cerise.bench.checker.disks import compute_booking_digest, read_booking_digest
 from cerise.bench.faults.actions import FaultActions
 from cerise.bench.faults.budgets import import_history, list_trainers, record_budget
 from cerise.bench.faults.catalog import FAULT_KINDS
-from cerise.bench.faults.hooks import STARTUP_DIRECTORY
+from cerise.bench.faults.hooks import use_hooks
 from cerise.bench.faults.injector import FaultInjector
 from cerise.bench.faults.session import ClientSession, RunOptions
 from cerise.bench.load.record import Record, save_record
@@ -40,8 +38,7 @@ def run_local_faults(
             stack.enter_context(tempfile.TemporaryDirectory(prefix="cerise-faults-"))
         )
         initialize_cluster(directory / "cluster", load_topology(topology_path))
-        python_path = filter(None, (os.environ.get("PYTHONPATH"), str(STARTUP_DIRECTORY)))
-        stack.enter_context(mock.patch.dict(os.environ, PYTHONPATH=os.pathsep.join(python_path)))
+        stack.enter_context(use_hooks())
         cluster = LocalCluster(directory / "cluster", may_fork=False)
         for node in list_trainers(cluster):
             import_history(cluster, node)

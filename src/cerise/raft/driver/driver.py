@@ -24,11 +24,10 @@ from cerise.raft.driver.scheduler import LoopScheduler
 from cerise.raft.driver.time_service import TimeService
 from cerise.raft.interface import Application
 from cerise.raft.kernels.headers import MAX_BACKLOG_BYTES
-from cerise.raft.storage import ring_syncer
+from cerise.raft.storage import write_queue
 from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.segmented_log import SegmentedLog
 from cerise.raft.storage.segments import append_hard_state, replay_segments
-from cerise.raft.storage.syncer import Syncer
 from cerise.transport import Connection, Limits, Link, ProtocolError, Router
 from cerise.transport.connection import describe_peer
 from cerise.transport.engine.engine import Engine
@@ -94,7 +93,7 @@ class RaftDriver:
         has_free_disk: Callable[[], bool] = lambda: True,
         destination_count: int = 0,
         is_version_6_active: Callable[[], bool] = lambda: True,
-        create_syncer: Callable[[], Syncer] = ring_syncer.create_syncer,
+        uses_io_uring: bool = True,
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._peers = {other: peer for other, peer in enumerate(peers) if other != slot}
@@ -130,14 +129,17 @@ class RaftDriver:
         # The application adds its connections, which the member reads when it can use their frames.
         self.read_input = self.engine.read_input
         self.schedule_step = self.engine.request_pass
-        self._log = SegmentedLog(self._directory, create_syncer(), self._log_scheduler)
+        queue = write_queue.WriteQueue(uses_ring=uses_io_uring)
+        self._log = SegmentedLog(self._directory, queue, self._log_scheduler, is_version_6_active)
+        for descriptor in queue.descriptors:
+            self.engine.add_descriptor(descriptor)
         try:
             self.raft_loop = RaftLoop(
                 slot,
                 len(peers),
                 options,
                 self,
-                self._log,  # type: ignore[arg-type]
+                self._log,
                 self._directory,
                 random.SystemRandom(),
             )
@@ -151,7 +153,9 @@ class RaftDriver:
         """Restore the stored snapshot into `application`, and connect to the other members."""
         self.raft_loop.start(application)
         self._is_started = True
-        self.member.bind_stages(input=self.engine.input_stage)
+        self.member.bind_stages(
+            input=self.engine.input_stage, write=self._log.write_stage, reap=self._log.reap_stage
+        )
         self.engine.bind_frame_stage(_KERNEL_KINDS, self.raft_loop.frame_stage)
         self.engine.bind_step(self.raft_loop.step_stage, self.raft_loop.finish_step)
         router = Router()
@@ -191,9 +195,9 @@ class RaftDriver:
         for connection in (*self._connections.values(), *self._probe_by_connection):
             connection.close()
         self.engine.close()
-        self._log.close()
         self._scheduler.close()
         self._log_scheduler.close()
+        self._log.close()
         self._directory.release()
 
     get_cpu_seconds = staticmethod(time.process_time)

@@ -189,7 +189,7 @@ class RaftLoop:
         self._update_write_limit()
 
     def _update_write_limit(self) -> None:
-        self._step.max_write_count = getattr(self._log_store, "max_write_count", 1)
+        self._step.max_write_count = self._log_store.max_write_count
 
     def _run_tick(self) -> None:
         self._cpu_seconds = self._host.get_cpu_seconds()

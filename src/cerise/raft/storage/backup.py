@@ -120,7 +120,7 @@ def _copy_storage(
     for path in list_segment_paths(copy.log_directory):
         path.unlink()
     paths = list_segment_paths(source.log_directory)
-    # Every segment before the last one that has frames now is complete.
+    # A write in flight in an earlier segment leaves a gap, which only shortens the copy.
     while paths and not has_frames(paths[-1]):
         paths.pop()
     for path in paths:

@@ -17,8 +17,8 @@ class BlockBuffer:
         self._buffer = memoryview(b"")
         self._partial_block = b""
 
-    def align_append(self, data: bytearray, offset: int) -> tuple[memoryview, int]:
-        """Return the blocks that hold `data`, valid until the next call, and their offset.
+    def align_append(self, data: bytearray, offset: int) -> memoryview:
+        """Return the blocks that hold `data`, valid until the next call.
 
         `offset` is the start of a block, or the end of the previous append.
         """
@@ -32,4 +32,4 @@ class BlockBuffer:
         blocks[start:end] = data
         blocks[end:] = _ZEROS[: size - end]
         self._partial_block = bytes(blocks[end - end % BLOCK_BYTES : end])
-        return blocks, offset - start
+        return blocks

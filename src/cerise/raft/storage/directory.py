@@ -1,14 +1,21 @@
 """The layout of a member's directory, and its snapshot files on a real file system."""
 
+import contextlib
 import fcntl
 import os
 import shutil
+import struct
 import time
 from collections.abc import Iterable
 from pathlib import Path
 
 from cerise.errors import InputError
 from cerise.files import read_file_range, sync_directory
+
+# From <linux/fs.h>.
+_FS_IOC_GETFLAGS = 0x80086601
+_FS_IOC_SETFLAGS = 0x40086602
+_FS_NOCOW_FL = 0x00800000
 
 
 class MemberDirectory:
@@ -88,6 +95,16 @@ class MemberDirectory:
 
     def quarantine_files(self) -> None:
         self.quarantine_paths(sorted(self.files_directory.iterdir()))
+
+
+def prefer_overwrites(descriptor: int) -> None:
+    """Have btrfs overwrite a still empty file in place, which needs no free space.
+
+    Other file systems refuse the flag.
+    """
+    with contextlib.suppress(OSError):
+        (flags,) = struct.unpack_from("i", fcntl.ioctl(descriptor, _FS_IOC_GETFLAGS, bytes(8)))
+        fcntl.ioctl(descriptor, _FS_IOC_SETFLAGS, struct.pack("i4x", flags | _FS_NOCOW_FL))
 
 
 def write_fully(

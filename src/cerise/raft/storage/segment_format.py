@@ -1,4 +1,7 @@
-"""The bytes of a log segment: a header, then one checksummed frame for each group commit."""
+"""The bytes of a log segment: a header, then one checksummed frame for each group commit.
+
+The frames here are the packed ones of versions 1 and 2. Version 3 has those of `parity_frames.py`.
+"""
 
 import struct
 import zlib
@@ -11,12 +14,14 @@ from cerise.raft.core.log import LogWrite
 from cerise.raft.core.messages import DECODE_ERRORS
 from cerise.raft.storage.snapshots import UnsupportedVersionError
 
-# The header has a block of its own, so no torn frame can corruption it.
+# The header has a block of its own, so no torn frame can corrupt it.
 HEADER_BYTES = 4096
 SALT_BYTES = 8
 _MAGIC = b"CERISLOG"
 # Version 1 has the same layout, without `DiskState.NEW`.
-_VERSION = 2
+PACKED_VERSION = 2
+PARITY_VERSION = 3
+_VERSION = PARITY_VERSION
 # Magic, version, sequence number, allocated size and salt. Their CRC-32 follows.
 _HEADER = struct.Struct("<8sIQQ8s")
 # Salt, CRC-32 of everything after it, frame number and body size.
@@ -32,6 +37,7 @@ class SegmentHeader(NamedTuple):
     size: int
     # Random bytes that start every frame. They tell frames from the leftovers in a recycled file.
     salt: bytes
+    version: int = PACKED_VERSION
 
 
 class Frame(NamedTuple):
@@ -39,10 +45,13 @@ class Frame(NamedTuple):
     number: int
     write: LogWrite
     end_offset: int
+    # The frames with lower numbers were durable before this one's write began.
+    durable_count: int
+    is_repaired: bool = False
 
 
 def encode_header(header: SegmentHeader) -> bytes:
-    fields = _HEADER.pack(_MAGIC, _VERSION, *header)
+    fields = _HEADER.pack(_MAGIC, header.version, header.sequence, header.size, header.salt)
     return (fields + zlib.crc32(fields).to_bytes(4, "little")).ljust(HEADER_BYTES, b"\0")
 
 
@@ -59,7 +68,7 @@ def decode_header(data: bytes) -> SegmentHeader:
             f"a log segment has version={version}, but this release reads up to {_VERSION}; "
             "upgrade this node"
         )
-    return SegmentHeader(sequence, size, salt)
+    return SegmentHeader(sequence, size, salt, version)
 
 
 def encode_frame(write: LogWrite) -> bytearray:
@@ -90,15 +99,13 @@ def decode_frame(data: bytes, offset: int, salt: bytes) -> Frame | None:
     ):
         return None
     try:
-        return Frame(number, _decoder.decode(view[body_offset:end_offset]), end_offset)
+        return Frame(number, _decoder.decode(view[body_offset:end_offset]), end_offset, number)
     except DECODE_ERRORS as error:
         raise StorageError(f"the frame at offset {offset} is invalid: {error}") from None
 
 
 def decode_frames(data: bytes, header: SegmentHeader) -> list[Frame]:
-    """Return a segment's frames without a torn last one. Raise StorageError for corruption."""
-    if len(data) < header.size:
-        raise StorageError(f"the segment has {len(data)} of {header.size} bytes")
+    """Return the packed frames without a torn last one. Raise StorageError for corruption."""
     frames = []
     offset = HEADER_BYTES
     while (frame := decode_frame(data, offset, header.salt)) is not None:

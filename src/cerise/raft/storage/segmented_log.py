@@ -1,86 +1,97 @@
-"""The log store of a real member: group commits appended to preallocated segment files."""
+"""The log store of a real member: group commits appended to preallocated segment files.
 
-import contextlib
-import fcntl
+`log_writer.py` writes the frames. This module loads the log, changes segments and handles failures.
+"""
+
 import os
-from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Callable
 from functools import partial
-from operator import itemgetter
-from pathlib import Path
-from typing import Protocol
+from typing import Any, cast
 
+import numba
+import numpy as np
 import structlog
 
 from cerise.errors import StorageError
+from cerise.native.buffers import BYTES_TYPE, copy_to_array, create_sparse_array
+from cerise.native.reference import create_reference
+from cerise.native.registers import view_for_kernels
+from cerise.native.stages import Stage
 from cerise.raft.core.log import HardState, LogWrite, RaftLog
 from cerise.raft.core.messages import Record
-from cerise.raft.host import ResultT, StoredLog, is_disk_full_error
-from cerise.raft.storage import segments
+from cerise.raft.core.records import encode_records
+from cerise.raft.host import StoredLog, is_disk_full_error
+from cerise.raft.storage import frame_index, log_writer, segments
 from cerise.raft.storage.block_buffer import BLOCK_BYTES, BlockBuffer
 from cerise.raft.storage.directory import MemberDirectory
-from cerise.raft.storage.end_marker import (
-    END_MARKER_NAME,
-    LogEnd,
-    allocate_end_marker,
-    check_log_end,
-    encode_end_marker,
+from cerise.raft.storage.end_marker import EndMarker, LogEnd, read_end_marker, reset_end_marker
+from cerise.raft.storage.frame_index import LOCATION_DTYPE, IndexedSegment
+from cerise.raft.storage.log_writer import MARKER_REQUEST, MAX_WRITE_COUNT, FrameEnd, LogWriter
+from cerise.raft.storage.parity_frames import FRAME_HEADER_DTYPE, NO_VOTE, get_frame_bytes
+from cerise.raft.storage.segment_format import (
+    HEADER_BYTES,
+    PARITY_VERSION,
+    encode_frame,
+    seal_frame,
 )
-from cerise.raft.storage.segment_format import HEADER_BYTES, decode_frame, encode_frame, seal_frame
+from cerise.raft.storage.segment_supply import (
+    FULL_DISK_RETRY_SECONDS,
+    MAX_SPARE_COUNT,
+    Scheduler,
+    SegmentSupply,
+)
 from cerise.raft.storage.segments import CorruptSegmentError, Segment
-from cerise.raft.storage.syncer import Syncer
+from cerise.raft.storage.write_queue import WriteQueue, submit_request
 
-# Segments start small and double, so that an idle or short-lived member takes little space.
-MIN_SEGMENT_BYTES = 1 << 20
-MAX_SEGMENT_BYTES = 16 << 20
-_MAX_SPARE_COUNT = 32
-# Above this mean frame size, zero-filling would double the disk traffic and could not keep up.
-_LARGE_FRAME_BYTES = 32 << 10
-_FULL_DISK_RETRY_SECONDS = 0.25
-
-# First log index, segment sequence, offset and size of a frame with entries.
-_FrameLocation = tuple[int, int, int, int]
-_get_first_index = itemgetter(0)
+# Until a marker covers a frame, only the loss of one of its blocks is survived or noticed.
+MARKER_INTERVAL_NS = 20_000_000
+# A larger frame gets a buffer of its own.
+_BUFFER_BYTES = 1 << 20
+_MAX_FRAMES_PER_SEGMENT = 1 << 16
 
 _logger = structlog.get_logger(__name__)
 
 
-class Scheduler(Protocol):
-    """Runs the log's callbacks. An exception in one of them must stop the member."""
-
-    def run_in_background(
-        self, function: Callable[[], ResultT], callback: Callable[[Callable[[], ResultT]], None]
-    ) -> None: ...
-
-    def run_guarded(self, function: Callable[[], None]) -> None: ...
-
-    def call_later(self, delay_seconds: float, callback: Callable[[], None]) -> None: ...
-
-    def report_failure(self, error: Exception) -> None: ...
-
-
 class SegmentedLog:
-    """Implements `LogStore`. Each start continues in a new segment, so no file is truncated."""
+    """Implements `LogStore`. Each start continues in a new segment, so no file is truncated.
 
-    def __init__(self, directory: MemberDirectory, syncer: Syncer, scheduler: Scheduler) -> None:
+    New segments have parity frames while `uses_parity` returns True. The owner calls `reap_stage`
+    or `finish_writes` whenever one of `queue.descriptors` is readable, and periodically.
+    """
+
+    def __init__(
+        self,
+        directory: MemberDirectory,
+        queue: WriteQueue,
+        scheduler: Scheduler,
+        uses_parity: Callable[[], bool],
+    ) -> None:
         self._directory = directory
-        self._syncer = syncer
+        self._queue = queue
         self._scheduler = scheduler
-        self._clear_index()
-        self._next_sequence = 1
-        self._next_size = MIN_SEGMENT_BYTES
+        self._supply = SegmentSupply(
+            directory.log_directory, scheduler, uses_parity, self._submit_backlog
+        )
+        load_kernels(queue)
+        self._writer = _create_writer(queue)
+        self._reference = create_reference(view_for_kernels(self._writer))
+        self.write_stage = Stage(log_writer.write_records, self._reference)
+        self.reap_stage = Stage(log_writer.reap_writes, self._reference)
+        # The segments with frames before the current one, oldest first.
+        self._closed_segments: deque[IndexedSegment] = deque()
         self._current: Segment | None = None
-        self._descriptor = self._marker_descriptor = -1
-        self._offset = 0
-        self._blocks = BlockBuffer()
-        self._marker_path = directory.log_directory / END_MARKER_NAME
-        self._marker_blocks = BlockBuffer()
-        self._mean_frame_size = 0.0
-        self._prepared: deque[Segment] = deque()
-        self._is_preparing = False
+        self._previous_descriptor = -1
+        self._backlog: deque[LogWrite] = deque()
+        self._callback: Callable[[], None] = lambda: None
+        self._packed_blocks = BlockBuffer()
+        self._large_buffer_by_number: dict[int, Any] = {}
         self._is_disk_full = False
-        self._blocked_write: Callable[[], None] | None = None
+
+    @property
+    def max_write_count(self) -> int:
+        """Packed frames share blocks, so only one of them may be in flight."""
+        return MAX_WRITE_COUNT if self._writer.segment.has_parity else 1
 
     def load_log(self, max_cached_bytes: int) -> StoredLog:
         hard_state = HardState()
@@ -89,231 +100,244 @@ class SegmentedLog:
         # The start that found the corruption may have ended before it recorded that in the log.
         if self._directory.quarantine_directory.exists():
             corruption = f"an earlier start moved files to {self._directory.quarantine_directory}"
-        empty_paths = []
+        unused_segments = []
         end = LogEnd()
         try:
             for segment, frames in segments.replay_segments(self._directory.log_directory):
-                self._next_sequence = segment.header.sequence + 1
+                self._supply.next_sequence = segment.header.sequence + 1
                 if not frames:
-                    empty_paths.append(segment.path)
+                    unused_segments.append(segment)
                     continue
-                self._add_segment(segment)
-                offset = HEADER_BYTES
                 for frame in frames:
                     hard_state = frame.write.hard_state
                     log.replay_write(frame.write, max_cached_bytes)
-                    self._index_frame(segment, frame.write, offset, frame.end_offset - offset)
-                    offset = frame.end_offset
-                self._frame_number = frames[-1].number + 1
-                end = LogEnd(segment.header.sequence, offset)
+                self._closed_segments.append(frame_index.index_frames(segment, frames))
+                self._set_frame_count(frames[-1].number + 1)
+                end = LogEnd(segment.header.sequence, frames[-1].end_offset)
         except CorruptSegmentError as error:
             corruption = str(error)
             paths = segments.list_segment_paths(self._directory.log_directory)
             self._directory.quarantine_paths(path for path in paths if path >= error.path)
-        corruption = corruption or check_log_end(self._directory.log_directory, end)
-        for path in empty_paths:
-            segments.retire_segment(path, _MAX_SPARE_COUNT)
-        return StoredLog(hard_state, log, corruption)
+        loss = self._check_end(end, {segment.header.sequence for segment in unused_segments})
+        for segment in unused_segments:
+            segments.retire_segment(segment.path, MAX_SPARE_COUNT)
+        return StoredLog(hard_state, log, corruption or loss)
 
     def quarantine_log(self) -> None:
         self._directory.quarantine_paths(segments.list_segment_paths(self._directory.log_directory))
-        self._clear_index()
+        self._closed_segments.clear()
+        self._set_frame_count(0)
 
     def write_log(self, write: LogWrite, callback: Callable[[], None]) -> None:
-        frame = encode_frame(write)
-        self._mean_frame_size += (len(frame) - self._mean_frame_size) / 8
-        self._write_frame(write, frame, callback)
+        self._callback = callback
+        self._backlog.append(write)
+        self._submit_backlog()
+
+    def finish_writes(self) -> None:
+        """Call back for each confirmed write that `reap_stage` has not reported."""
+        counts, attention = self._writer.counts, self._writer.attention
+        if not log_writer.confirm_frames(self._reference):
+            self._is_disk_full &= counts.confirmed < counts.submitted
+        elif not attention.is_failure_known:
+            attention.is_failure_known = True
+            self._handle_failures()
+        self._submit_backlog()
+        while counts.reported < counts.confirmed:
+            counts.reported += 1
+            self._callback()
 
     def prepare_read(self, first_index: int, max_bytes: int) -> Callable[[], list[Record]]:
-        start = bisect_right(self._locations, first_index, key=_get_first_index) - 1
-        reads = []
-        for position in range(start, len(self._locations)):
-            _, sequence, offset, size = self._locations[position]
-            reads.append((self._segments[sequence], offset, size))
-            max_bytes -= size
-            if max_bytes <= 0:
-                break
-        end = start + len(reads)
-        end_index = self._locations[end][0] if end < len(self._locations) else None
-        return partial(_read_records, reads, first_index, end_index)
+        newest_first = [*self._index_current_segment(), *reversed(self._closed_segments)]
+        confirmed_count = self._writer.counts.confirmed
+        return frame_index.prepare_read(newest_first, confirmed_count, first_index, max_bytes)
 
     def compact_log(self, log_index: int) -> None:
-        for sequence in list(self._segments):
-            # The segment with the last durable frame stays, because it holds the hard state.
-            if self._max_indexes[sequence] > log_index or sequence >= self._durable_sequence:
-                break
-            segment = self._segments.pop(sequence)
-            del self._max_indexes[sequence]
-            del self._locations[: bisect_right(self._locations, sequence, key=itemgetter(1))]
-            self._scheduler.run_in_background(
-                partial(segments.retire_segment, segment.path, _MAX_SPARE_COUNT),
-                lambda get_result: get_result(),
+        while self._closed_segments:
+            oldest = self._closed_segments[0]
+            # The segment with the last confirmed frame stays, because it holds the hard state.
+            has_successor = (
+                oldest.first_number + len(oldest.locations) < self._writer.counts.confirmed
             )
+            if not has_successor or oldest.get_max_index() > log_index:
+                break
+            self._supply.retire_segment(self._closed_segments.popleft().segment)
 
     def close(self) -> None:
-        self._syncer.close()
-        for descriptor in (self._descriptor, self._marker_descriptor):
-            if descriptor >= 0:
-                os.close(descriptor)
-        self._descriptor = self._marker_descriptor = -1
+        """Wait for the writes in flight, but report none. The scheduler must have stopped."""
+        self._writer.marker.interval_ns = 0
+        log_writer.write_marker_if_due(self._reference)
+        self._queue.close()
+        self._supply.close()
 
-    def _clear_index(self) -> None:
-        self._segments: dict[int, Segment] = {}
-        self._max_indexes: dict[int, int] = {}
-        # Frames whose entries are still part of the log, ordered by index and by sequence.
-        self._locations: list[_FrameLocation] = []
-        self._frame_number = 0
-        self._durable_sequence = 0
+    def _set_frame_count(self, count: int) -> None:
+        counts, marker = self._writer.counts, self._writer.marker
+        counts.submitted = counts.durable = counts.confirmed = counts.reported = count
+        marker.submitted_count = marker.completed_count = self._writer.segment.first_number = count
 
-    def _add_segment(self, segment: Segment) -> None:
-        self._segments[segment.header.sequence] = segment
-        self._max_indexes[segment.header.sequence] = 0
-
-    def _index_frame(self, segment: Segment, write: LogWrite, offset: int, size: int) -> None:
-        sequence = self._durable_sequence = segment.header.sequence
-        if not write.records:
-            return
-        locations = self._locations
-        first_index = write.previous_index + 1
-        if locations and locations[-1][0] >= first_index:
-            del locations[bisect_left(locations, first_index, key=_get_first_index) :]
-        locations.append((first_index, sequence, offset, size))
-        last_index = write.previous_index + len(write.records)
-        self._max_indexes[sequence] = max(self._max_indexes[sequence], last_index)
-
-    def _write_frame(self, write: LogWrite, frame: bytearray, callback: Callable[[], None]) -> None:
-        segment = self._current
-        if segment is None or self._offset + len(frame) > segment.header.size:
-            segment = self._open_next_segment(HEADER_BYTES + len(frame))
-            if segment is None:
-                self._blocked_write = partial(self._write_frame, write, frame, callback)
-                return
-        seal_frame(frame, segment.header.salt, self._frame_number)
-        self._frame_number += 1
-        offset = self._offset
-        self._offset += len(frame)
-
-        def write_marker() -> None:
-            marker = encode_end_marker(LogEnd(segment.header.sequence, offset + len(frame)))
-            blocks = self._marker_blocks.align_append(marker, 0)
-            self._write_blocks(self._marker_path, self._marker_descriptor, *blocks, finish_write)
-
-        def finish_write() -> None:
-            self._index_frame(segment, write, offset, len(frame))
-            callback()
-
-        blocks = self._blocks.align_append(frame, offset)
-        self._write_blocks(segment.path, self._descriptor, *blocks, write_marker)
-
-    def _write_blocks(
-        self,
-        path: Path,
-        descriptor: int,
-        blocks: memoryview,
-        offset: int,
-        callback: Callable[[], None],
-    ) -> None:
-        def handle_result(error: OSError | None) -> None:
-            if error is None:
-                self._scheduler.run_guarded(callback)
-            else:
-                # After a failed fsync the kernel may have dropped the data, so no retry is safe.
-                failure = StorageError(f"cannot write {path}: {error}; check the disk")
-                self._scheduler.report_failure(failure)
-
-        self._syncer.write_durably(descriptor, blocks, offset, handle_result)
-
-    def _open_next_segment(self, min_size: int) -> Segment | None:
-        while self._prepared and self._prepared[0].header.size < min_size:
-            # With no spare file kept, the next segment cannot be made from this one again.
-            self._scheduler.run_in_background(
-                partial(segments.retire_segment, self._prepared.popleft().path, 0),
-                lambda get_result: get_result(),
-            )
-        if not self._prepared:
-            self._prepare_segment(min_size)
-            return None
-        segment = self._current = self._prepared.popleft()
-        if self._descriptor >= 0:
-            os.close(self._descriptor)
-        self._descriptor = _open_for_writing(segment.path)
-        if self._marker_descriptor < 0:
-            self._marker_descriptor = _open_for_writing(self._marker_path)
-        self._offset = HEADER_BYTES
-        self._add_segment(segment)
-        self._next_size = min(2 * segment.header.size, MAX_SEGMENT_BYTES)
-        self._prepare_segment(min_size)
-        return segment
-
-    def _prepare_segment(self, min_size: int) -> None:
-        if self._is_preparing:
-            return
-        self._is_preparing = True
-        has_large_frames = self._mean_frame_size > _LARGE_FRAME_BYTES and not self._is_disk_full
-        log_directory, sequence = self._directory.log_directory, self._next_sequence
-        size = max(MAX_SEGMENT_BYTES if has_large_frames else self._next_size, min_size)
-
-        def create_segment() -> Segment:
-            allocate_end_marker(log_directory)
-            return segments.create_segment(log_directory, sequence, size, not has_large_frames)
-
-        self._scheduler.run_in_background(create_segment, self._finish_preparation)
-
-    def _finish_preparation(self, get_segment: Callable[[], Segment]) -> None:
+    def _check_end(self, end: LogEnd, unused_sequences: set[int]) -> str | None:
+        """Return why a log that ends at `end` may have lost a confirmed frame, or None."""
+        loss = None
         try:
-            self._prepared.append(get_segment())
-        except OSError as error:
+            marker = read_end_marker(self._directory.log_directory)
+        except StorageError as error:
+            marker, loss = EndMarker(), str(error)
+        min_end = marker.get_min_end(unused_sequences)
+        if end < min_end:
+            loss = f"the log ends at {end}, but was durable up to {min_end}"
+        # Each new marker shows the same loss, until a frame has recorded it.
+        end = max(end, min_end)
+        if marker.required_sequence in unused_sequences:
+            reset_end_marker(self._directory.log_directory, end)
+            marker = EndMarker(end)
+        self._writer.durable_end.sequence, self._writer.durable_end.offset = end
+        self._writer.marker.block_index = marker.block_index
+        self._supply.next_sequence = max(self._supply.next_sequence, end.sequence + 1)
+        return loss
+
+    def _index_current_segment(self) -> list[IndexedSegment]:
+        if self._current is None:
+            return []
+        first_number = self._writer.segment.first_number
+        locations = self._writer.locations[: self._writer.counts.submitted - first_number]
+        return [IndexedSegment(self._current, first_number, locations)]
+
+    def _submit_backlog(self) -> None:
+        counts = self._writer.counts
+        for number in [each for each in self._large_buffer_by_number if each < counts.durable]:
+            del self._large_buffer_by_number[number]
+        while (
+            self._backlog
+            and counts.submitted - counts.confirmed < self.max_write_count
+            and self._submit_write(self._backlog[0])
+        ):
+            self._backlog.popleft()
+        self._writer.attention.has_backlog = bool(self._backlog)
+
+    def _submit_write(self, write: LogWrite) -> bool:
+        """Return False if `write` must wait for the next segment."""
+        if self._current is not None and self._append_frame(self._current, write):
+            return True
+        if self._supply.get_next_version() == PARITY_VERSION:
+            frame_bytes = get_frame_bytes(len(encode_records(write.records)))
+        else:
+            frame_bytes = len(encode_frame(write))
+        self._supply.prepare_segment(HEADER_BYTES + frame_bytes)
+        segment = self._supply.get_prepared_segment()
+        if segment is None or not self._may_change_to(segment):
+            return False
+        self._change_segment()
+        return self._append_frame(segment, write)
+
+    def _may_change_to(self, segment: Segment) -> bool:
+        """Only a marker that ends in the current segment shows that this one must exist too."""
+        counts, current = self._writer.counts, self._writer.segment
+        has_parity = current.has_parity and segment.header.version == PARITY_VERSION
+        is_idle = counts.confirmed == counts.submitted
+        return is_idle or (has_parity and counts.confirmed > current.first_number)
+
+    def _change_segment(self) -> None:
+        registers = self._writer.segment
+        if self._previous_descriptor >= 0:
+            self._supply.close_descriptor(self._previous_descriptor)
+        for indexed in self._index_current_segment():
+            self._closed_segments.append(indexed._replace(locations=indexed.locations.copy()))
+            self._supply.mean_frame_bytes = registers.offset // len(indexed.locations)
+            self._previous_descriptor = registers.descriptor
+        self._current, registers.descriptor = self._supply.take_segment()
+        header = self._current.header
+        registers.sequence, registers.size = header.sequence, header.size
+        registers.salt = int.from_bytes(header.salt, "little", signed=True)
+        registers.has_parity = header.version == PARITY_VERSION
+        registers.offset, registers.first_number = HEADER_BYTES, self._writer.counts.submitted
+        self._writer.marker.descriptor = self._supply.marker_descriptor
+
+    def _append_frame(self, segment: Segment, write: LogWrite) -> bool:
+        """Return False if the current `segment` has no room."""
+        if segment.header.version == PARITY_VERSION:
+            return self._append_parity_frame(write)
+        frame = encode_frame(write)
+        if not log_writer.has_room(self._reference, len(frame)):
+            return False
+        seal_frame(frame, segment.header.salt, self._writer.counts.submitted)
+        blocks = self._packed_blocks.align_append(frame, self._writer.segment.offset)
+        sizes, entries = (len(frame), len(frame)), (write.previous_index, len(write.records))
+        log_writer.submit_frame(self._reference, np.frombuffer(blocks, np.uint8), *sizes, *entries)
+        return True
+
+    def _append_parity_frame(self, write: LogWrite) -> bool:
+        records = copy_to_array(encode_records(write.records))
+        frame_bytes, number = get_frame_bytes(len(records)), self._writer.counts.submitted
+        if not log_writer.has_room(self._reference, frame_bytes):
+            return False
+        header, state = self._writer.next_header, write.hard_state
+        header["epoch"], header["term"] = state.epoch, state.term
+        header["vote_slot"], header["vote_incarnation_id"] = state.vote or (NO_VOTE, 0)
+        header["disk_state"] = state.disk_state
+        buffer = self._writer.buffers[number % MAX_WRITE_COUNT]
+        if frame_bytes > len(buffer):
+            buffer = self._large_buffer_by_number[number] = create_sparse_array(
+                frame_bytes, np.uint8
+            )
+        previous = write.previous_index, write.previous_term
+        log_writer.write_parity_frame(
+            self._reference, buffer, records, *previous, len(write.records)
+        )
+        return True
+
+    def _handle_failures(self) -> None:
+        requests = enumerate(self._queue.requests)
+        indexes = [index for index, each in requests if each.error_number and not each.is_in_flight]
+        for index in indexes:
+            error_number = self._queue.requests[index].error_number
+            error = OSError(error_number, os.strerror(error_number))
             if not is_disk_full_error(error):
-                raise StorageError(f"cannot create a log segment: {error}") from error
+                # After a failed fsync the kernel may have dropped the data, so no retry is safe.
+                name = "the end marker" if index == MARKER_REQUEST else "a segment"
+                raise StorageError(
+                    f"cannot write {name} in {self._directory.log_directory}: {error}; "
+                    "check the disk"
+                )
             if not self._is_disk_full:
                 _logger.error("disk full; log writes will wait for free space", reason=str(error))
             self._is_disk_full = True
-            self._next_size = MIN_SEGMENT_BYTES
-            self._scheduler.call_later(_FULL_DISK_RETRY_SECONDS, self._resume_writing)
-            return
-        self._is_disk_full = False
-        self._next_sequence += 1
-        self._resume_writing()
+        self._scheduler.call_later(FULL_DISK_RETRY_SECONDS, partial(self._repeat_requests, indexes))
 
-    def _resume_writing(self) -> None:
-        self._is_preparing = False
-        blocked_write, self._blocked_write = self._blocked_write, None
-        if blocked_write is not None:
-            blocked_write()
-        elif not self._prepared:
-            self._prepare_segment(0)
+    def _repeat_requests(self, request_indexes: list[int]) -> None:
+        """Repeat overwrites for which a copy-on-write file system had no space."""
+        self._writer.attention.is_failure_known = False
+        for index in request_indexes:
+            submit_request(self._queue.state, index)
 
 
-def _open_for_writing(path: Path) -> int:
-    descriptor = os.open(path, os.O_WRONLY)
-    # Not every file system can bypass the page cache (journal/raft-fsync-placement.md).
-    # One with larger blocks may have larger sectors, to which a direct write must be aligned.
-    with contextlib.suppress(OSError):
-        if os.fstatvfs(descriptor).f_bsize <= BLOCK_BYTES:
-            fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
-    return descriptor
+def load_kernels(queue: WriteQueue) -> None:
+    """Compile the kernels, or load them from the cache, so that no write waits for that."""
+    state = numba.typeof(create_reference(view_for_kernels(_create_writer(queue))))
+    data, integer = BYTES_TYPE, numba.types.int64
+    for kernel, signature in [
+        (log_writer.has_room, (state, integer)),
+        (log_writer.write_records, (state, data, *[integer] * 3)),
+        (log_writer.write_parity_frame, (state, data, data, *[integer] * 3)),
+        (log_writer.submit_frame, (state, data, *[integer] * 4)),
+        (log_writer.reap_writes, (state, data)),
+        (log_writer.confirm_frames, (state,)),
+        (log_writer.write_marker_if_due, (state,)),
+        (submit_request, (numba.typeof(queue.state), integer)),
+    ]:
+        cast(Any, kernel).compile(signature)
 
 
-def _read_records(
-    reads: list[tuple[Segment, int, int]], first_index: int, end_index: int | None
-) -> list[Record]:
-    records: list[Record] = []
-    descriptors: dict[int, int] = {}
-    try:
-        for segment, offset, size in reads:
-            sequence = segment.header.sequence
-            if sequence not in descriptors:
-                descriptors[sequence] = os.open(segment.path, os.O_RDONLY)
-            data = os.pread(descriptors[sequence], size, offset)
-            frame = decode_frame(data, 0, segment.header.salt)
-            if frame is None:
-                raise CorruptSegmentError(segment.path, f"the frame at offset {offset} is damaged")
-            # A frame replaces the entries from its first index on.
-            position = frame.write.previous_index + 1 - first_index
-            records[max(0, position) :] = frame.write.records[max(0, -position) :]
-    except OSError as error:
-        raise StorageError(f"cannot read the log at index {first_index}: {error}") from error
-    finally:
-        for descriptor in descriptors.values():
-            os.close(descriptor)
-    return records if end_index is None else records[: end_index - first_index]
+def _create_writer(queue: WriteQueue) -> LogWriter:
+    buffers = create_sparse_array(MAX_WRITE_COUNT * _BUFFER_BYTES, np.uint8)
+    return LogWriter(
+        queue=queue.state,
+        segment=log_writer.SegmentRegisters(),
+        counts=log_writer.FrameCounts(),
+        marker=log_writer.MarkerRegisters(interval_ns=MARKER_INTERVAL_NS),
+        attention=log_writer.Attention(),
+        durable_end=FrameEnd(),
+        frame_ends=(FrameEnd * MAX_WRITE_COUNT)(),
+        next_header=np.zeros(1, FRAME_HEADER_DTYPE),
+        locations=create_sparse_array(_MAX_FRAMES_PER_SEGMENT, LOCATION_DTYPE),
+        buffers=buffers.reshape(MAX_WRITE_COUNT, _BUFFER_BYTES),
+        marker_block=create_sparse_array(BLOCK_BYTES, np.uint8),
+    )

@@ -6,17 +6,23 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+import structlog
+
 from cerise.errors import StorageError
 from cerise.files import is_disk_error, retry_read, sync_directory
 from cerise.raft.core.log import HardState, LogWrite
+from cerise.raft.storage import parity_frames
 from cerise.raft.storage.block_buffer import BLOCK_BYTES, round_up_to_block
-from cerise.raft.storage.directory import write_fully
+from cerise.raft.storage.directory import prefer_overwrites, write_fully
 from cerise.raft.storage.end_marker import END_MARKER_NAME
 from cerise.raft.storage.segment_format import (
     HEADER_BYTES,
+    PACKED_VERSION,
+    PARITY_VERSION,
     SALT_BYTES,
     Frame,
     SegmentHeader,
+    decode_frame,
     decode_frames,
     decode_header,
     encode_frame,
@@ -29,6 +35,8 @@ SEGMENT_SUFFIX = ".log"
 SPARE_SUFFIX = ".spare"
 # Small synchronous steps keep a group commit from queueing behind a whole segment of zeros.
 _ZERO_FILL_STEP_BYTES = 256 << 10
+
+_logger = structlog.get_logger(__name__)
 
 
 class Segment(NamedTuple):
@@ -50,14 +58,17 @@ def list_segment_paths(log_directory: Path) -> list[Path]:
 
 
 def has_frames(path: Path) -> bool:
-    """Return whether the write of the segment's first frame has begun."""
-    with path.open("rb") as file:
-        data = file.read(HEADER_BYTES + SALT_BYTES)
-    return data[HEADER_BYTES:] == decode_header(data).salt
+    """Return whether the write of any frame has begun. The first one's block may be corrupt."""
+    data = path.read_bytes()
+    return data.find(decode_header(data).salt, HEADER_BYTES) >= 0
 
 
 def create_segment(
-    log_directory: Path, sequence: int, size: int, is_zero_filled: bool = True
+    log_directory: Path,
+    sequence: int,
+    size: int,
+    is_zero_filled: bool = True,
+    version: int = PACKED_VERSION,
 ) -> Segment:
     """Create a durable empty segment of at least `size` bytes, from a spare file if there is one.
 
@@ -67,6 +78,7 @@ def create_segment(
     spare_path = next(log_directory.glob(f"*{SPARE_SUFFIX}"), path.with_suffix(SPARE_SUFFIX))
     descriptor = os.open(spare_path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
     try:
+        prefer_overwrites(descriptor)
         size = round_up_to_block(size)
         existing_size = os.fstat(descriptor).st_size // BLOCK_BYTES * BLOCK_BYTES
         if is_zero_filled:
@@ -76,7 +88,7 @@ def create_segment(
         elif existing_size < size:
             os.posix_fallocate(descriptor, 0, size)
             os.fsync(descriptor)
-        header = SegmentHeader(sequence, max(size, existing_size), os.urandom(SALT_BYTES))
+        header = SegmentHeader(sequence, max(size, existing_size), os.urandom(SALT_BYTES), version)
         write_fully(descriptor, encode_header(header), 0)
         # A direct write would otherwise have to evict each page first.
         os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
@@ -109,8 +121,49 @@ def _read_durable_content(path: Path) -> bytes:
         return file.read()
 
 
+def decode_any_frame(data: bytes, header: SegmentHeader, offset: int) -> Frame | None:
+    """Return the frame in `data`, which was read at `offset` of its segment, if it is usable."""
+    if header.version == PARITY_VERSION:
+        return parity_frames.decode_frame(data, 0, header.salt, offset)
+    return decode_frame(data, 0, header.salt)
+
+
+def decode_segment(data: bytes, header: SegmentHeader, next_number: int | None) -> list[Frame]:
+    """Return the frames that continue the log at `next_number`, which is None at its start.
+
+    Writes in flight at a crash complete in any order, so unconfirmed frames can follow a gap. They
+    are dropped. Raise StorageError if one of them shows that the missing frame had been durable.
+    """
+    if len(data) < header.size:
+        raise StorageError(f"the segment has {len(data)} of {header.size} bytes")
+    frames, later_durable_count = [], 0
+    if header.version == PARITY_VERSION:
+        offset = HEADER_BYTES
+        while (frame := parity_frames.decode_frame(data, offset, header.salt)) is not None:
+            frames.append(frame)
+            offset = frame.end_offset
+        later_durable_count = parity_frames.find_durable_count(data, offset, header.salt)
+    else:
+        frames = decode_frames(data, header)
+    if next_number is None:
+        next_number = frames[0].number if frames else 0
+    if frames and frames[0].number > next_number:
+        later_durable_count = max(later_durable_count, frames[-1].durable_count)
+        frames = []
+    for frame in frames:
+        if frame.number != next_number:
+            raise StorageError(f"expected frame {next_number}, found {frame.number}")
+        next_number += 1
+    if later_durable_count > next_number:
+        raise StorageError(f"frame {next_number} is damaged or missing, but had been durable")
+    return frames
+
+
 def replay_segments(log_directory: Path) -> Iterator[tuple[Segment, list[Frame]]]:
-    """Yield each intact segment, oldest first. Raise CorruptSegmentError at the first other one."""
+    """Yield each intact segment, oldest first. Raise CorruptSegmentError at the first other one.
+
+    One without frames must be retired before the log continues, since it may have dropped ones.
+    """
     next_number = None
     for path in list_segment_paths(log_directory):
         try:
@@ -118,17 +171,21 @@ def replay_segments(log_directory: Path) -> Iterator[tuple[Segment, list[Frame]]
             header = decode_header(data[:HEADER_BYTES])
             if path.stem != f"{header.sequence:016d}":
                 raise StorageError(f"the header has sequence={header.sequence}")
-            frames = decode_frames(data, header)
-            for frame in frames:
-                if next_number is not None and frame.number != next_number:
-                    raise StorageError(f"expected frame {next_number}, found {frame.number}")
-                next_number = frame.number + 1
+            frames = decode_segment(data, header, next_number)
         except UnsupportedVersionError:
             raise
         except (StorageError, OSError) as error:
             if isinstance(error, OSError) and not is_disk_error(error):
                 raise
             raise CorruptSegmentError(path, error) from error
+        if frames:
+            next_number = frames[-1].number + 1
+        if repaired_numbers := [frame.number for frame in frames if frame.is_repaired]:
+            _logger.warning(
+                "log frames restored from parity; unless the power failed, check the disk",
+                path=str(path),
+                frame_numbers=repaired_numbers[:8],
+            )
         yield Segment(path, header), frames
 
 
@@ -141,12 +198,17 @@ def append_write(log_directory: Path, write: LogWrite) -> None:
     """Record `write` in a new segment of a log that no member has open."""
     sequence = 1
     frame_number = 0
+    unused_paths = []
     for segment, frames in replay_segments(log_directory):
         sequence = segment.header.sequence + 1
         if frames:
             frame_number = frames[-1].number + 1
+        else:
+            unused_paths.append(segment.path)
     # It may be past a lost end of the log, and would then override `write` at the next start.
     (log_directory / END_MARKER_NAME).unlink(missing_ok=True)
+    for path in unused_paths:
+        retire_segment(path, 0)
     segment = create_segment(log_directory, sequence, 2 * HEADER_BYTES)
     frame = encode_frame(write)
     seal_frame(frame, segment.header.salt, frame_number)
