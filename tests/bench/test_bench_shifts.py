@@ -225,3 +225,16 @@ def test_shards_merge_into_one_report(cluster: LocalCluster, tmp_path: Path) -> 
 )
 def test_invalid_options_name_the_correction(options: str, message: str) -> None:
     assert message in run_cerise("bench", "shifts", *options.split(), exit_code=2).stderr
+
+
+def test_flush_delay_is_part_of_every_acceptance(tmp_path: Path) -> None:
+    topology_path = tmp_path / "topology.toml"
+    topology_path.write_text(format_topology(["north", "south"]))
+
+    report = run_benchmark(
+        *("--topology", topology_path, "--rate", 200, "--sites", 20, "--duration", 2),
+        *("--round-trip-ms", 0, "--flush-delay-ms", 20),
+    )
+
+    # An acceptance takes three commits, one after another.
+    assert report["accepted_p50_ms"] >= 60

@@ -74,6 +74,12 @@ _TEXT_KEYS = (
     type=click.FloatRange(0, 10_000),
     help="Delay between regions.  [default: 30, or none with --cluster]",
 )
+@click.option(
+    "--flush-delay-ms",
+    type=click.FloatRange(0, 1000),
+    default=0.0,
+    help="Add this to each durable write of each replica, as a network disk would.",
+)
 @click.option("--topology", type=_INPUT_FILE, help="Topology file.  [default: six regions]")
 @click.option("--mix", type=click.Choice(["accepted", "refused"]), default=Mix.ACCEPTED.value)
 @click.option(
@@ -248,6 +254,7 @@ def _parse_options(
     sites: int,
     duration: str | None,
     round_trip_ms: float | None,
+    flush_delay_ms: float,
     topology: Path | None,
     mix: str,
     traffic: str,
@@ -285,8 +292,9 @@ def _parse_options(
         raise InputError("--fault destroy-region deletes data; omit --cluster")
     if recover_from and fault != Fault.DESTROY_REGION:
         raise InputError("--recover-from needs --fault destroy-region")
-    if cluster and cold_cache:
-        raise InputError("--cold-cache needs the benchmark's own cluster; omit it or --cluster")
+    for option, is_given in (("--cold-cache", cold_cache), ("--flush-delay-ms", flush_delay_ms)):
+        if cluster and is_given:
+            raise InputError(f"{option} needs the benchmark's own cluster; omit it or --cluster")
     if (fault == Fault.ROLLING_UPGRADE) != (upgrade_to is not None):
         raise InputError("pass --fault rolling-upgrade and --upgrade-to together")
     for option, path in (("--servers", servers), ("--upgrade-to", upgrade_to)):
@@ -299,8 +307,8 @@ def _parse_options(
         raise InputError(f"--shard {shard} is invalid; write I/N with I from 1 to N, such as 2/4")
     if int(match[2]) > 1 and not (cluster and start_at):
         raise InputError("--shard needs --cluster, and the same --start-at on every machine")
-    if math.isnan(rate + burst + (round_trip_ms or 0)):
-        raise InputError("--rate, --burst and --round-trip-ms must be numbers")
+    if math.isnan(rate + burst + (round_trip_ms or 0) + flush_delay_ms):
+        raise InputError("--rate, --burst, --round-trip-ms and --flush-delay-ms must be numbers")
     is_restart = fault in ROLLING_FAULTS
     default_seconds = _ROLLING_RESTART_SECONDS if is_restart else _DEFAULT_DURATION_SECONDS
     duration_seconds = default_seconds if duration is None else _parse_duration(duration)
@@ -339,6 +347,7 @@ def _parse_options(
         server_checkout=servers,
         upgrade_checkout=upgrade_to,
         round_trip_ms=_DEFAULT_ROUND_TRIP_MS if round_trip_ms is None else round_trip_ms,
+        flush_delay_ms=flush_delay_ms,
         runs_rounds=rounds,
         evicts_files=cold_cache,
         fault=None if fault is None else Fault(fault),

@@ -68,6 +68,8 @@ class RunOptions:
     server_checkout: Path | None = None
     upgrade_checkout: Path | None = None
     round_trip_ms: float = 0.0
+    # Added to each durable write of each replica.
+    flush_delay_ms: float = 0.0
     runs_rounds: bool = False
     evicts_files: bool = False
     fault: Fault | None = None

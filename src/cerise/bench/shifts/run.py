@@ -16,6 +16,7 @@ from cerise.bench.affinity import (
     pin_main_threads,
     restrict_processes,
 )
+from cerise.bench.faults.hooks import Switch, map_switches, use_hooks
 from cerise.bench.load import record
 from cerise.bench.load.flood import find_flood_site
 from cerise.bench.load.line_state import read_line_state
@@ -137,7 +138,9 @@ class ShiftRun:
         for checkout in filter(None, (options.server_checkout, options.upgrade_checkout)):
             precompile_checkout(checkout)
         # A node that is restarted in somebody else's cluster must outlive this process.
-        self._cluster = LocalCluster(path, detached=not owns_cluster)
+        self._cluster = LocalCluster(
+            path, detached=not owns_cluster, may_fork=not options.flush_delay_ms
+        )
         if owns_cluster:
             topology = size_topology(topology, self._demand, options)
             create_cluster(path, topology, options.server_checkout)
@@ -146,6 +149,11 @@ class ShiftRun:
             stack.enter_context(self._cluster)
         self._load = LoadPool(stack, plans)
         self._storm = LoadPool(stack, plan_storm(options, plans[0]))
+        if options.flush_delay_ms:
+            stack.enter_context(use_hooks())
+            for node in self._cluster.alliance.list_nodes(Role.REPLICA):
+                switches = map_switches(self._cluster.get_node_directory(node.name).path)
+                switches[Switch.WRITE_DELAY_SECONDS] = options.flush_delay_ms / 1000
         if owns_cluster:
             with use_checkout(options.server_checkout):
                 self._cluster.start()
