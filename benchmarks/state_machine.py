@@ -1,7 +1,7 @@
 """Measure the reservation state machine alone: `python benchmarks/state_machine.py`.
 
 Three regions in a chain apply batches on one core, with no log, network or sealing. Each figure is
-one region's apply time, so it bounds what a single leader can decide.
+one region's time to unpack and apply its entries, so it bounds what a single leader can decide.
 """
 
 import json
@@ -18,6 +18,7 @@ from cerise.protocol.records import (
 from cerise.reservations.node.allocator import retain_freed_memory
 from cerise.reservations.precompile import load_kernels
 from cerise.reservations.state.batch import FORMAT_VERSION, Batch, Chunk, Configuration
+from cerise.reservations.state.entry_codec import encode_batch
 from cerise.reservations.state.state_machine import StateMachine
 
 START_INTERVAL = 6_000_000
@@ -51,12 +52,15 @@ def measure_apply(batch_size, batch_count, limit_kw, max_delay_intervals=0):
 
     def apply_batch(machine, time_ms, chunks, requests=b""):
         batch = Batch(FORMAT_VERSION, 0, None, 0, chunks, [], [], requests)
+        payload = encode_batch(batch)
+        machine.schedule_check(time_ms + 1)
         start_ns = time.perf_counter_ns()
-        if batch.count_operations() > machine.store.free_row_count:
-            machine.freeze_table(batch.count_operations())
-            machine.store.replace_oldest_frozen_table(machine.store.file_set)
-            machine.refresh_arrays()
-        machine.apply_batch(batch, time_ms)
+        if not machine.try_entry(payload, 0, time_ms):
+            if machine.lacks_rows(operation_count := machine.count_operations(batch)):
+                machine.freeze_table(operation_count)
+                machine.store.replace_oldest_frozen_table(machine.store.file_set)
+                machine.refresh_arrays()
+            machine.apply_batch(batch, time_ms)
         elapsed_ns[machine.region] += time.perf_counter_ns() - start_ns
         machine.outputs.response_counts.fill(0)
         machine.outputs.counts.fill(0)

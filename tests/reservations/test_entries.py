@@ -133,7 +133,7 @@ def find_cause(region, payload, time_ms=None):
     before = create_image(machine)
     if not machine.try_entry(payload, 1, time_ms):
         assert create_image(machine) == before
-    (cause,) = machine.python_entry_counts
+    (cause,) = machine.python_entry_counts or ["none"]
     return cause
 
 

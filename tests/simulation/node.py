@@ -290,6 +290,8 @@ class SimulatedNode:
 
     def _check_member(self) -> None:
         self._checked_application.check_stage_entries(self.raft.applied_index)
+        if hasattr(self.application, "check_state"):
+            self.application.check_state()
         if self.raft.core.leader is not None:
             self.group.checker.check_leader(self)
         if self.has_lost_data and not self.raft.is_recovering:

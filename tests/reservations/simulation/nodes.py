@@ -132,7 +132,7 @@ class SimulatedReplica(Replica):
         self._node = node
         # The term and the batches that this replica has proposed in it, but not applied.
         self._proposal_term, self._unapplied_batches = 0, []
-        self._answered_index = 0
+        self._answered_index = self._checked_index = 0
 
     def take_proposal(self):
         grid = self._grid
@@ -185,4 +185,10 @@ class SimulatedReplica(Replica):
     def apply_entries(self, entries):
         for entry in entries:
             super().apply_entries([entry])
+            self.check_state()
+
+    def check_state(self):
+        """Also called after each step, in which the apply stage may have applied entries."""
+        if self.applied_index != self._checked_index:
+            self._checked_index = self.applied_index
             self._grid.check_agreement(self)

@@ -84,6 +84,12 @@ class ReplicaCollector(Collector):
         decisions.add_metric(["accepted"], status.accepted_count)
         decisions.add_metric(["refused"], status.refused_count)
         yield decisions
+        entries = CounterMetricFamily(
+            "cerise_python_entries", "Log entries that needed Python", labels=["cause"]
+        )
+        for cause, count in machine.python_entry_counts.items():
+            entries.add_metric([cause], count)
+        yield entries
         yield from _collect_statistics(self._replica.host.statistics)
         gauges = {
             "open_shifts": ("Shifts that await a vote, a release or a site", status.open_count),

@@ -22,7 +22,7 @@ from cerise.config.version_rules import (
 )
 from cerise.native.buffers import copy_to_array, create_sparse_array
 from cerise.native.reference import create_reference, update_reference
-from cerise.native.stages import OK, Stage, StageTable, is_stage_bound
+from cerise.native.stages import NO_DATA, OK, Stage, StageTable, is_stage_bound
 from cerise.protocol.codes import (
     INTERVAL_MS,
     NO_DIRECTION,
@@ -195,7 +195,7 @@ class StateMachine:
         self.table = create_reference(self.store.table)
         self._control = np.zeros(1, CONTROL_DTYPE)
         self._rules = StageTable(len(Rule))
-        # By the name of its Cause, the entries that Python has seen.
+        # By the name of its Cause, the entries that `try_entry` has left to `apply_batch`.
         self.python_entry_counts: Counter[str] = Counter()
         self.applier = create_reference(
             Applier(
@@ -250,13 +250,14 @@ class StateMachine:
 
     def try_entry(self, payload: bytes, log_index: int, time_ms: int) -> bool:
         """Apply an entry with the stage, or return False if it needs `apply_batch`."""
-        # The stage would refuse an entry of version 5 at its first byte.
-        data = copy_to_array(payload if payload[0] == ENTRY_MARKER else b"")
+        # The stage refuses an entry of version 5 at its first byte, so that needs no copy.
+        data = copy_to_array(payload) if payload[0] == ENTRY_MARKER else NO_DATA
         try:
             is_applied = self.apply_stage(data, log_index, time_ms) == OK
         finally:
             self.store.raise_read_error()
-        self.python_entry_counts[Cause(self._control["cause"].item()).name.lower()] += 1
+        if not is_applied:
+            self.python_entry_counts[Cause(self._control["cause"].item()).name.lower()] += 1
         return is_applied
 
     def set_free_row_share(self, share: float) -> None:
@@ -392,10 +393,9 @@ class StateMachine:
 
     def _apply_header(self, batch: Batch, time_ms: int) -> None:
         """Adopt the batch's version, configuration, time and epoch."""
-        previous_registers, known_region_count = (
-            self.register_array.copy(),
-            len(self.streams.epochs),
-        )
+        # A copy of the bytes is ten times faster than one of the fields.
+        previous_registers = np.frombuffer(self._register_values.tobytes(), REGISTERS_DTYPE)
+        known_region_count = len(self.streams.epochs)
         # The batch's own version does not tell which release the previous leader ran.
         inherits_holds = batch.starts_term and not answers_after_commit(self.entry_version)
         first_counted_interval = self._get_first_counted_interval()

@@ -26,6 +26,7 @@ _CAPACITY_FACTOR = 1.6
 _GROWTH_FACTOR = 3
 # A timed snapshot soon after a full table says nothing about the load.
 _HISTORY_LENGTH = 3
+_MAX_RETIRED_COUNT = 2
 
 
 def create_table(capacity: int) -> Table:
@@ -53,7 +54,7 @@ class TablePool:
     def __init__(self) -> None:
         self.spare_table: Table | None = None
         self._is_preparing = False
-        self._retired_tables: list[Table] = []
+        self._retired_tables: deque[Table] = deque(maxlen=_MAX_RETIRED_COUNT)
         self._expected_row_counts: deque[int] = deque([0], _HISTORY_LENGTH)
 
     def take_table(self, min_capacity: int) -> Table:
@@ -77,7 +78,8 @@ class TablePool:
             return None
         self._is_preparing = True
         row_count = min(int(_CAPACITY_FACTOR * max(self._expected_row_counts)), _MAX_TABLE_CAPACITY)
-        retired_tables, self._retired_tables = self._retired_tables, []
+        retired_tables = list(self._retired_tables)
+        self._retired_tables.clear()
         return partial(_create_resident_table, row_count, retired_tables)
 
     def set_spare_table(self, table: Table) -> None:
