@@ -49,7 +49,8 @@ over the whole horizon, which is the worst case. These are single runs of a tigh
 | | And Bloom filters | 606 | 79 |
 | | And runs | 28 | 6.6 |
 
-The second row lacks the exact filters of recent files, which the old search used. Runs took 370 MB, and filters 19 MB at the full rate.
+The second row lacks the exact filters of recent files, which the old search used. Runs took 370 MB, and filters 19 to 32 MB at the full rate.
+In an hour at that rate, filters and runs took 11 s of a replica's background threads, beside 74 s for seals and merges, and a restart takes 0.3 s longer.
 What remains after two days is two or three pages of runs, the index of both kinds of `accepted` file, and the row. Few of those are in the leader's own
 64 MiB, so each costs a system call and a checksum. The event loop has a budget of a tenth of its time for that, and threads do the rest.
 

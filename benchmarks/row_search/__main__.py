@@ -25,10 +25,16 @@ from benchmarks.row_search.generation import FULL_RATE, HOUR_MS, History, write_
 from cerise.bench.shifts.eviction import evict_files
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import Records, copy_prefixes
+from cerise.reservations.leader.cold.layout import MAX_ENTRY_ROW_COUNT
+from cerise.reservations.leader.cold.messages import (
+    can_take_messages,
+    defer_messages,
+    resume_messages,
+)
 from cerise.reservations.leader.cold.reader import RowReader
+from cerise.reservations.leader.cold.reads import begin_entry, end_entry
 from cerise.reservations.leader.cold.rows import ColdRows
 from cerise.reservations.node.server import READ_BUDGET
-from cerise.reservations.precompile import load_kernels
 from cerise.reservations.records import MESSAGE_DTYPE, ROW_DTYPE
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.shift_store import ShiftStore
@@ -50,25 +56,25 @@ def measure_phase(machine: StateMachine, expected: Records, read_budget: int) ->
     )
     reader, raft = RowReader(host), SimpleNamespace(request_proposal=lambda: None)
     cold, descriptor = ColdRows(machine, raft, host, reader, print, 0.1), reader.start_threads()
+    arrays, state, sequences = cold.arrays, machine.arrays, np.empty(MAX_ENTRY_ROW_COUNT, np.int64)
     messages = copy_prefixes(expected, MESSAGE_DTYPE)
     messages["kind"] = Kind.RELEASE
     waits_seconds, parts, sent_count, row_count = np.zeros(len(messages)), [], 0, 0
     start_seconds, start_bytes = time.monotonic(), read_disk_bytes()
     start_cpu_seconds, start_loop_seconds = time.process_time(), time.thread_time()
     while row_count < len(messages):
-        cold.begin_entry()
-        now = time.monotonic()
-        waits_seconds[cold.resume_messages(0)] += now
-        if now >= start_seconds + sent_count / ROWS_PER_ENTRY * ENTRY_SECONDS:
-            data = messages[sent_count : sent_count + ROWS_PER_ENTRY].tobytes()
-            if data and cold.can_take_messages(0):
-                chunk = SimpleNamespace(sender=0, first_sequence=sent_count, messages=data)
-                waits_seconds[cold.defer_messages(chunk)] -= now
-                sent_count += ROWS_PER_ENTRY
-        parts.append(cold.end_entry()[8:])
+        begin_entry(arrays, now := time.monotonic(), MAX_ENTRY_ROW_COUNT)
+        waits_seconds[sequences[: resume_messages(arrays, state, 0, sequences)]] += now
+        is_due = now >= start_seconds + sent_count / ROWS_PER_ENTRY * ENTRY_SECONDS
+        if is_due and can_take_messages(arrays, 0):
+            chunk = messages[sent_count : sent_count + ROWS_PER_ENTRY]
+            count = defer_messages(arrays, state, 0, sent_count, chunk, sequences)
+            waits_seconds[sequences[:count]] -= now
+            sent_count += len(chunk)
+        parts.append(arrays.attached_rows[: end_entry(arrays)[1]].tobytes())
         row_count += len(parts[-1]) // ROW_DTYPE.itemsize
         if select.select([descriptor], [], [], ENTRY_SECONDS / 2)[0]:
-            reader.handle_event()
+            os.eventfd_read(descriptor)
     thread_seconds = (
         time.process_time() - start_cpu_seconds - (time.thread_time() - start_loop_seconds)
     )
@@ -91,7 +97,6 @@ def measure_phase(machine: StateMachine, expected: Records, read_budget: int) ->
 
 def measure_store(history: History, directory: Path) -> None:
     machine = StateMachine(1)
-    load_kernels()
     file_set = write_history(history, directory, len(os.sched_getaffinity(0)))
     machine.store = ShiftStore(np.empty(0, ROW_DTYPE), file_set)
     machine.registers["timestamp"] = file_set.sealed_timestamp + 1

@@ -7,11 +7,21 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
+from cerise.native.stages import NO_DATA
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.protocol.records import REQUEST_DTYPE
-from cerise.reservations.leader.cold.layout import LANE_COUNT, READ_SLOT_COUNT
+from cerise.raft.shared import ClockRegisters, SharedArrays, StatusRegisters
+from cerise.reservations.leader.cold import reads
+from cerise.reservations.leader.cold.layout import LANE_COUNT, MAX_ENTRY_ROW_COUNT, READ_SLOT_COUNT
+from cerise.reservations.leader.cold.messages import (
+    can_take_messages,
+    defer_messages,
+    resume_messages,
+)
 from cerise.reservations.leader.cold.reader import RowReader
+from cerise.reservations.leader.cold.requests import delay_requests, resume_requests
 from cerise.reservations.leader.cold.rows import ColdRows
+from cerise.reservations.leader.cold.wakeup import create_wakeup_stage
 from cerise.reservations.records import MESSAGE_DTYPE, ROW_DTYPE
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.directory import DirectoryStorage
@@ -25,6 +35,7 @@ PEER = 1
 SHIFT_COUNT = 40_000
 ID_HIGH = 1000 << 16
 NEW_ID_HIGH = 9000 << 16
+NO_MESSAGES, NO_REQUESTS = np.empty(0, MESSAGE_DTYPE), np.empty(0, REQUEST_DTYPE)
 
 
 def create_rows(source, status=Status.ACCEPTED, count=SHIFT_COUNT):
@@ -76,19 +87,19 @@ class Leader:
         while self.jobs:
             self.jobs.pop()()
 
-    def propose(self, messages=(), requests=()):
+    def propose(self, messages=NO_MESSAGES, requests=NO_REQUESTS):
         """Return the entry's resumed and deferred sequences, its requests and its rows."""
-        cold, deferred = self.cold, []
-        cold.begin_entry()
-        resumed = cold.resume_messages(PEER)
-        if len(messages) > 0:
-            chunk = Mock(sender=PEER, first_sequence=self.next_sequence)
-            chunk.messages = messages.tobytes()
-            deferred = cold.defer_messages(chunk)
-            self.next_sequence += len(messages)
-        payload = cold.exchange_requests(bytearray(np.asarray(requests).tobytes()))
-        rows = np.frombuffer(cold.end_entry()[8:], ROW_DTYPE)
-        return resumed, deferred, np.frombuffer(payload, REQUEST_DTYPE), rows
+        cold, state, sequences = self.cold.arrays, self.machine.arrays, np.empty(8192, np.int64)
+        reads.begin_entry(cold, self.now, MAX_ENTRY_ROW_COUNT)
+        resumed = sequences[: resume_messages(cold, state, PEER, sequences[:2048])].tolist()
+        count = defer_messages(cold, state, PEER, self.next_sequence, messages, sequences)
+        self.next_sequence += len(messages)
+        output, requests = np.empty(8192, REQUEST_DTYPE), requests.copy()
+        earlier = output[: resume_requests(cold, state, output)].copy()
+        kept_count, rejected_count = delay_requests(cold, state, requests, output)
+        assert rejected_count == 0
+        rows = cold.attached_rows[: reads.end_entry(cold)[1]].copy()
+        return resumed, sequences[:count].tolist(), np.append(earlier, requests[:kept_count]), rows
 
     def read_row(self, number):
         """Return the row that the entry of a release of that shift carries, or None."""
@@ -133,7 +144,7 @@ def test_every_message_is_applied_once_with_its_row_and_in_the_order_of_its_shif
         parts, first_sequence = [np.empty(0, MESSAGE_DTYPE)], leader.next_sequence
         # Bursts exceed the rows of an entry, and the messages that are read at a time.
         count = 3000 if step % 300 == 100 else generator.randrange(12) * (step < 1100)
-        for _ in range(count * leader.cold.can_take_messages(PEER)):
+        for _ in range(count * can_take_messages(leader.cold.arrays, PEER)):
             # Numbers from SHIFT_COUNT on are new shifts. Of the old ones, a few are frequent.
             numbers = [
                 generator.choice([step // 3, generator.randrange(SHIFT_COUNT + 9000)])
@@ -241,14 +252,17 @@ def test_request_for_an_unreadable_row_is_rejected(leader):
     assert leader.storage.corrupt_names == {leader.writer.files[0].name}
 
 
-def test_threads_read_rows_and_signal_their_descriptor(leader):
+def test_threads_read_rows_and_request_a_proposal(leader):
     descriptor, powers_kw = leader.reader.start_threads(), []
-    count = 200 * LANE_COUNT
+    count, shared = 200 * LANE_COUNT, SharedArrays(StatusRegisters(), ClockRegisters())
+    stage = create_wakeup_stage(shared)
     try:
         leader.propose(create_operations(MESSAGE_DTYPE, Kind.RELEASE, range(count)))
         while len(powers_kw) < count:
             assert select.select([descriptor], [], [], 30)[0]
-            leader.reader.handle_event()
+            shared.status.is_proposal_requested = False
+            stage(NO_DATA, descriptor)
+            assert shared.status.is_proposal_requested
             powers_kw += leader.propose()[3]["power_kw"].tolist()
     finally:
         leader.reader.stop_threads()

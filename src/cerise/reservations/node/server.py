@@ -39,6 +39,7 @@ from cerise.reservations.host import (
     Payload,
     Result,
 )
+from cerise.reservations.leader.cold.wakeup import create_wakeup_stage
 from cerise.reservations.node.allocator import retain_freed_memory
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.metrics import (
@@ -133,7 +134,8 @@ class ReplicaServer:
         context.set_status(lambda: describe_replica(self._replica))
         context.registry.register(ReplicaCollector(self._replica))
         context.registry.register(SearchCollector(row_reader := self._replica.row_reader))
-        self._engine.add_descriptor(row_reader.start_threads(), handler=row_reader.handle_event)
+        wakeup_stage = create_wakeup_stage(self._driver.member.shared)
+        self._engine.add_descriptor(row_reader.start_threads(), wakeup_stage)
         recovery_service = RecoveryService(context, self._replica)
         try:
             await run_until_first(

@@ -150,16 +150,8 @@ class RowReader:
             self._threads = []
 
     def set_completion_handler(self, handler: Callable[[], None] | None) -> None:
+        """Have `handler` called after each job that went through the host."""
         self._handle_completion = handler
-
-    def handle_event(self) -> None:
-        """Call while the eventfd is readable."""
-        os.eventfd_read(self.descriptor)
-        self._report_completion()
-
-    def _report_completion(self) -> None:
-        if self._handle_completion is not None:
-            self._handle_completion()
 
     def set_files(self, file_set: FileSet) -> None:
         """Search `file_set` from now on."""
@@ -167,10 +159,7 @@ class RowReader:
         self._indexes = [index for index in self._indexes if index.address in busy_addresses]
         self._indexes.append(file_set.search_index)
         self.header["index_address"] = file_set.search_index.address
-        self.close_files()
-
-    def close_files(self) -> None:
-        """Close the event loop's descriptors, which would keep the space of deleted files."""
+        # The event loop's descriptors would keep the space of deleted files.
         lookup.close_files(self._searcher)
 
     def report_failed_files(self) -> None:
@@ -185,10 +174,12 @@ class RowReader:
         return ctypes.c_void_p(self._lanes.jobs[lane:].ctypes.data)
 
     def _submit_job(self, lane: int) -> int:
-        self._host.run_job(
-            "rows", partial(self._run_job, lane), lambda _result: self._report_completion()
-        )
+        self._host.run_job("rows", partial(self._run_job, lane), self._finish_job)
         return 0
+
+    def _finish_job(self, _result: None) -> None:
+        if self._handle_completion is not None:
+            self._handle_completion()
 
     def _run_job(self, lane: int) -> None:
         lanes.run_job(self.reads, self._lane_searchers[lane], lane)

@@ -11,7 +11,7 @@ from cerise.native.buffers import copy_to_array, create_sparse_array
 from cerise.native.reference import create_reference
 from cerise.native.stages import Stage
 from cerise.protocol.codes import Kind, Reason, Status
-from cerise.protocol.records import REQUEST_DTYPE, Records, create_responses, view_bytes
+from cerise.protocol.records import REQUEST_DTYPE, Records, create_responses
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.leader.cold import layout, messages, reads, requests
@@ -19,15 +19,15 @@ from cerise.reservations.leader.cold.layout import Cold, DeferredMessages, RowRe
 from cerise.reservations.leader.cold.prefetch import Prefetcher, prefetch_rows
 from cerise.reservations.leader.cold.reader import RowReader, create_sparse_grid
 from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE, ROW_DTYPE
-from cerise.reservations.state.batch import Chunk, Directive
+from cerise.reservations.state.batch import Directive
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.store.file_set import FileSet
 from cerise.reservations.store.shift_store import compute_warm_timestamp
 from cerise.reservations.table.residency import refresh_rows
 
 # A participant reads its own rows, and defers a bounded number of messages meanwhile. So only this
 # many delayed cancellations may await a reachable region.
 _MAX_UNRELEASED_COUNT = 2048
-_MAX_RESUMED_COUNT = 2048
 _MAX_WAITING_COUNT = layout.QUEUE_KIND_COUNT * layout.MAX_WAITING_COUNT
 
 
@@ -73,11 +73,9 @@ def create_cold_arrays(row_reads: RowReads, max_wait_seconds: float) -> Cold:
 
 
 class ColdRows:
-    """Attaches rows to the leader's entries, and delays the operations whose rows are being read.
+    """Owns the `arrays` that the leader's proposals pass through, and does their periodic work.
 
-    An entry's operations pass through this, or through the kernels that it calls, between
-    `begin_entry` and `end_entry`. While its replica leads, every delayed request is answered,
-    resumed or rejected.
+    While its replica leads, every delayed request is answered, resumed or rejected.
     """
 
     def __init__(
@@ -98,7 +96,6 @@ class ColdRows:
         self._header = self.arrays.header[0]
         self._header["read_budget"] = host.get_read_budget()
         self._requests_header = self.arrays.requests.header[0]
-        self._sequences = np.empty(layout.MAX_UNIT_COUNT, np.int64)
         self._scratch_requests = np.empty(_MAX_WAITING_COUNT, REQUEST_DTYPE)
         self._directives: list[Directive] = []
         self._is_closed = False
@@ -123,32 +120,10 @@ class ColdRows:
         terms = streams.get_received_terms(peer).ljust(MESSAGE_DTYPE.itemsize, b"\0")
         self.arrays.messages.ranges["terms"][peer] = np.frombuffer(terms, MESSAGE_DTYPE)[0]
 
-    def begin_entry(self) -> None:
-        """Start an entry, which may turn out to be empty."""
-        now = self._host.get_monotonic_seconds()
-        reads.begin_entry(self.arrays, now, layout.MAX_ENTRY_ROW_COUNT)
-
-    def resume_messages(self, peer: int) -> list[int]:
-        """Return the sequences of the deferred messages that the entry applies."""
-        sequences = self._sequences[:_MAX_RESUMED_COUNT]
-        count = messages.resume_messages(self.arrays, self._machine.arrays, peer, sequences)
-        return sequences[:count].tolist() if count > 0 else []
-
-    def can_take_messages(self, peer: int) -> bool:
-        return messages.can_take_messages(self.arrays, peer)
-
-    def defer_messages(self, chunk: Chunk) -> list[int]:
-        """Return the sequences of the stream's next `chunk` that the entry must defer."""
-        records, state = copy_to_array(chunk.messages).view(MESSAGE_DTYPE), self._machine.arrays
-        count = messages.defer_messages(
-            self.arrays, state, chunk.sender, chunk.first_sequence, records, self._sequences
-        )
-        return self._sequences[:count].tolist() if count > 0 else []
-
     def exchange_directives(self, directives: list[Directive]) -> list[Directive]:
         """Take new `directives`. Return those, new or earlier, that can enter the log now.
 
-        Only those of a resend keep their order.
+        Call it between `begin_entry` and `end_entry`. Only those of a resend keep their order.
         """
         candidates, self._directives, ready = self._directives + directives, [], []
         is_resend_delayed = False
@@ -160,29 +135,6 @@ class ColdRows:
                 self._directives.append(directive)
                 is_resend_delayed |= is_resend
         return ready
-
-    def exchange_requests(self, payload: bytearray) -> bytearray:
-        """Take new requests. Return those, new or earlier, that can enter the log now."""
-        cold, state, scratch = self.arrays, self._machine.arrays, self._scratch_requests
-        count = requests.resume_requests(cold, state, scratch[:_MAX_RESUMED_COUNT])
-        result = bytearray(view_bytes(scratch[:count])) if count > 0 else bytearray()
-        if payload:
-            records = np.frombuffer(payload, REQUEST_DTYPE)
-            rejected = scratch if len(records) <= len(scratch) else np.empty_like(records)
-            kept_count, rejected_count = requests.delay_requests(cold, state, records, rejected)
-            self._reject_requests(rejected[:rejected_count])
-            result += memoryview(payload)[: kept_count * REQUEST_DTYPE.itemsize]
-        return result
-
-    def end_entry(self) -> bytes:
-        """Return the entry's `stored_rows`."""
-        read_timestamp, row_count = reads.end_entry(self.arrays)
-        if self._header["is_entry_due"]:
-            self._raft.request_proposal()
-        if row_count == 0:
-            return b""
-        rows = view_bytes(self.arrays.attached_rows[:row_count])
-        return read_timestamp.to_bytes(8, "little") + rows
 
     def handle_tick(self) -> None:
         """Reject and answer delayed requests, and repeat the reads that have failed."""
@@ -204,7 +156,7 @@ class ColdRows:
         self._is_closed = True
         self._machine.store.handle_new_files = None
         self._reader.set_completion_handler(None)
-        self._reader.close_files()
+        self._reader.set_files(FileSet())
 
     def _attach_rows(self, directive: Directive) -> bool:
         if directive.kind in (Kind.RESEND_TOTALS, Kind.FINISH_RESEND):
