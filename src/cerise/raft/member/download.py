@@ -88,7 +88,8 @@ class Download:
         self.offer = offer
 
     def handle_chunk(self, message: ChunkResponse) -> None:
-        now = self._state.now
+        # The answer to a repeated request is no progress, but shows that the source is alive.
+        now = self._response_time = self._state.now
         for chunk in self._chunks:
             if (chunk.file.name, chunk.index) != (message.file_name, message.chunk_index):
                 continue
@@ -97,7 +98,7 @@ class Download:
                 if not chunk.is_repeated:
                     self._set_timeout(_TIMEOUT_FACTOR * (now - chunk.request_time))
             chunk.data = message.data
-            self._progress_time = self._response_time = now
+            self._progress_time = now
             return
 
     def advance(self) -> None:
@@ -158,7 +159,6 @@ class Download:
         self._next_chunk_index = self._checksum = 0
         self._has_failed = False
         self._min_response_seconds = float("inf")
-        self._set_timeout(0)
         self._start_round()
 
     def _set_timeout(self, seconds: float) -> None:
