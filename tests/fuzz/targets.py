@@ -18,7 +18,7 @@ import numpy as np
 from cerise.crypto import CiphertextError, DecryptionError, KeyShare, PublicKey, UpdateFormat
 from cerise.crypto.serialization import add_checksum, encode_record
 from cerise.errors import CeriseError, InputError, StorageError
-from cerise.raft.core import log, messages
+from cerise.raft.core import log, messages, wire
 from cerise.raft.storage import segment_format, snapshots
 from cerise.reservations.state import batch, entry_codec
 from cerise.rounds import certificates, protocol
@@ -93,6 +93,22 @@ def create_raft_message_target() -> Target:
     ]
     encoded = list(map(messages.encode_message, examples))
     return Target(messages.decode_message, encoded, (InputError,))
+
+
+def create_raft_frame_target() -> Target:
+    """The first byte selects the frame's kind."""
+
+    def parse(data: bytes) -> None:
+        wire.decode_frame(wire.APPEND_KIND + sum(data[:1]) % 2, data[1:])
+
+    records = [messages.Record(2, 1000, b"entry"), messages.Record(2, 1000, b"", ((1, 7),))]
+    examples = [
+        messages.Append(1, 2, 0, 3, 0, 4, 2, 4, 0, records),
+        messages.AppendResponse(1, 2, 0, 3, 0, 4, 0, False, 1000, (3, 1)),
+    ]
+    pairs = map(wire.encode_frame, examples)
+    encoded = [bytes([kind - wire.APPEND_KIND]) + payload for kind, payload in pairs]
+    return Target(parse, encoded, (InputError,))
 
 
 def create_raft_segment_target() -> Target:
@@ -298,6 +314,7 @@ TARGET_FACTORIES: dict[str, Callable[[], Target]] = {
     "request-kernel": lambda: Target(*create_request_kernel_parser(), (InputError,)),
     "http-request": lambda: Target(*create_http_parser(), (InputError,)),
     "raft-message": create_raft_message_target,
+    "raft-frame": create_raft_frame_target,
     "raft-segment": create_raft_segment_target,
     "raft-manifest": create_raft_manifest_target,
     "reservation-entry": create_reservation_entry_target,

@@ -6,6 +6,7 @@ from collections import Counter
 
 from cerise.raft.core.messages import CHUNK_BYTES
 from cerise.raft.core.timing import WIDE_AREA_OPTIONS, RaftOptions
+from tests.raft.compiled_ledger import CompiledLedger
 from tests.raft.ledger import Ledger, chain_digest
 from tests.simulation.events import InvariantError
 from tests.simulation.faults import RandomFaults
@@ -30,13 +31,14 @@ class Scenario:
         file_size: int = 100,
         options: RaftOptions = SIMULATION_OPTIONS,
         is_wide_area: bool = False,
+        ledger_class: type[Ledger] = Ledger,
     ) -> None:
         self.simulation = Simulation(seed)
         self.network = self.simulation.network
         self.group = self.simulation.add_group(
             "group",
             member_count,
-            lambda node: Ledger(node, snapshot_interval, file_size),
+            lambda node: ledger_class(node, snapshot_interval, file_size),
             options,
             is_wide_area,
         )
@@ -113,7 +115,11 @@ def run_random_scenario(seed: int) -> Counter[str]:
             _LARGE_WINDOW_OPTIONS if seed // 18 % 2 else SIMULATION_OPTIONS,
             fence_after_silence_seconds=0.0,
         ),
+        ledger_class=CompiledLedger if seed // 4 % 2 else Ledger,
     )
+    for node in scenario.nodes:
+        # Cluster version 5 permits only one.
+        node.disk.max_write_count = (1, 3, *[node.disk.max_write_count] * 3)[seed % 5]
     scenario.start_load(mean_gap_seconds=0.008)
     faults = RandomFaults(scenario.simulation, mean_gap_seconds=(0.03, 0.1, 0.2)[seed // 6 % 3])
     return run_with_faults(scenario, faults, 2.0)

@@ -3,6 +3,7 @@
 import pytest
 
 from cerise.raft.core.timing import RaftOptions
+from tests.raft.compiled_ledger import CompiledLedger
 from tests.raft.scenario import Scenario
 
 INTERVAL_SECONDS = RaftOptions().entry_interval_seconds
@@ -75,6 +76,31 @@ def test_read_after_the_last_entry_does_not_wait_for_a_paused_follower(
 
     scenario.run_until(lambda: results, timeout_seconds=3 * INTERVAL_SECONDS + MAX_COMMIT_SECONDS)
     assert results == [True]
+
+
+def test_compiled_proposals_follow_each_other_sooner() -> None:
+    scenario = Scenario(options=RaftOptions(), ledger_class=CompiledLedger)
+
+    leader_count, *_ = count_writes_under_load(scenario, 0.12)
+
+    # Python proposes every fifth entry, so five entries take 6 ms.
+    assert 95 <= leader_count <= 101
+    scenario.check_progress()
+    assert all(node.application.stage_entry_count > 75 for node in scenario.nodes)
+
+
+@pytest.mark.parametrize(("max_write_count", "min_count", "max_count"), [(1, 2, 20), (32, 95, 101)])
+def test_entries_need_not_wait_for_a_slow_write(max_write_count, min_count, max_count) -> None:
+    scenario = create_fast_scenario()
+    for node in scenario.nodes:
+        node.sync_seconds, node.disk.max_write_count = 0.015, max_write_count
+    log = scenario.get_leader().raft.state.log
+    last_index = log.last_index
+
+    count_writes_under_load(scenario, 100 * INTERVAL_SECONDS)
+
+    assert min_count <= log.last_index - last_index <= max_count
+    scenario.check_progress()
 
 
 def test_idle_leader_proposes_at_once() -> None:

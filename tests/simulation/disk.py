@@ -1,11 +1,13 @@
 """A simulated disk: the durable log writes and snapshot files of one node."""
 
 import errno
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from cerise.raft.core.log import HardState, LogWrite, RaftLog, take_records
 from cerise.raft.core.messages import Record
+from cerise.raft.core.ring import MAX_PENDING_WRITE_COUNT
 from cerise.raft.host import StoredLog
 
 
@@ -31,12 +33,12 @@ class DiskImage:
 class SimulatedDisk:
     """Implements `LogStore` and `FileStore`. `start_sync` must arrange for `finish_write`."""
 
-    max_write_count = 1
+    max_write_count = MAX_PENDING_WRITE_COUNT
 
     def __init__(self, start_sync: Callable[[Callable[[], None]], None]) -> None:
         self.image = DiskImage()
         self._start_sync = start_sync
-        self.unsynced_write: LogWrite | None = None
+        self.unsynced_writes: deque[LogWrite] = deque()
         # (index, term) of every entry that has ever been durable here. Faults do not erase it.
         self.synced_entries: set[tuple[int, int]] = set()
         self.is_full = False
@@ -56,16 +58,16 @@ class SimulatedDisk:
         return StoredLog(hard_state, log, self.image.log_corruption)
 
     def write_log(self, write: LogWrite, callback: Callable[[], None]) -> None:
-        assert self.unsynced_write is None, "two log writes are outstanding"
-        self.unsynced_write = write
+        assert len(self.unsynced_writes) < self.max_write_count, "too many log writes are pending"
+        self.unsynced_writes.append(write)
         self._start_sync(callback)
 
     def finish_write(self) -> None:
-        write, self.unsynced_write = self.unsynced_write, None
-        if write is not None:
-            self.image.writes.append(write)
-            self.image.log_corruption = None
-            self._index_records(write)
+        """Make the oldest pending write durable."""
+        write = self.unsynced_writes.popleft()
+        self.image.writes.append(write)
+        self.image.log_corruption = None
+        self._index_records(write)
 
     def prepare_read(self, first_index: int, max_bytes: int) -> Callable[[], list[Record]]:
         stored = (self._records[index] for index in range(first_index, self._last_index + 1))

@@ -78,6 +78,7 @@ class SimulatedNode:
         self.failure: StorageError | None = None
         self._incarnation = 0
         self._timer_sequence = 0
+        self._sync_end_time = 0.0
         self._is_input_paused = False
         self._input: deque[tuple[str, Any]] = deque()
         self._deferred_calls: list[tuple[Callable[..., None], tuple[object, ...]]] = []
@@ -169,7 +170,7 @@ class SimulatedNode:
         self._raft_loop.start(self._checked_application)
 
     def crash(self, is_power_loss: bool = False) -> None:
-        """End the process. A power loss drops the unsynced write and resets no connection."""
+        """End the process. A power loss drops the unsynced writes and resets no connection."""
         if is_power_loss:
             self._boot_id += 1
         if not self.is_running:
@@ -178,9 +179,10 @@ class SimulatedNode:
         self._incarnation += 1
         self._deferred_calls.clear()
         self._input.clear()
-        if not is_power_loss and self.simulation.random.random() < 0.5:
-            self.disk.finish_write()
-        self.disk.unsynced_write = None
+        if not is_power_loss:
+            for _ in range(self.simulation.random.randint(0, len(self.disk.unsynced_writes))):
+                self.disk.finish_write()
+        self.disk.unsynced_writes.clear()
         if self._background_jobs:
             self.disk.remaining_operation_count = self.simulation.random.randrange(4)
             with contextlib.suppress(SimulatedCrash, OSError, StorageError):
@@ -301,7 +303,11 @@ class SimulatedNode:
         return self.sync_seconds * (0.5 + 1.5 * self.simulation.random.random())
 
     def _start_sync(self, callback: Callable[[], None]) -> None:
-        self.call_later(self._draw_sync_seconds(), self._finish_sync, callback)
+        # Pending writes overlap, but one counts only together with all earlier ones.
+        now = self.simulation.now
+        previous_time = self._sync_end_time if len(self.disk.unsynced_writes) > 1 else now
+        self._sync_end_time = max(previous_time, now + self._draw_sync_seconds())
+        self.call_later(self._sync_end_time - now, self._finish_sync, callback)
 
     def _finish_sync(self, callback: Callable[[], None]) -> None:
         if self.is_disk_stalled or self.disk.is_full:

@@ -9,7 +9,6 @@ from cerise.protocol.codes import Status
 from cerise.reservations.state.entry_codec import measure_entry
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.test_open_stall_bugs import expect_failure
-from tests.reservations.simulation.test_participant_failover import request_around_fault
 from tests.reservations.support import (
     CENTRAL,
     NORTH,
@@ -19,28 +18,6 @@ from tests.reservations.support import (
 )
 
 DEADLINE_SECONDS = 0.2
-
-
-@pytest.mark.parametrize(
-    ("sync_seconds", "is_leader_silent"),
-    [
-        (0.012, False),
-        (0.012, True),
-        (0.015, False),
-        pytest.param(0.015, True, marks=expect_failure(True, "KR37: a failover adds time").marks),
-    ],
-)
-def test_decisions_with_slow_writes_are_timely(sync_seconds, is_leader_silent):
-    grid = SimulatedGrid(0)
-    for node in grid.simulation.nodes:
-        node.sync_seconds = sync_seconds
-    grid.simulation.run_for(0.3)
-    inject_fault = grid.groups[NORTH].get_leader().pause if is_leader_silent else lambda: None
-
-    statuses, max_seconds = request_around_fault(grid, inject_fault)
-
-    assert statuses == {Status.ACCEPTED}
-    assert max_seconds < DEADLINE_SECONDS
 
 
 @pytest.mark.parametrize(

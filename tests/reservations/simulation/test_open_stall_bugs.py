@@ -31,15 +31,3 @@ def test_stall_of_a_transit_region_refuses_no_fitting_shift(stall_seconds):
     stall_nodes(grid, grid.groups[CENTRAL].nodes, stall_seconds)
 
     assert shift.last_status == Status.ACCEPTED
-
-
-@pytest.mark.parametrize(
-    "stall_seconds", [0.005, expect_failure(0.08, "KR35: it exceeds the election timeout")]
-)
-def test_stall_of_a_leader_causes_no_election(stall_seconds):
-    grid = SimulatedGrid(0)
-    leader = grid.groups[NORTH].get_leader()
-
-    stall_nodes(grid, [leader], stall_seconds)
-
-    assert grid.groups[NORTH].get_leader() is leader

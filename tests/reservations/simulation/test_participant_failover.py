@@ -44,10 +44,12 @@ def test_slow_election_refuses_nothing(region):
     assert max_seconds > 0.2
 
 
-def check_backlog(region, seed, fixed_sync_seconds=None):
+def check_backlog(region, seed, fixed_sync_seconds=None, max_write_count=1):
     """Return whether the backlog has delayed a vote beyond the timeout of a slow region."""
     grid = SimulatedGrid(seed)
     group = grid.groups[region]
+    for node in group.nodes:
+        node.disk.max_write_count = max_write_count
 
     def slow_down_successor():
         for node in group.nodes:
@@ -69,9 +71,11 @@ def check_backlog(region, seed, fixed_sync_seconds=None):
 
 @pytest.mark.parametrize("region", [CENTRAL, SOUTH])
 @pytest.mark.parametrize("seed", range(5))
-@pytest.mark.parametrize("sync_seconds", [0.1, 0.165])
-def test_new_leader_with_steady_slow_syncs_refuses_nothing(region, seed, sync_seconds):
-    assert check_backlog(region, seed, sync_seconds)
+@pytest.mark.parametrize(("sync_seconds", "max_write_count"), [(0.1, 1), (0.165, 1), (0.165, 32)])
+def test_new_leader_with_steady_slow_syncs_refuses_nothing(
+    region, seed, sync_seconds, max_write_count
+):
+    assert check_backlog(region, seed, sync_seconds, max_write_count)
 
 
 @pytest.mark.parametrize("region", [CENTRAL, SOUTH])

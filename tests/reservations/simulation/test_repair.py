@@ -223,7 +223,9 @@ def test_majority_whose_replay_needs_a_corrupt_page_keeps_its_log(seed):
     grid.simulation.run_until(lambda: intact.raft.is_leader)
     shift = grid.request_shift(NORTH, SOUTH, 1)
     grid.simulation.run_until(lambda: shift.last_status == Status.ACCEPTED)
-    intact.application._snapshotter.start_snapshot(intact.application.applied_index, 0)
+    # A replica that has repaired its snapshot meanwhile may have won a later election.
+    leader = grid.groups[NORTH].get_leader().application
+    leader._snapshotter.start_snapshot(leader.applied_index, 0)
     grid.simulation.run_for(2)
 
     assert [node.raft.get_status().installed_snapshot_count for node in corrupt] == [1, 1]

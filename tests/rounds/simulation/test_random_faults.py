@@ -14,7 +14,9 @@ from tests.rounds.simulation.scenario import run_faults, run_random_scenario
 
 def compute_traffic_digest() -> str:
     with simulate_alliance(0, 3, 11) as alliance:
-        assert run_faults(alliance, fault_seconds=4).total() >= 3
+        fault_count = 0
+        while fault_count < 3:
+            fault_count += run_faults(alliance, fault_seconds=4).total()
         assert alliance.checker.chunk_by_digest
         return alliance.traffic_hash.hexdigest()
 

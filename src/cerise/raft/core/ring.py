@@ -133,10 +133,10 @@ def find_contiguous_end(log: LogArrays, first_index: int, last_index: int) -> in
 
 
 def evict_records(log: LogArrays, max_cached_bytes: int) -> None:
-    """Drop the oldest durable records from the ring."""
+    """Keep `max_cached_bytes` of durable records, which later entries must not push out."""
     cursors = log.cursors
     while cursors.first_cached_index <= cursors.durable_index and (
-        count_bytes(log, cursors.first_cached_index - 1, cursors.last_index) > max_cached_bytes
+        count_bytes(log, cursors.first_cached_index - 1, cursors.durable_index) > max_cached_bytes
     ):
         cursors.first_cached_index += 1
 

@@ -3,6 +3,7 @@
 from cerise.native.stages import OK, call_stage, is_stage_bound
 from cerise.raft.core.registers import REAP_STAGE, WRITE_STAGE, RaftArrays
 from cerise.raft.core.ring import (
+    count_bytes,
     count_pending_writes,
     find_contiguous_end,
     finish_write,
@@ -57,11 +58,14 @@ def finish_writes(raft: RaftArrays) -> None:
         return
     if step.finished_write_count > count_pending_writes(log):
         raise RuntimeError("more log writes have finished than were started")
+    # Entries that await their commit stay too, unless they are more than a leader has in flight.
+    uncommitted_bytes = count_bytes(log, member.commit_index, log.cursors.durable_index)
+    extra_bytes = min(max(uncommitted_bytes, 0), raft.options.max_inflight_bytes)
     for _ in range(step.finished_write_count):
         write = get_oldest_write(log)
         step.write_seconds += member.now - write.start_time
         member.durable_revision = write.hard_state_revision
-        finish_write(log, raft.options.max_cached_bytes)
+        finish_write(log, raft.options.max_cached_bytes + extra_bytes)
     step.finished_write_count = 0
     if member.has_leader_role:
         advance_commit_index(raft)

@@ -1,0 +1,69 @@
+"""A source's leader that stalls or goes silent costs time, and never a right answer."""
+
+import pytest
+
+from cerise.protocol.codes import Status
+from tests.reservations.simulation.grid import SimulatedGrid
+from tests.reservations.simulation.test_participant_failover import request_around_fault
+from tests.reservations.support import NORTH
+
+DEADLINE_SECONDS = 0.2
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    ("stall_seconds", "has_election"), [(0.005, False), (0.02, False), (0.08, True), (0.4, True)]
+)
+def test_stall_of_a_leader_makes_no_decision_late(seed, stall_seconds, has_election):
+    grid = SimulatedGrid(seed)
+    leader = grid.groups[NORTH].get_leader()
+
+    def stall_leader():
+        leader.pause()
+        grid.simulation.call_later(stall_seconds, leader.resume)
+
+    statuses, max_seconds = request_around_fault(grid, stall_leader)
+
+    assert (grid.groups[NORTH].get_leader() is not leader) == has_election
+    assert statuses == {Status.ACCEPTED}
+    assert max_seconds < DEADLINE_SECONDS
+    grid.check_final_state()
+
+
+def request_with_slow_writes(seed, sync_seconds, is_leader_silent):
+    """Return the time of the slowest decision. Each write takes half to twice `sync_seconds`."""
+    grid = SimulatedGrid(seed)
+    for node in grid.simulation.nodes:
+        node.sync_seconds = sync_seconds
+    grid.simulation.run_for(0.3)
+    leader = grid.groups[NORTH].get_leader()
+
+    statuses, max_seconds = request_around_fault(
+        grid, leader.pause if is_leader_silent else lambda: None
+    )
+
+    assert statuses == {Status.ACCEPTED}
+    leader.resume()
+    grid.check_final_state()
+    return max_seconds
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    ("sync_seconds", "is_leader_silent"), [(0.012, False), (0.012, True), (0.015, False)]
+)
+def test_decisions_with_slow_writes_are_timely(seed, sync_seconds, is_leader_silent):
+    assert request_with_slow_writes(seed, sync_seconds, is_leader_silent) < DEADLINE_SECONDS
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("sync_seconds", [0.015, 0.02])
+def test_failover_adds_only_its_timeout_and_three_writes_to_slow_decisions(seed, sync_seconds):
+    # The timeout has up to 20% of jitter. A vote, the term's first entry and the lost one follow.
+    failover_seconds = 1.2 * 0.032 + 3 * 2 * sync_seconds
+
+    usual_seconds, delayed_seconds = (
+        request_with_slow_writes(seed, sync_seconds, is_silent) for is_silent in (False, True)
+    )
+
+    assert usual_seconds < delayed_seconds < usual_seconds + failover_seconds
