@@ -41,7 +41,10 @@ _TIMER_MARGIN_NS = 1000
 
 @compile_subroutine
 def _wait_for_events(state: EngineState, poller: int, timeout_ms: int) -> int:
-    """Fill `events[poller]`, and return their number, or -1 after a signal."""
+    """Fill `events[poller]`, and return their number, or -1 if the wait was interrupted.
+
+    An interruption needs no Python. Most come from io_uring, and a signal also wakes asyncio.
+    """
     descriptor, address = state.poller_descriptors[poller], state.events[poller].ctypes.data
     return int(system.wait_for_events(descriptor, address, MAX_EVENT_COUNT, timeout_ms))
 
@@ -88,8 +91,6 @@ def _poll_endpoints(state: EngineState, end_ns: int) -> None:
     event_count = _wait_for_events(state, MAIN_POLLER, timeout_ms)
     control.now_ns = state.statistics.wake_time_ns = read_monotonic_ns()
     state.statistics.idle_ns += control.now_ns - start_ns
-    # Python must run its signal handlers.
-    control.is_python_ready = event_count < 0
     has_input = False
     for position in range(event_count):
         data = state.events[MAIN_POLLER, position].data
