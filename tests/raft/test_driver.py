@@ -97,6 +97,19 @@ async def test_failed_sync_stops_the_member(group: RealGroup, _: Path) -> None:
 
 
 @run_with_group
+async def test_failed_callback_stops_the_compiled_step_at_once(group: RealGroup, _: Path) -> None:
+    leader = await group.get_leader()
+    leader.driver._run_guarded(lambda: 1 / 0)
+    step_time = leader.raft.state.now
+    # The event loop runs the engine before the task that closes the member.
+    leader.driver.engine._run_pass()
+
+    assert leader.raft.state.now == step_time
+    with pytest.raises(ZeroDivisionError):
+        await leader.task
+
+
+@run_with_group
 async def test_invalid_frames_close_only_their_connection(group: RealGroup, _: Path) -> None:
     def encode_heartbeat(slot: int) -> bytes:
         return messages.encode_message(messages.Append(0, 10**6, slot, 1, 0, 0, 0, 0, 0, []))

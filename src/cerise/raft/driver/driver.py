@@ -114,8 +114,8 @@ class RaftDriver:
         self._is_started = self._is_closed = False
         self._outcome: asyncio.Future[None] = self._loop.create_future()
         # A long snapshot must not delay the preparation of the next log segment.
-        self._scheduler = LoopScheduler("raft-snapshots", self._outcome)
-        self._log_scheduler = LoopScheduler("raft-segments", self._outcome)
+        self._scheduler = LoopScheduler("raft-snapshots", self._outcome, self._stop_stages)
+        self._log_scheduler = LoopScheduler("raft-segments", self._outcome, self._stop_stages)
         self.run_in_background = self._scheduler.run_in_background
         self._run_guarded = self._scheduler.run_guarded
         self._directory = MemberDirectory(path)
@@ -271,6 +271,9 @@ class RaftDriver:
             was_leader |= member.core.leader is not None
             if member.core.is_stop_pending():
                 deadline = min(time.monotonic() + timeout_seconds, max_deadline)
+
+    def _stop_stages(self) -> None:
+        self.engine.unbind_stages()
 
     def _register_handlers(self, router: Router) -> None:
         router.add_connect_handler(self._attach_member)

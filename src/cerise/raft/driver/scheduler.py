@@ -11,9 +11,15 @@ ArgumentsT = TypeVarTuple("ArgumentsT")
 
 
 class LoopScheduler:
-    """Completes `outcome` with the first exception. After that, no callback runs."""
+    """Completes `outcome` with the first exception. After that, no callback runs.
 
-    def __init__(self, thread_name: str, outcome: asyncio.Future[None]) -> None:
+    It calls `stop_stages` at once, since the engine would run them before `outcome` is awaited.
+    """
+
+    def __init__(
+        self, thread_name: str, outcome: asyncio.Future[None], stop_stages: Callable[[], None]
+    ) -> None:
+        self._stop_stages = stop_stages
         self._loop = asyncio.get_running_loop()
         self._outcome = outcome
         self._executor = ThreadPoolExecutor(1, thread_name)
@@ -29,6 +35,7 @@ class LoopScheduler:
     def report_failure(self, error: Exception) -> None:
         if not self._outcome.done():
             self._outcome.set_exception(error)
+            self._stop_stages()
 
     def call_later(self, delay_seconds: float, callback: Callable[[], None]) -> None:
         self._loop.call_later(delay_seconds, self.run_guarded, callback)
