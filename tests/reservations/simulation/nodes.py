@@ -4,7 +4,9 @@ import random
 
 import numpy as np
 
+from cerise.native.buffers import copy_to_array
 from cerise.native.frames import create_frame_queue, take_frames
+from cerise.native.stages import OK
 from cerise.protocol.records import RESPONSE_DTYPE, view_records
 from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.destinations import (
@@ -12,6 +14,7 @@ from cerise.reservations.destinations import (
     MAX_SLOT_COUNT,
     get_gateway_destination,
     get_peer_destination,
+    get_peer_source,
     get_spare_destination,
 )
 from cerise.reservations.host import TICK_SECONDS
@@ -163,10 +166,20 @@ class SimulatedReplica(Replica):
             shift = self._grid.history.shifts[response["id_low"].item()]
             self._grid.handle_last_vote(self.machine, shift)
 
+    def _receive_stream_frame(self, peer, slot, payload):
+        """Offer the frame to its stage first, as the engine does."""
+        source, now_ns = get_peer_source(peer, slot), round(self.host.get_monotonic_seconds() * 1e9)
+        if self.peers.frame_stage(copy_to_array(payload), source, STREAM_FRAME_KIND, now_ns) != OK:
+            self.handle_stream_frame(peer, slot, payload)
+        elif self.leader is not None:
+            self.leader.path.perform_effects()
+        else:
+            self.host.flush_frames()
+
     def handle_message(self, source_name, message):
         kind, *arguments = message
         if kind == "stream":
-            self.handle_stream_frame(*arguments[:3])
+            self._receive_stream_frame(*arguments[:3])
         elif kind == "requests":
             self.handle_requests(*arguments)
         elif kind == "connect":
