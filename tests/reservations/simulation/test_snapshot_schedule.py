@@ -100,3 +100,17 @@ def test_full_outbox_moves_to_a_file_instead_of_growing(monkeypatch):
     assert any(name.startswith("outbox") for name in north.files.contents)
     grid.exchange_messages()
     assert north.machine.get_register("accepted_count") == len(requests)
+
+
+def test_snapshot_for_a_full_outbox_leaves_rows_for_the_next_entry(monkeypatch):
+    monkeypatch.setattr(streams, "MIN_OUTBOX_CAPACITY", 256)
+    monkeypatch.setattr(streams, "MAX_RING_BACKLOG_COUNT", 0)
+    grid = ScriptedGrid()
+    north = grid.regions[NORTH]
+    north.submit(grid.create_request(SOUTH, 1))
+    monkeypatch.setattr(table_pool, "MIN_TABLE_CAPACITY", 8)
+
+    north.commit([grid.create_request(SOUTH, 1) for _ in range(100)])
+
+    assert north.snapshot is not None
+    assert north.machine.get_register("open_count") == 101

@@ -89,11 +89,9 @@ class Snapshotter:
 
     def reserve_room(self, log_index: int, batch: Batch) -> None:
         """Snapshot the state after `log_index` if that frees room for the next `batch`."""
-        operation_count = self._machine.count_operations(batch)
-        if self._machine.lacks_rows(operation_count):
+        machine, operation_count = self._machine, self._machine.count_operations(batch)
+        if machine.lacks_rows(operation_count) or machine.needs_spill(operation_count):
             self.start_snapshot(log_index, operation_count)
-        elif self._machine.needs_spill(operation_count):
-            self.start_snapshot(log_index, 0)
 
     def start_snapshot_if_due(self, log_index: int, interval_seconds: float) -> None:
         """The monotonic clock measures the delay, so a step of log time only moves the phase."""

@@ -119,7 +119,7 @@ class ShiftStore:
         count, carried_index = kernels.find_carried_rows(rows, MAX_CARRIED_ROW_COUNT, indexes)
         frozen = FrozenTable(self._collect_records(rows), table, carried_index, count == open_count)
         self._frozen_tables.append(frozen)
-        self.pool.record_usage(len(rows), is_full=spare_row_count > 0)
+        self.pool.record_usage(len(rows), len(table.rows) - spare_row_count)
         self._start_table(2 * (count + spare_row_count), timestamp)
         kernels.insert_rows(self.table, rows, indexes[:count][::-1].copy())
         self._index_segments()

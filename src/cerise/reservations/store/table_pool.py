@@ -24,6 +24,7 @@ _MAX_TABLE_CAPACITY = 2**19
 _CAPACITY_FACTOR = 1.6
 # A table that has filled up means rising load, and so the live one may fill up too.
 _GROWTH_FACTOR = 3
+_FULL_SHARE = 0.7
 # A timed snapshot soon after a full table says nothing about the load.
 _HISTORY_LENGTH = 3
 _MAX_RETIRED_COUNT = 2
@@ -64,8 +65,9 @@ class TablePool:
             return table
         return create_table(max(min_capacity, MIN_TABLE_CAPACITY))
 
-    def record_usage(self, row_count: int, is_full: bool) -> None:
-        """Size the next spare table by a table that was frozen with `row_count` rows."""
+    def record_usage(self, row_count: int, capacity: int) -> None:
+        """Size the next spare table by one that was frozen with `row_count` of `capacity` rows."""
+        is_full = row_count > _FULL_SHARE * capacity
         self._expected_row_counts.append(row_count * (_GROWTH_FACTOR if is_full else 1))
 
     def retire_table(self, table: Table) -> None:
