@@ -250,7 +250,8 @@ class RaftDriver:
                 if not status.is_recovering:
                     self.run_in_background(self._directory.delete_quarantine, _log_deletion_error)
             with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(stop_event.wait(), _STATUS_POLL_SECONDS)
+                async with asyncio.timeout(_STATUS_POLL_SECONDS):
+                    await stop_event.wait()
         own_slot = member.state.slot
         was_leader = member.core.leader is not None
         member.begin_stop()

@@ -27,9 +27,12 @@ class PeerLinks:
     ) -> None:
         self._context, self._engine, self._replica = context, engine, replica
         self._create_link = create_link
+        # By region and slot.
         self._links: dict[tuple[int, int], RedundantLink] = {}
-        # By region, the slot of its leader and the link of `get_spare_destination`.
-        self._second_links: dict[int, tuple[int, Link]] = {}
+        # The keys of those that have spare connections.
+        self._redundant_keys: set[tuple[int, int]] = set()
+        # The links of `get_spare_destination`.
+        self._second_links: dict[tuple[int, int], Link] = {}
         self._epochs: list[int] = []
         self._router = Router()
         self._router.add_connect_handler(self._handle_connect)
@@ -63,47 +66,49 @@ class PeerLinks:
     async def watch_losses(self) -> None:
         """Make the links between leaders redundant while they lose packets."""
         while True:
-            is_idle = self._replica.leader is None and not any(
-                link.spares for link in self._links.values()
-            )
+            is_idle = self._replica.leader is None and not self._redundant_keys
             await asyncio.sleep(_FOLLOWER_CHECK_SECONDS if is_idle else CHECK_SECONDS)
-            for (region, slot), link in self._links.items():
-                had_spares = bool(link.spares)
-                if had_spares or self._links_leaders(region, slot):
-                    link.adapt_connections()
-                    if had_spares or link.spares:
-                        self._update_destination(region, slot)
-            self._update_second_links()
+            leader_keys = self._find_leader_keys()
+            previous_keys, self._redundant_keys = self._redundant_keys, set()
+            for key in leader_keys | previous_keys:
+                link = self._links[key]
+                link.adapt_connections()
+                if link.spares:
+                    self._redundant_keys.add(key)
+                if link.spares or key in previous_keys:
+                    self._update_destination(*key)
+            self._update_second_links(leader_keys)
 
     def close(self) -> None:
         self._close_second_links()
         for link in self._links.values():
             link.close()
 
-    def _update_second_links(self) -> None:
+    def _find_leader_keys(self) -> set[tuple[int, int]]:
+        """Return the region and slot of each other leader, or nothing unless this replica leads."""
+        replica = self._replica
+        if replica.leader is None:
+            return set()
+        regions = range(len(self._epochs))
+        return self._links.keys() & {(each, replica.get_peer_leader_slot(each)) for each in regions}
+
+    def _update_second_links(self, leader_keys: set[tuple[int, int]]) -> None:
         """Have one to each other region's leader, since a handshake after a loss would be late."""
-        for region, (slot, link) in list(self._second_links.items()):
-            if not self._links_leaders(region, slot):
-                link.close()
-                del self._second_links[region]
-        for region, slot in self._links:
-            if region not in self._second_links and self._links_leaders(region, slot):
-                replicas = self._context.alliance.list_nodes(Role.REPLICA, region)
-                node = next(node for node in replicas if node.index == slot)
-                self._second_links[region] = slot, self._create_link(node, self._second_router)
+        for key in self._second_links.keys() - leader_keys:
+            self._second_links.pop(key).close()
+        for region, slot in leader_keys - self._second_links.keys():
+            replicas = self._context.alliance.list_nodes(Role.REPLICA, region)
+            node = next(node for node in replicas if node.index == slot)
+            self._second_links[region, slot] = self._create_link(node, self._second_router)
 
     def _close_second_links(self) -> None:
         while self._second_links:
-            self._second_links.popitem()[1][1].close()
+            self._second_links.popitem()[1].close()
 
     def _handle_second_connect(self, connection: Connection) -> None:
         self._engine.attach_connection(connection, is_input=True)
         destination = get_spare_destination(connection.peer.region_index, connection.peer.index)
         self._engine.set_destination(destination, connection)
-
-    def _links_leaders(self, region: int, slot: int) -> bool:
-        replica = self._replica
-        return replica.leader is not None and slot == replica.get_peer_leader_slot(region)
 
     def _update_destination(self, region: int, slot: int) -> None:
         link, destination = self._links[region, slot], get_peer_destination(region, slot)
@@ -116,7 +121,8 @@ class PeerLinks:
 
     def _send_copies(self, region: int, slot: int, kind: int, payload: bytes) -> None:
         link = self._links[region, slot]
-        (link if self._links_leaders(region, slot) else link.primary).send(kind, payload)
+        is_leader = slot == self._replica.get_peer_leader_slot(region)
+        (link if is_leader else link.primary).send(kind, payload)
 
     def _handle_connect(self, connection: Connection) -> None:
         region, slot = connection.peer.region_index, connection.peer.index
