@@ -1,6 +1,6 @@
 """Measure Raft alone: three processes with TLS and fsync, and an open-loop load in the leader.
 
-Usage: python -m benchmarks.raft_commit [--rate N] [--request-bytes N] [--writer NAME ...]
+Usage: python -m benchmarks.raft_commit [--rate N] [--request-bytes N] [--compiled] [--writer NAME]
 """
 
 import argparse
@@ -16,10 +16,11 @@ from collections import deque
 from collections.abc import Sequence
 from multiprocessing.queues import Queue
 from pathlib import Path
+from typing import Any
 
 import structlog
-import uvloop
 
+from benchmarks.raft_stages import CompiledLoad
 from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import Role
 from cerise.identity.tls import NodeTls, get_node_identity
@@ -28,6 +29,7 @@ from cerise.raft.driver.driver import RaftDriver, RaftPeer, initialize_storage
 from cerise.raft.interface import Entry, Snapshot
 from cerise.raft.member.member import RaftMember
 from cerise.transport import Listener, Router
+from cerise.transport.event_loop import EngineEventLoop
 from tests.support.clusters import create_cluster, format_topology
 
 LAST_PAYLOAD = b"end"
@@ -48,11 +50,19 @@ class LoadApplication:
         self.is_load_finished = False
         self.is_finished = asyncio.Event()
         self.snapshot_time = time.monotonic()
+        self.compiled_load = None
+        if arguments.compiled:
+            load = arguments.rate, arguments.request_bytes, arguments.duration
+            self.compiled_load = CompiledLoad(raft, *load)
 
     async def generate_load(self) -> None:
         while not self.raft.is_leader:
             await asyncio.sleep(0.01)
         await asyncio.sleep(0.3)
+        if self.compiled_load is not None:
+            self.is_load_finished = True
+            self.compiled_load.start()
+            return
         end_time = time.monotonic() + self.arguments.duration
         next_time = time.monotonic()
         while (now := time.monotonic()) < end_time:
@@ -112,7 +122,7 @@ async def run_member(
         peers=[RaftPeer(n.host, n.port, get_node_identity(cluster.alliance, n)) for n in nodes],
         get_tls_context=lambda: tls.peer_client,
         router=router,
-        options=RaftOptions(),
+        options=RaftOptions(compiled_entry_interval_seconds=arguments.compiled_interval_ms / 1000),
         uses_io_uring=writer == "ring",
     )
     application = LoadApplication(driver.member, arguments)
@@ -124,6 +134,9 @@ async def run_member(
     start_cpu_seconds = time.process_time()
     await application.is_finished.wait()
     cpu_seconds = time.process_time() - start_cpu_seconds
+    if application.compiled_load is not None:
+        application.latencies = application.compiled_load.list_latencies()
+        application.checksum = application.compiled_load.load.checksum
     memory_mib = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1024
     status = driver.member.get_status()
     results.put(
@@ -134,16 +147,18 @@ async def run_member(
     listener.close()
 
 
+def run_process(*arguments: Any) -> None:
+    with asyncio.Runner(loop_factory=EngineEventLoop) as runner:
+        runner.run(run_member(*arguments))
+
+
 def measure_writer(writer: str, arguments: argparse.Namespace) -> dict[str, object]:
     with tempfile.TemporaryDirectory() as name:
         cluster = create_cluster(Path(name) / "cluster", format_topology(["north", "south"]))
         results: Queue = multiprocessing.Queue()
         processes = [
             multiprocessing.Process(
-                target=lambda slot=slot: uvloop.run(
-                    run_member(cluster, slot, writer, arguments, results)
-                ),
-                daemon=True,
+                target=run_process, args=(cluster, slot, writer, arguments, results), daemon=True
             )
             for slot in range(3)
         ]
@@ -153,7 +168,8 @@ def measure_writer(writer: str, arguments: argparse.Namespace) -> dict[str, obje
         for process in processes:
             process.join()
     members.sort(key=lambda member: -len(member[0]))
-    (latencies, leader_seconds, memory_mib, _, status), (_, follower_seconds, *_), _ = members
+    (latencies, leader_seconds, memory_mib, _, status), *followers = members
+    follower_seconds = sum(member[1] for member in followers) / len(followers)
     if len({member[3] for member in members}) != 1:
         raise RuntimeError("the members applied different entries")
     return {
@@ -163,8 +179,8 @@ def measure_writer(writer: str, arguments: argparse.Namespace) -> dict[str, obje
             name: round(1000 * latencies[int(fraction * len(latencies))], 2)
             for name, fraction in [("p50_ms", 0.5), ("p99_ms", 0.99), ("p999_ms", 0.999)]
         },
-        "leader_cores": round(leader_seconds / arguments.duration, 2),
-        "follower_cores": round(follower_seconds / arguments.duration, 2),
+        "leader_cores": round(leader_seconds / arguments.duration, 3),
+        "follower_cores": round(follower_seconds / arguments.duration, 3),
         "write_ms": round(1000 * status.write_seconds / status.write_count, 2),
         "mib": memory_mib,
         "term": status.term,
@@ -176,6 +192,8 @@ def main() -> None:
     parser.add_argument("--rate", type=float, default=25_000, help="requests per second")
     parser.add_argument("--request-bytes", type=int, default=64)
     parser.add_argument("--apply-microseconds", type=float, default=0, help="busy time per entry")
+    parser.add_argument("--compiled", action="store_true", help="use stages instead of Python")
+    parser.add_argument("--compiled-interval-ms", type=float, default=1, help="entry spacing")
     parser.add_argument("--duration", type=float, default=5)
     parser.add_argument("--writer", nargs="+", choices=["ring", "threads"], default=["ring"])
     arguments = parser.parse_args()
