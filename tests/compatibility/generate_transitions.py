@@ -13,7 +13,7 @@ import msgspec
 from cerise.config.sharing import SharingSettings
 from cerise.protocol.codes import INTERVAL_MS, Kind
 from cerise.protocol.control import SetClosed, SetLimit, SetQuota
-from cerise.reservations.leader.bulk_work import create_directives
+from cerise.reservations.leader.background_scans import create_directives
 from cerise.reservations.state.entry_codec import encode_batch
 from cerise.reservations.state.state_machine import StateMachine
 from tests.reservations.exports import read_export

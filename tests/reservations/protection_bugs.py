@@ -4,7 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from cerise.protocol.codes import SITE_INDEX_BITS
-from cerise.reservations.leader import bulk_work
+from cerise.reservations.leader import background_scans
 from cerise.reservations.leader.request_path import RequestPath
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.streams import Streams
@@ -49,7 +49,7 @@ def plant_missing_witnesses(monkeypatch):
 
 def plant_unrestored_witnesses(monkeypatch):
     monkeypatch.setattr(
-        bulk_work, "mark_witnessed_rows", lambda rows, *_: np.zeros(len(rows), np.bool_)
+        background_scans, "mark_witnessed_rows", lambda rows, *_: np.zeros(len(rows), np.bool_)
     )
 
 

@@ -14,7 +14,7 @@ import numpy as np
 
 from cerise.protocol.codes import NO_DIRECTION, Flag, Kind, Reason, Status
 from cerise.protocol.control import SetLimit
-from cerise.reservations.leader.bulk_work import create_directives
+from cerise.reservations.leader.background_scans import create_directives
 from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.recovery.phases import Phase
 from cerise.reservations.state.batch import create_configuration

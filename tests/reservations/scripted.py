@@ -9,7 +9,7 @@ from cerise.protocol.records import (
     join_records,
     view_bytes,
 )
-from cerise.reservations.leader.bulk_work import BulkWork, create_directives
+from cerise.reservations.leader.background_scans import BackgroundScans, create_directives
 from cerise.reservations.leader.stages.responses import shows_unprotected_release
 from cerise.reservations.state.batch import FORMAT_VERSION, Batch, Chunk, create_configuration
 from cerise.reservations.state.entry_codec import decode_batch, encode_batch
@@ -42,7 +42,7 @@ class ScriptedRegion:
         self.machine = machine
         machine.set_gateway_count(2)
         self._snapshotter = Snapshotter(machine, self, self)
-        self._bulk_work = BulkWork(machine, self)
+        self._bulk_work = BackgroundScans(machine, self)
         self._bulk_seconds = 0
 
     def get_monotonic_seconds(self):
@@ -143,7 +143,7 @@ class ScriptedRegion:
 
     def change_leader(self):
         """Lose the leader's scans and the directives that it has not committed."""
-        self._bulk_work = BulkWork(self.machine, self)
+        self._bulk_work = BackgroundScans(self.machine, self)
 
     def run_bulk_work(self):
         """Commit the curtailments and resends that a leader would."""

@@ -8,7 +8,7 @@ from cerise.errors import InputError
 from cerise.protocol.codes import INTERVAL_MS, Flag, Kind, Reason, Status
 from cerise.protocol.control import AttestStopped, ScanShifts, SetLimit, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE
-from cerise.reservations.leader.bulk_work import create_directives
+from cerise.reservations.leader.background_scans import create_directives
 from cerise.reservations.node.stopped_loads import _create_search
 from cerise.reservations.queries.jobs import create_job
 from cerise.reservations.state import validation

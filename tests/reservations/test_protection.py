@@ -4,7 +4,7 @@ import pytest
 
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.control import ReadEvents, ScanShifts, SetLimit
-from cerise.reservations.leader.bulk_work import create_directives
+from cerise.reservations.leader.background_scans import create_directives
 from cerise.reservations.queries.protection import create_protection_check
 from cerise.reservations.state import outcome_queue
 from cerise.reservations.state.batch import Batch, Resumption

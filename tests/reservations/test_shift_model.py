@@ -6,7 +6,7 @@ import numpy as np
 
 from cerise.protocol.codes import Flag, Kind
 from cerise.protocol.control import SetLimit
-from cerise.reservations.leader.bulk_work import create_directives
+from cerise.reservations.leader.background_scans import create_directives
 from cerise.reservations.records import MESSAGE_DTYPE
 from cerise.reservations.transitions.states import TRANSITIONS, ShiftState
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid

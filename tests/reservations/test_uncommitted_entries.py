@@ -12,7 +12,7 @@ import pytest
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.control import ReadEvents, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE
-from cerise.reservations.leader.bulk_work import BulkWork
+from cerise.reservations.leader.background_scans import BackgroundScans
 from cerise.reservations.queries.jobs import create_job
 from tests.reservations import scripted
 from tests.reservations.exports import check_totals, read_export
@@ -40,7 +40,7 @@ def write_version_4():
     """Have scripted regions write entries as release 0.3.0 did, which had no repair scan."""
     with (
         patch("tests.reservations.scripted.FORMAT_VERSION", 4),
-        patch.object(BulkWork, "_start_routeless_scan"),
+        patch.object(BackgroundScans, "_start_routeless_scan"),
     ):
         yield
 

@@ -56,7 +56,11 @@ class CompiledApplication(Application, Protocol):
         deliver    On the leader: sends the results of that `apply`.            deliver_entry
 
     Raft's own entries and those read from disk always go to `apply_entries`, which also delivers.
+    The stage `timer` gets the monotonic time in ns, whenever `StatusRegisters.timer_time` has come.
     """
+
+    def finish_timer(self) -> None:
+        """Do what the `timer` stage has left to Python. An unbound one is never due."""
 
     def deliver_entry(self, entry: Entry) -> None:
         """Send the results of an entry that the `apply` stage has just applied."""

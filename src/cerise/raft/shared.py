@@ -31,6 +31,8 @@ class StatusRegisters(Registers):
     failover_time: float
     # The application sets it to have its `propose` stage called once.
     is_proposal_requested: bool
+    # The application sets it to when its `timer` stage, if that is bound, is due.
+    timer_time: float
     # The result of a step: the monotonic time of the next one, unless input comes first, and
     # whether the application's network input can wait for it.
     deadline: float

@@ -20,11 +20,12 @@ THREAD_COUNTS: dict[JobQueue, int] = {"open_shifts": 2, "queries": 3, "rows": 8}
 
 
 class LeaderStages(NamedTuple):
-    """The frame stage of a gateway's requests, and Raft's `propose` and `deliver` stages."""
+    """The frame stage of a gateway's requests, and three of Raft's stages."""
 
     requests: Stage
     propose: Stage
     deliver: Stage
+    timer: Stage
 
 
 class FileStorage(Protocol):
@@ -71,7 +72,10 @@ class ReplicaHost(Protocol):
         """Return the `PageCache` cost of the sealed rows that the event loop may read in 2 ms."""
 
     def schedule_tick(self) -> None:
-        """Call `Replica.handle_tick` once after TICK_SECONDS, in place of any earlier request."""
+        """Call `Replica.handle_tick` once after TICK_SECONDS, in place of any earlier request.
+
+        A host that has bound the `timer` stage ignores this.
+        """
 
     def bind_leader_stages(self, stages: LeaderStages | None) -> None:
         """A host may call these in place of the replica's methods, until it is given None."""

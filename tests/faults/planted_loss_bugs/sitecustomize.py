@@ -8,13 +8,15 @@ from cerise.bench.faults.hooks import install_hooks
 
 
 def _plant_bugs():
-    from cerise.reservations.leader import bulk_work
+    from cerise.reservations.leader import background_scans
     from cerise.reservations.state.lines import OwnedLines
 
     OwnedLines.restore_settings = lambda *_: None
-    list_resent_keys = bulk_work._list_resent_keys
+    list_resent_keys = background_scans._list_resent_keys
     # A shift's number is the low half of `id_low`.
-    bulk_work._list_resent_keys = lambda rows: list_resent_keys(rows[rows["id_low"] % 8 != 0])
+    background_scans._list_resent_keys = lambda rows: list_resent_keys(
+        rows[rows["id_low"] % 8 != 0]
+    )
 
 
 install_hooks()

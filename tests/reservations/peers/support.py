@@ -25,6 +25,7 @@ from cerise.reservations.peers.frame import (
     join_hints,
 )
 from cerise.reservations.peers.peer_streams import PeerStreams
+from cerise.reservations.peers.timers import handle_tick
 from cerise.reservations.records import MESSAGE_DTYPE
 from cerise.reservations.state.batch import FORMAT_VERSION
 from cerise.reservations.statistics import create_statistics
@@ -89,7 +90,9 @@ class Endpoint:
 
     def run_tick(self, now):
         self.now = now
-        return self.peers.handle_tick(now)
+        lost_mask = handle_tick(self.peers.arrays, now)
+        self.peers.finish_tick(now)
+        return lost_mask
 
     def take_payloads(self):
         """Return the slot, or SPARE, and the payload of each frame for central."""

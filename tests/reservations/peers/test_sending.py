@@ -141,7 +141,8 @@ def test_messages_of_the_ring_follow_the_spilled_ones(grid, monkeypatch):
     leader.run_tick(0.0)
     leader.run_tick(0.01)
 
-    assert leader.take_ranges() == [(1, 0, 2), (1, 2, 3)]
+    # The first frame is a heartbeat, which the kernel sends before Python reads the file.
+    assert leader.take_ranges() == [(1, 0, 0), (1, 0, 2), (1, 2, 3)]
 
 
 @pytest.mark.parametrize("is_spilled", [False, True])

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from functools import partial
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -9,6 +10,7 @@ import pytest
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import RESPONSE_DTYPE
 from cerise.protocol.replica_wire import CONTINUES_BATCH_MASK, FrameKind
+from cerise.reservations.store.compaction import MERGE_LIMITS
 from cerise.reservations.store.kernels.pages import PAGE_SIZE
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.nodes import SimulatedHost
@@ -35,9 +37,9 @@ def old_shift(grid):
 
 
 def set_read_budget(grid, monkeypatch, budget):
-    """A leader asks for it at each tick."""
+    """A leader asks for it at least every 110 ms."""
     monkeypatch.setattr(SimulatedHost, "get_read_budget", lambda _host: budget)
-    grid.simulation.run_for(0.011)
+    grid.simulation.run_for(0.111)
 
 
 def stall_reads(nodes, duration_seconds):
@@ -140,6 +142,7 @@ def skip_row_jobs(run_job, queue, *arguments):
 
 
 @pytest.mark.parametrize("can_hand_over", [False, True])
+@patch.dict(MERGE_LIMITS, accepted=(16, 2**20))
 def test_corrupt_page_delays_only_the_shifts_on_it(grid, old_shift, can_hand_over):
     other_shift = grid.request_shift(NORTH, SOUTH, 1)
     grid.simulation.run_for(2.5)

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS, Kind, Reason, Status
-from cerise.reservations.leader.bulk_work import create_directives
+from cerise.reservations.leader.background_scans import create_directives
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.state.state_machine import StateMachine
 from tests.reservations.simulation.clients import History
@@ -57,7 +57,7 @@ def plant_untrimmed_holds(monkeypatch):
 
 
 def plant_release_before_the_site_has_heard(monkeypatch):
-    handle_tick = RegionLeader.handle_tick
+    finish_tick = RegionLeader.finish_tick
 
     def acknowledge_replaced(leader):
         rows = leader._machine.store.live_rows
@@ -65,9 +65,10 @@ def plant_release_before_the_site_has_heard(monkeypatch):
         leader.commands.add_directives(
             create_directives(Kind.ACKNOWLEDGE_REVOCATION, leader._machine.region, rows)
         )
-        handle_tick(leader)
+        finish_tick(leader)
+        leader._request_python_tick()
 
-    monkeypatch.setattr(RegionLeader, "handle_tick", acknowledge_replaced)
+    monkeypatch.setattr(RegionLeader, "finish_tick", acknowledge_replaced)
 
 
 def plant_replacement_that_holds_only_the_excess(monkeypatch):

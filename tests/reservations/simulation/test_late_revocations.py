@@ -110,6 +110,9 @@ def test_wait_for_a_backlog_is_shorter_than_an_attempt_of_a_client(monkeypatch):
     grid, shift = create_booked_grid()
     withhold_messages(monkeypatch, grid, NORTH)
     revoke_in_source(grid)
+    # The search that follows the wait would take a random time, of up to 120 ms.
+    node = grid.groups[CENTRAL].get_leader()
+    node.application.host.run_job = lambda _queue, job, finish: node.call_later(0.01, finish, job())
     start_seconds = grid.simulation.now
 
     assert call_leader(grid, create_attestation(shift.site_key)).status == "pending"

@@ -5,7 +5,7 @@ from unittest.mock import patch
 import pytest
 
 from cerise.protocol.control import AcknowledgeSite, AttestStopped, ListLines, SetLimit
-from cerise.reservations.leader import bulk_work
+from cerise.reservations.leader import background_scans
 from cerise.reservations.node import stopped_loads
 from cerise.reservations.node.control_service import handle_call
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
@@ -56,7 +56,7 @@ def test_applied_declaration_survives_its_leader(grid, is_attestation):
 @pytest.mark.parametrize("changes_leader", [False, True])
 def test_repetition_completes_an_attestation_of_unrevoked_shifts(grid, monkeypatch, changes_leader):
     if changes_leader:
-        monkeypatch.setattr(bulk_work, "_KEYS_PER_DIRECTIVE", 1)
+        monkeypatch.setattr(background_scans, "_KEYS_PER_DIRECTIVE", 1)
     else:
         monkeypatch.setattr(stopped_loads, "_MAX_DIRECTIVE_KEY_COUNT", 4)
     for power_kw in (100, *[1] * 8):

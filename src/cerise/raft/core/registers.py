@@ -12,10 +12,9 @@ from cerise.raft.shared import ClockRegisters, StatusRegisters
 
 NO_SLOT = -1
 # The indexes of `RaftArrays.stages` (`raft/interface.py`).
-STAGE_NAMES = ("reap", "input", "propose", "flush", "write", "apply", "deliver")
-REAP_STAGE, INPUT_STAGE, PROPOSE_STAGE, FLUSH_STAGE, WRITE_STAGE, APPLY_STAGE, DELIVER_STAGE = (
-    range(7)
-)
+STAGE_NAMES = ("reap", "input", "timer", "propose", "flush", "write", "apply", "deliver")
+REAP_STAGE, INPUT_STAGE, TIMER_STAGE, PROPOSE_STAGE = range(4)
+FLUSH_STAGE, WRITE_STAGE, APPLY_STAGE, DELIVER_STAGE = range(4, 8)
 
 
 @define_registers

@@ -76,6 +76,7 @@ class RaftLoop:
             step.REAP: self._reap_writes,
             step.TICK: self._run_tick,
             step.INPUT: self._read_input,
+            step.TIMER: self._finish_timer,
             step.PROPOSAL: self._propose_entry,
             step.CONTROL: self._run_control,
             step.FLUSH: self._send_frames,
@@ -200,6 +201,9 @@ class RaftLoop:
 
     def _read_input(self) -> None:
         self._host.read_input()
+
+    def _finish_timer(self) -> None:
+        cast(CompiledApplication, self._application).finish_timer()
 
     def _propose_entry(self) -> None:
         self.member.propose(self._application.take_proposal)

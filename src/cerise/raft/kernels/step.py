@@ -7,13 +7,14 @@ then continues the step. Without bound stages, that is how a Python application 
 import math
 
 from cerise.native.frames import FrameQueue
-from cerise.native.stages import OK, call_stage
+from cerise.native.stages import OK, call_stage, is_stage_bound
 from cerise.raft.core.registers import (
     APPLY_STAGE,
     DELIVER_STAGE,
     FLUSH_STAGE,
     INPUT_STAGE,
     NO_SLOT,
+    TIMER_STAGE,
     RaftArrays,
 )
 from cerise.raft.core.timing import TIMER_HORIZON_HEARTBEATS
@@ -25,8 +26,8 @@ from cerise.raft.kernels.sending import send_appends
 from cerise.raft.kernels.writing import finish_writes, reap_writes, start_writes
 
 # The phases, in order. Applying and delivering alternate.
-CLOCK, REAP, TICK, INPUT, PROPOSAL, CONTROL = range(6)
-FLUSH, WRITE, EFFECTS, DELIVERY, APPLY, READS, END = range(6, 13)
+CLOCK, REAP, TICK, INPUT, TIMER, PROPOSAL, CONTROL = range(7)
+FLUSH, WRITE, EFFECTS, DELIVERY, APPLY, READS, END = range(7, 14)
 # Slewing corrects a shorter one.
 _MIN_SUSPENSION_SECONDS = 1.0
 
@@ -47,6 +48,10 @@ def run_phases(raft: RaftArrays, previous_phase: int) -> int:
     if previous_phase < INPUT and _is_input_due(raft):  # noqa: SIM102
         if call_stage(raft.stages, INPUT_STAGE, no_data) < OK:
             return INPUT
+    # After the input, or a stall of this process would pass for the silence of the others.
+    if previous_phase < TIMER and member.now >= _get_timer_time(raft):  # noqa: SIM102
+        if call_stage(raft.stages, TIMER_STAGE, no_data, int(1e9 * member.now)) < OK:
+            return TIMER
     if previous_phase < PROPOSAL and can_propose(raft) and not propose_entry(raft):
         return PROPOSAL
     if previous_phase < CONTROL:
@@ -97,6 +102,10 @@ def get_failover_time(raft: RaftArrays) -> float:
 def _is_input_due(raft: RaftArrays) -> bool:
     """Whether to read paused input: a leader does before an entry, a follower at a tick."""
     return raft.member.is_input_paused and raft.member.now >= raft.step.next_input_time
+
+
+def _get_timer_time(raft: RaftArrays) -> float:
+    return raft.member.timer_time if is_stage_bound(raft.stages, TIMER_STAGE) else math.inf
 
 
 def _is_control_due(raft: RaftArrays) -> bool:
@@ -165,7 +174,7 @@ def _finish_step(raft: RaftArrays) -> None:
         or (member.has_leader_role and not member.is_leader)
     ):
         deadline = now
-    _update_deadline(raft, deadline)
+    _update_deadline(raft, min(deadline, _get_timer_time(raft)))
 
 
 def _update_deadline(raft: RaftArrays, deadline: float) -> None:

@@ -11,7 +11,7 @@ import numpy as np
 
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import Records
-from cerise.reservations.leader.bulk_work import create_directives
+from cerise.reservations.leader.background_scans import create_directives
 from cerise.reservations.peers.peer_streams import PeerStreams
 from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.recovery.phases import Phase

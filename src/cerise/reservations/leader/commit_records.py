@@ -47,8 +47,13 @@ class CommitRecords:
         else:
             self._callbacks.append((registers.required_index, callback))
             registers.awaited_index = registers.required_index
+            registers.python_tick_seconds = 0.0
             if registers.awaited_index > registers.proposed_index:
                 self._raft.request_proposal()
+
+    @property
+    def has_callbacks(self) -> bool:
+        return bool(self._callbacks)
 
     def run_callbacks(self) -> None:
         """Call at each tick, and after an entry that Python has delivered."""

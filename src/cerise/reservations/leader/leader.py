@@ -1,6 +1,9 @@
 """Composes the leader's stages (admission, proposal and delivery), and runs their timers."""
 
+import math
 from collections.abc import Callable
+
+import numpy as np
 
 from cerise.config.alliance import Alliance, Role
 from cerise.config.version_rules import answers_after_commit
@@ -9,8 +12,8 @@ from cerise.protocol.control import ChangeResult
 from cerise.protocol.records import Records, copy_prefixes
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS
 from cerise.raft.member.member import RaftMember
-from cerise.reservations.host import TICK_SECONDS, ReplicaHost
-from cerise.reservations.leader.bulk_work import BulkWork, create_directives
+from cerise.reservations.host import ReplicaHost
+from cerise.reservations.leader.background_scans import BackgroundScans, create_directives
 from cerise.reservations.leader.cold.reader import RowReader
 from cerise.reservations.leader.cold.rows import ColdRows
 from cerise.reservations.leader.cold_start import ColdStart
@@ -23,13 +26,22 @@ from cerise.reservations.leader.protection import Protection
 from cerise.reservations.leader.request_path import RequestPath
 from cerise.reservations.leader.revocations import Revocations
 from cerise.reservations.leader.stages.holds import add_holds
-from cerise.reservations.leader.timeouts import Timeouts
 from cerise.reservations.peers.peer_streams import PeerStreams
 from cerise.reservations.queries.curtailed_sites import CurtailedSites
 from cerise.reservations.queries.scheduler import QueryScheduler
 from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.state.batch import Batch
 from cerise.reservations.state.state_machine import StateMachine
+
+
+def _find_waiting_keys(machine: StateMachine, region_mask: int) -> Records:
+    """Return the keys of the shifts that await the vote of a region in `region_mask`."""
+    pending = machine.select_pending_shifts()
+    # These three are indexed by [shift, hop].
+    regions = machine.routing.importers[pending["route"]].astype(np.int64)
+    is_awaited = (pending["awaited_mask"][:, None] >> np.arange(regions.shape[1])) & 1
+    is_selected = (region_mask >> regions) & 1
+    return copy_prefixes(pending[(is_awaited & is_selected).any(axis=1)], KEY_DTYPE)
 
 
 class RegionLeader:
@@ -50,7 +62,7 @@ class RegionLeader:
         self._host = host
         settings, now = alliance.topology.reservations, host.get_monotonic_seconds()
         self.peers = peers
-        self.peer_clocks = PeerClocks(machine.region, raft, peers)
+        self._peer_clocks = PeerClocks(machine.region, raft, peers)
         self._cold_rows = ColdRows(
             machine,
             raft,
@@ -72,14 +84,12 @@ class RegionLeader:
         self.cold_start = ColdStart(machine, peers, commands.submit_directive)
         self.queries = QueryScheduler(host)
         self.curtailed_sites = CurtailedSites(machine, host)
-        self._timeouts = Timeouts(machine, path, settings.prepare_timeout_ms / 1000)
-        self._scans = BulkWork(machine, host)
-        self.revocations = Revocations(machine, host)
+        self._scans = BackgroundScans(machine, host)
+        self._revocations = Revocations(machine, host)
         self._protection = Protection(
             machine,
             peers,
             commands.submit_directive,
-            settings.deadline_ms / 1000,
         )
         self.proposer = Proposer(machine, raft, status, path, self._cold_rows, commands)
         self._tick_callbacks: list[Callable[[bool], None]] = []
@@ -138,6 +148,7 @@ class RegionLeader:
     def call_at_next_tick(self, callback: Callable[[bool], None]) -> None:
         """Call back with True at the next tick, or with False if leadership ends before it."""
         self._tick_callbacks.append(callback)
+        self._request_python_tick()
 
     def admit_requests(self, gateway_index: int, payload: bytes) -> int:
         """Return the status of the admission stage."""
@@ -155,43 +166,63 @@ class RegionLeader:
         self.status.refresh_registers()
         self.path.deliver_outputs(batch, log_index)
         self.commit_records.run_callbacks()
-        self.revocations.track_rebuild()
+        self._revocations.track_rebuild()
         self.commands.report_results(batch, change_results)
+        self._request_python_tick()
 
     def send_stream_messages(self) -> None:
         """Send what the entries that were just applied have put in the outboxes."""
         self.peers.send_new_messages()
 
-    def handle_tick(self) -> None:
-        """Run the timers. Call it every TICK_SECONDS."""
-        status, now = self.status, self._host.get_monotonic_seconds()
-        if lost_mask := self.peers.handle_tick(now):
-            self._time_out_shifts(self._timeouts.find_waiting_keys(lost_mask))
-        self._protection.handle_tick()
-        # A hold ends at the last tick before its timeout, since the refusal must still commit.
-        self._time_out_shifts(
-            self._timeouts.take_expired_keys(
-                now + TICK_SECONDS, self.peers, self._protection.delay_seconds
-            )
+    def synchronize_gateway(self, gateway_index: int) -> None:
+        """Replace the gateway's set of unacknowledged revocations."""
+        self._revocations.synchronize_gateway(gateway_index)
+        self._request_python_tick()
+
+    def finish_tick(self) -> None:
+        """Run the timers that the `timer` stage leaves to Python."""
+        status, registers, now = (
+            self.status,
+            self.path.registers,
+            self._host.get_monotonic_seconds(),
         )
+        registers.python_tick_seconds = math.inf
+        peers_due_seconds = self.peers.finish_tick(now)
+        if lost_mask := registers.lost_peer_mask:
+            registers.lost_peer_mask = 0
+            self._time_out_shifts(_find_waiting_keys(self._machine, lost_mask))
+        self._protection.handle_tick()
+        self._time_out_shifts(self.path.take_expired_keys())
         if not (self.commands.directives or self._cold_rows.has_directives):
-            self._time_out_shifts(self.revocations.take_ended_rows())
+            self._time_out_shifts(self._revocations.take_ended_rows())
             if directive := self._scans.take_directive(now):
                 self.commands.add_directives([directive])
         if is_unconfirmed := status.is_unconfirmed():
             self.cold_start.handle_tick(len(self._alliance.topology.regions))
         is_rolled_back = is_unconfirmed or status.is_rebuild_due() or status.detect_rollback()
-        if mask := self.path.registers.incomplete_gateway_mask:
-            self.path.registers.incomplete_gateway_mask = 0
-            self.revocations.synchronize_gateways(mask)
-        self.revocations.send_next_rows(is_rolled_back=is_rolled_back)
+        if mask := registers.incomplete_gateway_mask:
+            registers.incomplete_gateway_mask = 0
+            self._revocations.synchronize_gateways(mask)
+        self._revocations.send_next_rows(is_rolled_back=is_rolled_back)
         self._cold_rows.handle_tick()
         self._run_tick_callbacks(is_leading=True)
-        self.peer_clocks.exchange_readings(self._alliance, now)
+        self._peer_clocks.exchange_readings(self._alliance, now)
         status.clock_state = self._raft.get_clock_state()
         status.refresh_registers()
         self.commit_records.run_callbacks()
-        self.path.run_timers(now)
+        is_steady = not (is_rolled_back or registers.rejection_reason) and registers.has_storage
+        is_busy = self._revocations.is_scanning or self.commit_records.has_callbacks
+        if is_busy or registers.has_rare_content or not is_steady:
+            self._request_python_tick()
+        registers.python_tick_seconds = min(
+            registers.python_tick_seconds,
+            peers_due_seconds,
+            self._scans.get_due_seconds(),
+            self._peer_clocks.next_exchange_seconds,
+        )
+
+    def _request_python_tick(self) -> None:
+        self.path.registers.python_tick_seconds = 0.0
 
     def _run_tick_callbacks(self, *, is_leading: bool) -> None:
         callbacks, self._tick_callbacks = self._tick_callbacks, []

@@ -20,13 +20,13 @@ class PeerClocks:
         self._region = region
         self._raft = raft
         self._peers = peers
-        self._next_exchange_seconds = 0.0
+        self.next_exchange_seconds = 0.0
 
     def exchange_readings(self, alliance: Alliance, now: float) -> None:
         """If due, let the clock step to a time that the peers confirm, and send them a reading."""
-        if now < self._next_exchange_seconds:
+        if now < self.next_exchange_seconds:
             return
-        self._next_exchange_seconds = now + _EXCHANGE_SECONDS
+        self.next_exchange_seconds = now + _EXCHANGE_SECONDS
         clock, regions = self._raft.clock, alliance.topology.regions
         peers = [peer for peer in range(len(regions)) if peer != self._region]
         readings = []

@@ -8,7 +8,7 @@ from collections.abc import Callable
 import numpy as np
 
 from cerise.protocol.codes import Kind
-from cerise.reservations.leader.bulk_work import create_directives
+from cerise.reservations.leader.background_scans import create_directives
 from cerise.reservations.peers.peer_streams import PeerStreams
 from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.state.batch import Directive
@@ -26,21 +26,11 @@ class Protection:
         machine: StateMachine,
         peers: PeerStreams,
         submit_directive: Callable[[Directive, Callable[[bool], None]], None],
-        deadline_seconds: float,
     ) -> None:
         self._machine = machine
         self._peers = peers
         self._submit_directive = submit_directive
-        self._deadline_seconds = deadline_seconds
         self._directive_count = 0
-
-    @property
-    def delay_seconds(self) -> float:
-        """The time that the protection of a timeout adds to its response, or 0 if unknown."""
-        if not (responsive_peers := self._peers.get_responsive_peers()):
-            return 0.0
-        round_trip_seconds = self._peers.get_round_trip_seconds(responsive_peers[0])
-        return round_trip_seconds if round_trip_seconds < self._deadline_seconds else 0.0
 
     def handle_tick(self) -> None:
         if self._machine.unprotected.release_count > 0 and self._directive_count == 0:

@@ -22,6 +22,7 @@ from cerise.reservations.leader.stages import (
     state,
     timers,
 )
+from cerise.reservations.leader.stages.queues import truncate_items, view_items
 from cerise.reservations.leader.stages.searches import MAX_WORK_NS
 from cerise.reservations.peers.layout import Peers
 from cerise.reservations.records import KEY_DTYPE
@@ -37,6 +38,7 @@ def _create_stages(leader: state.LeaderState, sources: proposal.Sources) -> Lead
         Stage(admission.admit_requests, leader),
         Stage(proposal.propose_entry, sources),
         Stage(delivery.deliver_entry, sources),
+        Stage(timers.run_timers, sources),
     )
 
 
@@ -58,9 +60,6 @@ def load_leader_kernels(peers: Peers, cold: Cold) -> None:
     delivery.deliver_outputs(leader, 0, 0, 0, False, 0.0)
     responses.send_unlogged_responses(leader, NO_DATA, 0.0)
     holds.add_holds(leader, keys, 0.0)
-    holds.count_undecided_holds(leader, 0.0)
-    holds.take_expired_holds(leader, np.empty(0), keys)
-    timers.run_timers(leader, 0.0)
 
 
 class RequestPath:
@@ -80,6 +79,7 @@ class RequestPath:
         self._raft = raft
         self._host = host
         self.registers = state.LeaderRegisters(
+            deadline_seconds=settings.deadline_ms / 1000,
             max_wait_seconds=settings.max_wait_seconds,
             max_answer_seconds=settings.max_vote_delay_ms / 1000,
             max_release_count=_MAX_RELEASE_COUNT,
@@ -92,6 +92,7 @@ class RequestPath:
         self.state = create_reference(
             state.create_state(self.registers, *fields, inherited_hold_count)
         )
+        self._expired_keys = self.state.queues.expired_keys
         self.sources = _create_sources(self.state, peers, cold)
         self.stages = _create_stages(self.state, self.sources)
 
@@ -127,9 +128,14 @@ class RequestPath:
         responses.send_unlogged_responses(self.state, data, self._host.get_monotonic_seconds())
         self.perform_effects()
 
-    def run_timers(self, now: float) -> None:
-        timers.run_timers(self.state, now)
-        self.perform_effects()
+    def run_timers(self) -> int:
+        """Return the status of the `timer` stage. `perform_effects` must follow."""
+        return self.stages.timer(NO_DATA, round(self._host.get_monotonic_seconds() * 1e9))
+
+    def take_expired_keys(self) -> Records:
+        keys = view_items(self._expired_keys).copy()
+        truncate_items(self._expired_keys, 0)
+        return keys
 
     def perform_effects(self) -> None:
         """Send the frames that a kernel has queued, and pass on its request for a proposal."""

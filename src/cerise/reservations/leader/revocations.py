@@ -83,6 +83,11 @@ class Revocations:
         self._is_rebuilding = machine.get_register("rebuilding_mask") != 0
         self._is_complete, self._reset_payload = True, b""
 
+    @property
+    def is_scanning(self) -> bool:
+        """Whether a pass is running or waiting, and needs each tick."""
+        return bool(self._replay or self._expiry or self._waiting_gateway_indexes)
+
     def track_rebuild(self) -> None:
         """Call after each entry. The end of a rebuild sends and expires what it withheld."""
         is_rebuilding = self._machine.get_register("rebuilding_mask") != 0

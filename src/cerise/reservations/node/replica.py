@@ -32,7 +32,6 @@ from cerise.reservations.state.snapshotter import Snapshotter
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.transport import ProtocolError
 
-_TICKS_PER_ANNOUNCEMENT = 2
 # In log time, how often `apply_entries` gets an entry even if the apply stage could take it.
 _CHECK_PERIOD_MS = 100
 # After this silence of a peer region, any of its replicas may be its leader.
@@ -63,7 +62,6 @@ class Replica:
         self._snapshotter = Snapshotter(self.machine, raft, host, self._snapshot_phase)
         self.peers = PeerStreams(self.machine, raft.shared, host, alliance)
         raft.bind_stages(apply=self.machine.apply_stage)
-        self._tick_count = 0
         self._corrupt_names: list[str] = []
 
     @property
@@ -162,18 +160,23 @@ class Replica:
             self._snapshot_repairer.advance()
         if self.leader is not None:
             self.host.schedule_tick()
-            self.leader.handle_tick()
+            if self.leader.path.run_timers() == OK:
+                self.leader.path.perform_effects()
+            else:
+                self.finish_timer()
+
+    def finish_timer(self) -> None:
+        """Do what the `timer` stage has left to Python."""
+        if self.leader is not None:
+            self.leader.finish_tick()
+            self.leader.path.perform_effects()
             self._report_storage()
-            self._tick_count += 1
-            if self._tick_count % _TICKS_PER_ANNOUNCEMENT == 0:
-                for gateway_index in range(len(self.machine.outputs.responses)):
-                    self._announce_leadership(gateway_index)
 
     def synchronize_gateway(self, gateway_index: int) -> None:
         """Bring a gateway up to date, after it has connected or the leader has changed."""
         self._announce_leadership(gateway_index)
         if self.leader is not None:
-            self.leader.revocations.synchronize_gateway(gateway_index)
+            self.leader.synchronize_gateway(gateway_index)
 
     def get_peer_leader_slot(self, peer: int) -> int:
         return self.peers.get_leader_slot(peer)

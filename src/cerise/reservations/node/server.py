@@ -105,6 +105,7 @@ class ReplicaServer:
         self._member_links: dict[int, Link] = {}
         self.statistics = create_statistics()
         self._call_count = 0
+        self._has_timer_stage = False
         self._tick_timer: asyncio.TimerHandle | None = None
         self._failure: Exception | None = None
         files_directory = self._driver.files_directory
@@ -171,14 +172,17 @@ class ReplicaServer:
     def schedule_tick(self) -> None:
         if self._tick_timer is not None:
             self._tick_timer.cancel()
+        if self._has_timer_stage:
+            return
         self._tick_timer = self._loop.call_later(
             TICK_SECONDS, self._run_or_stop, self._replica.handle_tick
         )
 
     def bind_leader_stages(self, stages: LeaderStages | None) -> None:
-        requests, propose, deliver = stages or (None, None, None)
+        requests, propose, deliver, timer = stages or (None, None, None, None)
+        self._has_timer_stage = timer is not None
         self._engine.bind_frame_stage([FrameKind.REQUESTS], requests)
-        self._driver.member.bind_stages(propose=propose, deliver=deliver)
+        self._driver.member.bind_stages(propose=propose, deliver=deliver, timer=timer)
 
     def send_to_gateway(self, gateway_index: int, kind: int, payload: Payload) -> None:
         self._engine.send_frame(get_gateway_destination(gateway_index), kind, payload)

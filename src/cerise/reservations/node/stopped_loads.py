@@ -15,7 +15,7 @@ from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
 from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Flag, Kind, Status
 from cerise.protocol.records import Records
-from cerise.reservations.leader.bulk_work import create_directives
+from cerise.reservations.leader.background_scans import create_directives
 from cerise.reservations.leader.curtailment import create_current_open_view
 from cerise.reservations.leader.declarations import order_revocations, select_open_shifts
 from cerise.reservations.leader.leader import RegionLeader

@@ -23,7 +23,7 @@ from cerise.raft.shared import SharedArrays
 from cerise.reservations.destinations import get_peer_destination
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.legacy.stream_frames import convert_from_version_5, convert_to_version_5
-from cerise.reservations.peers import channels, receiving, sending, timers
+from cerise.reservations.peers import channels, receiving, sending
 from cerise.reservations.peers.allocation import create_peers, reset_channel, reset_term
 from cerise.reservations.peers.frame import (
     CLOCK_FRAME_DTYPE,
@@ -33,7 +33,6 @@ from cerise.reservations.peers.frame import (
 )
 from cerise.reservations.peers.layout import NO_SLOT, PREFETCH_STAGE, Control
 from cerise.reservations.peers.validation import FrameError
-from cerise.reservations.peers.vote_timeouts import get_vote_timeout_seconds
 from cerise.reservations.state.hints import encode_hints
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.transport import ProtocolError
@@ -137,20 +136,19 @@ class PeerStreams:
         sending.send_new_messages(self.arrays, self._host.get_monotonic_seconds())
         self._flush_frames()
 
-    def handle_tick(self, now: float) -> int:
-        """Run a leader's timers. Return a bit for each peer that has just become unreachable."""
-        if any(self._machine.streams.outboxes.spilled_sequences.tolist()):
+    def finish_tick(self, now: float) -> float:
+        """Do what `timers.handle_tick` leaves to Python. Return when that is due again."""
+        if has_spilled := any(self._machine.streams.outboxes.spilled_sequences.tolist()):
             for peer in self.channel_peers:
                 self._compare_spilled_hash(peer)
                 self._send_spilled_messages(peer, now)
-        lost_mask = timers.handle_tick(self.arrays, now)
         if now >= self._next_hint_seconds:
             self._next_hint_seconds, machine = now + _HINT_SECONDS, self._machine
             operator_count = len(self._alliance.topology.operators)
             hints = encode_hints(machine.arrays, machine.lines.initial_limits_kw, operator_count)
             sending.send_hints(self.arrays, copy_to_array(join_hints(hints)), now)
         self._flush_frames()
-        return lost_mask
+        return now if has_spilled else self._next_hint_seconds
 
     def rewind(self, peer: int, slot: int) -> None:
         """Send the unacknowledged messages to that replica again."""
@@ -177,9 +175,6 @@ class PeerStreams:
     def get_contact_seconds(self, peer: int) -> float:
         return float(self._arrays.inboxes["last_contact_seconds"][peer])
 
-    def get_round_trip_seconds(self, peer: int) -> float:
-        return float(self._arrays.channels["round_trip_seconds"][peer])
-
     def get_known_region_count(self, peer: int) -> int:
         """Return how many regions the peer's log knows, or 0."""
         return int(self._arrays.headers["region_count"][peer])
@@ -204,9 +199,6 @@ class PeerStreams:
         header = self._arrays.headers[peer]
         withholds_echo = header["known_epoch"] >= 0 and not header["has_echo"]
         return self.is_reachable(peer) and not withholds_echo
-
-    def get_vote_timeout_seconds(self, peer: int, now: float, protection_seconds: float) -> float:
-        return float(get_vote_timeout_seconds(self.arrays, peer, now, protection_seconds))
 
     def detect_rollback(self) -> bool:
         return channels.detect_rollback(self.arrays)

@@ -8,7 +8,7 @@ from cerise.native.reference import create_reference
 from cerise.native.registers import view_for_kernels
 from cerise.native.stages import NO_DATA, Stage
 from cerise.raft.shared import ClockRegisters, SharedArrays, StatusRegisters
-from cerise.reservations.peers import channels, receiving, sending, timers, vote_timeouts
+from cerise.reservations.peers import channels, receiving, sending
 from cerise.reservations.peers.allocation import create_peers
 from cerise.reservations.peers.layout import Control, Peers
 from cerise.reservations.statistics import create_statistics
@@ -24,7 +24,6 @@ def load_peer_kernels(state: State) -> Peers:
     # Each kernel, with examples of its arguments after `peers`.
     for kernel, *arguments in (
         (receiving.receive_frame, NO_DATA, 0, 0, 0.0),
-        (timers.handle_tick, 0.0),
         (sending.send_new_messages, 0.0),
         (sending.send_hints, NO_DATA, 0.0),
         (sending.send_messages, 0, 0, 0, peers.messages, hashes, 0.0),
@@ -34,7 +33,6 @@ def load_peer_kernels(state: State) -> Peers:
         (channels.count_backlog, 0),
         (channels.detect_rollback,),
         (channels.find_spilled_acknowledgement, 0),
-        (vote_timeouts.get_vote_timeout_seconds, 0, 0.0, 0.0),
     ):
         kernel.compile(tuple(map(typeof, (peers, *arguments))))  # type: ignore[union-attr]
     Stage(receiving.handle_frame, peers)

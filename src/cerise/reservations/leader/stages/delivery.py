@@ -3,6 +3,7 @@
 from cerise.jit import compile_loop_kernel
 from cerise.native.stages import OK
 from cerise.reservations.entry.layout import get_entry_header
+from cerise.reservations.host import TICK_SECONDS
 from cerise.reservations.leader.stages.frames import finish_frame
 from cerise.reservations.leader.stages.holds import add_holds
 from cerise.reservations.leader.stages.proposal import Sources
@@ -16,9 +17,6 @@ from cerise.reservations.leader.stages.responses import (
 from cerise.reservations.leader.stages.state import LeaderState
 from cerise.reservations.peers.sending import send_new_messages
 from cerise.reservations.table.packing import Bytes
-
-# If no entry follows one with operations, an empty one records its commit after this time.
-_COMMIT_RECORD_SECONDS = 0.01
 
 
 @compile_loop_kernel
@@ -39,7 +37,7 @@ def deliver_outputs(
     registers.delivered_count += 1
     registers.recorded_index = commit_index
     if has_operations:
-        registers.commit_record_deadline_seconds = now + _COMMIT_RECORD_SECONDS
+        registers.commit_record_deadline_seconds = now + TICK_SECONDS
         if registers.needs_commit_records:
             registers.required_index = log_index
     send_recorded_results(leader)

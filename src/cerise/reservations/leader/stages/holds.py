@@ -3,12 +3,16 @@
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import Status
 from cerise.protocol.records import Records
-from cerise.reservations.leader.stages.queues import pop_items, push_item, view_items
+from cerise.reservations.leader.stages.queues import (
+    count_free_items,
+    pop_items,
+    push_item,
+    view_items,
+)
 from cerise.reservations.leader.stages.state import LeaderState
 from cerise.reservations.table.index import find_live_row, view_as_key
 from cerise.reservations.table.layout import State
@@ -51,7 +55,7 @@ def _remove_finished_holds(leader: LeaderState, checked_count: int) -> int:
     return checked_count - first_index
 
 
-@compile_loop_kernel
+@compile_subroutine
 def count_undecided_holds(leader: LeaderState, max_arrival_seconds: float) -> int:
     """Forget the decided holds up to `max_arrival_seconds`, and count the others, now the first."""
     holds, count = view_items(leader.queues.holds), 0
@@ -62,21 +66,17 @@ def count_undecided_holds(leader: LeaderState, max_arrival_seconds: float) -> in
     return _remove_finished_holds(leader, count)
 
 
-@compile_loop_kernel
-def take_expired_holds(
-    leader: LeaderState, max_arrivals_seconds: NDArray[np.float64], keys: Records
-) -> int:
-    """Move the expired ones among the first `len(keys)` holds to `keys`, and return their count.
+@compile_subroutine
+def take_expired_holds(leader: LeaderState, undecided_count: int) -> None:
+    """Move the expired ones of those that `count_undecided_holds` has found to `expired_keys`.
 
-    `count_undecided_holds` has just counted those. One has expired if it awaits a region, and
-    arrived by that region's time in `max_arrivals_seconds`.
+    One has expired if it awaits a region, and arrived by its time in `max_arrivals_seconds`.
     """
-    count = 0
-    for hold in view_items(leader.queues.holds)[: len(keys)]:
-        for region, max_seconds in enumerate(max_arrivals_seconds):
-            if hold.awaited_mask >> region & 1 and hold.arrival_seconds <= max_seconds:
-                copy_prefix(keys[count], view_as_key(hold))
+    keys = leader.queues.expired_keys
+    for hold in view_items(leader.queues.holds)[:undecided_count]:
+        for region, max_seconds in enumerate(leader.queues.max_arrivals_seconds):
+            is_expired = hold.awaited_mask >> region & 1 and hold.arrival_seconds <= max_seconds
+            if is_expired and count_free_items(keys) > 0:
+                copy_prefix(push_item(keys), view_as_key(hold))
                 hold.awaited_mask = 0
-                count += 1
-    _remove_finished_holds(leader, len(keys))
-    return count
+    _remove_finished_holds(leader, undecided_count)

@@ -67,7 +67,7 @@ def pop_items(queue: RecordQueue, count: int) -> None:
         _move_to_start(queue)
 
 
-@compile_subroutine
+@compile_view_subroutine
 def truncate_items(queue: RecordQueue, count: int) -> None:
     """Remove all but the first `count` items."""
     queue.bounds[_END] = queue.bounds[_FIRST] + count

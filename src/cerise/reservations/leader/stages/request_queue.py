@@ -20,6 +20,7 @@ from cerise.reservations.table.memory import Record, copy_prefix
 _MIN_CALLER_TIME_SECONDS = 10**9
 # Every admitted request must find room for its hold, also one from a queue behind this one.
 _MIN_FREE_HOLD_COUNT = 4 * MAX_UNAPPLIED_COUNT
+_COMMIT_RISE_SHARE = 0.125
 
 
 @compile_subroutine
@@ -72,8 +73,20 @@ def record_proposal(
 ) -> None:
     """Note that an entry with `request_count` requests, at least one, enters the log."""
     proposal = push_item(leader.queues.proposals)
-    proposal.arrival_seconds, proposal.closing_seconds = arrival_seconds, now
+    # A step reads its time before its input.
+    proposal.arrival_seconds, proposal.closing_seconds = arrival_seconds, max(now, arrival_seconds)
     leader.registers.proposed_request_count += request_count
+
+
+@compile_subroutine
+def _estimate_commit_time(leader: LeaderState, seconds: float) -> None:
+    """The estimate rises slowly, so that one stall does not pass for a slow disk."""
+    registers = leader.registers
+    if 0 < registers.commit_seconds < seconds:
+        seconds = registers.commit_seconds + _COMMIT_RISE_SHARE * (
+            seconds - registers.commit_seconds
+        )
+    registers.commit_seconds = seconds
 
 
 @compile_subroutine
@@ -85,6 +98,7 @@ def finish_proposal(leader: LeaderState, request_count: int, now: float) -> Any:
     arrival_seconds, closing_seconds = proposal.arrival_seconds, proposal.closing_seconds
     pop_items(leader.queues.proposals, 1)
     leader.registers.proposed_request_count -= request_count
+    _estimate_commit_time(leader, now - closing_seconds)
     record_latency(leader.statistics, BATCH_STAGE, closing_seconds - arrival_seconds)
     record_latency(leader.statistics, COMMIT_STAGE, now - closing_seconds)
     return arrival_seconds

@@ -5,17 +5,20 @@ After a change of leader, the gateways repeat their unanswered requests.
 
 from typing import Any, NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from cerise.native.buffers import create_sparse_array
+from cerise.config.topology import MAX_REGION_COUNT
+from cerise.native.buffers import copy_to_array, create_sparse_array
 from cerise.native.frames import FrameQueue
 from cerise.native.registers import Registers, define_registers, view_as_record
 from cerise.protocol.codes import SITE_INDEX_BITS
 from cerise.protocol.records import KEY_FIELDS, REQUEST_DTYPE, RESPONSE_DTYPE, Records
-from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME
+from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, Leadership
 from cerise.raft.shared import SharedArrays
 from cerise.reservations.leader.stages.queues import RecordQueue, create_queue
+from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.statistics import Statistics
 from cerise.reservations.table.layout import State
 
@@ -61,6 +64,7 @@ _COPY_DTYPE = np.dtype(
 @define_registers
 class LeaderRegisters(Registers):
     # The settings. An answer is of use to a gateway for `max_answer_seconds`.
+    deadline_seconds: float
     max_wait_seconds: float
     max_answer_seconds: float
     max_release_count: int
@@ -87,6 +91,15 @@ class LeaderRegisters(Registers):
     is_periodic_entry_due: bool
     # If no other entry has recorded the commit of the last operations by this time, one is due.
     commit_record_deadline_seconds: float
+
+    # How long an entry usually takes from its proposal to its delivery.
+    commit_seconds: float
+
+    tick_count: int
+    # Python's part of the tick is due at this time. 0 requests it for the next tick.
+    python_tick_seconds: float
+    # For that part: a bit for each peer that has become unreachable.
+    lost_peer_mask: int
 
     # `commit_records.py` describes these.
     needs_commit_records: bool
@@ -150,6 +163,11 @@ class Queues(NamedTuple):
     delayed: RecordQueue
     # A hold stays queued for a while after its shift is decided.
     holds: RecordQueue
+    # The holds that Python has yet to time out.
+    expired_keys: RecordQueue
+    # Scratch: by region, the latest arrival of a hold that has expired, and one key.
+    max_arrivals_seconds: NDArray[np.float64]
+    stalled_keys: Records
     # Scratch: the requests of the entry that is being proposed, as many others, and one response.
     entry_requests: Records
     spare_requests: Records
@@ -165,6 +183,8 @@ class LeaderState(NamedTuple):
     machine: State
     frames: FrameQueue
     statistics: Statistics
+    # An encoded `Leadership`, whose time takes 8 bytes.
+    announcement: NDArray[np.uint8]
 
 
 def _create_queues(inherited_hold_count: int) -> Queues:
@@ -175,6 +195,9 @@ def _create_queues(inherited_hold_count: int) -> Queues:
         create_queue(_WITHHELD_DTYPE, MAX_UNAPPLIED_COUNT),
         create_queue(_DELAYED_DTYPE, 2 * MAX_UNAPPLIED_COUNT),
         create_queue(_HOLD_DTYPE, 16 * MAX_UNAPPLIED_COUNT + inherited_hold_count),
+        create_queue(KEY_DTYPE, MAX_UNAPPLIED_COUNT),
+        np.zeros(MAX_REGION_COUNT),
+        np.zeros(1, KEY_DTYPE),
         create_sparse_array(request_count, REQUEST_DTYPE),
         create_sparse_array(request_count, REQUEST_DTYPE),
         np.zeros(1, RESPONSE_DTYPE),
@@ -206,4 +229,8 @@ def create_state(
     inherited_hold_count: int,
 ) -> LeaderState:
     own_fields = _create_queues(inherited_hold_count), _create_repeats(), _create_searches()
-    return LeaderState(view_as_record(registers), *own_fields, raft, machine, frames, statistics)
+    leadership = Leadership(int(raft.status.epoch), int(raft.status.announced_term), True, 2**63)
+    announcement = copy_to_array(msgspec.msgpack.encode(leadership))
+    return LeaderState(
+        view_as_record(registers), *own_fields, raft, machine, frames, statistics, announcement
+    )

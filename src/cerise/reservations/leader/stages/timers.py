@@ -1,28 +1,106 @@
-"""The part of the leader's tick that works on its queues."""
+"""The leader's tick. Python's part of it runs only every 100 ms, or while it has work."""
 
-from cerise.jit import compile_loop_kernel
+import math
+from typing import Any
+
+from cerise.config.topology import MAX_REGION_COUNT
+from cerise.jit import compile_loop_kernel, compile_subroutine, register_functions
+from cerise.native.frames import append_frame
+from cerise.native.stages import NEEDS_PYTHON, OK
+from cerise.protocol.codes import NO_REGION
+from cerise.protocol.replica_wire import FrameKind
+from cerise.raft import shared
+from cerise.reservations.destinations import get_gateway_destination
+from cerise.reservations.host import TICK_SECONDS
+from cerise.reservations.leader.cold.layout import Cold
 from cerise.reservations.leader.stages.frames import finish_frame
+from cerise.reservations.leader.stages.proposal import Sources
 from cerise.reservations.leader.stages.queues import count_items
 from cerise.reservations.leader.stages.repeats import release_old_copies
 from cerise.reservations.leader.stages.responses import drop_expired_responses
 from cerise.reservations.leader.stages.searches import reject_expired_searches
 from cerise.reservations.leader.stages.state import LeaderState
+from cerise.reservations.leader.stages.timeouts import expire_holds
+from cerise.reservations.peers import timers as peer_timers
+from cerise.reservations.peers.channels import detect_rollback
+from cerise.reservations.peers.layout import Peers
+from cerise.reservations.transitions.protection import find_stalled_releases
+
+register_functions(shared)
 
 # Even an idle region commits this often, to advance log time and record acknowledgements.
 _PERIODIC_ENTRY_SECONDS = 0.5
+_TICKS_PER_ANNOUNCEMENT = 2
 
 
-@compile_loop_kernel
-def run_timers(leader: LeaderState, now: float) -> None:
-    """Expire what has waited too long, and request an entry if a timer needs one."""
+@compile_subroutine
+def _announce_leadership(leader: LeaderState, now: float) -> None:
+    """Send each gateway the `announcement`, with the log time in its last 8 bytes."""
+    payload, time_ms = leader.announcement, shared.get_clock_time_ms(leader.raft.clock, now)
+    for index in range(8):
+        payload[len(payload) - 1 - index] = time_ms >> 8 * index & 0xFF
+    for gateway_index in range(len(leader.machine.outputs.responses)):
+        destination = get_gateway_destination(gateway_index)
+        append_frame(leader.frames, destination, FrameKind.LEADERSHIP.value, payload)
+
+
+@compile_subroutine
+def _request_due_entry(leader: LeaderState, now: float) -> None:
     registers = leader.registers
-    drop_expired_responses(leader, now)
-    release_old_copies(leader, now)
-    reject_expired_searches(leader, now)
-    finish_frame(leader)
     registers.is_periodic_entry_due |= now >= registers.commit_record_deadline_seconds
     if now >= registers.periodic_entry_seconds:
         registers.periodic_entry_seconds = now + _PERIODIC_ENTRY_SECONDS
         registers.is_periodic_entry_due = True
     if registers.is_periodic_entry_due or count_items(leader.searches.queue) > 0:
         leader.raft.status.is_proposal_requested = True
+
+
+@compile_subroutine
+def _needs_witness(leader: LeaderState, peers: Peers) -> Any:
+    """Return whether `Protection` would find a release whose receivers have stopped responding."""
+    responsive_mask = 0
+    for peer in peers.responsive_peers:
+        responsive_mask |= 0 if peer == NO_REGION else 1 << int(peer)
+    machine, keys = leader.machine, leader.queues.stalled_keys
+    has_releases = machine.queue.header[0].release_count > 0
+    return has_releases and find_stalled_releases(machine, responsive_mask, keys) > 0
+
+
+@compile_subroutine
+def _has_cold_work(cold: Cold) -> Any:
+    """Return whether `ColdRows.handle_tick` has anything to do."""
+    counts = cold.requests.header[0]
+    count = counts.waiting_count + counts.unreleased_count + counts.read_only_count
+    for peer in range(MAX_REGION_COUNT):
+        count += cold.messages.ranges[peer].end_index
+    return count + cold.reads.header[0].failed_file_count > 0
+
+
+@compile_loop_kernel
+def run_timers(sources: Sources, _data: Any, now_ns: int) -> int:
+    """Raft's `timer` stage. After NEEDS_PYTHON, `RegionLeader.finish_tick` does the rest."""
+    leader, peers, registers = sources.leader, sources.peers, sources.leader.registers
+    now = now_ns / 1e9
+    leader.raft.status.timer_time = now + TICK_SECONDS
+    registers.lost_peer_mask |= peer_timers.handle_tick(peers, now)
+    # A hold ends at the last tick before its timeout, since the refusal must still commit.
+    expire_holds(leader, peers, now + TICK_SECONDS)
+    drop_expired_responses(leader, now)
+    release_old_copies(leader, now)
+    reject_expired_searches(leader, now)
+    finish_frame(leader)
+    _request_due_entry(leader, now)
+    registers.tick_count += 1
+    if registers.tick_count % _TICKS_PER_ANNOUNCEMENT == 0:
+        _announce_leadership(leader, now)
+    needs_python = (
+        now >= registers.python_tick_seconds
+        or registers.lost_peer_mask | registers.incomplete_gateway_mask != 0
+        or count_items(leader.queues.expired_keys) > 0
+        or math.isnan(leader.raft.clock.offset_ms)
+        or peers.legacy_frames.used_sizes[0] > 0
+        or _has_cold_work(sources.cold)
+        or _needs_witness(leader, peers)
+        or detect_rollback(peers)
+    )
+    return NEEDS_PYTHON if needs_python else OK

@@ -83,7 +83,7 @@ def _plan_directives(kind: Kind, scans: list[Callable[[], Records]]) -> list[Dir
     return directives
 
 
-class BulkWork:
+class BackgroundScans:
     """Runs one scan at a time, and only when the previous one's directives are used up."""
 
     def __init__(self, machine: StateMachine, host: ReplicaHost) -> None:
@@ -99,6 +99,15 @@ class BulkWork:
         self._attested_epoch = 0
         # Where the scan for shifts without a booking continues, or None once it is complete.
         self._routeless_scan_key: Key | None = MIN_KEY
+
+    def get_due_seconds(self) -> float:
+        """Return the time from which `take_directive` must be called at each tick."""
+        is_resending = self._machine.get_register("resending_mask") != 0
+        return (
+            0.0
+            if self._directives or self._is_scanning or is_resending
+            else self._next_scan_seconds
+        )
 
     def take_directive(self, now: float) -> Directive | None:
         """Return this tick's directive, if there is one."""
