@@ -1,5 +1,7 @@
 # Overload
 
+Superseded in part by [the leader's measured delay](bug-batches-delay-failover.md): full entries no longer lengthen the election timeout.
+
 ## Problem
 A burst of twice the saturation rate in batches took 0.2.0 to no timely decisions, and its clients'
 retries kept it there. With single requests a gateway rejected nothing, because it timed a request

@@ -1,5 +1,7 @@
 # A member that returns its effects
 
+Superseded by [Raft's kernels](raft-kernels.md): the step is a kernel that returns phases, not a `Ready`.
+
 ## Problem
 The Raft member called its host (11 methods), its log store (5) and its application (4) from three classes, and the application
 called it back through a protocol of 11 more. No place showed the order of a step. At 25,000 requests a second the 18 replicas also used 7 cores

@@ -1,5 +1,7 @@
 # Snapshots and sealed rows under load
 
+Superseded in part by [Raft's kernels](raft-kernels.md): the spacing of entries no longer grows with their size.
+
 ## Problem
 In batches, the late decisions came in the two seconds around each snapshot. With cancellations of old
 shifts, far less load was carried than without.

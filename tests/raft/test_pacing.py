@@ -103,6 +103,19 @@ def test_entries_need_not_wait_for_a_slow_write(max_write_count, min_count, max_
     scenario.check_progress()
 
 
+def test_steady_state_needs_python_only_for_rare_ticks() -> None:
+    scenario = create_fast_scenario()
+    scenario.run_for(0.1)
+    for node in scenario.nodes:
+        node._raft_loop.phase_counts.clear()
+
+    count_writes_under_load(scenario, 0.5)
+
+    for node in scenario.nodes:
+        counts = node._raft_loop.phase_counts
+        assert 8 <= counts["_run_tick"] == counts["_run_control"] <= 11
+
+
 def test_idle_leader_proposes_at_once() -> None:
     scenario = create_fast_scenario()
     leader = scenario.get_leader()

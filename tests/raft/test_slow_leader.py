@@ -95,18 +95,34 @@ def test_slowness_that_follows_the_leadership_does_not_rotate_it() -> None:
     assert len(scenario.group.checker.leaders) == 3
 
 
-@pytest.mark.parametrize(("full_entry_bytes", "expected_leader_count"), [(1, 1), (1 << 20, 2)])
-def test_stall_deposes_only_a_leader_without_a_backlog(
-    full_entry_bytes: int, expected_leader_count: int
-) -> None:
-    scenario = Scenario(0, 3, options=RaftOptions(full_entry_bytes=full_entry_bytes))
-    scenario.start_load(mean_gap_seconds=0.003)
-    scenario.run_for(0.1)
+def run_longer_and_longer_steps(scenario: Scenario, cpu_share: float) -> None:
     leader = scenario.get_leader()
+    for step_seconds in (0.02, 0.02, 0.04, 0.08, 0.16):
+        leader.pause()
+        scenario.run_for(step_seconds)
+        leader.cpu_seconds += (step_seconds + 0.001) * cpu_share
+        leader.resume()
+        scenario.run_for(0.001)
 
-    leader.pause()
-    scenario.run_for(0.18)
-    leader.resume()
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize(("cpu_share", "expected_leader_count"), [(1.0, 1), (0.0, 2)])
+def test_long_steps_depose_only_a_leader_that_was_not_working(
+    seed: int, cpu_share: float, expected_leader_count: int
+) -> None:
+    scenario = create_loaded_scenario(seed)
+
+    run_longer_and_longer_steps(scenario, cpu_share)
     scenario.run_for(0.1)
 
     assert len(scenario.group.checker.leaders) == expected_leader_count
+
+
+def test_failover_is_timely_again_soon_after_an_overload() -> None:
+    scenario = create_loaded_scenario(0)
+    run_longer_and_longer_steps(scenario, cpu_share=1.0)
+    scenario.run_for(1.1)
+
+    scenario.get_leader().pause()
+
+    scenario.run_until(scenario.group.get_leader, timeout_seconds=0.05)

@@ -138,7 +138,7 @@ def test_restarted_member_succeeds_a_damaged_leader_that_campaigns_first(seed: i
     restarted.start()
     # After stalls, a member's election timeout is longer than that of the others.
     timeout_seconds = 4 * restarted.raft.state.options.election_timeout_seconds
-    restarted.raft.state.detector.get_timeout_seconds = lambda _now: timeout_seconds
+    restarted.raft.state.detector.get_timeout_seconds = lambda: timeout_seconds
     scenario.network.heal()
 
     scenario.run_until(scenario.group.is_converged, 20)

@@ -14,7 +14,9 @@ from tests.raft.test_parsers import change_byte, conflicts, counts, headers, qui
 flags = st.booleans()
 healths = st.none() | st.builds(Health, flags, st.frozensets(st.text(max_size=3), max_size=3))
 kernel_messages = st.one_of(
-    st.builds(messages.Append, *headers, *(counts,) * 5, records, *(counts,) * 3, flags, flags),
+    st.builds(
+        messages.Append, *headers, *(counts,) * 5, records, *(counts,) * 3, flags, flags, counts
+    ),
     st.builds(
         messages.AppendResponse,
         *(*headers, *(counts,) * 3, flags, counts, conflicts, *(flags,) * 3, healths, counts),

@@ -12,7 +12,7 @@ from cerise.reservations.state.batch import (
     Chunk,
     encode_message,
 )
-from cerise.reservations.state.entry_codec import decode_batch, encode_batch, measure_entry
+from cerise.reservations.state.entry_codec import decode_batch, encode_batch
 from cerise.reservations.state.packing import pack_records, unpack_records
 
 RECORD_SIZES = [dtype.itemsize for dtype in (MESSAGE_DTYPE, REQUEST_DTYPE, ROW_DTYPE)]
@@ -81,5 +81,3 @@ def test_entry_is_packed_and_is_measured_by_its_records(version):
     plain_size = len(encode_message(batch))
     assert decode_batch(payload) == batch
     assert len(payload) < 0.6 * plain_size
-    # The headers and length prefixes differ.
-    assert measure_entry(payload) == pytest.approx(plain_size, abs=8 if version == 5 else 256)

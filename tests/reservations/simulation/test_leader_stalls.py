@@ -1,11 +1,12 @@
 """A source's leader that stalls or goes silent costs time, and never a right answer."""
 
+import numpy as np
 import pytest
 
 from cerise.protocol.codes import Status
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.test_participant_failover import request_around_fault
-from tests.reservations.support import NORTH
+from tests.reservations.support import CENTRAL, NORTH, SOUTH, change_fields, create_request
 
 DEADLINE_SECONDS = 0.2
 
@@ -67,3 +68,24 @@ def test_failover_adds_only_its_timeout_and_three_writes_to_slow_decisions(seed,
     )
 
     assert usual_seconds < delayed_seconds < usual_seconds + failover_seconds
+
+
+@pytest.mark.parametrize("batch_size", [1000, 4096])
+def test_failover_is_timely_beside_a_site_that_sends_batches(batch_size):
+    grid = SimulatedGrid(0)
+    leader = grid.groups[NORTH].get_leader()
+    leader.application.host.send_to_gateway = lambda *_arguments: None
+    for index in range(3):
+        start = grid.get_current_interval() + 2
+        request = create_request(grid.get_time_ms(), CENTRAL, 1, start, operator_index=1)
+        ids = index * batch_size + np.arange(batch_size)
+        requests = change_fields(request.repeat(batch_size), id_low=ids)
+        leader.application.handle_requests(0, requests.tobytes())
+        grid.simulation.run_for(0.5)
+
+    leader.pause()
+    shift = grid.request_shift(NORTH, SOUTH, 1)
+    grid.simulation.run_for(1.0)
+
+    assert shift.last_status == Status.ACCEPTED
+    assert shift.answer_seconds < DEADLINE_SECONDS

@@ -24,9 +24,7 @@ def tally_votes_during_absence(
 
 def _is_absent(state: MemberState, slot: int) -> bool:
     peer = state.contact_by_slot[slot]
-    silence_seconds = state.options.get_absence_seconds(
-        state.detector.get_timeout_seconds(state.now)
-    )
+    silence_seconds = state.options.get_absence_seconds(state.detector.get_timeout_seconds())
     return peer.contact_time <= max(peer.reset_time, state.now - silence_seconds)
 
 

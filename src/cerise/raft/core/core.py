@@ -246,7 +246,7 @@ class RaftCore:
         state = self.state
         # Ranks order the first attempt, so it needs little jitter, which would delay a failover.
         jitter = _RETRY_JITTER if self._attempt_count else _FIRST_ATTEMPT_JITTER
-        timeout_seconds = state.detector.get_timeout_seconds(state.now)
+        timeout_seconds = state.detector.get_timeout_seconds()
         state.timeout_seconds = timeout_seconds * (1 + jitter * state.random_source.random())
 
     def step_down(self) -> None:

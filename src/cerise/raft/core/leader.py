@@ -178,6 +178,15 @@ class Leader(LeaderRegisters):
             self._quorum_time = max(self._quorum_time, contact_times[required_count - 1])
         return state.now - self._quorum_time < self._get_quorum_timeout_seconds()
 
+    def has_only_healthy_followers(self) -> bool:
+        """Whether each is a live voter that is up to date, and no fence or stop is under way."""
+        return not self.is_fence_pending and all(
+            progress.is_voter
+            and not (progress.is_catching_up or progress.is_stopping)
+            and sending.is_live(self._state.arrays, progress)
+            for progress in self._followers
+        )
+
     def check_members(self) -> None:
         """Compare the members' clocks and fence an absent member. Call it at each timer."""
         if self._state.now >= self._clock_check_time:
@@ -299,7 +308,7 @@ class Leader(LeaderRegisters):
 
     def _get_quorum_timeout_seconds(self) -> float:
         state = self._state
-        return state.options.get_absence_seconds(state.detector.get_timeout_seconds(state.now))
+        return state.options.get_absence_seconds(state.detector.get_timeout_seconds())
 
     def _get_fence_absence_seconds(self) -> float:
         """Return the least silence before a fence. Long timers must not postpone it by seconds."""

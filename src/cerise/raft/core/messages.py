@@ -141,6 +141,8 @@ class Append(BaseMessage, tag=3, frozen=True):
     is_fence_pending: bool = False
     # The leader has read the receiver's `is_stopping`.
     has_stop_notice: bool = True
+    # `FailureDetector.get_extension_ms`.
+    timeout_extension_ms: Count = 0
 
 
 class AppendResponse(BaseMessage, tag=4, frozen=True):

@@ -23,6 +23,7 @@ class OptionRegisters(Registers):
 
     heartbeat_seconds: float
     election_timeout_seconds: float
+    max_election_timeout_seconds: float
     entry_interval_seconds: float
     compiled_entry_interval_seconds: float
     max_message_bytes: int
@@ -129,6 +130,7 @@ class LeaderRegisters(Registers):
     read_deadline: float
     is_fence_pending: bool
     is_resigning: bool
+    timeout_extension_ms: int
 
 
 @define_registers

@@ -1,15 +1,17 @@
 """Timers and size limits of a group, and the failure detector with its election timeout."""
 
 import math
-from collections.abc import Callable
 from dataclasses import dataclass
 
 from cerise.config.failover import derive_failover_timers
 
 # A follower that heard its leader within this share of the election timeout refuses pre-votes.
 LEADER_LEASE_FRACTION = 0.7
-# Just under one, so that every heartbeat finds a tick due, but not every entry.
+# The interval of the checks in Python, and of a follower's reading and applying. Just under one, so
+# that every heartbeat finds them due, but not every entry.
 TICK_HEARTBEATS = 0.8
+# The interval of those checks while none of them has anything to report.
+IDLE_TICK_HEARTBEATS = 6
 # The longest time without a step. Just over one, so that an idle follower's timer is postponed
 # before it fires.
 TIMER_HORIZON_HEARTBEATS = 1.25
@@ -17,12 +19,12 @@ TIMER_HORIZON_HEARTBEATS = 1.25
 # (journal/fixed-election-timeout.md).
 _BACKOFF_FACTOR = 1.5
 _MAX_BACKOFF_COUNT = 16
-# A leader has a backlog once this many full entries follow each other at most the interval apart.
-# Its steps are then long, and a successor would get all unanswered requests again
-# (journal/overload.md).
-_BACKLOG_ENTRY_COUNT = 3
-_BACKLOG_INTERVAL_SECONDS = 1.0
-_BACKLOG_TIMEOUT_FACTOR = 8
+# A leader whose own work has delayed its loop has the followers wait this many times as long, for
+# the given time (journal/bug-batches-delay-failover.md).
+_EXTENSION_FACTOR = 2
+_EXTENSION_LIFETIME_SECONDS = 1.0
+# The longest extension, in election timeouts.
+_MAX_EXTENSION_FACTOR = 7
 _ABSENCE_TIMEOUT_FACTOR = 3
 _MIN_ABSENCE_HEARTBEAT_COUNT = 24
 _DEFAULT_TIMERS = derive_failover_timers()
@@ -43,10 +45,6 @@ class RaftOptions:
     entry_interval_seconds: float = 0.002
     # The same after an entry that a `propose` stage has filled (journal/raft-kernels.md).
     compiled_entry_interval_seconds: float = 0.001
-    # Returns the size by which an entry's work is compared with `full_entry_bytes`.
-    measure_entry: Callable[[bytes], int] = len
-    # An entry of this size shows that the application has more requests than one entry holds.
-    full_entry_bytes: float = 256 << 10
     # A member whose log write takes longer gives up leadership and does not campaign.
     disk_stall_seconds: float = 1.0
     # Whether a leader whose machine is slow hands over. The aggregators run at a low priority and
@@ -91,7 +89,6 @@ WIDE_AREA_OPTIONS = RaftOptions(
     max_election_timeout_seconds=5.0,
     entry_interval_seconds=0.0,
     disk_stall_seconds=5.0,
-    full_entry_bytes=math.inf,
     replaces_slow_leader=False,
     confirms_own_clock=True,
     transfer_retry_seconds=1.0,
@@ -101,33 +98,33 @@ WIDE_AREA_OPTIONS = RaftOptions(
 
 
 class FailureDetector:
-    """The election timeout. It is fixed, except after failed elections and during a backlog."""
+    """The election timeout, which is fixed unless elections fail or the leader is overloaded."""
 
     def __init__(self, options: RaftOptions) -> None:
         self._options = options
         # The terms that have ended without a commit, since the last one with a commit.
         self.failed_election_count = 0
-        self._full_entry_count, self._full_entry_time = 0, -math.inf
+        self._overload_delay_seconds, self._overload_time = 0.0, -math.inf
 
-    def record_full_entry(self, now: float) -> None:
-        """Record that an entry of at least `full_entry_bytes` is applied."""
-        is_recent = now - self._full_entry_time < _BACKLOG_INTERVAL_SECONDS
-        self._full_entry_count = self._full_entry_count * is_recent + 1
-        self._full_entry_time = now
-
-    def _has_backlog(self, now: float) -> bool:
-        return (
-            self._full_entry_count >= _BACKLOG_ENTRY_COUNT
-            and now - self._full_entry_time < _BACKLOG_INTERVAL_SECONDS
-        )
-
-    def get_timeout_seconds(self, now: float) -> float:
+    def get_timeout_seconds(self) -> float:
         options = self._options
         # If writing a vote takes longer than the timeout, only a longer one lets an election end.
         backoff_count = min(self.failed_election_count, _MAX_BACKOFF_COUNT)
         timeout_seconds = options.election_timeout_seconds * _BACKOFF_FACTOR**backoff_count
-        if self._has_backlog(now):
-            backlog_seconds = _BACKLOG_TIMEOUT_FACTOR * options.election_timeout_seconds
-            timeout_seconds = max(timeout_seconds, backlog_seconds)
         max_seconds = max(options.max_election_timeout_seconds, options.election_timeout_seconds)
         return min(timeout_seconds, max_seconds)
+
+    def record_overload(self, now: float, delay_seconds: float) -> None:
+        """On the leader: record that its own work has delayed a step by `delay_seconds`."""
+        if delay_seconds >= self._overload_delay_seconds or not self.get_extension_ms(now):
+            self._overload_delay_seconds, self._overload_time = delay_seconds, now
+
+    def get_extension_ms(self, now: float) -> int:
+        """On the leader: return what the followers should add to their timeouts.
+
+        A successor would have the same load, and get every unanswered request again.
+        """
+        if now - self._overload_time > _EXTENSION_LIFETIME_SECONDS:
+            return 0
+        max_seconds = _MAX_EXTENSION_FACTOR * self._options.election_timeout_seconds
+        return round(1000 * min(_EXTENSION_FACTOR * self._overload_delay_seconds, max_seconds))

@@ -31,6 +31,7 @@ _APPEND_INTEGERS = (
     "replicated_index",
     "clock_time_ms",
     "clock_step_count",
+    "timeout_extension_ms",
 )
 _APPEND_FLAGS = ("is_fence_pending", "has_stop_notice")
 _RESPONSE_INTEGERS = (
@@ -82,6 +83,7 @@ def encode_frame(message: Append | AppendResponse) -> tuple[int, bytes]:
             message.replicated_index,
             message.clock_time_ms,
             message.clock_step_count,
+            message.timeout_extension_ms,
             message.is_fence_pending,
             message.has_stop_notice,
         )
@@ -112,9 +114,8 @@ def decode_frame(kind: int, payload: bytes) -> Append | AppendResponse:
         raise InputError(f"a Raft frame of kind={kind} has a negative field")
     body = memoryview(payload)[header.size :]
     if kind == APPEND_KIND:
-        split = _APPEND_INTEGERS.index("replicated_index")
-        arguments: tuple[Any, ...] = (*fields[:split], decode_records(body), *fields[split:])
-        return Append(*arguments)
+        append_fields = dict(zip(_APPEND_INTEGERS + _APPEND_FLAGS, fields, strict=True))
+        return Append(records=decode_records(body), **append_fields)
     return _decode_response(
         dict(zip(_RESPONSE_INTEGERS + _RESPONSE_FLAGS, fields, strict=True)), body
     )

@@ -54,8 +54,6 @@ class RaftLoop:
         self._horizon_seconds = TIMER_HORIZON_HEARTBEATS * options.heartbeat_seconds
         # What the host was last told.
         self._is_input_paused, self._timer_deadline = False, math.inf
-        # The processor time at the last tick. Reading it at every step invites a preemption.
-        self._cpu_seconds = 0.0
         self.step_timer = StepTimer()
         snapshot_store = SnapshotStore(file_store)
         stored = load_state(log_store, snapshot_store, options.max_cached_bytes)
@@ -145,8 +143,7 @@ class RaftLoop:
 
     def handle_disconnect(self, slot: int) -> None:
         self._read_clocks()
-        self.member.core.handle_disconnect(slot)
-        self.member.request_step()
+        self.member.handle_disconnect(slot)
 
     def is_ready(self) -> bool:
         """Like `RaftMember.is_ready`, also if this is the first call after a stall."""
@@ -193,8 +190,7 @@ class RaftLoop:
         self._step.max_write_count = self._log_store.max_write_count
 
     def _run_tick(self) -> None:
-        self._cpu_seconds = self._host.get_cpu_seconds()
-        self.member.handle_tick(self._host.has_free_disk())
+        self.member.handle_tick(self._host.has_free_disk(), self._host.get_cpu_seconds())
         self._save_clock_offset()
         if self._state.now >= self._time_service_check_time:
             self._check_time_service()
@@ -303,8 +299,6 @@ class RaftLoop:
             self._load_clock_offset()
         if step.has_stalled(state.arrays):
             delay_seconds, state.deadline = state.now - state.deadline, state.now
-            cpu_seconds = self._host.get_cpu_seconds()
-            busy_seconds, self._cpu_seconds = cpu_seconds - self._cpu_seconds, cpu_seconds
-            self.member.handle_stall(delay_seconds, busy_seconds, cpu_seconds)
+            self.member.handle_stall(delay_seconds, self._host.get_cpu_seconds())
             # The input has piled up meanwhile, so the next step would prolong the silence.
             self._flush_frames()

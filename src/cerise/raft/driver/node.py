@@ -1,7 +1,5 @@
 """Creates the Raft driver of a replica or an aggregator from its node configuration."""
 
-from collections.abc import Callable
-
 from cerise.config.alliance import Alliance, Role
 from cerise.config.recovery_command import format_recovery_command
 from cerise.identity.tls import get_node_identity
@@ -17,7 +15,6 @@ from cerise.transport.engine.metrics import EngineCollector
 def create_driver(
     context: NodeContext,
     router: Router,
-    measure_entry: Callable[[bytes], int] = len,
     destination_count: int = 0,
 ) -> RaftDriver:
     """Load this node's log and register Raft's frame handlers on its listener's `router`."""
@@ -28,7 +25,6 @@ def create_driver(
     else:
         nodes = context.alliance.list_nodes(Role.REPLICA, context.node.region_index)
         options = RaftOptions(
-            measure_entry=measure_entry,
             heartbeat_seconds=settings.heartbeat_ms / 1000,
             election_timeout_seconds=settings.election_timeout_ms / 1000,
         )

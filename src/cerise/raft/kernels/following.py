@@ -70,8 +70,13 @@ def record_leader_contact(member: MemberRegisters) -> None:
 
 
 def accept_append(raft: RaftArrays, message: Append, has_records: bool) -> bool:
-    """Take the header of an Append. Return False if the leader has rewound since it was sent."""
+    """Take the header of an Append, after `record_leader_contact`.
+
+    Return False if the leader has rewound since it was sent.
+    """
     member, follower = raft.member, raft.follower
+    max_seconds = raft.options.max_election_timeout_seconds
+    member.election_deadline += min(message.timeout_extension_ms / 1000, max_seconds)
     if message.generation < follower.generation:
         return False
     if message.read_sequence > follower.read_sequence:

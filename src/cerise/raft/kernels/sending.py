@@ -94,6 +94,7 @@ def send_append(
     message.replicated_index = member.replicated_index
     message.clock_time_ms = get_clock_time_ms(raft.clock, member.now)
     message.clock_step_count = raft.clock.step_count
+    message.timeout_extension_ms = leader.timeout_extension_ms
     message.is_fence_pending = leader.is_fence_pending
     message.has_stop_notice = progress.is_stopping
     copy_bytes(payload, APPEND_HEADER_BYTES, records)

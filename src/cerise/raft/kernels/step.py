@@ -17,7 +17,7 @@ from cerise.raft.core.registers import (
     TIMER_STAGE,
     RaftArrays,
 )
-from cerise.raft.core.timing import TIMER_HORIZON_HEARTBEATS
+from cerise.raft.core.timing import TICK_HEARTBEATS, TIMER_HORIZON_HEARTBEATS
 from cerise.raft.kernels.applying import call_entry_stage, select_committed_entries
 from cerise.raft.kernels.commitment import get_confirmed_read_sequence
 from cerise.raft.kernels.following import send_response
@@ -100,7 +100,7 @@ def get_failover_time(raft: RaftArrays) -> float:
 
 
 def _is_input_due(raft: RaftArrays) -> bool:
-    """Whether to read paused input: a leader does before an entry, a follower at a tick."""
+    """Whether to read paused input: a leader does before an entry, a follower at intervals."""
     return raft.member.is_input_paused and raft.member.now >= raft.step.next_input_time
 
 
@@ -166,7 +166,8 @@ def _finish_step(raft: RaftArrays) -> None:
         member.is_input_paused = (
             member.has_follower_role and silence_seconds < raft.options.heartbeat_seconds
         )
-        step.next_input_time = math.inf
+        if now >= step.next_input_time:
+            step.next_input_time = now + TICK_HEARTBEATS * raft.options.heartbeat_seconds
         deadline = member.election_deadline
     # The entries may have been a part of those committed, or have made a new leader current.
     if step.is_applying and (

@@ -45,11 +45,6 @@ class EntryReader:
             is_cold = record.is_unanimous and len(record.incarnation_ids) == state.member_count
             entries.append(Entry(first_index, record.term, record.time_ms, record.payload, is_cold))
             first_index += 1
-            if (
-                record.payload
-                and state.options.measure_entry(record.payload) >= state.options.full_entry_bytes
-            ):
-                state.detector.record_full_entry(state.now)
         return entries
 
     def serve_followers(self, leader: Leader) -> None:

@@ -19,7 +19,7 @@ from cerise.raft.core.reads import ReadQueue, ReadResult
 from cerise.raft.core.registers import APPLY_STAGE, PROPOSE_STAGE, STAGE_NAMES
 from cerise.raft.core.slowdown import SlowdownDetector
 from cerise.raft.core.state import MemberState
-from cerise.raft.core.timing import TICK_HEARTBEATS, RaftOptions
+from cerise.raft.core.timing import IDLE_TICK_HEARTBEATS, TICK_HEARTBEATS, RaftOptions
 from cerise.raft.interface import Entry, Snapshot
 from cerise.raft.kernels.applying import MAX_APPLY_BYTES
 from cerise.raft.kernels.proposing import PROPOSAL_RECORD_BYTES, delay_next_proposal
@@ -35,6 +35,8 @@ from cerise.raft.storage.startup import StoredState
 _MAX_UNAPPLIED_ENTRY_COUNT = 100
 # A member's silence begins at its last response, which precedes its stall.
 _FENCE_STALL_SHARE = 0.7
+# A delay is due to overload if the process has been on a processor for this share of the time.
+_MIN_OVERLOAD_CPU_SHARE = 0.75
 # The share of `max_retained_bytes` for whose entries the log has slots before it first grows.
 _RESERVED_SLOT_SHARE = 1 / 8
 
@@ -74,6 +76,10 @@ class RaftMember:
         self.fence_stall_seconds = _FENCE_STALL_SHARE * self._options.fence_before_stop_seconds
         self._storage_effects: list[StorageEffect] = []
         self._slowdown = SlowdownDetector()
+        # The processor time at the last tick or stall, and when that was. Reading it at every step
+        # would invite a preemption.
+        self._cpu_seconds = self._cpu_time = 0.0
+        self._tick_time = 0.0
         self._reads = ReadQueue()
         self._failed_reads: list[ReadResult] = []
         # No step runs before the loop has started.
@@ -189,9 +195,10 @@ class RaftMember:
 
     def report_storage(self, has_storage: bool, is_degraded: bool) -> None:
         """Without `has_storage`, the application rejects new work. See `Health.is_degraded`."""
-        self._has_storage = has_storage
-        if is_degraded != self.state.health.is_degraded:
+        if (has_storage, is_degraded) != (self._has_storage, self.state.health.is_degraded):
+            self._has_storage = has_storage
             self.state.health = Health(is_degraded, self.state.health.unreachable_names)
+            self._advance_tick()
 
     def report_connections(
         self, unreachable_names: Collection[str], dependencies: Sequence[Dependency]
@@ -225,7 +232,7 @@ class RaftMember:
             applied_index=self.applied_index,
             snapshot_index=self._snapshots.snapshot_index,
             election_count=self.core.election_count,
-            election_timeout_seconds=state.detector.get_timeout_seconds(state.now),
+            election_timeout_seconds=state.detector.get_timeout_seconds(),
             installed_snapshot_count=self._snapshots.installed_count,
             write_count=state.log.durable_write_count,
             write_seconds=self._step.write_seconds,
@@ -236,20 +243,32 @@ class RaftMember:
     def handle_message(self, message: Message) -> None:
         """Process a message whose `slot` the caller has authenticated."""
         self._step.needs_control = True
+        self._advance_tick()
         if self.core.handle_message(message) and isinstance(message, SNAPSHOT_MESSAGE_TYPES):
             self._snapshots.handle_message(message)
+
+    def handle_disconnect(self, slot: int) -> None:
+        self.core.handle_disconnect(slot)
+        self._advance_tick()
+        self.request_step()
 
     def request_step(self) -> None:
         """Have a step run soon, with its control phase."""
         self._step.needs_control = True
         self._schedule_step_once()
 
-    def handle_stall(self, delay_seconds: float, busy_seconds: float, cpu_seconds: float) -> None:
-        """React to a timer that is `delay_seconds` late, of which the process ran `busy_seconds`.
+    def handle_stall(self, delay_seconds: float, cpu_seconds: float) -> None:
+        """React to a timer that is `delay_seconds` late. A leader queues its overdue heartbeats.
 
-        `cpu_seconds` is the processor time of the process since its start. A leader queues its
-        overdue heartbeats.
+        `cpu_seconds` is the processor time of the process since its start.
         """
+        now, detector, leader = self.state.now, self.state.detector, self.core.leader
+        busy_seconds, elapsed_seconds = cpu_seconds - self._cpu_seconds, now - self._cpu_time
+        self._cpu_seconds, self._cpu_time = cpu_seconds, now
+        if leader is not None and busy_seconds >= _MIN_OVERLOAD_CPU_SHARE * elapsed_seconds:
+            detector.record_overload(now, delay_seconds)
+            leader.timeout_extension_ms = detector.get_extension_ms(now)
+        self._advance_tick()
         self.core.handle_local_stall(delay_seconds)
         if delay_seconds > self.fence_stall_seconds:
             # The leader may have fenced this member, whose buffered messages do not show that.
@@ -259,44 +278,13 @@ class RaftMember:
             seconds = min(delay_seconds - busy_seconds, self._options.election_timeout_seconds)
             self._slowdown.record_stall(self.state.now, seconds, cpu_seconds, self.is_leader)
 
-    def handle_tick(self, has_free_disk: bool) -> None:
+    def handle_tick(self, has_free_disk: bool, cpu_seconds: float) -> None:
         """Run the checks that are too slow for every step. Call it from `next_tick_time` on."""
-        core, state, now = self.core, self.state, self.state.now
-        self._step.next_tick_time = now + TICK_HEARTBEATS * self._options.heartbeat_seconds
-        self._step.needs_control = True
-        core.end_backoff()
-        log = state.log.arrays
-        state.is_disk_stalled = (
-            ring.count_pending_writes(log) > 0
-            and now - ring.get_oldest_write(log).start_time > self._options.disk_stall_seconds
-        )
-        is_abstaining = now < self._snapshots.abstention_end_time
-        core.may_campaign = not (state.is_stopping or state.is_disk_stalled or is_abstaining)
-        state.is_eligible = (
-            core.may_campaign
-            and has_free_disk
-            and self._has_storage
-            and not self._snapshots.is_incomplete
-            and state.commit_index - self.applied_index <= _MAX_UNAPPLIED_ENTRY_COUNT
-        )
-        leader = core.leader
-        if leader is None:
-            state.is_slow = self._slowdown.is_slow_successor(now)
-            self._step.next_input_time = now
-            core.draw_timeout()
-            return
-        state.is_slow = self._slowdown.is_slow_leader(now)
-        if state.is_stopping:
-            leader.check_members()
-        # A successor would measure the absent member's silence from its own election.
-        awaits_fence = state.is_stopping and leader.is_fence_pending and not state.is_disk_stalled
-        if not awaits_fence and (not core.may_campaign or leader.has_better_successor()):
-            leader.resign()
-        if leader.may_continue():
-            leader.check_members()
-            self._snapshots.offer_snapshot()
-        else:
-            core.step_down()
+        now = self._tick_time = self._cpu_time = self.state.now
+        self._cpu_seconds, self._step.needs_control = cpu_seconds, True
+        self._run_checks(has_free_disk)
+        heartbeat_count = IDLE_TICK_HEARTBEATS if self._is_healthy() else TICK_HEARTBEATS
+        self._step.next_tick_time = now + heartbeat_count * self._options.heartbeat_seconds
 
     # The phases of a step that need Python, in order.
 
@@ -329,6 +317,7 @@ class RaftMember:
         if has_changed:
             state.is_leader, self.leader_slot, state.announced_term = leadership
             self._has_leadership_changed = True
+            self._advance_tick()
         if self._reads.pending:
             if leader is None or has_changed or not is_leader:
                 self._failed_reads += self._reads.fail_reads()
@@ -387,6 +376,58 @@ class RaftMember:
             results += self._reads.serve_reads(self.core.leader, self.applied_index)
         self._update_awaited_read()
         return results
+
+    def _advance_tick(self) -> None:
+        """After an unusual input: have the next tick come as soon as on an unhealthy member."""
+        tick_time = self._tick_time + TICK_HEARTBEATS * self._options.heartbeat_seconds
+        self._step.next_tick_time = min(self._step.next_tick_time, tick_time)
+
+    def _is_healthy(self) -> bool:
+        """Whether the group is in its steady state, as far as this member can tell."""
+        core, state = self.core, self.state
+        return (
+            core.leader_slot is not None
+            and core.is_settled()
+            and state.is_eligible
+            and not (state.is_slow or state.health.is_degraded)
+            and (core.leader is None or core.leader.has_only_healthy_followers())
+        )
+
+    def _run_checks(self, has_free_disk: bool) -> None:
+        core, state, now = self.core, self.state, self.state.now
+        core.end_backoff()
+        log = state.log.arrays
+        state.is_disk_stalled = (
+            ring.count_pending_writes(log) > 0
+            and now - ring.get_oldest_write(log).start_time > self._options.disk_stall_seconds
+        )
+        is_abstaining = now < self._snapshots.abstention_end_time
+        core.may_campaign = not (state.is_stopping or state.is_disk_stalled or is_abstaining)
+        state.is_eligible = (
+            core.may_campaign
+            and has_free_disk
+            and self._has_storage
+            and not self._snapshots.is_incomplete
+            and state.commit_index - self.applied_index <= _MAX_UNAPPLIED_ENTRY_COUNT
+        )
+        leader = core.leader
+        if leader is None:
+            state.is_slow = self._slowdown.is_slow_successor(now)
+            core.draw_timeout()
+            return
+        state.is_slow = self._slowdown.is_slow_leader(now)
+        leader.timeout_extension_ms = state.detector.get_extension_ms(now)
+        if state.is_stopping:
+            leader.check_members()
+        # A successor would measure the absent member's silence from its own election.
+        awaits_fence = state.is_stopping and leader.is_fence_pending and not state.is_disk_stalled
+        if not awaits_fence and (not core.may_campaign or leader.has_better_successor()):
+            leader.resign()
+        if leader.may_continue():
+            leader.check_members()
+            self._snapshots.offer_snapshot()
+        else:
+            core.step_down()
 
     def _update_awaited_read(self) -> None:
         pending, step = self._reads.pending, self._step

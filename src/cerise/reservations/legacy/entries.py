@@ -6,13 +6,11 @@ import msgspec
 from msgspec.structs import replace
 
 from cerise.config.cluster_version import FIRST_CLUSTER_VERSION
-from cerise.native.buffers import copy_to_array
 from cerise.protocol.records import REQUEST_DTYPE
 from cerise.reservations.legacy import version_2
 from cerise.reservations.records import MESSAGE_DTYPE, ROW_DTYPE
 from cerise.reservations.state.batch import READ_TIMESTAMP_SIZE, Batch, Chunk, encode_message
 from cerise.reservations.state.packing import pack_records, unpack_records
-from cerise.reservations.table.packing import get_unpacked_size
 
 _decode_batch = msgspec.msgpack.Decoder(Batch).decode
 
@@ -70,17 +68,3 @@ def decode_entry(payload: bytes | memoryview) -> Batch:
     return replace(
         batch, requests=version_2.convert_requests(batch.requests), directives=directives
     )
-
-
-def measure_entry(payload: bytes | memoryview) -> int:
-    """Return the size of `payload` with its records unpacked."""
-    try:
-        batch = _decode_batch(payload)
-    except msgspec.DecodeError:
-        # It is one of Raft's empty entries, or `decode_entry` reports it.
-        return len(payload)
-    arrays = [chunk.messages for chunk in batch.chunks]
-    arrays += [batch.requests, batch.stored_rows[READ_TIMESTAMP_SIZE:]]
-    # The first bytes of a packed array, which has an odd length, tell its size.
-    packed = [data for data in arrays if len(data) & 1]
-    return len(payload) + sum(get_unpacked_size(copy_to_array(x[:5])) - len(x) for x in packed)

@@ -54,7 +54,6 @@ from cerise.reservations.node.shift_changes import ChangePublisher
 from cerise.reservations.peers.frame import STREAM_FRAME_KIND
 from cerise.reservations.precompile import load_kernels
 from cerise.reservations.state.batch import encode_message
-from cerise.reservations.state.entry_codec import measure_entry
 from cerise.reservations.statistics import create_statistics
 from cerise.reservations.store.directory import DirectoryStorage
 from cerise.reservations.store.precompile import load_store_kernels
@@ -92,7 +91,7 @@ class ReplicaServer:
         self._region = context.node.region_index
         self._loop = asyncio.get_running_loop()
         self._router = Router()
-        self._driver = create_driver(context, self._router, measure_entry, DESTINATION_COUNT)
+        self._driver = create_driver(context, self._router, DESTINATION_COUNT)
         self._engine = self._driver.engine
         self.frames = self._engine.frames
         self.flush_frames = self._engine.request_pass

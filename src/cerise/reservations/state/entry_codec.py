@@ -259,13 +259,6 @@ def decode_batch(payload: bytes | memoryview) -> Batch:
     return batch
 
 
-def measure_entry(payload: bytes | memoryview) -> int:
-    """Return the size of the entry `payload` with its records unpacked, which shows its work."""
-    if _has_fixed_header(payload) and len(payload) >= ENTRY_HEADER_SIZE:
-        return int(np.frombuffer(payload, ENTRY_HEADER_DTYPE, 1)["unpacked_size"].item())
-    return legacy.measure_entry(payload)
-
-
 def decode_commit_record(payload: bytes) -> CommitRecord | None:
     """Return what a forced recovery needs of the entry `payload`, if it has a commit index."""
     batch = decode_batch(payload)

@@ -1,0 +1,38 @@
+# Raft's steady state in kernels
+
+## Problem
+In release 0.4.0 the busiest leader spent 71% of its time in the interpreter, and a follower 67% (the initial plan's profile). An entry cost so much that entries had to be
+2 to 8 ms apart, which an acceptance pays four times. The aim was that no Python runs for an ordinary frame or entry, with each rule written once, and still run by the simulator.
+
+## One copy of each rule
+| Option | Verdict |
+| --- | --- |
+| A compiled fast path beside the Python classes (only considered) | Two copies of the commit rule, of which the simulator's faults would mostly test the Python one |
+| Every function a compiled kernel that Python calls (only considered) | Each is compiled twice, once alone and once inlined, and a planted bug cannot be put into machine code |
+| **Plain functions on shared memory, compiled into two entry points** | Chosen. `core/` calls the same functions uncompiled, and a test can mutate their source. All of Raft compiles in 11 s |
+
+The shared memory is ctypes structures (`native/registers.py`). Python reads a field as a plain integer, so elections, fences and clocks kept their code, and kernels
+get a NumPy record of the same bytes. The frame stage declines whatever is unusual and changes nothing. It never reports a malformed frame itself: Python's decoder is the only
+validator, and a fuzz test checks that the stage takes a subset of the valid frames and leaves the same state as Python would.
+
+## One step
+`run_phases` is the only description of a step. A phase that needs Python returns its number, and Python continues the step after it. A Python application is the case in which
+the phases `propose` and `apply` always do that, so the aggregators, version 5 and the simulator needed no loop of their own.
+
+## The log
+Records have the same bytes in the ring, in an Append and in a log frame, and never wrap, so sending and writing are one copy each. The arrays grow in Python when they are full.
+A fixed ring (only considered) would have needed 48 MiB for the largest entry, and a follower that drops entries.
+
+## Spacing
+`EntryPacer`, which widened the spacing to 8 ms under load, is gone. A compiled proposal is followed by 1 ms. One that Python made keeps 2 ms, because the initial plan measured
+a leader at 0.94 cores with Python entries 1 ms apart.
+
+## What went wrong
+- **A handover relied on luck.** The successor learned that a fence was committed only because a heartbeat happened to be due in the step that sent `TimeoutNow`. With
+  the phases in another order, 30 of 30 seeds of a planned stop left the stopped member unable to rejoin. The leader now sends its commit index first.
+- **Pending writes pushed entries out of the cache.** With 32 writes in flight and the simulator's cache of 8 entries, a leader read each committed entry back from its slow disk, and
+  votes came 300 ms late. I first suspected the vote timeouts. Only durable, committed entries now count toward the cache's limit.
+- **The simulator became four times slower.** Half of that was Numba deriving the types of fresh record dtypes whenever an array grew, 2.5 ms each time under the profiler. The dtypes are now cached,
+  and the log has a small reference of its own. Forty seeds still take 6.9 s instead of 3.2 s, since every message is converted twice so that tests can inspect it.
+- **A download left a healthy source.** Another seed showed it: a new offer reset the timeout, every chunk was requested four times, and the answers to the copies did not count as signs of life.
+- **Three tests passed by their seed.** One needed a restarted leader to win a race that it wins in half of 40 seeds, before and after this change. They now arrange what they need.
