@@ -13,6 +13,7 @@ from numba.core import errors
 from numba.core.typing import templates
 
 from cerise.kernel_cache import KernelCache
+from cerise.subroutine_compiler import SubroutineCompiler
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
@@ -106,4 +107,5 @@ def _create_subroutine(
     function: Callable[Parameters, Result], **options: bool
 ) -> Callable[Parameters, Result]:
     options |= {"_nrt": False, "no_cpython_wrapper": True, "no_cfunc_wrapper": True}
-    return cast(Callable[Parameters, Result], numba.njit(**options)(function))
+    dispatcher = numba.njit(pipeline_class=SubroutineCompiler, **options)(function)
+    return cast(Callable[Parameters, Result], dispatcher)

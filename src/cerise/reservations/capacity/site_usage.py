@@ -78,7 +78,8 @@ def load_site_rows(
 ) -> CapacityLedger:
     """Return `ledger` with the rows of `dump` and `spare_count` unused ones."""
     entries = np.frombuffer(dump[0], np.int64)
-    site_kw = np.zeros((len(entries) + spare_count, RING_LENGTH), np.int32)
+    # An Account of a site without a row has a view of row 0, which it never reads.
+    site_kw = np.zeros((max(len(entries) + spare_count, 1), RING_LENGTH), np.int32)
     site_kw[: len(entries)] = np.frombuffer(dump[1], np.int32).reshape(-1, RING_LENGTH)
     entries = np.append(entries, np.full(spare_count, UNUSED_ENTRY))
     return ledger._replace(site_entries=entries, site_kw=site_kw)

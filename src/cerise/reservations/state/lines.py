@@ -98,7 +98,7 @@ class OwnedLines:
             np.zeros((count, MAX_OPERATOR_COUNT, RING_LENGTH), np.int64),
             np.zeros((count, MAX_OPERATOR_COUNT), np.int64),
             np.zeros(0, np.int64),
-            np.zeros((0, RING_LENGTH), np.int32),
+            np.zeros((1, RING_LENGTH), np.int32),
         )
 
     def add_directions(self, configuration: Configuration) -> None:

@@ -246,7 +246,7 @@ class CapacityLedger(NamedTuple):
     cells: Records  # [owned index, ring position]
     operator_kw: NDArray[np.int64]  # [owned index, operator, ring position]
     quota_kw: NDArray[np.int64]  # [owned index, operator]
-    # These two are empty unless sites have a share. `capacity/site_usage.py` describes them.
+    # These two are unused unless sites have a share. `capacity/site_usage.py` describes them.
     site_entries: NDArray[np.int64]
     site_kw: NDArray[np.int32]  # [site row, ring position]
 
