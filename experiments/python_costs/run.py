@@ -11,15 +11,23 @@ import subprocess
 import sys
 import tempfile
 from pathlib import Path
+from statistics import median_high
 
 _REPORT_KEYS = ("server_cores", "accepted_p50_ms", "accepted_p99_ms", "late_count", "steal_cores")
 _COST_COUNT = 6
 
 
-def _read_typical_window(path: Path) -> dict:
-    """Return the third busiest window, since the sites' handshakes may fill two."""
-    windows = map(json.loads, path.read_text().splitlines())
-    return sorted(windows, key=lambda window: window["loop_cores"])[-3] | {"name": path.name}
+def _read_windows(path: Path) -> list[dict]:
+    return [json.loads(line) | {"name": path.name} for line in path.read_text().splitlines()]
+
+
+def _select_windows(windows_by_node: list[list[dict]]) -> list[dict]:
+    """Return each node's window from the middle of the load."""
+    replicas = (windows for windows in windows_by_node if "replica" in windows[0]["name"])
+    busiest = max(replicas, key=lambda windows: sum(each["loop_cores"] for each in windows))
+    min_cores = 0.7 * max(window["loop_cores"] for window in busiest)
+    start = median_high(each["start"] for each in busiest if each["loop_cores"] >= min_cores)
+    return [min(windows, key=lambda x: abs(x["start"] - start)) for windows in windows_by_node]
 
 
 def _print_window(window: dict) -> None:
@@ -41,7 +49,7 @@ def main() -> None:
         result = subprocess.run(
             command + sys.argv[1:], env=os.environ | variables, stdout=subprocess.PIPE, check=True
         )
-        windows = map(_read_typical_window, Path(directory).iterdir())
+        windows = _select_windows(list(map(_read_windows, Path(directory).iterdir())))
         by_load = sorted(windows, key=lambda window: window["loop_cores"])
     replicas = [window for window in by_load if "replica" in window["name"]]
     gateways = [window for window in by_load if "gateway" in window["name"]]

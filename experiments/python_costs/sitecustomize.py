@@ -56,6 +56,7 @@ def _start_window(engine):
 def _write_report(engine):
     seconds = time.monotonic() - _window["start"]
     report = {
+        "start": _window["start"],
         "loop_cores": (time.thread_time() - _window["loop"]) / seconds,
         "process_cores": (time.process_time() - _window["process"]) / seconds,
         "longest_ms": engine.state.statistics.longest_ns / 1e6,
