@@ -8,6 +8,7 @@ import socket
 import threading
 import time
 from contextlib import closing
+from enum import IntEnum
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -22,6 +23,7 @@ from cerise.native.reference import create_reference
 from cerise.native.stages import BUSY, MALFORMED, NEEDS_PYTHON, OK, Stage, StageTable, call_stage
 from cerise.native.step import STEP_DTYPE
 from cerise.transport import Limits, Listener, Router, open_connection
+from cerise.transport.engine import kernels
 from cerise.transport.engine.engine import Engine
 from cerise.transport.engine.metrics import EngineCollector
 from cerise.transport.event_loop import EngineEventLoop
@@ -322,6 +324,15 @@ def test_closed_engine_refuses_a_connection(run_test):
         await server.connect()
         assert server.connection.close_reason == "this node is stopping"
         server.client.close()
+
+    run_test(check)
+
+
+def test_frame_kind_of_an_enumeration_compiles_nothing(run_test):
+    async def check(server):
+        server.engine.send_frame(np.int32(SOURCE), IntEnum("Kind", {"ECHO": KIND}).ECHO, b"x")
+        assert await server.wait_for_echoes(1) == [b"x"]
+        assert len(kernels.queue_frame.signatures) == 1
 
     run_test(check)
 

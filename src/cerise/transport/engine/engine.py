@@ -75,7 +75,7 @@ class Engine:
         self._add_event_source(timer, select.EPOLLIN | select.EPOLLET, layout.TIMER_EVENT)
         self._add_event_source(input_poller, select.EPOLLIN, layout.INPUT_EVENT)
         self._add_event_source(output_poller, select.EPOLLIN, layout.OUTPUT_EVENT)
-        self.state.statistics.wake_time_ns = self._control.check_time_ns = time.monotonic_ns()
+        self._control.check_time_ns = time.monotonic_ns()
         loop = self._loop = asyncio.get_running_loop()
         self._check_peer_keys()
         self._selector = None

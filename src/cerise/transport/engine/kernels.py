@@ -146,4 +146,8 @@ def load_kernels(state: EngineState) -> None:
         free_frame_buffers: (),
     }
     for kernel, signature in signatures.items():
-        kernel.compile((numba.typeof(state), *signature))
+        if not kernel.signatures:
+            kernel.compile((numba.typeof(state), *signature))
+            # An argument of another type, such as an IntEnum, is converted instead of stalling the
+            # loop for a compilation.
+            kernel.disable_compile()

@@ -86,7 +86,9 @@ def _record_iteration(state: EngineState, end_ns: int) -> None:
 def _poll_endpoints(state: EngineState, end_ns: int) -> None:
     """Wait for events until `end_ns` at most, and handle them. The input group comes last."""
     control, start_ns = state.control, read_monotonic_ns()
-    _record_iteration(state, start_ns)
+    # The time before the first poll is the start of the process.
+    if state.statistics.wake_time_ns != 0:
+        _record_iteration(state, start_ns)
     timeout_ms = max(end_ns - start_ns + _MILLISECOND_NS - 1, 0) // _MILLISECOND_NS
     event_count = _wait_for_events(state, MAIN_POLLER, timeout_ms)
     control.now_ns = state.statistics.wake_time_ns = read_monotonic_ns()
