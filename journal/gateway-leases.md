@@ -51,7 +51,7 @@ and so may a replica that catches up from it. Rule 3's last check excludes that 
 - A gateway that has not learned of the activation needs no lease. It gets the manifest from any node that it reaches.
 - A gateway with 2,000 other entries of the operator drops a new one. The command reports that only if it reaches the gateway.
 - Operators' nodes have no lease: a partition must not cost sites their models. A successor that one issues has the revoked ID and generation.
-- A client does not check the lease, so one with an old manifest still sends its token to a replaced gateway. That check was only considered. It conflicts
+- Superseded by [key proofs](key-proofs.md): a client does not check the lease, so one with an old manifest still sends its token to a replaced gateway. That check was only considered. It conflicts
   with health, which needs the token exactly when there is no lease, and a client whose manifest has none of the current replicas' keys must still connect.
 
 ## Tests

@@ -39,7 +39,8 @@ REPLACED = REVOKED | {"reason": Reason.REPLACED}
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> LocalCluster:
     """A cluster directory without processes."""
     topology = format_topology(gateway_count=2, has_long_timeouts=False)
-    return create_cluster(tmp_path_factory.mktemp("client"), topology)
+    # Under this version the scripted gateways need not prove their keys.
+    return create_cluster(tmp_path_factory.mktemp("client"), topology, active_version=5)
 
 
 class ScriptedConnection:

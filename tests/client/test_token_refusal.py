@@ -29,7 +29,7 @@ def errors_by_gateway(monkeypatch):
     """Replace the connections. A gateway index without an error accepts the token."""
     errors = {0: REFUSAL, 1: REFUSAL}
 
-    def open_connection(session, link, _tls_context, signal):
+    def open_connection(session, link, _tracker, signal, _ask_other_gateways):
         def send_response():
             if error := errors.get(link.gateway.index):
                 session.handle_close(link, error, time.monotonic())

@@ -76,7 +76,9 @@ def read_node_states(grid):
     return {node.name: state for node, state in asyncio.run(read_region()).node_states.items()}
 
 
-def test_gateway_without_a_peer_does_not_serve_a_revoked_token(grid):
+def test_gateway_without_a_peer_does_not_serve_a_revoked_token(grid, monkeypatch):
+    # Like a client that does not ask the gateway to prove its key.
+    monkeypatch.setattr("cerise.client.key_trust.KeyTrust.is_trusted", lambda *_: True)
     revoked_token, valid_token = (issue_test_token(grid, TokenRole.CONTROL) for _ in range(2))
     run_cerise(*get_revoke_arguments(grid, revoked_token))
     north = list_replicas(grid, 0)

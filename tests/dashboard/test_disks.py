@@ -20,7 +20,9 @@ def test_nodes_below_min_free_disk_are_named(cluster, url, browser):
     low_names = [aggregators[0].name, cluster.alliance.list_nodes(Role.OPERATOR)[1].name]
     for name in low_names:
         write_min_free_disk(cluster, name, 2**40)
-    for name in (*low_names, aggregators[1].name, "north-gateway-0"):
+    # The replicas endorse the gateway's key. They reach no other region, so it has no lease.
+    north_names = ("north-gateway-0", "north-replica-0", "north-replica-1")
+    for name in (*low_names, aggregators[1].name, *north_names):
         cluster.start_node(name, wait=False)
 
     open_page(browser, cluster, url)

@@ -47,6 +47,9 @@ class _Replicas:
 
     has_leader = True
     watchers = ShiftWatchers()
+    key_prover = types.SimpleNamespace(
+        request_proof=lambda *_: None, discard_request=lambda _: None
+    )
     clock = types.SimpleNamespace(get_time_seconds=time.time)
 
     def check_lease(self) -> bool:

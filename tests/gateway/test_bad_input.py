@@ -76,6 +76,7 @@ def test_invalid_field_is_named(
         (FRAME_HEADER.pack(0, SiteFrame.ANSWERS, 1), "malformed_frame"),
         (encode_frame(SiteFrame.CALL, b"1"), "malformed_frame"),
         (encode_frame(SiteFrame.HELLO, b"again"), "malformed_frame"),
+        (encode_frame(SiteFrame.KEY_PROOF, bytes(wire.NONCE_SIZE)), "malformed_frame"),
     ],
 )
 def test_bad_frame_closes_its_connection(

@@ -115,7 +115,9 @@ async def test_new_lease_reloads_the_revoked_shifts(tmp_path):
 
 
 @run_in_loop
-async def test_only_health_is_served(tmp_path):
+async def test_only_health_is_served(tmp_path, monkeypatch):
+    # The mock leader signs no proof.
+    monkeypatch.setattr("cerise.client.key_trust.KeyTrust.is_trusted", lambda *_: True)
     async with serve_gateway(tmp_path) as serving:
         token = issue_test_token(serving.cluster, TokenRole.VIEWER)
         async with AsyncClient(serving.cluster.alliance, token, timeout_seconds=2) as client:

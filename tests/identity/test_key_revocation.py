@@ -14,6 +14,7 @@ import msgspec
 import pytest
 
 from cerise.client import AsyncClient, channel, manifest, pool
+from cerise.client.key_trust import KeyTrust
 from cerise.cluster.joining import create_request, install_approval
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.membership import apply_topology, approve_requests
@@ -46,6 +47,7 @@ from tests.support.event_loop import run_in_loop
 
 # Both have been replaced. The new machine of the first runs, and the port of the second is free.
 RUNNING_NAME, STOLEN_NAME = "north-gateway-0", "south-gateway-0"
+REPLICA_NAMES = ("north-replica-0", "north-replica-1")
 TIMEOUT_SECONDS = 60
 
 
@@ -73,8 +75,12 @@ def replacement(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Replacemen
         shutil.copytree(cluster.path, path / "old")
         for name in (RUNNING_NAME, STOLEN_NAME):
             replace_node(cluster, name)
-        cluster.start_node(RUNNING_NAME, wait=False)
+        # They reach no other region, so the gateway can prove its key but has no lease.
+        for name in (RUNNING_NAME, *REPLICA_NAMES):
+            cluster.start_node(name, wait=False)
         wait_until(lambda: "site_connection_count" in cluster.get_node_status(RUNNING_NAME))
+        for name in REPLICA_NAMES:
+            wait_until(lambda name=name: "term" in cluster.get_node_status(name))
         south_index = cluster.alliance.topology.get_region_index("south")
         token = issue_test_token(cluster, TokenRole.VIEWER, region_index=south_index)
         yield Replacement(cluster, LocalCluster(path / "old"), token)
@@ -84,6 +90,12 @@ def replacement(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Replacemen
 def clear_shared_contexts(monkeypatch: pytest.MonkeyPatch) -> None:
     """The clients of one process share their revoked keys."""
     monkeypatch.setattr(manifest, "_tls_contexts", {})
+
+
+@pytest.fixture
+def recent_proof(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Clients behave as if the stolen key was proven just before its revocation."""
+    monkeypatch.setattr(KeyTrust, "is_trusted", lambda *_: True)
 
 
 @pytest.fixture
@@ -146,6 +158,9 @@ async def test_stale_client_uses_a_new_gateway_and_learns_the_revoked_keys_from_
             replacement.old_cluster.alliance, replacement.token, timeout_seconds=TIMEOUT_SECONDS
         ) as client:
             await client.get_health("north")
+            # While north's proof was late, the client may have sent the old gateway a nonce.
+            assert replacement.token.encode() not in gateway.received
+            gateway.received.clear()
             client.timeout_seconds = 1
             with pytest.raises(UnavailableError):
                 await client.get_health("south")
@@ -154,6 +169,7 @@ async def test_stale_client_uses_a_new_gateway_and_learns_the_revoked_keys_from_
     assert gateway.received == b""
 
 
+@pytest.mark.usefixtures("recent_proof")
 @run_in_loop
 async def test_client_of_a_replaced_gateway_asks_another_and_disconnects(
     replacement: Replacement, stale_directory: Path, monkeypatch: pytest.MonkeyPatch
@@ -170,6 +186,7 @@ async def test_client_of_a_replaced_gateway_asks_another_and_disconnects(
     assert read_manifest(stale_directory) == read_manifest(replacement.cluster.path)
 
 
+@pytest.mark.usefixtures("recent_proof")
 @run_in_loop
 async def test_one_poll_asks_gateways_until_one_replies(
     replacement: Replacement, stale_directory: Path, monkeypatch: pytest.MonkeyPatch
@@ -201,6 +218,7 @@ async def test_one_poll_asks_gateways_until_one_replies(
     assert read_manifest(stale_directory) == read_manifest(replacement.cluster.path)
 
 
+@pytest.mark.usefixtures("recent_proof")
 @run_in_loop
 async def test_manifest_without_the_authoritys_signature_is_not_adopted(
     replacement: Replacement, stale_directory: Path
@@ -219,7 +237,7 @@ async def test_manifest_without_the_authoritys_signature_is_not_adopted(
 def test_command_stores_the_newer_manifest(replacement: Replacement, stale_directory: Path) -> None:
     arguments = ("--cluster", stale_directory, "--token", replacement.token, "--timeout", "2s")
 
-    # No replica runs, so the listing itself fails.
+    # The gateway has no lease, so the listing itself fails.
     run_cerise("line", "list", *arguments, exit_code=4)
 
     assert read_manifest(stale_directory) == read_manifest(replacement.cluster.path)
@@ -308,7 +326,7 @@ def test_renewal_revokes_the_administrators_key(replacement: Replacement) -> Non
 
     result = run_cerise_json("member", "renew", "--cluster", replacement.cluster.path)
 
-    assert result["updated_nodes"] == [RUNNING_NAME]
+    assert result["updated_nodes"] == [*REPLICA_NAMES, RUNNING_NAME]
     call_node(replacement.cluster.path)
     with pytest.raises(UnavailableError):
         call_node(replacement.old_cluster.path)
@@ -347,9 +365,6 @@ def test_removing_a_node_revokes_its_key(tmp_path: Path) -> None:
     assert list(revised.revoked_key_fingerprints) == expected
 
 
-@pytest.mark.xfail(
-    reason="KR55: the old manifest lists the stolen key", raises=AssertionError, strict=False
-)
 @run_in_loop
 async def test_stale_client_sends_no_token_to_a_replaced_gateway(
     replacement: Replacement, stale_directory: Path
@@ -360,3 +375,22 @@ async def test_stale_client_sends_no_token_to_a_replaced_gateway(
                 await client.get_health("south")
 
     assert replacement.token.encode() not in gateway.received
+    assert gateway.closed.is_set()
+    assert read_manifest(stale_directory) == read_manifest(replacement.cluster.path)
+
+
+@run_in_loop
+async def test_gateway_without_replicas_gets_the_token_once_another_confirms_the_manifest(
+    replacement: Replacement,
+) -> None:
+    cluster = replacement.cluster
+    await asyncio.to_thread(cluster.start_node, "central-gateway-0", wait=False)
+    try:
+        async with AsyncClient(
+            cluster.alliance, replacement.token, timeout_seconds=TIMEOUT_SECONDS
+        ) as client:
+            health = await client.get_health("central")
+    finally:
+        cluster.stop_node("central-gateway-0")
+
+    assert health.replicas == [None] * 3

@@ -25,6 +25,7 @@ from cerise.protocol.wire import ShiftChange, ShiftResponse, SiteFrame, encode_f
 
 MANIFEST_CHECK_SECONDS = 300.0
 _REFUSAL_RETRY_SECONDS = 5.0
+_SEARCH_ATTEMPT_SECONDS = 1.0
 _MAX_CONCURRENT_CALL_COUNT = 4
 _TAG_MASK = (1 << 32) - 1
 
@@ -71,7 +72,8 @@ class RegionChannel:
         self._pool = self._session.pool
         # Notified when a link opens or closes, and when a call has its result.
         self._signal = ChangeSignal()
-        self._is_closed = False
+        self._is_closed = self._is_manifest_check = False
+        self._search_task: asyncio.Task[None] | None = None
         self._next_tag = self._call_number = 0
         self._exchanges_by_tag: dict[int, _Exchange] = {}
         self._call_results: dict[int, bytes | CeriseError | None] = {}
@@ -100,6 +102,8 @@ class RegionChannel:
         """Close the connections. Requests in progress end as `unknown`."""
         self._is_closed = True
         self._manifest_task.cancel()
+        if self._search_task is not None:
+            self._search_task.cancel()
         self._session.close()
         self._pool.error = UnavailableError("the client was closed")
         for tag in list(self._exchanges_by_tag):
@@ -192,7 +196,8 @@ class RegionChannel:
                 await asyncio.sleep(delay_seconds)
 
     def open_connection(self, link: Link) -> GatewayConnection:
-        return GatewayConnection(self._session, link, self._tracker.tls_context, self._signal)
+        ask = None if self._is_manifest_check else self._ask_other_gateways
+        return GatewayConnection(self._session, link, self._tracker, self._signal, ask)
 
     def call_at(self, due_time: float, callback: Callable[[float], None]) -> None:
         # A loop with a resolution of 1 ms may run the timer early.
@@ -307,6 +312,14 @@ class RegionChannel:
                     self._tracker, self._token, CONNECT_TIMEOUT_SECONDS, links[0].gateway.name
                 )
 
+    def _ask_other_gateways(self, excluded_name: str) -> None:
+        """Get a proof and the latest manifest elsewhere."""
+        is_searching = self._search_task is not None and not self._search_task.done()
+        if not is_searching and self._tracker.key_trust.start_search():
+            self._search_task = asyncio.create_task(
+                fetch_manifest(self._tracker, self._token, _SEARCH_ATTEMPT_SECONDS, excluded_name)
+            )
+
     async def _wait_for_replies(self, link: Link) -> None:
         await self._signal.wait_until(
             lambda: not (link.call_count and link.is_open), CONNECT_TIMEOUT_SECONDS
@@ -315,6 +328,7 @@ class RegionChannel:
     async def _check_manifest(self, timeout_seconds: float) -> bool:
         """Connect once, and return whether the gateway welcomed and sent any newer manifest."""
         self._manifest_task.cancel()
+        self._is_manifest_check = True
         self.connect()
         (link,) = self._pool.links
         await self._signal.wait_until(
@@ -332,6 +346,9 @@ async def fetch_manifest(
     """Ask the gateways of all regions for a newer manifest, in random order, until one replies."""
     gateways = list(tracker.alliance.list_nodes(Role.GATEWAY))
     random.shuffle(gateways)
+    # If the excluded gateway's region is down, its other gateways cannot prove their keys either.
+    regions = {gateway.region_index for gateway in gateways if gateway.name == excluded_name}
+    gateways.sort(key=lambda gateway: gateway.region_index in regions)
     for gateway in gateways:
         if gateway.name != excluded_name:
             channel = RegionChannel([gateway], tracker, token, lambda _shift: None)

@@ -105,6 +105,7 @@ class Link:
         "spare_time",
         "state",
         "supports_capacity",
+        "timeout_error",
         "transport",
         "wait_start_time",
     )
@@ -137,6 +138,8 @@ class Link:
         self.check_time = connect_deadline
         self.receive_time = self.ping_time = -math.inf
         self.ping_reply_count = 0
+        # The driver's explanation of why the link is not open yet.
+        self.timeout_error: UnavailableError | None = None
         # The shortest one measured.
         self.round_trip_seconds = 0.0
         self.receipt_timeout_seconds = self.acknowledgement_timeout_seconds = math.inf
@@ -150,4 +153,4 @@ class Link:
         return self.state is LinkState.RESPONSIVE and not self.is_leaving
 
     def create_timeout_error(self) -> UnavailableError:
-        return UnavailableError(f"{self.gateway.name} did not respond")
+        return self.timeout_error or UnavailableError(f"{self.gateway.name} did not respond")

@@ -5,13 +5,14 @@ from collections.abc import Callable
 from pathlib import Path
 
 from cerise.client.callbacks import start_callback
+from cerise.client.key_trust import KeyTrust
 from cerise.config.alliance import Alliance, load_alliance
 from cerise.errors import CeriseError
 from cerise.identity.tls import AllianceContext, create_site_context
 from cerise.protocol.shifts import ShiftCodec
 
 # Loading the authority's certificate takes milliseconds, and a process may have many clients.
-_tls_contexts: dict[str, AllianceContext] = {}
+_tls_contexts: dict[str, tuple[AllianceContext, KeyTrust]] = {}
 _logger = logging.getLogger("cerise.client")
 
 
@@ -34,8 +35,8 @@ class ManifestTracker:
         self.codec = ShiftCodec(self.alliance.topology)
         authority = self.alliance.ca_certificate_pem
         if authority not in _tls_contexts:
-            _tls_contexts[authority] = create_site_context(self.alliance)
-        self.tls_context = _tls_contexts[authority]
+            _tls_contexts[authority] = create_site_context(self.alliance), KeyTrust()
+        self.tls_context, self.key_trust = _tls_contexts[authority]
         self.tls_context.add_revoked_keys(self.alliance)
 
     def adopt_alliance(self, alliance: Alliance) -> None:

@@ -9,6 +9,7 @@ import msgspec
 from cerise.config.alliance import Alliance, Role
 from cerise.errors import UnavailableError
 from cerise.gateway.dispatcher import Dispatcher
+from cerise.gateway.key_prover import KeyProver
 from cerise.gateway.region_clock import RegionClock
 from cerise.gateway.revocations import RevocationRegistry
 from cerise.gateway.watchers import ShiftWatchers
@@ -80,6 +81,7 @@ class ReplicaGroup:
             )
             for node in self._nodes
         ]
+        self.key_prover = KeyProver(self._links)
         self._min_epoch = context.alliance.get_region_epoch(context.node.region_index)
         context.on_alliance_change(self._update_links)
 

@@ -26,7 +26,8 @@ _pack_header = wire.FRAME_HEADER.pack
 _call_decoder: msgspec.msgpack.Decoder[ControlCall] = msgspec.msgpack.Decoder(ControlCall)
 
 # The frames that a client may send, with their largest payloads.
-_LIMITS_BEFORE_HELLO = {SiteFrame.HELLO.value: wire.MAX_HELLO_BYTES}
+_LIMITS_AFTER_NONCE = {SiteFrame.HELLO.value: wire.MAX_HELLO_BYTES}
+_LIMITS_BEFORE_HELLO = _LIMITS_AFTER_NONCE | {SiteFrame.KEY_PROOF.value: wire.NONCE_SIZE}
 _LIMITS_AFTER_HELLO = {
     **{kind: wire.MAX_RECORDS_PER_FRAME * size for kind, size in wire.REQUEST_SIZES.items()},
     SiteFrame.CALL.value: wire.MAX_CALL_BYTES,
@@ -137,6 +138,7 @@ class SiteConnection:
         for task in self._call_tasks:
             task.cancel()
         self._connections.discard(self)
+        self._services.replicas.key_prover.discard_request(self._send_proof)
         self._parser.limits, self._unparsed = {}, b""
         if self._sender is not None:
             self._services.dispatcher.senders.disconnect_sender(self._sender)
@@ -197,7 +199,12 @@ class SiteConnection:
         return runs
 
     def _handle_frame(self, kind: int, payload: bytes) -> None:
-        if self._principal is None:
+        if kind == SiteFrame.KEY_PROOF:
+            if len(payload) != wire.NONCE_SIZE:
+                raise FrameError(FailureCode.MALFORMED_FRAME, "a KEY_PROOF frame lacks its nonce")
+            self._parser.limits = _LIMITS_AFTER_NONCE
+            self._services.replicas.key_prover.request_proof(payload, self._send_proof)
+        elif self._principal is None:
             self._handle_hello(payload)
         elif kind in (SiteFrame.PING, SiteFrame.CAPACITY):
             dispatcher = self._services.dispatcher
@@ -218,6 +225,7 @@ class SiteConnection:
 
     def _handle_hello(self, token: bytes) -> None:
         services = self._services
+        services.replicas.key_prover.discard_request(self._send_proof)
         principal = self._principal = services.authenticate_token(token)
         self.token_start_seconds = principal.start_seconds
         self.token_expiry_seconds = principal.expiry_seconds
@@ -290,6 +298,9 @@ class SiteConnection:
     def _suspend_reading(self, seconds: float) -> None:
         self._stream.set_reading_paused(True)
         asyncio.get_running_loop().call_later(seconds, self._stream.set_reading_paused, False)
+
+    def _send_proof(self, proof: bytes) -> None:
+        self._stream.write(encode_frame(SiteFrame.KEY_PROOF, proof))
 
     def _send_change(self, change: int) -> None:
         self._stream.write(encode_frame(SiteFrame.WATCH, bytes([change])))

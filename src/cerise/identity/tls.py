@@ -82,6 +82,11 @@ def get_peer_identity(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> PeerIdentity
     return identity
 
 
+def get_peer_fingerprint(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> str:
+    """Return the fingerprint of the peer's key, after a completed handshake."""
+    return _match_identity_uri(ssl_object)[5]
+
+
 def format_protocols(versions: Iterable[int]) -> list[str]:
     """Return the ALPN names of the cluster `versions`, newest first. 0.2.0 offers none."""
     return [f"cerise-node/{version}" for version in sorted(versions, reverse=True)]
@@ -102,7 +107,7 @@ def is_peer_key_revoked(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> bool:
     """Return whether the connection's context refuses the peer's key, after the handshake."""
     fingerprints = getattr(ssl_object.context, "revoked_fingerprints", ())
     try:
-        return bool(fingerprints) and _match_identity_uri(ssl_object)[5] in fingerprints
+        return bool(fingerprints) and get_peer_fingerprint(ssl_object) in fingerprints
     except ValueError:
         # The certificate is unavailable after a fatal TLS error.
         return True

@@ -16,6 +16,8 @@ CONTINUES_BATCH_MASK = 1
 CONTROL_CALL_METHOD = 48
 # An empty call, after which the replica sends SHIFT_CHANGES on this connection while it leads.
 SUBSCRIBE_CHANGES_METHOD = 53
+# From a gateway to any replica: a hash of nonces. The result is a `key_proofs.Endorsement`.
+ENDORSE_KEY_METHOD = 60
 # From an administrator to the leader: end a cold start. The result is whether one is pending.
 CONFIRM_LOG_METHOD = 50
 # The payload of a RESET_REVOCATIONS frame during a rebuild.

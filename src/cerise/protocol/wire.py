@@ -43,6 +43,7 @@ CALL_HEADER = struct.Struct("<I")
 MANIFEST_REQUEST = struct.Struct("<Q")
 
 MAX_HELLO_BYTES = 4096
+NONCE_SIZE = 16
 MAX_CALL_BYTES = 16_384
 MAX_RECORDS_PER_FRAME = 4096
 # CALL, PING and MANIFEST frames that a client may send without waiting for a reply.
@@ -91,6 +92,9 @@ class SiteFrame(IntEnum):
     WATCH = 15
     # Client: empty. The gateway returns it if it has capacity for another gateway's sites.
     CAPACITY = 16
+    # Client, once before HELLO: NONCE_SIZE random bytes. Gateway: a `key_proofs.KeyProof` in JSON,
+    # as soon as it has one.
+    KEY_PROOF = 17
 
 
 class ShiftChange(IntFlag):

@@ -42,6 +42,7 @@ from cerise.reservations.host import (
 from cerise.reservations.leader.cold.wakeup import create_wakeup_stage
 from cerise.reservations.node.allocator import retain_freed_memory
 from cerise.reservations.node.control_service import handle_call
+from cerise.reservations.node.endorsements import serve_endorsements
 from cerise.reservations.node.metrics import (
     ReplicaCollector,
     describe_replica,
@@ -101,6 +102,7 @@ class ReplicaServer:
         }
         self._gateways: dict[int, Connection] = {}
         ChangePublisher(self._router, self._engine, self._gateways)
+        serve_endorsements(context, self._router)
         self._member_links: dict[int, Link] = {}
         self.statistics = create_statistics()
         self._call_count = 0

@@ -1,0 +1,74 @@
+"""Gets the replicas' endorsements of this gateway's key, for the nonces of waiting clients."""
+
+import asyncio
+import contextlib
+import itertools
+from collections.abc import Callable, Sequence
+
+import msgspec
+
+from cerise.errors import CeriseError
+from cerise.identity.key_proofs import Endorsement, KeyProof, hash_nonces
+from cerise.protocol.replica_wire import ENDORSE_KEY_METHOD
+from cerise.transport import Link
+
+SendProof = Callable[[bytes], None]
+
+_MAX_NONCE_COUNT = 128
+# Clients need no token for this, so it bounds what they can make the replicas sign.
+_MIN_INTERVAL_SECONDS = 0.02
+_CALL_TIMEOUT_SECONDS = 0.5
+
+
+class KeyProver:
+    """A client gets its proof once most of the replicas at `links` respond."""
+
+    def __init__(self, links: Sequence[Link]) -> None:
+        self._links = links
+        self._nonces: dict[SendProof, bytes] = {}
+        self._task: asyncio.Task[None] | None = None
+
+    def request_proof(self, nonce: bytes, send_proof: SendProof) -> None:
+        self._nonces[send_proof] = nonce
+        if self._task is None or self._task.done():
+            self._task = asyncio.create_task(self._serve_requests())
+
+    def discard_request(self, send_proof: SendProof) -> None:
+        self._nonces.pop(send_proof, None)
+
+    async def _serve_requests(self) -> None:
+        while requests := dict(itertools.islice(self._nonces.items(), _MAX_NONCE_COUNT)):
+            nonces = list(requests.values())
+            if endorsements := await self._collect_endorsements(hash_nonces(nonces)):
+                proof = msgspec.json.encode(KeyProof(nonces, endorsements))
+                for send_proof in requests:
+                    if self._nonces.pop(send_proof, None) is not None:
+                        send_proof(proof)
+            await asyncio.sleep(_MIN_INTERVAL_SECONDS)
+
+    async def _collect_endorsements(self, nonce_hash: bytes) -> list[Endorsement]:
+        """Return those of the first majority, or none."""
+        majority_count = len(self._links) // 2 + 1
+        links = [link for link in self._links if link.is_connected]
+        if len(links) < majority_count:
+            return []
+        tasks = [asyncio.create_task(_fetch_endorsement(link, nonce_hash)) for link in links]
+        endorsements: list[Endorsement] = []
+        try:
+            for result in asyncio.as_completed(tasks):
+                endorsements += await result
+                if len(endorsements) == majority_count:
+                    return endorsements
+            return []
+        finally:
+            for task in tasks:
+                task.cancel()
+
+
+async def _fetch_endorsement(link: Link, nonce_hash: bytes) -> list[Endorsement]:
+    with contextlib.suppress(CeriseError, msgspec.DecodeError):
+        reply = await link.call(
+            ENDORSE_KEY_METHOD, nonce_hash, timeout_seconds=_CALL_TIMEOUT_SECONDS
+        )
+        return [msgspec.msgpack.decode(reply, type=Endorsement)]
+    return []
