@@ -14,14 +14,17 @@ from cerise.reservations.leader.cold.layout import (
     FINISHED,
     IDLE,
     LANE_COUNT,
+    MAX_JOB_ROW_COUNT,
     READ_SLOT_COUNT,
     READY,
-    ROWS_PER_JOB,
     RowReads,
 )
 from cerise.reservations.store.kernels.lookup import NO_FILE, Searcher, search_files
 from cerise.reservations.store.kernels.page_cache import adopt_index_pages
 from cerise.reservations.table.memory import call_address, get_address
+
+# A job overlaps its disk reads, and its first row waits for its last.
+_USUAL_JOB_ROW_COUNT = 64
 
 _wait_for_semaphore = declare_function("sem_wait", INT(ADDRESS))
 _signal_event = declare_function("eventfd_write", INT(INT, types.uint64))
@@ -43,12 +46,14 @@ def queue_read(reads: RowReads, slot: int) -> None:
 def start_jobs(reads: RowReads) -> None:
     """Give the queued reads to the idle lanes."""
     header, lanes = reads.header[0], reads.lanes
+    share_count = (count_queued_reads(reads) + LANE_COUNT - 1) // LANE_COUNT
+    row_count = min(max(share_count, _USUAL_JOB_ROW_COUNT), MAX_JOB_ROW_COUNT)
     for lane in range(LANE_COUNT):
         if count_queued_reads(reads) == 0 or load_acquire(lanes.states, lane) != IDLE:
             continue
         job = lanes.jobs[lane]
         job.index_address = header.index_address
-        job.row_count = min(count_queued_reads(reads), ROWS_PER_JOB)
+        job.row_count = min(count_queued_reads(reads), row_count)
         for position in range(job.row_count):
             slot = reads.queued_slots[header.queue_start & (READ_SLOT_COUNT - 1)]
             lanes.slots[lane, position], lanes.rows[lane, position] = slot, reads.rows[slot]

@@ -22,8 +22,8 @@ IDLE, ASSIGNED, FINISHED = map(_to_int64, range(3))
 
 READ_SLOT_COUNT = 2**15
 LANE_COUNT = 8
-# A job overlaps its disk reads, and its first row waits for its last.
-ROWS_PER_JOB = 64
+# Jobs start and are collected once for each entry, so this lets them supply all of its rows.
+MAX_JOB_ROW_COUNT = 256
 # An operation needs its own row, that of the shift which it replaces, and those paired with them.
 MAX_OPERATION_ROW_COUNT = 4
 MAX_ENTRY_ROW_COUNT = 2048

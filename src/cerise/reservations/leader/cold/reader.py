@@ -21,10 +21,10 @@ from cerise.reservations.leader.cold.layout import (
     ASSIGNED,
     LANE_COUNT,
     LANE_DTYPE,
+    MAX_JOB_ROW_COUNT,
     READ_DTYPE,
     READ_SLOT_COUNT,
     READS_HEADER_DTYPE,
-    ROWS_PER_JOB,
     SITE_BUCKET_COUNT,
     Lanes,
     RowReads,
@@ -66,7 +66,7 @@ def _create_lanes(shared: IndexPages) -> tuple[Lanes, list[lookup.Searcher]]:
     searchers = [
         lookup.create_searcher(_LANE_SLOT_COUNT, WAIT_ON_MISS, shared) for _ in range(LANE_COUNT)
     ]
-    cache, shape = searchers[0].cache, (LANE_COUNT, ROWS_PER_JOB)
+    cache, shape = searchers[0].cache, (LANE_COUNT, MAX_JOB_ROW_COUNT)
     arrays = Lanes(
         np.zeros(LANE_COUNT, np.int64),
         np.zeros(LANE_COUNT, LANE_DTYPE),

@@ -27,7 +27,7 @@ from cerise.reservations.table.residency import refresh_rows
 
 # A participant reads its own rows, and defers a bounded number of messages meanwhile. So only this
 # many delayed cancellations may await a reachable region.
-_MAX_UNRELEASED_COUNT = 2048
+_MAX_UNRELEASED_COUNT = 6144
 _MAX_WAITING_COUNT = layout.QUEUE_KIND_COUNT * layout.MAX_WAITING_COUNT
 
 
