@@ -41,9 +41,9 @@ class Account(NamedTuple):
 
     cells: Any
     operator_kw: Any
-    # Undefined if `has_site_row` is False.
+    # Of all sites. `site_row` is -1 for one that holds nothing.
     site_kw: Any
-    has_site_row: Any
+    site_row: Any
     quota_kw: Any
     # Without a quota, the shares apply from this interval on.
     first_shared_interval: Any
@@ -94,8 +94,8 @@ def create_account(
     return Account(
         ledger.cells[owned_index],
         ledger.operator_kw[owned_index, operator_index],
-        ledger.site_kw[max(site_row, 0)],
-        site_row >= 0,
+        ledger.site_kw,
+        np.int64(site_row),
         quota_kw,
         registers.first_shared_interval if quota_kw == NO_QUOTA_KW else _UNREACHED_INTERVAL,
         registers.operator_share_percent,
@@ -121,7 +121,7 @@ def _measure_allowance(account: Account, interval: int, limit_kw: int) -> Any:
     if account.operator_percent < UNLIMITED_PERCENT:
         allowed_kw = limit_kw * account.operator_percent // 100 - operator_kw
     if account.site_percent < UNLIMITED_PERCENT:
-        site_kw = account.site_kw[position] if account.has_site_row else 0
+        site_kw = account.site_kw[account.site_row, position] if account.site_row >= 0 else 0
         allowed_kw = min(allowed_kw, limit_kw * account.site_percent // 100 - site_kw)
     return allowed_kw
 
