@@ -12,6 +12,7 @@ import gc
 import heapq
 import itertools
 import json
+import math
 import tempfile
 import time
 from collections import Counter
@@ -25,16 +26,26 @@ from cerise.bench.load import workload
 from cerise.bench.load.record import Action
 from cerise.config.alliance import Alliance, Node, Role
 from cerise.config.topology_file import load_topology
+from cerise.native.frames import create_frame_queue, take_frames
+from cerise.native.registers import view_for_kernels
 from cerise.protocol.codes import INTERVAL_MS, Flag, Kind, Status
 from cerise.protocol.records import REQUEST_DTYPE, RESPONSE_DTYPE, copy_prefixes
 from cerise.protocol.replica_wire import FrameKind
 from cerise.raft.core.clock import ClockReading
 from cerise.raft.interface import Entry
+from cerise.raft.shared import ClockRegisters, SharedArrays, StatusRegisters, get_clock_time_ms
+from cerise.reservations.destinations import (
+    DESTINATION_COUNT,
+    MAX_SLOT_COUNT,
+    get_gateway_destination,
+    get_peer_destination,
+)
 from cerise.reservations.host import TICK_SECONDS
 from cerise.reservations.node.allocator import retain_freed_memory
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.precompile import load_kernels
 from cerise.reservations.state.batch import FORMAT_VERSION
+from cerise.reservations.statistics import create_statistics
 from cerise.reservations.store.directory import DirectoryStorage
 from cerise.reservations.store.precompile import load_store_kernels
 
@@ -66,28 +77,29 @@ class SimulatedNode:
 
     is_leader = has_free_disk = True
     term, epoch, snapshot_index = 1, 0, 0
-    state = SimpleNamespace(commit_index=0)
 
     def __init__(self, loop, nodes, alliance, region, directory, entry_seconds):
         self._loop, self._nodes, self._region = loop, nodes, region
         self._entry_seconds = entry_seconds
-        self._is_proposal_requested = False
         self._log_indexes = itertools.count(1)
         self.elapsed_ns, self.byte_counts, self.counts = Counter(), Counter(), Counter()
         self.files = DirectoryStorage(directory)
+        self.frames, self.statistics = create_frame_queue(DESTINATION_COUNT), create_statistics()
+        self.state = StatusRegisters(is_leader=True, announced_term=1, failover_time=math.inf)
+        clock = ClockRegisters(offset_ms=START_TIME_MS, disagreement_offset_ms=math.nan)
+        self.shared = view_for_kernels(SharedArrays(self.state, clock))
         self.clock = SimpleNamespace(
-            get_time_ms=lambda now: START_TIME_MS + int(1000 * now),
+            get_time_ms=partial(get_clock_time_ms, clock),
             get_reading=lambda _now: ClockReading(),
-            get_later_wall_time_ms=lambda _now: 0,
             confirm_by_readings=lambda _now, _readings: None,
         )
         self.snapshot_store = SimpleNamespace()
         self.replica = Replica(alliance, region, self, self)
-        loop.call_later(0, self.replica.handle_leadership_change)
+        self.call_later(0, "callbacks", self.replica.handle_leadership_change)
         loop.call_later(entry_seconds * region / 6, self._propose_entry)
 
     def run_stage(self, stage, function, *arguments):
-        start_ns = time.thread_time_ns()
+        self.state.now, start_ns = self._loop.now, time.thread_time_ns()
         result = function(*arguments)
         self.elapsed_ns[stage] += time.thread_time_ns() - start_ns
         return result
@@ -97,8 +109,8 @@ class SimulatedNode:
 
     def _propose_entry(self):
         self._loop.call_later(self._entry_seconds, self._propose_entry)
-        while self._is_proposal_requested:
-            self._is_proposal_requested = False
+        while self.state.is_proposal_requested:
+            self.state.is_proposal_requested = False
             if payload := self.run_stage("propose", self.replica.take_proposal):
                 self.byte_counts["log"] += len(payload)
                 self.counts["entries"] += 1
@@ -107,10 +119,16 @@ class SimulatedNode:
                 self.call_later(COMMIT_SECONDS, "apply", self.replica.apply_entries, [entry])
 
     def request_proposal(self):
-        self._is_proposal_requested = True
+        self.state.is_proposal_requested = True
 
     def request_read(self, callback):
         self.call_later(COMMIT_SECONDS, "callbacks", callback, True)
+
+    def bind_stages(self, **_stages):
+        pass
+
+    def bind_leader_stages(self, _stages):
+        pass
 
     def report_storage(self, _has_storage, _is_degraded):
         pass
@@ -125,14 +143,8 @@ class SimulatedNode:
     def get_monotonic_seconds(self):
         return self._loop.now
 
-    def record_latency(self, _stage, _seconds):
-        pass
-
     def get_read_budget(self):
         return 2500
-
-    def get_max_frame_bytes(self, _region, _slot):
-        return 1 << 25
 
     def schedule_tick(self):
         self.call_later(TICK_SECONDS, "tick", self.replica.handle_tick)
@@ -144,14 +156,22 @@ class SimulatedNode:
 
         self._loop.call_later(0, finish_job)
 
-    def send_to_peer(self, region, slot, payload):
+    def flush_frames(self):
+        for destination, kind, payload in take_frames(self.frames):
+            if destination < get_peer_destination(0, 0):
+                self.send_to_gateway(destination - get_gateway_destination(0), kind, payload)
+            else:
+                source = destination - get_peer_destination(0, 0)
+                self._send_to_peer(*divmod(source, MAX_SLOT_COUNT), payload)
+
+    def _send_to_peer(self, region, slot, payload):
         self.byte_counts["peers"] += len(payload)
         self.counts["peer_frames"] += 1
-        if slot == 0:
+        # A higher region is a spare connection.
+        if slot == 0 and region < len(self._nodes):
             peer = self._nodes[region]
             handle_frame = peer.replica.handle_stream_frame
             peer.call_later(ONE_WAY_SECONDS, "receive", handle_frame, self._region, 0, payload)
-        return True
 
     def send_to_gateway(self, gateway_index, kind, payload):
         self.byte_counts["gateways"] += len(payload)

@@ -36,6 +36,7 @@ class _ReferenceType(types.Type):  # type: ignore[misc]
 # Any other field is a named tuple, which is stored in place.
 _LOADED_TYPES = (types.Array, types.Record, _ReferenceType)
 _types_by_class: dict[type, _ReferenceType] = {}
+_store_functions_by_layout: dict[Any, Any] = {}
 
 
 class _Reference:
@@ -64,9 +65,28 @@ def update_reference(reference: Any, target: tuple[Any, ...]) -> None:
     if numba.config.DISABLE_JIT:
         target = _convert_to_record_arrays(target)
     else:
-        _store_descriptors(reference, target)
+        _get_store_function(reference, target)(reference, target)
     # The descriptors hold bare addresses, so this also keeps the arrays alive.
     vars(reference).update(cast(Any, target)._asdict())
+
+
+def _describe_layout(field: Any) -> Any:
+    """Return a hashable value that determines the Numba type of `field`."""
+    if isinstance(field, tuple):
+        return type(field), *map(_describe_layout, field)
+    if isinstance(field, _Reference):
+        return field._numba_type_
+    flags = field.flags
+    return field.dtype, field.ndim, flags.c_contiguous, flags.f_contiguous, flags.writeable
+
+
+def _get_store_function(reference: _Reference, target: tuple[Any, ...]) -> Any:
+    """Numba's dispatcher would take milliseconds to type a tuple that contains a reference."""
+    layout = reference._numba_type_, _describe_layout(target)
+    if layout not in _store_functions_by_layout:
+        signature = reference._numba_type_, numba.typeof(target)
+        _store_functions_by_layout[layout] = cast(Any, _store_descriptors).compile(signature)
+    return _store_functions_by_layout[layout]
 
 
 def get_reference_address(reference: Any) -> int:

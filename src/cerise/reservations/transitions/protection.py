@@ -14,7 +14,7 @@ import numpy as np
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
-from cerise.protocol.codes import NO_REGION, SITE_INDEX_BITS, Status
+from cerise.protocol.codes import NO_REGION, SITE_INDEX_BITS
 from cerise.protocol.records import Records
 from cerise.reservations.capacity.ledger import add_unprotected_usage, measure_freed_capacity
 from cerise.reservations.table.index import hash_key, view_as_booking, view_as_key
@@ -25,7 +25,6 @@ from cerise.reservations.table.shifts import (
     count_hops,
     get_end_interval,
     is_replacement,
-    is_unacknowledged,
     uses_direction,
 )
 
@@ -173,18 +172,6 @@ def index_outcomes(queue: OutcomeQueue) -> None:
     """Fill the empty hash index of `queue`."""
     for index in range(queue.header[0].end_index):
         _link_outcome(queue, index)
-
-
-@compile_loop_kernel
-def mark_withheld_responses(state: State, responses: Records, is_withheld: Any) -> int:
-    """Mark the `responses` that show an unprotected release. Return their count."""
-    count = 0
-    for index, response in enumerate(responses):
-        is_released = Status.REFUSED <= response.status <= Status.REVOKED
-        is_released &= not is_unacknowledged(response)
-        is_withheld[index] = is_released and has_unprotected_release(state, response)
-        count += is_withheld[index]
-    return count
 
 
 @compile_subroutine
