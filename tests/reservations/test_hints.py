@@ -11,7 +11,7 @@ from cerise.native.reference import create_reference
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, Kind, Status
 from cerise.protocol.control import SetQuota
 from cerise.reservations.capacity.hints import RUN_DTYPE, TABLE_SIZE
-from cerise.reservations.leader.planning import add_route_hints
+from cerise.reservations.leader.stages.proposal import add_route_hints
 from cerise.reservations.state.batch import FORMAT_VERSION
 from cerise.reservations.state.hints import create_hints, encode_hints, is_valid_hint, load_hints
 from cerise.reservations.table.layout import RING_MASK

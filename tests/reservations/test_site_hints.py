@@ -9,7 +9,7 @@ from cerise.config.sharing import SharingSettings
 from cerise.native.reference import create_reference
 from cerise.protocol.codes import Kind, Status
 from cerise.protocol.control import SetQuota
-from cerise.reservations.leader.planning import add_route_hints
+from cerise.reservations.leader.stages.proposal import add_route_hints
 from cerise.reservations.state.hints import encode_hints, is_valid_hint
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import CENTRAL_TO_SOUTH, SOUTH, create_change

@@ -1,4 +1,4 @@
-"""What the leader computes before it proposes. None of it changes replicated state."""
+"""Selects the shifts that a curtailment revokes. None of it changes replicated state."""
 
 from typing import Any
 

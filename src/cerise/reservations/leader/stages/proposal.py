@@ -118,8 +118,8 @@ def begin_proposal(sources: Sources, entry: Bytes, now: float) -> None:
                 _check_room(writer.add_chunk(entry, peer, peers.chunk[0], entry[:0]))
 
 
-@compile_subroutine
-def _add_route_hints(routes: NDArray[np.uint8], hints: Hints, requests: Records) -> bool:
+@compile_loop_kernel
+def add_route_hints(routes: NDArray[np.uint8], hints: Hints, requests: Records) -> bool:
     """Set each request's `route_mask`. Return whether one is flexible, and needs whole hints."""
     needs_hints = False
     for request in requests:
@@ -160,7 +160,7 @@ def end_proposal(sources: Sources, entry: Bytes, has_content: bool, now: float) 
     max_count = max(MAX_RECORD_COUNT - header.record_count, _MIN_REQUEST_COUNT)
     count, arrival_seconds = _select_requests(sources, max_count, now)
     requests = leader.queues.entry_requests[:count]
-    needs_hints = _add_route_hints(leader.machine.routing.routes, sources.peers.hints, requests)
+    needs_hints = add_route_hints(leader.machine.routing.routes, sources.peers.hints, requests)
     if count > 0:
         _check_room(writer.add_requests(entry, view_bytes(requests)))
         record_proposal(leader, count, arrival_seconds, now)
