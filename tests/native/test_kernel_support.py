@@ -205,6 +205,22 @@ def test_stages_and_enclosing_references_follow_an_update():
     assert caller.counter.pairs["value"].tolist() == [101]
 
 
+@pytest.mark.skipif(numba.config.DISABLE_JIT, reason="uncompiled kernels take any array")
+@pytest.mark.parametrize(
+    "pairs",
+    [
+        np.zeros(4, [("value", "<i8"), ("key", "<u2")]),
+        np.zeros((2, 2), PAIR_DTYPE),
+        np.zeros(4, PAIR_DTYPE)[::2],
+    ],
+)
+def test_update_with_another_type_of_array_is_refused(pairs):
+    counter = create_caller().counter
+    with pytest.raises(TypeError, match="other types"):
+        update_reference(counter, Counter(pairs))
+    assert add_product(counter, NO_DATA, 2, 3) == 6
+
+
 @pytest.mark.skipif(numba.config.DISABLE_JIT, reason="this is the uncompiled run")
 def test_these_tests_pass_without_compilation(tmp_path):
     command = [sys.executable, "-m", "pytest", "-q", "--basetemp", tmp_path, __file__]

@@ -91,16 +91,23 @@ def append_frame(queue: FrameQueue, destination: int, kind: int, payload: Any) -
 
 def take_frames(queue: FrameQueue) -> list[tuple[int, int, bytes]]:
     """Empty the queue, and return each frame's destination, kind and payload. Not for kernels."""
-    frames: list[tuple[int, int, bytes]] = []
-    offset, used_size = 0, queue.used_sizes.item()
+    used_size = queue.used_sizes.item()
     if used_size == 0:
-        return frames
-    data, backlog_sizes = queue.data.data, queue.destinations["backlog_size"]
-    while offset < used_size:
+        return []
+    frames = parse_queued_frames(queue.data.data[:used_size])
+    backlog_sizes = queue.destinations["backlog_size"]
+    for destination, _, payload in frames:
+        backlog_sizes[destination] -= len(payload)
+    queue.used_sizes[0] = 0
+    return frames
+
+
+def parse_queued_frames(data: bytes | memoryview) -> list[tuple[int, int, bytes]]:
+    """Return the destination, kind and payload of each frame in `data`. Not for kernels."""
+    frames, offset = [], 0
+    while offset < len(data):
         size, destination, kind = _QUEUED_HEADER.unpack_from(data, offset)
         start = offset + QUEUED_HEADER_SIZE
         frames.append((destination, kind, bytes(data[start : start + size])))
-        backlog_sizes[destination] -= size
         offset += get_queued_size(size)
-    queue.used_sizes[0] = 0
     return frames

@@ -4,15 +4,14 @@ import asyncio
 import ctypes
 import os
 import select
-import struct
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
 from cerise.errors import UnavailableError
-from cerise.native.frames import get_queued_size
+from cerise.native.frames import parse_queued_frames
 from cerise.native.libc import LIBC
 from cerise.native.stages import Stage
 from cerise.transport.calls import Buffer
@@ -29,7 +28,6 @@ from cerise.transport.liveness import KEEPALIVE_INTERVAL_SECONDS
 FrameSender = Callable[[int, bytes], object]
 
 _BYTE_DTYPE = np.dtype(np.uint8)
-_QUEUED_HEADER = struct.Struct("<IHH")
 _MAX_WAIT_SECONDS = 1.0
 # A reading of two clocks that took longer was interrupted.
 _MAX_CLOCK_READING_NS = 50_000
@@ -149,7 +147,7 @@ class Engine:
     def send_frame(self, destination: int, kind: int, payload: Buffer) -> None:
         """Add a frame to the queue, which the next pass sends."""
         data = np.frombuffer(memoryview(payload).toreadonly(), _BYTE_DTYPE)
-        if not kernels.queue_frame(self._reference, destination, kind, data):
+        if not kernels.queue_frame(self._reference, destination, int(kind), data):
             raise ValueError(f"frame payload_size={len(data)} exceeds the frame queue")
         self.request_pass()
 
@@ -334,12 +332,7 @@ def _create_timer() -> int:
     return descriptor
 
 
-def _take_frames(buffer: ByteBuffer) -> Iterator[tuple[int, int, bytes]]:
-    """Empty a buffer of frames in the queue's format. Yield destinations, kinds and payloads."""
-    data, offset = ctypes.string_at(buffer.address, buffer.end), 0
-    buffer.end = 0
-    while offset < len(data):
-        size, destination, kind = _QUEUED_HEADER.unpack_from(data, offset)
-        start = offset + _QUEUED_HEADER.size
-        yield destination, kind, data[start : start + size]
-        offset += get_queued_size(size)
+def _take_frames(buffer: ByteBuffer) -> list[tuple[int, int, bytes]]:
+    """Empty a buffer of frames in the queue's format."""
+    data, buffer.end = ctypes.string_at(buffer.address, buffer.end), 0
+    return parse_queued_frames(data)
