@@ -12,11 +12,16 @@ import pytest
 
 from cerise.config.alliance import Alliance, load_alliance
 from cerise.config.layout import ClusterDirectory, NodeDirectory
+from cerise.native.frames import create_frame_queue
+from cerise.native.registers import view_for_kernels
 from cerise.raft.core.timing import RaftOptions
 from cerise.raft.driver.loop import RaftLoop
 from cerise.raft.interface import Application, Entry
+from cerise.raft.shared import ClockRegisters, SharedArrays, StatusRegisters
 from cerise.raft.storage.directory import MemberDirectory
+from cerise.reservations.destinations import DESTINATION_COUNT
 from cerise.reservations.node.replica import Replica
+from cerise.reservations.statistics import create_statistics
 from cerise.reservations.store.directory import DirectoryStorage
 from cerise.rounds.log.application import RoundLog
 from cerise.site.directory import SiteDirectory
@@ -92,7 +97,9 @@ class Fixture:
         directory = self.get_node_directory(self.expected["replicas"][region_index])
         files = DirectoryStorage(MemberDirectory(directory.raft_directory).files_directory)
         host = mock.Mock(files=files, get_monotonic_seconds=lambda: 0.0)
-        replica = Replica(self.alliance, region_index, mock.Mock(), host)
+        host.statistics, host.frames = create_statistics(), create_frame_queue(DESTINATION_COUNT)
+        raft = mock.Mock(shared=view_for_kernels(SharedArrays(StatusRegisters(), ClockRegisters())))
+        replica = Replica(self.alliance, region_index, raft, host)
         replay_log(directory, replica, has_tail)
         return replica
 
