@@ -15,12 +15,39 @@ The marker could not simply go: without it, a corrupt last block looks like a to
 | Frame written twice | 1; 2k. Large frames fall back to the marker | Repaired | Harmless |
 | **Frame and a parity block** | 1; k + 1 | Repaired | Harmless |
 
-RESULTS
+Writers that each submit a frame of 2,000 bytes every millisecond, on one virtual disk of a quiet 32-core EPYC machine (`python -m experiments.log_write_options`).
+Cells are p50/p99 in ms, for three runs of 1.5 s. The host withheld CPU time in the second run with 18 writers.
+
+| Option | 3 writers | 18 writers |
+| --- | --- | --- |
+| Frame only (unsafe) | 0.30/0.55, 0.25/0.60, 0.27/0.56 | 0.44/1.0, 0.55/1.5, 0.47/1.1 |
+| Marker after the frame | 0.57/1.01, 0.55/1.01, 0.52/0.90 | 1.7/3.8, 1.9/3.5, 1.9/3.8 |
+| Marker in parallel | 0.40/0.74, 0.31/0.63, 0.37/0.67 | 0.85/49, 15/40, 30/60 |
+| Written twice | 0.28/0.50, 0.36/0.65, 0.33/0.55 | 0.41/1.3, 0.47/1.1, 0.49/5.4 |
+| **Parity block** | 0.28/0.49, 0.39/0.65, 0.24/0.48 | 0.40/1.0, 0.58/1.6, 0.45/1.5 |
+
+With 18 writers the parallel marker's 36,000 requests a second apparently exceed the disk. With frames of 30,000 bytes and 18 writers, p50 was 0.55, 1.14 and 0.67 ms written twice,
+and 0.54, 0.71 and 0.56 ms with parity.
 
 The first three come from the initial plan. The parity block is the third with less traffic: for a frame of one block, the XOR *is* a second copy. It needs no size limit,
-and so no second rule for large frames. The parallel marker lost on its protocol, not on its time: only peers can tell whether an uncertain frame was acknowledged,
+and so no second rule for large frames. The parallel marker doubles the requests, and also loses on its protocol: only peers can tell whether an uncertain frame was acknowledged,
 and after a region's power loss every replica may be uncertain. That needs a new disk state in elections and in `node resume`.
 `experiments/log_write_options.py` has the writers of all options, and the parallel marker's classification.
+
+## The whole system
+
+`cerise bench shifts --duration 12` at commit aaf5a6e7, against the same commit with packed frames, alternately on the same machine. The engine was only partly compiled then.
+
+| `--flush-delay-ms`; frames | Acceptance p50, ms | p99, ms | Server cores |
+| --- | --- | --- | --- |
+| 0; packed | 43.5, 42.4, 43.7 | 57, 53, 54 | 9.9, 9.0, 9.5 |
+| 0; parity | 37.0, 38.8, 37.6 | 59, 59, 65 | 8.1, 8.6, 8.5 |
+| 3; packed | 78.1, 74.7, 76.6 | 97, 88, 92 | 7.2, 6.6, 7.1 |
+| 3; parity | 47.8, 56.8 (disturbed), 48.4 | 64, 89 (disturbed), 108 | 10.6, 11.6, 10.8 |
+
+**The median fell, but the p99 did not, and without a delay it rose.** The cause was not found. Two guesses were tested with nine real logs on a busy machine, for 12 s, twice:
+no write waited for a segment, and segments without the zero fill had no better p99 (7.9 to 35 ms, against 3.3 to 8.5). Not tested: that 18 logs on one disk now
+delay each other's snapshots and writes, and that the parts still in Python ran for more entries.
 
 ## What keeps it safe
 
@@ -39,6 +66,7 @@ Before, it took the frame and the marker, at any time. What is stronger: one cor
 ## Costs
 
 - An entry takes at least 8 KiB of disk and of write traffic. Segments therefore grow fourfold, not twofold, until they have 16 MiB.
+  The log that is kept for an absent member counts 6 KiB more for each entry, so its 1 GiB lasts about two minutes at 1,000 entries a second (computed).
 - The checksum is a weighted sum of each block's CRC. With one CRC, finding the corrupt block of a 16 MiB frame would take 4,096 passes over it.
 - The frame's offset seeds the CRCs. Otherwise the parity block of a small frame would be a valid frame itself, and a repair could take the next frame's header for a missing one.
 

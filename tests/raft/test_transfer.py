@@ -146,8 +146,11 @@ def test_restarted_member_succeeds_a_damaged_leader_that_campaigns_first(seed: i
     assert lagging.raft.get_status().installed_snapshot_count == 1
 
 
-def test_follower_with_a_hung_disk_holds_back_no_more_log_than_an_absent_one():
-    options = RaftOptions(max_retained_bytes=20_000)
+@pytest.mark.parametrize(("max_bytes", "padding_bytes"), [(20_000, 0), (10**6, 10**5)])
+def test_follower_with_a_hung_disk_holds_back_no_more_log_than_an_absent_one(
+    max_bytes, padding_bytes
+):
+    options = RaftOptions(max_retained_bytes=max_bytes, entry_padding_bytes=padding_bytes)
     scenario = Scenario(options=options, snapshot_interval=20)
     leader, hung, _ = scenario.list_nodes_leader_first()
     hung.is_disk_stalled = True

@@ -121,12 +121,18 @@ class RaftLog(LogCursors):
         count = bisect_right(indexes, max_term, key=lambda each: ring.get_term(self.arrays, each))
         return min(max_index, self.base_index + count - 1)
 
-    def find_index_before(self, log_index: int, max_bytes: int) -> int:
-        """Return the lowest index after which the entries up to `log_index` fit in `max_bytes`."""
+    def find_index_before(self, log_index: int, max_bytes: int, padding_bytes: int) -> int:
+        """Return the lowest index after which the entries up to `log_index` fit in `max_bytes`.
+
+        Each entry counts `padding_bytes` more than it does in memory.
+        """
         return self.base_index + bisect_left(
             range(self.base_index, log_index),
             True,
-            key=lambda each: ring.count_bytes(self.arrays, each, log_index) <= max_bytes,
+            key=lambda each: (
+                ring.count_bytes(self.arrays, each, log_index) + (log_index - each) * padding_bytes
+                <= max_bytes
+            ),
         )
 
     def count_bytes_after(self, log_index: int) -> int:

@@ -70,6 +70,8 @@ class RaftOptions:
     # Entries that a snapshot covers stay, up to this size, until every member has them. A member
     # that returns in time then needs no snapshot transfer.
     max_retained_bytes: int = 1 << 30
+    # What an entry takes of that limit beyond its size in memory.
+    entry_padding_bytes: int = 0
 
     def get_absence_seconds(self, timeout_seconds: float = 0.0) -> float:
         """Return the silence after which a leader takes a follower for absent.

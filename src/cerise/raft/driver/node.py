@@ -25,6 +25,8 @@ def create_driver(
     else:
         nodes = context.alliance.list_nodes(Role.REPLICA, context.node.region_index)
         options = RaftOptions(
+            # A frame has a parity block, and on average most of another block is unused.
+            entry_padding_bytes=6 << 10,
             heartbeat_seconds=settings.heartbeat_ms / 1000,
             election_timeout_seconds=settings.election_timeout_ms / 1000,
         )

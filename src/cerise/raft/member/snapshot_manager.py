@@ -213,13 +213,18 @@ class SnapshotManager:
     def _compact_log(self) -> None:
         state = self._state
         log = state.log
-        max_bytes = state.options.max_retained_bytes
+        max_bytes, padding_bytes = (
+            state.options.max_retained_bytes,
+            state.options.entry_padding_bytes,
+        )
         log_index = max(
             min(state.replicated_index, self.snapshot_index),
-            log.find_index_before(self.snapshot_index, max_bytes),
+            log.find_index_before(self.snapshot_index, max_bytes, padding_bytes),
         )
         if self._core.leader is not None:
-            min_index = log.find_index_before(self.snapshot_index, _CATCH_UP_FACTOR * max_bytes)
+            min_index = log.find_index_before(
+                self.snapshot_index, _CATCH_UP_FACTOR * max_bytes, padding_bytes
+            )
             for progress in self._core.leader.progress_by_slot.values():
                 if self._is_recent(progress.match_time) and not progress.needs_snapshot:
                     log_index = min(log_index, max(progress.match_index, min_index))
