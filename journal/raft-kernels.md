@@ -27,6 +27,27 @@ A fixed ring (only considered) would have needed 48 MiB for the largest entry, a
 `EntryPacer`, which widened the spacing to 8 ms under load, is gone. A compiled proposal is followed by 1 ms. One that Python made keeps 2 ms, because the initial plan measured
 a leader at 0.94 cores with Python entries 1 ms apart.
 
+## Measurements
+`python -m benchmarks.raft_commit --duration 8`: three members with TLS and synced writes, 25,000 requests a second, and an application that does nothing. Three alternating runs on four
+cores of a machine that other work kept busy, so the processor time is reliable and the latencies are not. It includes the election at the start.
+
+| Variant | Entries a second | Leader's cores | Follower's cores | p50, ms |
+| --- | --- | --- | --- | --- |
+| Release 0.4.0 | 412, 480, 420 | 0.28, 0.25, 0.28 | 0.15, 0.14, 0.17 | 3.0, 2.6, 3.2 |
+| Kernels, application in Python | 486, 490, 478 | 0.26, 0.24, 0.24 | 0.12, 0.11, 0.12 | 1.6, 1.0, 2.3 |
+| Stages (`--compiled`), 2 ms apart | 487, 483, 487 | 0.11, 0.10, 0.11 | 0.09, 0.08, 0.09 | 1.7, 2.2, 1.7 |
+| **Stages, 1 ms apart** | 947, 831, 958 | 0.15, 0.17, 0.15 | 0.11, 0.13, 0.11 | 1.1, 2.7, 1.0 |
+| Stages, 0.5 ms apart | 1,779, 1,554, 1,834 | 0.28, 0.22, 0.25 | 0.18, 0.16, 0.15 | 0.9, 1.6, 0.7 |
+
+- The second row also has the compiled I/O loop and the single durable write, which were not measured apart. Its load generator runs in Python on the leader.
+- For 0.4.0 the follower is one of the two, and otherwise their mean. A member's memory grows from 49 to 155 MiB with Numba and the ring; replicas and aggregators already had Numba.
+- A further entry costs the leader about 0.1 ms. Halving the spacing again gained about 0.25 ms a commit for 0.1 cores more on the leader and 0.05 on each follower, so it stays at 1 ms.
+  The spacing was not compared on a whole alliance.
+
+## The tick
+With the kernels in place, a profile of a cluster showed the Python tick as a follower's largest Python cost: 125 calls a second of about 190 µs. A member with nothing to report now
+ticks every 48 ms, and any unusual message, stall or disconnection restores the short interval. That is 21 calls a second; the processor time saved was not measured by itself.
+
 ## What went wrong
 - **A handover relied on luck.** The successor learned that a fence was committed only because a heartbeat happened to be due in the step that sent `TimeoutNow`. With
   the phases in another order, 30 of 30 seeds of a planned stop left the stopped member unable to rejoin. The leader now sends its commit index first.
