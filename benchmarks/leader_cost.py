@@ -20,6 +20,7 @@ from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 
 from cerise.bench.load import workload
@@ -82,6 +83,7 @@ class SimulatedNode:
         self._loop, self._nodes, self._region = loop, nodes, region
         self._entry_seconds = entry_seconds
         self._log_indexes = itertools.count(1)
+        self.entries = []
         self.elapsed_ns, self.byte_counts, self.counts = Counter(), Counter(), Counter()
         self.files = DirectoryStorage(directory)
         self.frames, self.statistics = create_frame_queue(DESTINATION_COUNT), create_statistics()
@@ -116,6 +118,7 @@ class SimulatedNode:
                 self.counts["entries"] += 1
                 time_ms = self.clock.get_time_ms(self._loop.now)
                 entry = Entry(next(self._log_indexes), self.term, time_ms, payload)
+                self.entries.append((time_ms, payload))
                 self.call_later(COMMIT_SECONDS, "apply", self.replica.apply_entries, [entry])
 
     def request_proposal(self):
@@ -296,6 +299,7 @@ def main():
     parser.add_argument("--traffic", choices=list(workload.Traffic), default="real")
     parser.add_argument("--duration", type=float, default=15, help="simulated seconds")
     parser.add_argument("--entry-ms", type=float, default=8)
+    parser.add_argument("--entries-path", type=Path, help="for benchmarks/apply_cost.py")
     arguments = parser.parse_args()
     retain_freed_memory()
     load_kernels()
@@ -304,6 +308,9 @@ def main():
         nodes = measure_leaders(arguments, Path(directory))
     request_count = arguments.rate * arguments.duration * 2 / 3
     busiest = max(nodes, key=lambda node: node.elapsed_ns["apply"] + node.elapsed_ns["propose"])
+    if arguments.entries_path is not None:
+        content = busiest.replica.machine.region, busiest.entries
+        arguments.entries_path.write_bytes(msgspec.msgpack.encode(content))
     for name, selected in (("busiest", [busiest]), ("all", nodes)):
         print(json.dumps({"leaders": name, **summarize_nodes(selected, request_count)}))
 
