@@ -65,6 +65,13 @@ async def test_commits_survive_failover_and_a_restart_of_all(group: RealGroup, _
 
 
 @run_with_group
+async def test_writes_overlap_from_the_first_segment_on(group: RealGroup, _: Path) -> None:
+    steps = [member.raft.state.step for member in group.list_running()]
+
+    await wait_until_true(lambda: all(step.max_write_count > 1 for step in steps))
+
+
+@run_with_group
 async def test_wiped_or_damaged_member_is_rebuilt(group: RealGroup, _: Path) -> None:
     await save_snapshots(group)
     path = group.paths[1]

@@ -360,3 +360,21 @@ def test_write_waits_while_the_disk_is_full(
     log.close()
     stored = SynchronousLog(tmp_path).stored
     assert (stored.corruption, stored.log.last_index) == (None, log_index + 1)
+
+
+def test_segment_of_a_slow_disk_is_only_partly_zero_filled(tmp_path, monkeypatch) -> None:
+    """Each write takes 30 ms, so filling all of it would take 2 s."""
+    offsets, write_fully, size = [], segments.write_fully, 16 << 20
+
+    def write_slowly(descriptor, data, offset):
+        offsets.append(offset)
+        write_fully(descriptor, data, offset)
+
+    monkeypatch.setattr(segments, "write_fully", write_slowly)
+    monkeypatch.setattr(segments, "time", SimpleNamespace(monotonic=lambda: 0.03 * len(offsets)))
+
+    segment = segments.create_segment(tmp_path, 1, size)
+
+    assert len(offsets) < 10
+    assert segment.header.size == segment.path.stat().st_size == size
+    assert segment.path.stat().st_blocks * 512 >= size

@@ -190,6 +190,8 @@ class RaftLoop:
         self._step.max_write_count = self._log_store.max_write_count
 
     def _run_tick(self) -> None:
+        # The log may have changed its segment in the background, and kernels report its writes.
+        self._update_write_limit()
         self.member.handle_tick(self._host.has_free_disk(), self._host.get_cpu_seconds())
         self._save_clock_offset()
         if self._state.now >= self._time_service_check_time:

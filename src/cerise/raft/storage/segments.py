@@ -1,6 +1,7 @@
 """Segment files on disk: creating, recycling and replaying them. Every function blocks."""
 
 import os
+import time
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
@@ -35,6 +36,8 @@ SEGMENT_SUFFIX = ".log"
 SPARE_SUFFIX = ".spare"
 # Small synchronous steps keep a group commit from queueing behind a whole segment of zeros.
 _ZERO_FILL_STEP_BYTES = 256 << 10
+# On a disk with slow flushes, the log would otherwise be full before its next segment is ready.
+_MAX_ZERO_FILL_SECONDS = 0.2
 
 _logger = structlog.get_logger(__name__)
 
@@ -81,11 +84,10 @@ def create_segment(
         prefer_overwrites(descriptor)
         size = round_up_to_block(size)
         existing_size = os.fstat(descriptor).st_size // BLOCK_BYTES * BLOCK_BYTES
-        if is_zero_filled:
-            zeros = memoryview(bytes(_ZERO_FILL_STEP_BYTES))
-            for offset in range(existing_size, size, len(zeros)):
-                write_fully(descriptor, zeros[: size - offset], offset)
-        elif existing_size < size:
+        filled_size = (
+            _fill_zeros(descriptor, existing_size, size) if is_zero_filled else existing_size
+        )
+        if filled_size < size:
             os.posix_fallocate(descriptor, 0, size)
             os.fsync(descriptor)
         header = SegmentHeader(sequence, max(size, existing_size), os.urandom(SALT_BYTES), version)
@@ -97,6 +99,16 @@ def create_segment(
     spare_path.rename(path)
     sync_directory(log_directory)
     return Segment(path, header)
+
+
+def _fill_zeros(descriptor: int, offset: int, size: int) -> int:
+    """Write zeros from `offset` up to `size`, or until the time is up. Return where they end."""
+    zeros = memoryview(bytes(_ZERO_FILL_STEP_BYTES))
+    deadline = time.monotonic() + _MAX_ZERO_FILL_SECONDS
+    while offset < size and time.monotonic() < deadline:
+        write_fully(descriptor, zeros[: size - offset], offset)
+        offset += len(zeros)
+    return offset
 
 
 def retire_segment(path: Path, max_spare_count: int) -> None:
