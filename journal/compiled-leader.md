@@ -1,0 +1,29 @@
+# The leader's stages
+
+## Problem
+The busiest leader spent 71% of its time in the interpreter, and an entry cost 1.6 ms (figures from the initial plan). `RegionLeader` had 45 attributes and
+41 methods, and every request passed checks for clocks, rollbacks and cold starts in Python.
+
+## Design
+Four stages in `reservations/leader/stages/` replace that code: admission of a gateway's frame, proposal, delivery, and the tick.
+
+| Choice | Reason |
+| --- | --- |
+| Rare states are flags, which Python sets at its tick and after each entry that it applies | Each begins or ends only there. A peer's evidence of a rollback can come with any frame, so the proposal kernel tests that itself |
+| Python proposes rare content between the two halves of the same kernel | Commands, line changes and version 5 need no second composer |
+| Queues move their items to the start instead of wrapping around | A ring touches all of its capacity, here about 100 MiB, and its items are not one array |
+| 4,096 requests and messages in an entry, in all | It was that many from each source. Messages come first, because they finish begun work, and a quarter remains for requests |
+| A full queue of responses drops them | The site gets `unknown` and repeats. A lost revocation makes the leader send that gateway its whole set again |
+
+## The tick
+With the other three stages compiled, the 10 ms tick was the leader's largest cost in Python: 0.33 ms each time with two regions, and 0.56 ms with three, mostly cache misses.
+
+| Option | Result |
+| --- | --- |
+| One kernel call from an asyncio timer (considered) | Still leaves the engine 100 times a second |
+| A timerfd with a stage (considered) | After a stall it could run before the input is read, and take every peer for silent |
+| A `timer` stage in Raft's step, after the input | Chosen. Python's part runs 10 times a second. In 8 s of samples at 1,000 a second, the tick fell from 231 to 33 |
+
+## A new leader
+Creating the state of a term took 5.7 to 7.7 ms of CPU time, in the middle of every failover. Most of it was Numba typing tuples of arrays: its fast path
+gives up on a tuple that contains a reference. With the compiled function cached by the tuple's layout, it takes 1.8 to 2.5 ms.
