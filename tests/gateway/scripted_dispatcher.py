@@ -17,7 +17,7 @@ LEADER_SLOT = 0
 def create_services(context):
     """Return GatewayServices whose step never runs."""
     engine = mock.Mock(frames=create_frame_queue(DESTINATION_COUNT), request_pass=lambda: None)
-    return GatewayServices(context, engine, lambda: None)
+    return GatewayServices(context, engine)
 
 
 class ScriptedDispatcher(Dispatcher):

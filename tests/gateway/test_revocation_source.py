@@ -94,6 +94,26 @@ async def test_list_is_unavailable_until_the_new_leader_has_sent_all(tmp_path, h
 
 
 @run_in_loop
+async def test_list_includes_the_frames_that_the_kernel_has_collected(tmp_path):
+    gateway, leader = Gateway(tmp_path), mock.Mock()
+    gateway.announce_leader(leader, 1)
+    gateway.send_revocations(leader, None, b"")
+    stage = Stage(stages.receive_revocations, create_detached_state(gateway.services.dispatcher))
+    records = copy_to_array(gateway.records)
+
+    assert stage(records, 2) == stage(records[:0], 1) == stage(records[:63], 1) == NEEDS_PYTHON
+    assert stage(records, 1) == OK
+    gateway.services.require_lease()
+    assert await gateway.count_revocations() == 1
+
+    # A reset that follows collected frames removes them.
+    assert [stage(records, 1) for _ in range(257)] == [OK] * 256 + [NEEDS_PYTHON]
+    gateway.send_revocations(leader, None, b"")
+    gateway.services.require_lease()
+    assert await gateway.count_revocations() == 0
+
+
+@run_in_loop
 async def test_deposed_leader_does_not_restore_a_revocation(tmp_path):
     gateway, old, new = Gateway(tmp_path), mock.Mock(), mock.Mock()
     gateway.announce_leader(old, 1)

@@ -51,6 +51,7 @@ class Dispatcher:
         self.window: window.Window = self.states["window"].view(np.recarray)[0]
         window.initialize_window(self.window, deadline_seconds)
         self.set_gateway_count(1)
+        self._revocation_sizes = self.states["revocation_size"]
         self.statistics = ResponseStatistics(self.states)
         self.senders = SenderTable(self.states["senders"][0])
         self.segments, self.output_words = (
@@ -132,6 +133,13 @@ class Dispatcher:
         responses.handle_responses(self.states, copy_to_array(payload).view(_WORD), source, now)
         self.deliver_outputs()
 
+    def take_revocations(self) -> bytes:
+        """Return the records of the REVOCATIONS frames that kernels have collected."""
+        if not (size := self._revocation_sizes[0]):
+            return b""
+        self._revocation_sizes[0] = 0
+        return bytes(self.states["revocation_bytes"][0, :size])
+
     def expire_requests(self, now: float) -> None:
         """Answer every request as at its deadline, so that no later leader gets it."""
         state = self.state
@@ -174,7 +182,7 @@ def _create_states(region_index: int, deadline_seconds: float) -> Any:
     states["receipt_seconds"] = timers.receipt_seconds
     states["budget_seconds"] = MAX_SITE_BURST / admission.SITE_REQUESTS_PER_SECOND
     states["leader_destination"], states["leader_time"] = NO_LEADER, -math.inf
-    states["tick_time"] = math.inf
+    states["tick_time"] = states["revocation_time"] = math.inf
     template = create_responses(np.zeros(1, REQUEST_DTYPE), region_index, status=0, reason=0)
     states["response_template"] = template.view(_WORD)
     # A random start keeps answers to this gateway's previous process from matching.

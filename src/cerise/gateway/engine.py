@@ -39,7 +39,8 @@ def create_state(
 class GatewayStep:
     """From its construction, the engine reads `server`'s authenticated streams.
 
-    `check_lease` must drop the leader if the time in `lease_expiry` has passed.
+    `deliver_revocations` must drop the leader if the time in `lease_expiry` has passed, and set a
+    later `revocation_time` if that has.
     """
 
     def __init__(
@@ -48,17 +49,18 @@ class GatewayStep:
         dispatcher: Dispatcher,
         server: BatchTlsServer,
         lease_expiry: "array.array[float]",
-        check_lease: Callable[[], object],
+        deliver_revocations: Callable[[], None],
     ) -> None:
         self._engine = engine
         self._dispatcher = dispatcher
         self._server = server
-        self._check_lease = check_lease
+        self._deliver_revocations = deliver_revocations
         state = create_state(dispatcher, server.table, server.delay_probes, lease_expiry)
         self._step_states = state.step_states
         dispatcher.write_segments = server.write_segments
         engine.bind_frame_stage([FrameKind.ANSWERS], Stage(stages.receive_responses, state))
         engine.bind_frame_stage([FrameKind.LEADERSHIP], Stage(stages.receive_announcement, state))
+        engine.bind_frame_stage([FrameKind.REVOCATIONS], Stage(stages.receive_revocations, state))
         readable_stage = Stage(stages.mark_readable, state)
         engine.add_descriptor(server.poller.fileno(), readable_stage, is_input=True)
         engine.bind_step(Stage(stages.run_step, state), self._continue_step)
@@ -74,5 +76,5 @@ class GatewayStep:
         if output_count:
             self._server.finish_writes(self._dispatcher.segments, output_count)
             self._dispatcher.deliver_untouched_segments(output_count)
-        self._check_lease()
+        self._deliver_revocations()
         self._server.finish_reads(read_count)

@@ -29,6 +29,7 @@ def load_kernels() -> None:
         stages.mark_readable,
         stages.receive_responses,
         stages.receive_announcement,
+        stages.receive_revocations,
         stages.run_step,
     ):
         Stage(kernel, state)

@@ -95,8 +95,14 @@ class ReplicaGroup:
         return self._leader_term[0]
 
     def check_lease(self) -> bool:
-        """Return whether the gateway has a lease. Without one, it has no leader or revocations."""
+        """Return whether the gateway has a lease, and bring its leader and revocations up to date.
+
+        Without a lease it has neither. Call this before any use of them.
+        """
+        records = self._dispatcher.take_revocations()
         if self._context.has_lease:
+            if records:
+                self._revocations.apply_revocations(records)
             return True
         if self._revocation_source is not None:
             self._revocation_source = None
@@ -180,7 +186,7 @@ class ReplicaGroup:
 
     def _handle_connect(self, connection: Connection) -> None:
         self._engine.attach_connection(connection)
-        kinds = FrameKind.ANSWERS, FrameKind.LEADERSHIP
+        kinds = FrameKind.ANSWERS, FrameKind.LEADERSHIP, FrameKind.REVOCATIONS
         self._engine.set_source(connection, kinds, connection.peer.index)
         self._engine.set_destination(connection.peer.index, connection)
 
@@ -224,8 +230,6 @@ class ReplicaGroup:
     def _handle_revocations(self, connection: Connection, kind: int, payload: bytes) -> None:
         if not self.check_lease() or connection is not self._revocation_source:
             return
-        # An acceptance that preceded its revocation reaches the site first.
-        self._dispatcher.deliver_outputs()
         if kind == FrameKind.REVOCATIONS:
             self._revocations.apply_revocations(payload)
         else:

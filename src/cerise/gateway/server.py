@@ -24,7 +24,6 @@ from cerise.transport.engine.metrics import EngineCollector
 from cerise.transport.tls_server import TlsServer
 
 _LEADER_CHECK_SECONDS = 0.25
-_REVOCATION_TICK_SECONDS = 0.005
 _GARBAGE_CHECK_SECONDS = 5.0
 _TOKEN_CHECK_SECONDS = 1.0
 _TOKEN_CHECKS_PER_SLICE = 2000
@@ -48,9 +47,7 @@ class Gateway:
         # An error of the engine, which stops the process.
         self.failure: Exception | None = None
         self._engine = Engine(DESTINATION_COUNT, self._handle_failure)
-        self._services = services = GatewayServices(
-            context, self._engine, self._request_revocation_tick
-        )
+        self._services = services = GatewayServices(context, self._engine)
         self._connections: set[SiteConnection] = set()
 
         def create_tls_context() -> Context:
@@ -68,7 +65,7 @@ class Gateway:
             services.dispatcher,
             site_server,
             context.lease_expiry,
-            services.replicas.check_lease,
+            services.deliver_revocations,
         )
         context.tls.reload_handlers.append(
             lambda: site_server.set_tls_context(create_tls_context())
@@ -82,8 +79,6 @@ class Gateway:
             self._application.create_connection,
         )
         self._servers = [site_server, http_server]
-        self._loop = asyncio.get_running_loop()
-        self._has_revocation_timer = False
         context.registry.register(CallbackCollector(self._collect_metrics))
         context.registry.register(EngineCollector(self._engine))
         context.on_alliance_change(self._apply_token_revocations)
@@ -177,18 +172,6 @@ class Gateway:
         # may have been sent after its token was revoked.
         if not self._services.replicas.check_lease():
             self._services.dispatcher.expire_requests(time.monotonic())
-
-    def _request_revocation_tick(self) -> None:
-        if not self._has_revocation_timer:
-            self._has_revocation_timer = True
-            self._loop.call_later(_REVOCATION_TICK_SECONDS, self._handle_revocation_tick)
-
-    def _handle_revocation_tick(self) -> None:
-        services, self._has_revocation_timer = self._services, False
-        services.replicas.check_lease()
-        services.revocations.handle_tick()
-        if services.revocations.is_busy:
-            self._request_revocation_tick()
 
     def _handle_failure(self, error: Exception) -> None:
         self.failure = error

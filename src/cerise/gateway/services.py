@@ -1,9 +1,9 @@
 """The state that all of a gateway's client connections share."""
 
 import asyncio
+import math
 import time
 from collections import Counter, defaultdict
-from collections.abc import Callable
 
 import msgspec
 
@@ -23,6 +23,11 @@ from cerise.runtime.context import NodeContext
 from cerise.transport.engine.engine import Engine
 from cerise.transport.scheduler import CallerScheduler
 
+# A lone revocation is delivered at once, and a backlog at each tick. Further ones share one return
+# to Python in each interval.
+_REVOCATION_TICK_SECONDS = 0.005
+_REVOCATION_INTERVAL_SECONDS = 0.025
+
 
 def identify_caller(principal: Principal) -> tuple[int, TokenRole, int]:
     """Return the key under which the holders of tokens share the gateway's time."""
@@ -38,10 +43,7 @@ def format_gateway_url(gateway: Node) -> str:
 class GatewayServices:
     """Authentication, the request path and control-room calls."""
 
-    def __init__(
-        self, context: NodeContext, engine: Engine, request_tick: Callable[[], None]
-    ) -> None:
-        """`request_tick` is that of the RevocationRegistry."""
+    def __init__(self, context: NodeContext, engine: Engine) -> None:
         self.context = context
         topology = context.alliance.topology
         self.region_index = context.node.region_index
@@ -52,7 +54,7 @@ class GatewayServices:
             self.region_index, topology.reservations.deadline_ms / 1000, engine.frames
         )
         self.dispatcher.set_gateway_count(topology.regions[self.region_index].gateway_count)
-        self.revocations = RevocationRegistry(request_tick)
+        self.revocations = RevocationRegistry(self._request_revocation_tick)
         self.replicas = ReplicaGroup(context, engine, self.dispatcher, self.revocations)
         # It follows a submission from Python.
         self.request_step = engine.request_pass
@@ -104,6 +106,21 @@ class GatewayServices:
         task = asyncio.create_task(self._forward_call(principal, call))
         task.add_done_callback(finish_call)
         return await asyncio.shield(task)
+
+    def deliver_revocations(self) -> None:
+        """Continue a step: take the kernels' revocations, and run the registry's tick if due."""
+        self.replicas.check_lease()
+        state, now = self.dispatcher.state, time.monotonic()
+        if now >= state.revocation_time:
+            self.revocations.handle_tick()
+            is_busy = self.revocations.is_busy
+            state.revocation_time = now + _REVOCATION_TICK_SECONDS if is_busy else math.inf
+            state.min_revocation_time = now + _REVOCATION_INTERVAL_SECONDS
+
+    def _request_revocation_tick(self) -> None:
+        state, due_time = self.dispatcher.state, time.monotonic() + _REVOCATION_TICK_SECONDS
+        state.revocation_time = min(state.revocation_time, due_time)
+        self.request_step()
 
     def _update_alliance(self, alliance: Alliance) -> None:
         self.verifier.update_alliance(alliance)

@@ -31,7 +31,8 @@ MAX_UNAUTHENTICATED_OUTPUT_BYTES = 64 << 10
 
 _READ_BYTES = 65_536
 _MAX_WRITE_BYTES = 128 << 10
-_MAX_EVENTS_PER_POLL = 128
+# About 2 ms of HTTP requests, which a gateway's engine waits for.
+_MAX_EVENTS_PER_POLL = 32
 _ACCEPTS_PER_EVENT = 8
 _SWEEP_SECONDS = 0.25
 # Unauthenticated clients get this share of a busy loop, in slices no longer than the maximum.

@@ -19,10 +19,11 @@ from cerise.bench.load.record import Origin, Rows
 from cerise.client.async_client import DEFAULT_TIMEOUT_SECONDS
 from cerise.client.link import SentFrame
 from cerise.client.throttle import Throttle
+from cerise.native.buffers import create_sparse_array
 from cerise.protocol.codes import Kind
 from cerise.protocol.overload import KIND_OFFSET
 from cerise.protocol.wire import MAX_RECORDS_PER_FRAME, SiteFrame
-from cerise.transport.batch.segments import NO_DESCRIPTOR, SEGMENT_DTYPE, create_sparse_array
+from cerise.transport.batch.segments import NO_DESCRIPTOR, SEGMENT_DTYPE
 
 SegmentWriter = Callable[[Any, Any, int], None]
 _REQUESTS, _FLEXIBLE_REQUESTS = SiteFrame.REQUESTS.value, SiteFrame.FLEXIBLE_REQUESTS.value

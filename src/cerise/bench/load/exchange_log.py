@@ -6,8 +6,8 @@ from pathlib import Path
 import numpy as np
 
 from cerise.bench.load.record import REQUEST_DTYPE, RESPONSE_DTYPE, Rows, get_row_bytes
+from cerise.native.buffers import create_sparse_array
 from cerise.protocol.wire import REQUEST_SIZES
-from cerise.transport.batch.segments import create_sparse_array
 
 RESPONSE_SIZE = 64
 # The origin of a pushed revocation, which answers no request.

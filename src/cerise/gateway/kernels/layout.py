@@ -35,6 +35,7 @@ BUDGET_SET_BITS, BUDGET_WAY_COUNT = 12, 4
 EXPIRED_INDEX_BITS = 20
 NO_LEADER = -1
 MAX_ANNOUNCEMENT_SIZE = 32
+_MAX_REVOCATION_SIZE = 256 * RESPONSE_DTYPE.itemsize
 
 HEADER_WORD_COUNT = FRAME_HEADER.size // 4
 REQUEST_WORD_COUNT = REQUEST_DTYPE.itemsize // 4
@@ -178,6 +179,12 @@ STATE_DTYPE = np.dtype(
         ("input_pause_end_time", "<f8"),
         # When `handle_deadlines` next has work.
         ("tick_time", "<f8"),
+        # The leader's revocation records that Python has yet to take. The step returns to Python
+        # at `revocation_time`, which new records set no earlier than the time after it.
+        ("revocation_bytes", "u1", (_MAX_REVOCATION_SIZE,)),
+        ("revocation_size", "<i8"),
+        ("revocation_time", "<f8"),
+        ("min_revocation_time", "<f8"),
         # No request can be merged after this.
         ("merge_end_time", "<f8"),
         # The outputs that `collect_outputs` has yet to return.

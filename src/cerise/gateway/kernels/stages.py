@@ -13,7 +13,7 @@ from cerise.gateway.kernels.outputs import collect_outputs
 from cerise.gateway.kernels.requests import submit_segments
 from cerise.gateway.kernels.responses import handle_responses
 from cerise.gateway.kernels.window import record_socket_delay
-from cerise.native.buffers import view_record, view_records
+from cerise.native.buffers import copy_bytes, view_record, view_records
 from cerise.native.clocks import read_clock_ns
 from cerise.native.frames import FrameQueue
 from cerise.native.stages import MALFORMED, NEEDS_PYTHON, OK
@@ -92,6 +92,23 @@ def receive_announcement(
     return OK
 
 
+@compile_checked_kernel
+def receive_revocations(
+    gateway: GatewayState, payload: Any, source: int, _kind: int, now_ns: int
+) -> int:
+    """The stage of a REVOCATIONS frame. It collects the leader's small ones for Python."""
+    state = gateway.dispatcher_states[0]
+    if (
+        source != state.leader_destination
+        or not 0 < len(payload) <= len(state.revocation_bytes) - state.revocation_size
+        or len(payload) % _RESPONSE_SIZE
+    ):
+        return NEEDS_PYTHON
+    state.revocation_size = copy_bytes(state.revocation_bytes[:], state.revocation_size, payload)
+    state.revocation_time = min(state.revocation_time, max(now_ns / 1e9, state.min_revocation_time))
+    return OK
+
+
 @compile_checked_subroutine
 def _has_lost_lease(gateway: GatewayState) -> bool:
     return bool(
@@ -129,11 +146,12 @@ def run_step(gateway: GatewayState, data: Any) -> int:
         # The process may have been paused, and then read a request that follows a revocation.
         if _has_lost_lease(gateway):
             return NEEDS_PYTHON
-    step.deadline = advance_time(states, gateway.frames, now)
+    step.deadline = min(advance_time(states, gateway.frames, now), state.revocation_time)
     step.is_input_paused = is_drained and state.input_pause_end_time > 0
     count = collect_outputs(states)
     if count and write_streams(
         gateway.stream_tables, gateway.output_segments, gateway.output_words, int64(count)
     ):
         step_state.output_count = count
-    return NEEDS_PYTHON if step_state.read_count or step_state.output_count else OK
+    has_work = step_state.read_count or step_state.output_count
+    return NEEDS_PYTHON if has_work or now >= state.revocation_time else OK

@@ -1,6 +1,5 @@
 """The buffer in which a batch of reads or writes passes between the transport and its user."""
 
-import mmap
 from collections.abc import Callable
 from enum import IntEnum
 from typing import Any
@@ -41,12 +40,3 @@ SEGMENT_DTYPE = np.dtype(
         ("outcome", "<u4"),
     ]
 )
-
-
-def create_sparse_array(count: int, dtype: Any) -> Any:
-    """Return zeros that take memory only where they are written.
-
-    NumPy would ask for huge pages, each of which stalls the event loop when it is first touched.
-    """
-    size = count * np.dtype(dtype).itemsize
-    return np.frombuffer(mmap.mmap(-1, size, mmap.MAP_PRIVATE), dtype)

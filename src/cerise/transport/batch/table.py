@@ -9,9 +9,10 @@ from typing import Any, cast
 import numpy as np
 from numba import int64, typeof
 
+from cerise.native.buffers import create_sparse_array
 from cerise.transport.batch import kernels
 from cerise.transport.batch.openssl import Context, MemoryBuffer, Session
-from cerise.transport.batch.segments import NO_OWNER, SEGMENT_DTYPE, create_sparse_array
+from cerise.transport.batch.segments import NO_OWNER, SEGMENT_DTYPE
 from cerise.transport.tls_stream import TlsStream
 
 
