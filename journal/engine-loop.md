@@ -47,3 +47,46 @@ before. The gain needs the stages. With them, only the waiter is independent of 
 ## A bug on the way
 `buffer.end += copy_bytes(reserve_bytes(...), ...)` read `end` before `reserve_bytes` moved the content to the front. It corrupted the
 stream only when a backlog was compacted, which the test with frames of 20 MB found.
+
+Two more were found by counting. Each io_uring completion interrupts `epoll_wait`, which the engine first took for a signal: 250 needless
+returns to Python each second on a follower. And a frame kind of an `IntEnum` selected a new overload, so a replica with a cold cache
+compiled a kernel for 5 s at its first frame to a gateway. The engine's kernels now refuse to compile after their loading.
+
+## What each step gained
+Cores of the loop of the busiest leader and of a follower, with three regions at 3,000 requests a second. Each row is one run on four
+cores of a busy machine, and adds to the one above, so only large differences count.
+
+| Compiled | Leader | Its Python | Follower | Its Python |
+| --- | --- | --- | --- | --- |
+| The I/O loop alone; entries 2 ms apart, on saturated cores | 0.35 | 0.33 | 0.15 | 0.11 |
+| Raft, `apply` and stream frames; about twice the steps | 0.50 | 0.41 | 0.17 | 0.12 |
+| Admission, `propose`, `deliver` and the log writer | 0.26 | 0.11 | 0.10 | 0.04 |
+
+Raft's and the leader's ticks were then 90% of the remaining Python, and were compiled last. The whole, on a dedicated 32-core machine with
+six regions at 25,000 requests a second for 15 s, in alternating runs (`cerise bench shifts`):
+
+| | 0.4.0 | d5c9a40b |
+| --- | --- | --- |
+| Acceptance p50, ms | 55.5, 52.9, 52.9 | 37.4, 36.9, 37.2 |
+| Acceptance p99, ms | 77.5, 65.7, 74.1 | 60.4, 65.7, 92.6 (disturbed) |
+| Steal, cores | 0.45, 0.04, 0.15 | 0.06, 0.21, 0.64 |
+| Replicas' cores; the busiest | 8.7, 8.3, 8.3; 0.88, 0.85, 0.86 | 5.0, 4.3, 4.5; 0.52, 0.47, 0.48 |
+| Gateways' cores | 3.2, 3.0, 3.1 | 2.8, 2.6, 2.7 |
+
+`experiments/python_costs/run.py`, after each of these runs, found 0.04 cores of Python on the busiest leader and 0.015 on a follower, in
+about 110 and 60 returns a second, all but one for timers and periodic checks. The leader's longest iteration in 4 s was 18.2, 4.8 and 3.6 ms.
+
+**The p99 fell much less than the median, and is not explained.** Over those six runs it rose strictly with the steal time: 49 ms at 0.01
+cores, 57 at 0.05, 60 at 0.06, 66 at 0.21, 67 at 0.29 and 93 at 0.64. An acceptance crosses about ten processes, so a stall of any one
+core can reach it. The 12 ms above the median at 0.01 cores may be the disk that 18 logs share. `experiments/tail_causes.py` relates the
+slow acceptances to both; it has run only on a busy machine.
+
+**Before the activation** every frame and entry passes through Python and a codec. With two regions at 6,000 requests a second on four busy
+cores, in alternating runs, replicas took 2.03, 1.88 and 1.92 cores against 0.4.0's 1.53, 1.77 and 1.64, and the busiest 0.51, 0.47 and 0.48
+against 0.41, 0.48 and 0.45. The p50 was 49, 54 and 54 ms against 50, 51 and 49. The cost is spread over the conversions.
+
+## The sender thread
+0.4.0 moved large sends to a thread, for a gain of 0.03 cores. It cannot share a TLS session with the engine, so I measured what it could
+take instead of porting it. With two regions at 150,000 requests a second in batches of 500, `perf` put 37 ms of each second of a leader's
+loop in `send`, and 24 ms in OpenSSL for both directions, of 423 ms. At 5,000 single requests a second it was 52 and 23 ms of 348. So the
+cost is for each system call, not each byte, and waking a thread costs as much. The thread is deleted.
