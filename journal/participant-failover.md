@@ -1,5 +1,7 @@
 # A participant's failover
 
+Superseded in part by [follower-copies.md](follower-copies.md): followers also get overdue messages before any silence.
+
 ## Problem
 A source refused every shift whose votes took over 150 ms. A silent leader in a participant costs an election
 timeout of 60 to 108 ms, two synced writes and a round trip, on top of the usual 45 ms. So one silent machine

@@ -5,7 +5,7 @@ regions 30 ms apart and a decision that takes 60 ms without a fault (journal/fai
 
     Silent machine of      Time to the decision                                          Sum
     the source's leader    60 decision + 32 election timeout + 15 election and commit    107
-    another region's       60 decision + 35 peer silence + 30 round trip + 10 tick       135
+    another region's       the same, since the copies (35 delay + 10 tick) are there     107
     the site's gateway     50 receipt interval + 80 silence + 10 recorded decision       140
       or, before a receipt 80 silence + 60 decision                                      140
 
