@@ -73,3 +73,10 @@ the image, for 1.5 ms and at most 5 with batches. It is now encoded in parts. Th
 ## Deciding
 With batches, the busiest region applies 1.6 records for each request of the alliance, so 1,000,000 requests a second take it 0.3 cores. The profile is flat:
 the hottest instruction has 3%. About a fifth is probes for old keys, which visit every warm table, since each has some old rows.
+
+**Wrong guess:** that a bitmap of each table's old keys, of 128 KB, would remove those probes' cost (`experiments/old_key_bitmaps.patch`). Run side by side at
+1,000,000 requests a second on a very busy machine, applying took 296, 275 and 217 ns for each record with it, against 262, 263 and 219. The busiest leader's
+whole loop in `benchmarks/leader_cost.py` took 1,379 and 1,292 ns for each request, against 1,229 and 1,151. Probably the prefetches already overlap the probes,
+while a bit must be read before anything can be prefetched.
+
+On a less busy machine that loop took 1,040 ns, without Raft and sockets. Applying is a third of it; proposing and delivering are most of the rest.
