@@ -44,6 +44,10 @@ def _find_waiting_keys(machine: StateMachine, region_mask: int) -> Records:
     return copy_prefixes(pending[(is_awaited & is_selected).any(axis=1)], KEY_DTYPE)
 
 
+# After each of these ticks, the replica looks for a damaged file or a failed seal, and hands over.
+_STORAGE_CHECK_SECONDS = 0.05
+
+
 class RegionLeader:
     """Exists while the replica leads. Every entry that is applied meanwhile is its own."""
 
@@ -219,6 +223,7 @@ class RegionLeader:
             peers_due_seconds,
             self._scans.get_due_seconds(),
             self._peer_clocks.next_exchange_seconds,
+            now + _STORAGE_CHECK_SECONDS,
         )
 
     def _request_python_tick(self) -> None:

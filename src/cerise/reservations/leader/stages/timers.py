@@ -1,4 +1,4 @@
-"""The leader's tick. Python's part of it runs only every 100 ms, or while it has work."""
+"""The leader's tick. Python's part of it runs only every 50 ms, or while it has work."""
 
 import math
 from typing import Any
