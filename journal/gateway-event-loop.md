@@ -1,5 +1,7 @@
 # The gateway's listener and request path
 
+Superseded by [the gateway in the engine](gateway-engine.md), as to what Python does and how frames are spaced.
+
 **Problem.** The gateway holds the only per-request Python, so its cost per message decides how many
 cores 250,000 requests a second need. The initial plan gives 18-24k/s for uvloop's `Protocol`, 38-41k/s
 for `BufferedProtocol` and 46-47k/s for epoll with `SSLSocket`, on Python 3.13.

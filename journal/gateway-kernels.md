@@ -1,5 +1,7 @@
 # The gateway's request path in kernels
 
+Superseded by [the gateway in the engine](gateway-engine.md), as to what Python does and how frames are spaced.
+
 **Problem.** A saturated gateway spent 69 µs on a single request, 38 of them in Python, and 3.8 µs on
 a request in a batch (the initial plan's profile, not repeated). Its roofline is about 26 µs: 17 in
 Linux for one `recv` and one `send`, 4 in TLS, and 5 for the rest. The rules were also written three

@@ -27,7 +27,10 @@ A leader that drops a request without losing its leadership or connection would 
 | --- | --- |
 | Keep the decision for a repeat that has not arrived yet | Considered. It saves the repeats that are in their backoff when a stall ends, but the answer would be older still |
 | Extend the first copy's slot instead of taking another | Considered. Deadlines are cursors over the arrival order, which that breaks |
-| Send receipts during an election too | Considered. A gateway cannot tell an election from its own partition, and elections now end before a receipt is overdue |
+| Send receipts while the leader is silent but its machine acknowledges | Considered. It would save the copies on the other gateway, but a receipt every 50 ms costs a gateway about as much, and the leader merges the copies |
+
+**On real processes,** all replicas of one region were stopped three times for 0.6 s, at 3,000 requests a second in two regions (one run, shared machine). Its gateways merged 2,396 repeats.
+Sites sent 2,709 copies to their other gateway, and the leader merged 1,302. No answer was wrong.
 
 ## One gateway takes over its region
 In a simulation, a gateway and the leader fail together, the election takes 60 ms, and the region can decide three times its load.

@@ -10,10 +10,11 @@ from cerise.protocol.wire import REQUEST_RECORD
 from tests.gateway.scripted_dispatcher import ScriptedDispatcher
 
 
-def forward_requests(gateway_count, arrivals):
+def forward_requests(gateway_count, arrivals, rate=6000):
     """Take (time in µs, request count) of each arrival, and return the same of each frame."""
     dispatcher, sender, frames = ScriptedDispatcher(), Sender(1, pytest.fail), []
     dispatcher.set_gateway_count(gateway_count)
+    dispatcher.window.peak_rate = rate
     dispatcher.connect_leader(
         lambda frame: frames.append((round(now * 1e6), len(frame) // REQUEST_DTYPE.itemsize))
     )
@@ -40,6 +41,12 @@ def test_requests_in_quick_succession_share_a_frame(gateway_count, expected_fram
     arrivals = [(210 * index, 1) for index in range(7)]
 
     assert forward_requests(gateway_count, arrivals) == expected_frames
+
+
+def test_requests_do_not_wait_at_a_low_rate():
+    arrivals = [(210 * index, 1) for index in range(7)]
+
+    assert forward_requests(2, arrivals, rate=5000) == arrivals
 
 
 @pytest.mark.parametrize("gateway_count", [1, 8])

@@ -1,5 +1,7 @@
 """A leader that is behind gets no second copy of a request, in simulated time."""
 
+import random
+
 import pytest
 
 from cerise.gateway.kernels.merging import MAX_MERGE_SECONDS
@@ -147,3 +149,35 @@ def test_merged_cancellation_keeps_its_interim_answer():
     harness.advance_time(0.2)
 
     assert [each.status for each in harness.responses] == [Status.CANCELLING] * 2
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_each_copy_gets_one_answer_and_every_request_is_decided(seed):
+    """The leader is up to 0.8 s behind, changes, and ends some copies without a decision."""
+    harness, generator = Harness(), random.Random(seed)
+    harness.sender.descriptor = 9
+    due_tags, open_tags, decided_tags, queue = set(range(300)), set(), set(), []
+    for _ in range(4000):
+        for tag in generator.sample(sorted(due_tags), min(len(due_tags), 3)):
+            due_tags.remove(tag)
+            open_tags.add(tag)
+            harness.submit_requests(range(tag, tag + 1))
+        if generator.random() < 0.005:
+            queue.clear()
+            harness.elect_leader()
+        for frame in harness.sent:
+            queue += [(harness.now + generator.uniform(0, 0.8), each) for each in frame[:, None]]
+        harness.sent.clear()
+        for _, request in [each for each in queue if each[0] <= harness.now]:
+            status, flags = generator.choice([(Status.ACCEPTED, 0), (Status.PENDING, Flag.REPEAT)])
+            harness.send_responses(request, status, flags=flags)
+        queue = [each for each in queue if each[0] > harness.now]
+        harness.advance_time(0.005)
+        for response in harness.responses:
+            open_tags.remove(response.tag)
+            assert response.id_low == response.tag
+            (decided_tags if response.status == Status.ACCEPTED else due_tags).add(response.tag)
+        harness.responses.clear()
+
+    assert (len(decided_tags), harness.dispatcher.in_flight_count) == (300, 0)
+    assert get_repeat_counts(harness)["merged"] > 300

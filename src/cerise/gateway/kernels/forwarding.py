@@ -15,6 +15,8 @@ from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind
 
 # A batch that holds this many requests for each second of the flush interval does not wait.
 _FULL_BATCH_RATE = 100_000
+# With fewer requests in an interval, the timer costs more than the frames that it saves.
+_MIN_BATCH_SIZE = 3
 _MAX_SEND_COUNT = 0xFFFF
 _REQUEST_SIZE = REQUEST_DTYPE.itemsize
 _MAX_PAYLOAD_SIZE = MAX_REQUESTS_PER_FRAME * _REQUEST_SIZE
@@ -85,8 +87,8 @@ def handle_tick(states: Any, frames: FrameQueue, now: float) -> None:
 def advance_time(states: Any, frames: FrameQueue, now: float) -> float:
     """Do what is due after a step's input, and return when the next step is due.
 
-    A lone request or a full batch leaves at once. The leader pays for every frame and the gateway
-    for every wake-up, so after a small batch the sites wait until `input_pause_end_time`.
+    The leader pays for every frame and the gateway for every wake-up. So at a high rate, the sites
+    wait after a small batch, until `input_pause_end_time`. A full batch leaves at once.
     """
     state = states[0]
     if now >= state.input_pause_end_time:
@@ -94,7 +96,8 @@ def advance_time(states: Any, frames: FrameQueue, now: float) -> float:
     is_full = state.queued_count >= state.flush_interval_seconds * _FULL_BATCH_RATE
     if state.queued_count and (is_full or not state.input_pause_end_time):
         forward_requests(states, frames)
-        if state.queued_count or not is_full:
+        is_busy = state.window.peak_rate * state.flush_interval_seconds >= _MIN_BATCH_SIZE
+        if state.queued_count or (is_busy and not is_full):
             state.input_pause_end_time = now + state.flush_interval_seconds
     if now >= state.tick_time:
         handle_tick(states, frames, now)
