@@ -62,7 +62,7 @@ cores of a busy machine, and adds to the one above, so only large differences co
 | Raft, `apply` and stream frames; about twice the steps | 0.50 | 0.41 | 0.17 | 0.12 |
 | Admission, `propose`, `deliver` and the log writer | 0.26 | 0.11 | 0.10 | 0.04 |
 
-Raft's and the leader's ticks were then 90% of the remaining Python, and were compiled last. The whole, on a dedicated 32-core machine with
+Raft's and the leader's ticks were then most of the remaining Python, and were compiled last. The whole, on a dedicated 32-core machine with
 six regions at 25,000 requests a second for 15 s, in alternating runs (`cerise bench shifts`):
 
 | | 0.4.0 | d5c9a40b |
@@ -74,7 +74,7 @@ six regions at 25,000 requests a second for 15 s, in alternating runs (`cerise b
 | Gateways' cores | 3.2, 3.0, 3.1 | 2.8, 2.6, 2.7 |
 
 `experiments/python_costs/run.py`, after each of these runs, found 0.04 cores of Python on the busiest leader and 0.015 on a follower, in
-about 110 and 60 returns a second, all but one for timers and periodic checks. The leader's longest iteration in 4 s was 18.2, 4.8 and 3.6 ms.
+about 110 and 60 returns a second, nearly all for timers and periodic checks. The leader's longest iteration in 4 s was 18.2, 4.8 and 3.6 ms.
 
 **The p99 fell much less than the median, and is not explained.** Over those six runs it rose strictly with the steal time: 49 ms at 0.01
 cores, 57 at 0.05, 60 at 0.06, 66 at 0.21, 67 at 0.29 and 93 at 0.64. An acceptance crosses about ten processes, so a stall of any one
