@@ -17,6 +17,10 @@ thread's CPU time. The machine was busy, so runs differ by up to 30%. *Singles* 
 Of 20,001 entries of singles, four needed Python: the first, two with line settings, and one that found the table full. A running replica
 also gives Python an entry every 100 ms, for its snapshot and storage checks. That needs no timer on a follower, and keeps both paths in use.
 
+A leader checks its storage every 50 ms, since an idle one has an entry only every 500 ms. That change of timing exposed an older race. With one replica wiped and a
+damaged file on each of the others, a repair took a step for each idle entry, and Raft took those gaps for a stalled log and resigned. The region then had no leader for
+about 3 s, in 5 of 8 seeds, against 1 of 8 before. A leader with a damaged file now proposes an entry at each check, and those repairs take 0.6 to 2.6 s instead of 2.2 to 5.7.
+
 ## The format
 | Option | Verdict |
 | --- | --- |

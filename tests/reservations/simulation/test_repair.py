@@ -274,3 +274,28 @@ def test_region_resumes_if_the_replay_of_each_replica_needs_another_corrupt_page
     grid.simulation.run_for(5)
 
     assert grid.groups[NORTH].get_leader() is not None, [node.failure for node in nodes]
+
+
+@pytest.mark.parametrize("seed", range(1, 5))
+@shrink_store()
+def test_idle_region_keeps_a_leader_while_its_only_two_copies_are_repaired(seed):
+    grid = SimulatedGrid(seed, snapshot_interval_seconds=0.4)
+    run_load(grid, 50)
+    grid.simulation.run_for(2)
+    group = grid.groups[NORTH]
+    leader = group.get_leader()
+    follower, wiped = (node for node in group.nodes if node is not leader)
+    for node, category in ((leader, "accepted"), (follower, "refused")):
+        for file in node.application.machine.store.file_set.list_files(category):
+            node.application.host.files.flip_bit(file.name, PAGE_SIZE)
+    wiped.wipe_disk()
+    wiped.start()
+    leaderless_count = 0
+
+    for _ in range(50):
+        grid.simulation.run_for(0.1)
+        leaderless_count += not any(node.raft.is_leader for node in group.nodes)
+
+    # A handover may fall on a sample.
+    assert leaderless_count <= 2
+    assert wiped.application.applied_index > 0

@@ -171,6 +171,9 @@ class Replica:
             self.leader.finish_tick()
             self.leader.path.perform_effects()
             self._report_storage()
+            if self._corrupt_names:
+                # Each step of a repair awaits an entry, and Raft resigns if none commits for long.
+                self.leader.path.registers.is_periodic_entry_due = True
 
     def synchronize_gateway(self, gateway_index: int) -> None:
         """Bring a gateway up to date, after it has connected or the leader has changed."""
