@@ -28,6 +28,7 @@ OPTIONS_BY_SCENARIO = {
     "pause": "--fault pause-leader",
     "machine": "--fault pause-machine",
     "slow": "--fault slow-machine",
+    "throttled": "--fault throttled-machine",
     "stalls": "--fault repeated-stalls",
     "restart": "--fault rolling-restart",
     "partition": "--fault partition-region",

@@ -1,5 +1,7 @@
 # A leader that its clients could not reach kept leading
 
+Loss toward a whole region is now found sooner: [degraded-leader.md](degraded-leader.md).
+
 `storage/unreachable_leader_keeps_leading`, `history/failed_leader_link_refuses_route` and `leader_cut_from_operators_stops_training`, found by independent testers (models). A leader that only its followers could reach rejected or refused every shift, or aborted every round, for as long as the fault lasted.
 
 - **Cause.** Raft knew only the links within its group.

@@ -1,5 +1,7 @@
 # A leader whose host withholds its cores
 
+The detector is superseded by [degraded-leader.md](degraded-leader.md).
+
 ## Problem
 Fault checks on virtual machines had bursts of misses that no fault explained. Sampling every machine
 each second showed their cause. In one burst of 1,187 misses, all in one region, the host took 1.3 of

@@ -19,7 +19,8 @@ def create_loaded_scenario(seed: int, member_count: int = 3) -> Scenario:
 def run_throttled(scenario: Scenario, list_nodes, seconds: float, cpu_share: float = 0) -> None:
     """Stop the nodes of `list_nodes()` for two thirds of the time, too briefly for an election.
 
-    They compute for `cpu_share` of each stop, and then also while they run.
+    They compute for `cpu_share` of each stop, and then also while they run. For the rest of the
+    stop they wait for a core.
     """
     for _ in range(round(seconds / (STOP_SECONDS + RUN_SECONDS))):
         nodes = list_nodes()
@@ -28,6 +29,7 @@ def run_throttled(scenario: Scenario, list_nodes, seconds: float, cpu_share: flo
         scenario.run_for(STOP_SECONDS)
         for node in nodes:
             node.cpu_seconds += STOP_SECONDS * cpu_share
+            node.queued_seconds += STOP_SECONDS * (1 - cpu_share)
             node.resume()
         for _ in range(9):
             scenario.run_for(RUN_SECONDS / 9)
@@ -45,6 +47,72 @@ def test_slow_leader_hands_over_to_the_only_fast_member(seed: int, member_count:
 
     assert scenario.get_leader() is fast_node
     assert len(scenario.group.checker.leaders) == 2
+
+
+def run_at_two_thirds(scenario: Scenario, nodes, seconds: float, load: float, stop_ms=10) -> None:
+    """Stop `nodes` for a third of the time. A leader computes for `load` of the rest."""
+    for step in range(round(1000 * seconds)):
+        for node in nodes:
+            if step % (3 * stop_ms) == 0:
+                node.pause()
+            elif step % (3 * stop_ms) == stop_ms:
+                node.resume()
+        scenario.run_for(0.001)
+        for node in scenario.nodes:
+            node.cpu_seconds += 0.001 * load * (node.raft.is_leader and not node.is_paused)
+
+
+def create_busy_scenario(seed: int) -> Scenario:
+    """Its entries are 1 ms apart, as those of a compiled application."""
+    scenario = Scenario(seed, options=RaftOptions(entry_interval_seconds=0.001))
+    scenario.start_load(mean_gap_seconds=0.0007)
+    scenario.run_for(0.1)
+    return scenario
+
+
+@pytest.mark.parametrize("load", [0.3, 1.0])
+@pytest.mark.parametrize("seed", range(3))
+def test_leader_at_two_thirds_of_its_speed_hands_over_to_the_fast_member(seed, load) -> None:
+    scenario = create_busy_scenario(seed)
+    *slow_nodes, fast_node = scenario.list_nodes_leader_first()
+
+    run_at_two_thirds(scenario, slow_nodes, 0.7, load)
+
+    assert scenario.get_leader() is fast_node
+    assert len(scenario.group.checker.leaders) == 2
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_slow_leader_stays_if_the_only_fast_member_has_a_slow_disk(seed: int) -> None:
+    scenario = create_busy_scenario(seed)
+    *slow_nodes, fast_node = scenario.list_nodes_leader_first()
+    fast_node.sync_seconds = 0.15
+
+    run_at_two_thirds(scenario, slow_nodes, 1.5, 0.3)
+
+    assert len(scenario.group.checker.leaders) == 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_slow_leader_hands_over_if_every_disk_is_slow(seed: int) -> None:
+    scenario = create_busy_scenario(seed)
+    leader = scenario.get_leader()
+    for node in scenario.nodes:
+        node.sync_seconds = 0.015
+
+    run_at_two_thirds(scenario, [leader], 1.0, 0.3)
+
+    assert scenario.get_leader() is not leader
+
+
+@pytest.mark.parametrize("stop_ms", [6, 10])
+@pytest.mark.parametrize("seed", range(3))
+def test_leader_stays_if_every_machine_has_two_thirds_of_its_speed(seed, stop_ms) -> None:
+    scenario = create_busy_scenario(seed)
+
+    run_at_two_thirds(scenario, scenario.nodes, 2.0, 1.0, stop_ms)
+
+    assert len(scenario.group.checker.leaders) == 1
 
 
 @pytest.mark.parametrize("cpu_share", [0.4, 1.0])

@@ -11,6 +11,7 @@ from cerise.errors import StorageError
 from cerise.raft.core.clock import TimeServiceStatus
 from cerise.raft.core.log import HardState, LogWrite
 from cerise.raft.core.messages import BaseMessage, DiskState, Message
+from cerise.raft.core.slowdown import LoopTimes
 from cerise.raft.core.wire import decode_frame
 from cerise.raft.driver.loop import RaftLoop
 from cerise.raft.member.member import RaftMember
@@ -71,6 +72,11 @@ class SimulatedNode:
         self.is_disk_nearly_full = False
         # A test that adds a pause's duration makes it count as computation.
         self.cpu_seconds = 0.0
+        # The same for the wait for a core. The rest of a pause is like a hypervisor's steal time.
+        self.queued_seconds = 0.0
+        self._withheld_seconds = 0.0
+        # The time minus `cpu_seconds`, at the start of the pause.
+        self._pause_offset_seconds = 0.0
         # From a disk fault until the member has recovered, the disk may lack acknowledged writes.
         self.has_lost_data = False
         self.is_corrupted = False
@@ -94,6 +100,9 @@ class SimulatedNode:
 
     def get_cpu_seconds(self) -> float:
         return self.cpu_seconds
+
+    def read_loop_times(self) -> LoopTimes:
+        return LoopTimes(self.cpu_seconds, self._withheld_seconds, self.queued_seconds)
 
     def get_wall_time_ms(self) -> int:
         return self.simulation.get_true_time_ms() + self.clock_offset_ms
@@ -199,9 +208,14 @@ class SimulatedNode:
         self.start()
 
     def pause(self) -> None:
+        if not self.is_paused:
+            self._pause_offset_seconds = self.simulation.now - self.cpu_seconds
         self.is_paused = self.is_running
 
     def resume(self) -> None:
+        if self.is_paused:
+            offset_seconds = self.simulation.now - self.cpu_seconds
+            self._withheld_seconds += max(offset_seconds - self._pause_offset_seconds, 0.0)
         self.is_paused = False
         calls, self._deferred_calls = self._deferred_calls, []
         # A real loop may run its overdue timers before or after it reads its sockets.

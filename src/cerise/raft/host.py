@@ -7,6 +7,7 @@ from typing import NamedTuple, Protocol, TypeVar
 from cerise.raft.core.clock import TimeServiceStatus
 from cerise.raft.core.log import HardState, LogWrite, RaftLog
 from cerise.raft.core.messages import Message, Record
+from cerise.raft.core.slowdown import LoopTimes
 
 ResultT = TypeVar("ResultT")
 
@@ -35,6 +36,8 @@ class Host(Protocol):
 
     def get_cpu_seconds(self) -> float:
         """Return the processor time that this process has used."""
+
+    def read_loop_times(self) -> LoopTimes: ...
 
     def has_free_disk(self) -> bool:
         """Return False while the disk is so nearly full that the application sheds new work."""

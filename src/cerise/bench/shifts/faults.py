@@ -25,8 +25,8 @@ from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS
 
 _Result = TypeVar("_Result")
 _MAX_FAULT_SECONDS = 3.0
-_SLICE_SECONDS = 0.01
-_STOPPED_SLICE_COUNT = 2
+_THROTTLE_PERIOD_SECONDS = 0.03
+_RUN_SHARE_BY_FAULT = {Fault.SLOW_MACHINE: 1 / 3, Fault.THROTTLED_MACHINE: 2 / 3}
 _STALL_PERIOD_SECONDS = 1.2
 # From below the election timeout to twice the deadline.
 _STALL_DURATIONS_MS = (400, 20, 130, 45, 200, 80)
@@ -56,10 +56,10 @@ def apply_fault(
         stall_seconds = run_seconds - get_fault_offset_seconds(fault, run_seconds)
         return _stall_leaders(cluster, region_index, gateway_name, stall_seconds)
     names = [gateway_name if fault is Fault.KILL_GATEWAY else cluster.wait_for_leader(region_index)]
-    names += [gateway_name] * (fault in (Fault.PAUSE_MACHINE, Fault.SLOW_MACHINE))
-    if fault is Fault.SLOW_MACHINE:
+    names += [gateway_name] * (fault in (Fault.PAUSE_MACHINE, *_RUN_SHARE_BY_FAULT))
+    if fault in _RUN_SHARE_BY_FAULT:
         pids = [pid for name in names if (pid := cluster.get_pid(name)) is not None]
-        throttle_processes(pids, run_seconds / 4)
+        throttle_processes(pids, _RUN_SHARE_BY_FAULT[fault], run_seconds / 4)
         return {"target": " ".join(names)}
     with ExitStack() as stack:
         if fault is Fault.PARTITION_REGION:
@@ -117,18 +117,18 @@ def _run_call(call: Coroutine[Any, Any, _Result], timeout_seconds: float) -> _Re
         raise UnavailableError(f"a region did not answer within {timeout_seconds:g} s") from None
 
 
-def throttle_processes(pids: Sequence[int], duration_seconds: float) -> None:
-    """Let `pids` run for one 10 ms slice in three, and leave them running."""
+def throttle_processes(pids: Sequence[int], run_share: float, duration_seconds: float) -> None:
+    """Let `pids` run for `run_share` of every 30 ms, and leave them running."""
     end_time = time.monotonic() + duration_seconds
     while time.monotonic() < end_time:
         try:
             for pid in pids:
                 os.kill(pid, signal.SIGSTOP)
-            time.sleep(_STOPPED_SLICE_COUNT * _SLICE_SECONDS)
+            time.sleep((1 - run_share) * _THROTTLE_PERIOD_SECONDS)
         finally:
             for pid in pids:
                 os.kill(pid, signal.SIGCONT)
-        time.sleep(_SLICE_SECONDS)
+        time.sleep(run_share * _THROTTLE_PERIOD_SECONDS)
 
 
 def _pause_nodes(stack: ExitStack, cluster: LocalCluster, names: Sequence[str]) -> None:

@@ -42,6 +42,8 @@ class Fault(StrEnum):
     PAUSE_MACHINE = "pause-machine"
     # The same two run a third of the time.
     SLOW_MACHINE = "slow-machine"
+    # The same two run two thirds of the time.
+    THROTTLED_MACHINE = "throttled-machine"
     # A gateway and whichever replica leads stop again and again, from a quarter of the run on.
     REPEATED_STALLS = "repeated-stalls"
     # Its replicas lose their disks, except for `RunOptions.recovery_source`, and are recovered.

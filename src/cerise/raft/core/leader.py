@@ -5,7 +5,7 @@
 
 import math
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any, Self
 
 from cerise.native.buffers import copy_to_array
@@ -23,6 +23,7 @@ from cerise.raft.core.messages import (
 from cerise.raft.core.quorum import ElectionResult
 from cerise.raft.core.records import encode_records
 from cerise.raft.core.registers import LeaderRegisters, ProgressRegisters, reuse_registers
+from cerise.raft.core.ring import get_slot
 from cerise.raft.core.state import MemberState
 from cerise.raft.core.wire import encode_health
 from cerise.raft.kernels import commitment, responses, sending
@@ -34,6 +35,8 @@ _FENCE_ABSENCE_SECONDS = 1.0
 # Members notice a common outage, and its end, up to a connection timeout apart. The delay is drawn
 # from this range, so that the leaders at both ends of a failed link rarely hand over together.
 _CONNECTION_HANDOVER_SECONDS = (2.0, 3.0)
+# A follower beyond the majority gets its entries up to one heartbeat late.
+_MAX_SUCCESSOR_LAG_HEARTBEATS = 2
 
 
 class Progress(ProgressRegisters):
@@ -85,6 +88,8 @@ class Leader(LeaderRegisters):
         self._is_transfer_sent = False
         # While a follower has connections that this leader lacks: when to hand over.
         self._handover_time = math.inf
+        # The followers that the application has found to serve better.
+        self._preferred_slots: set[int] = set()
         self.append_entry(
             b"",
             election_result.admitted_incarnation_ids,
@@ -236,12 +241,15 @@ class Leader(LeaderRegisters):
         else:
             self._handover_time = math.inf
         return state.now >= self._handover_time or (
-            state.is_slow
-            and any(
-                not p.is_slow and self._count_faults(p) <= own_faults
-                for p in self._list_eligible_successors()
-            )
+            state.is_slow and bool(self._list_sound_successors())
         )
+
+    def resign_in_favor_of(self, slots: Collection[int]) -> bool:
+        """Hand over to one of `slots`. Return False, and stay, if each is worse in another way."""
+        self._preferred_slots = {p.slot for p in self._list_sound_successors() if p.slot in slots}
+        if self._preferred_slots:
+            self.resign()
+        return bool(self._preferred_slots)
 
     def continue_transfer(self) -> None:
         """After `resign`: name the successor once it has every entry."""
@@ -252,7 +260,9 @@ class Leader(LeaderRegisters):
         if state.commit_index < state.log.last_index or self._due_fence is not None:
             return
         # A leader that resigns must go, so without an eligible follower any current one will do.
-        eligible = self._list_healthier_successors() or self._list_eligible_successors()
+        eligible = self._list_eligible_successors()
+        preferred = [each for each in eligible if each.slot in self._preferred_slots]
+        eligible = preferred or self._list_healthier_successors() or eligible
         min_faults = min(map(self._count_faults, eligible), default=None)
         eligible = [each for each in eligible if self._count_faults(each) == min_faults]
         successors = [
@@ -284,6 +294,27 @@ class Leader(LeaderRegisters):
 
     def _count_faults(self, progress: Progress) -> tuple[int, bool]:
         return count_faults(self._get_health(progress), self._state.dependencies)
+
+    def _list_sound_successors(self) -> list[Progress]:
+        """Return the eligible followers that are neither slow nor have more faults."""
+        own_faults = count_faults(self._state.health, self._state.dependencies)
+        return [
+            progress
+            for progress in self._list_eligible_successors()
+            if not (progress.is_slow or self._has_slow_disk(progress))
+            and self._count_faults(progress) <= own_faults
+        ]
+
+    def _has_slow_disk(self, progress: Progress) -> bool:
+        """Whether it writes so long after a majority that a handover would stop the group."""
+        state, log = self._state, self._state.log
+        if progress.match_index >= state.commit_index:
+            return False
+        if progress.match_index < log.base_index:
+            return True
+        unwritten = get_slot(log.arrays, progress.match_index + 1)
+        lag_ms = int(get_slot(log.arrays, state.commit_index).time_ms - unwritten.time_ms)
+        return lag_ms > 1000 * _MAX_SUCCESSOR_LAG_HEARTBEATS * state.options.heartbeat_seconds
 
     def _list_healthier_successors(self) -> list[Progress]:
         state = self._state

@@ -143,6 +143,8 @@ class Append(BaseMessage, tag=3, frozen=True):
     has_stop_notice: bool = True
     # `FailureDetector.get_extension_ms`.
     timeout_extension_ms: Count = 0
+    # The leader may soon hand over, so the receiver should notice its own stalls as well.
+    is_leader_stalling: bool = False
 
 
 class AppendResponse(BaseMessage, tag=4, frozen=True):

@@ -112,6 +112,7 @@ class FollowerRegisters(Registers):
     conflict_term: int
     # Whether a planned stop must wait: for a fence, or until the leader knows of that stop.
     is_stop_blocked: bool
+    is_leader_stalling: bool
     is_response_due: bool
     next_response_time: float
     reported_index: int
@@ -131,6 +132,8 @@ class LeaderRegisters(Registers):
     is_fence_pending: bool
     is_resigning: bool
     timeout_extension_ms: int
+    # `SlowdownDetector.is_stalling`.
+    is_stalling: bool
 
 
 @define_registers

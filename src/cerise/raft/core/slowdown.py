@@ -1,57 +1,69 @@
-"""Detects a machine that runs a member only part of the time (journal/starved-leader.md)."""
+"""Detects a machine that runs a member only part of the time (journal/degraded-leader.md)."""
 
 import math
+from typing import NamedTuple
 
 _TIME_CONSTANT_SECONDS = 0.5
 # A leader that stalls for this share of the time hands over, to a follower below the second share.
-# A follower's timers are further apart, so it notices only part of each stall.
-_MAX_LEADER_STALL_SHARE = 0.25
+# Above that one, a leader has its followers measure their stalls as closely as it does.
+_MAX_LEADER_STALL_SHARE = 0.2
 _MAX_SUCCESSOR_STALL_SHARE = 0.08
-# A leader that runs for more of the time is overloaded. Its own load then takes the other cores
-# too, and would stall a successor as well.
-_MAX_LEADER_CPU_SHARE = 0.5
-# A member that was a slow leader is no successor for this long. If every leader is slow, each
-# member therefore takes over at most once in this time.
+# A loop that runs for more of the time is overloaded. Its own load then takes the other cores
+# too, so a successor would wait for a core as well.
+_MAX_CPU_SHARE = 0.5
+# An overload must be recognized before its stalls add up.
+_CPU_TIME_CONSTANT_SECONDS = 0.1
+# A member that has handed over for a fault of its machine is no successor for this long. If the
+# fault follows the leadership, each member therefore takes over at most once in this time.
 _EXCLUSION_SECONDS = 30.0
 
 
+class LoopTimes(NamedTuple):
+    """Totals of the thread that runs the member, each from an arbitrary start."""
+
+    cpu_seconds: float
+    # The time in which it had work or a due timer, and did not run.
+    withheld_seconds: float
+    # The part of that in which other threads of the same kernel had the cores.
+    queued_seconds: float
+
+
 class SlowdownDetector:
-    """Measures the share of the time in which a step was due and the process did not run.
+    """Measures the share of the time in which a step was overdue and the loop did not run.
 
     Time on a processor does not count, so an overloaded leader is not slow.
     """
 
     def __init__(self) -> None:
         self._stall_share = self._cpu_share = 0.0
-        self._stall_time = self._cpu_seconds = 0.0
+        self._sample_time, self._times = -math.inf, LoopTimes(0.0, 0.0, 0.0)
         self._exclusion_end_time = -math.inf
 
-    def record_stall(
-        self, now: float, duration_seconds: float, cpu_seconds: float, is_leader: bool
-    ) -> None:
-        """`cpu_seconds` is the processor time of the process since its start."""
-        if now > self._stall_time:
-            cpu_share = (cpu_seconds - self._cpu_seconds) / (now - self._stall_time)
-            self._cpu_share = cpu_share + (self._cpu_share - cpu_share) * self._get_decay(now)
-        self._stall_share = self._get_stall_share(now) + duration_seconds / _TIME_CONSTANT_SECONDS
-        self._stall_time, self._cpu_seconds = now, cpu_seconds
-        if is_leader and self.is_slow_leader(now):
-            self._exclusion_end_time = now + _EXCLUSION_SECONDS
+    def record_times(self, now: float, times: LoopTimes, delay_seconds: float = 0.0) -> None:
+        """Call it regularly, and with `delay_seconds` whenever a step is that late."""
+        previous, elapsed_seconds = self._times, now - self._sample_time
+        if elapsed_seconds <= 0:
+            return
+        self._sample_time, self._times = now, times
+        cpu_decay = math.exp(-elapsed_seconds / _CPU_TIME_CONSTANT_SECONDS)
+        cpu_share = (times.cpu_seconds - previous.cpu_seconds) / elapsed_seconds
+        self._cpu_share = cpu_share + (self._cpu_share - cpu_share) * cpu_decay
+        stall_seconds = times.withheld_seconds - previous.withheld_seconds
+        if self._cpu_share > _MAX_CPU_SHARE:
+            stall_seconds -= times.queued_seconds - previous.queued_seconds
+        stall_seconds = max(min(stall_seconds, delay_seconds), 0.0)
+        self._stall_share *= math.exp(-elapsed_seconds / _TIME_CONSTANT_SECONDS)
+        self._stall_share += stall_seconds / _TIME_CONSTANT_SECONDS
 
-    def is_slow_leader(self, now: float) -> bool:
-        return (
-            self._get_stall_share(now) > _MAX_LEADER_STALL_SHARE
-            and self._cpu_share < _MAX_LEADER_CPU_SHARE
-        )
+    def exclude_member(self, now: float) -> None:
+        """Keep this member from being a degraded leader's successor for a while."""
+        self._exclusion_end_time = now + _EXCLUSION_SECONDS
+
+    def is_stalling(self) -> bool:
+        return self._stall_share > _MAX_SUCCESSOR_STALL_SHARE
+
+    def is_slow_leader(self) -> bool:
+        return self._stall_share > _MAX_LEADER_STALL_SHARE
 
     def is_slow_successor(self, now: float) -> bool:
-        return (
-            now < self._exclusion_end_time
-            or self._get_stall_share(now) > _MAX_SUCCESSOR_STALL_SHARE
-        )
-
-    def _get_stall_share(self, now: float) -> float:
-        return self._stall_share * self._get_decay(now)
-
-    def _get_decay(self, now: float) -> float:
-        return math.exp((self._stall_time - now) / _TIME_CONSTANT_SECONDS)
+        return now < self._exclusion_end_time or self.is_stalling()

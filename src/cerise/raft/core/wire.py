@@ -33,7 +33,7 @@ _APPEND_INTEGERS = (
     "clock_step_count",
     "timeout_extension_ms",
 )
-_APPEND_FLAGS = ("is_fence_pending", "has_stop_notice")
+_APPEND_FLAGS = ("is_fence_pending", "has_stop_notice", "is_leader_stalling")
 _RESPONSE_INTEGERS = (
     *_SENDER_FIELDS,
     "match_index",
@@ -86,6 +86,7 @@ def encode_frame(message: Append | AppendResponse) -> tuple[int, bytes]:
             message.timeout_extension_ms,
             message.is_fence_pending,
             message.has_stop_notice,
+            message.is_leader_stalling,
         )
         return APPEND_KIND, header + encode_records(message.records)
     header = _RESPONSE_HEADER.pack(

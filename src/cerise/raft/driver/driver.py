@@ -20,6 +20,7 @@ from cerise.raft.core.wire import APPEND_KIND, MESSAGE_KIND, RESPONSE_KIND, deco
 from cerise.raft.driver.clock_offset_saver import ClockOffsetSaver
 from cerise.raft.driver.duplicates import DuplicateDetector
 from cerise.raft.driver.loop import RaftLoop
+from cerise.raft.driver.loop_times import LoopTimer
 from cerise.raft.driver.scheduler import LoopScheduler
 from cerise.raft.driver.time_service import TimeService
 from cerise.raft.interface import Application
@@ -128,6 +129,8 @@ class RaftDriver:
         self.engine = Engine(max(destination_count, len(peers)), self._scheduler.report_failure)
         # The application adds its connections, which the member reads when it can use their frames.
         self.read_input = self.engine.read_input
+        self._loop_timer = LoopTimer(self.engine)
+        self.read_loop_times = self._loop_timer.read_times
         self.schedule_step = self.engine.request_pass
         queue = write_queue.WriteQueue(uses_ring=uses_io_uring)
         self._log = SegmentedLog(self._directory, queue, self._log_scheduler, is_version_6_active)
@@ -195,6 +198,7 @@ class RaftDriver:
         for connection in (*self._connections.values(), *self._probe_by_connection):
             connection.close()
         self.engine.close()
+        self._loop_timer.close()
         self._scheduler.close()
         self._log_scheduler.close()
         self._log.close()

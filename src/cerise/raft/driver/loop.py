@@ -192,7 +192,10 @@ class RaftLoop:
     def _run_tick(self) -> None:
         # The log may have changed its segment in the background, and kernels report its writes.
         self._update_write_limit()
-        self.member.handle_tick(self._host.has_free_disk(), self._host.get_cpu_seconds())
+        host = self._host
+        self.member.handle_tick(
+            host.has_free_disk(), host.get_cpu_seconds(), host.read_loop_times()
+        )
         self._save_clock_offset()
         if self._state.now >= self._time_service_check_time:
             self._check_time_service()
@@ -301,6 +304,7 @@ class RaftLoop:
             self._load_clock_offset()
         if step.has_stalled(state.arrays):
             delay_seconds, state.deadline = state.now - state.deadline, state.now
-            self.member.handle_stall(delay_seconds, self._host.get_cpu_seconds())
+            cpu_seconds, loop_times = self._host.get_cpu_seconds(), self._host.read_loop_times()
+            self.member.handle_stall(delay_seconds, cpu_seconds, loop_times)
             # The input has piled up meanwhile, so the next step would prolong the silence.
             self._flush_frames()

@@ -87,6 +87,7 @@ def accept_append(raft: RaftArrays, message: Append, has_records: bool) -> bool:
         follower.is_response_due = True
     follower.generation = message.generation
     follower.is_stop_blocked = message.is_fence_pending or not message.has_stop_notice
+    follower.is_leader_stalling = message.is_leader_stalling
     member.replicated_index = message.replicated_index
     follow_clock(raft.clock, member.now, message.clock_time_ms, message.clock_step_count)
     return True

@@ -96,6 +96,7 @@ def send_append(
     message.clock_step_count = raft.clock.step_count
     message.timeout_extension_ms = leader.timeout_extension_ms
     message.is_fence_pending = leader.is_fence_pending
+    message.is_leader_stalling = leader.is_stalling
     message.has_stop_notice = progress.is_stopping
     copy_bytes(payload, APPEND_HEADER_BYTES, records)
     send_frame(raft, progress.slot, APPEND_KIND, byte_count)

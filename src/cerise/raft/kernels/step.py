@@ -30,6 +30,8 @@ CLOCK, REAP, TICK, INPUT, TIMER, PROPOSAL, CONTROL = range(7)
 FLUSH, WRITE, EFFECTS, DELIVERY, APPLY, READS, END = range(7, 14)
 # Slewing corrects a shorter one.
 _MIN_SUSPENSION_SECONDS = 1.0
+# A stall shows only in a late timer, and a loaded leader's timers are this far apart.
+_MEASURING_HORIZON_HEARTBEATS = 0.125
 
 
 def run_phases(raft: RaftArrays, previous_phase: int) -> int:
@@ -182,6 +184,8 @@ def _update_deadline(raft: RaftArrays, deadline: float) -> None:
     member = raft.member
     # A near timer reveals a stall of this process before it is taken for a silent leader.
     horizon_seconds = TIMER_HORIZON_HEARTBEATS * raft.options.heartbeat_seconds
+    if member.has_follower_role and raft.follower.is_leader_stalling:
+        horizon_seconds = _MEASURING_HORIZON_HEARTBEATS * raft.options.heartbeat_seconds
     deadline = min(max(deadline, member.now), member.now + horizon_seconds)
     # A follower keeps a timer that is somewhat early, since setting one is a system call.
     slack_seconds = 0.0 if member.has_leader_role else horizon_seconds / 2

@@ -17,7 +17,7 @@ from cerise.raft.core.log import LogWrite
 from cerise.raft.core.messages import MAX_ENTRY_BYTES, Message
 from cerise.raft.core.reads import ReadQueue, ReadResult
 from cerise.raft.core.registers import APPLY_STAGE, PROPOSE_STAGE, STAGE_NAMES
-from cerise.raft.core.slowdown import SlowdownDetector
+from cerise.raft.core.slowdown import LoopTimes, SlowdownDetector
 from cerise.raft.core.state import MemberState
 from cerise.raft.core.timing import IDLE_TICK_HEARTBEATS, TICK_HEARTBEATS, RaftOptions
 from cerise.raft.interface import Entry, Snapshot
@@ -207,6 +207,16 @@ class RaftMember:
         self.state.health = Health(self.state.health.is_degraded, frozenset(unreachable_names))
         self.state.dependencies = dependencies
 
+    def request_handover(self, slots: Collection[int]) -> bool:
+        """Hand over to one of `slots`, which would serve better. Return False if none may lead."""
+        leader = self.core.leader
+        if leader is None or self.state.is_stopping or not leader.resign_in_favor_of(slots):
+            return False
+        self._slowdown.exclude_member(self.state.now)
+        self._advance_tick()
+        self.request_step()
+        return True
+
     def begin_stop(self) -> None:
         """Hand over leadership, if any, and campaign only if no other member can win."""
         self.core.begin_stop()
@@ -257,7 +267,7 @@ class RaftMember:
         self._step.needs_control = True
         self._schedule_step_once()
 
-    def handle_stall(self, delay_seconds: float, cpu_seconds: float) -> None:
+    def handle_stall(self, delay_seconds: float, cpu_seconds: float, times: LoopTimes) -> None:
         """React to a timer that is `delay_seconds` late. A leader queues its overdue heartbeats.
 
         `cpu_seconds` is the processor time of the process since its start.
@@ -273,15 +283,16 @@ class RaftMember:
         if delay_seconds > self.fence_stall_seconds:
             # The leader may have fenced this member, whose buffered messages do not show that.
             self._earliest_ready_time = self.state.now + self.fence_stall_seconds
-        if delay_seconds > busy_seconds and self._options.replaces_slow_leader:
+        if self._options.replaces_slow_leader:
             # One long stall is no slow machine, and the election timeout handles it.
-            seconds = min(delay_seconds - busy_seconds, self._options.election_timeout_seconds)
-            self._slowdown.record_stall(self.state.now, seconds, cpu_seconds, self.is_leader)
+            seconds = min(delay_seconds, self._options.election_timeout_seconds)
+            self._slowdown.record_times(now, times, seconds)
 
-    def handle_tick(self, has_free_disk: bool, cpu_seconds: float) -> None:
+    def handle_tick(self, has_free_disk: bool, cpu_seconds: float, times: LoopTimes) -> None:
         """Run the checks that are too slow for every step. Call it from `next_tick_time` on."""
         now = self._tick_time = self._cpu_time = self.state.now
         self._cpu_seconds, self._step.needs_control = cpu_seconds, True
+        self._slowdown.record_times(now, times)
         self._run_checks(has_free_disk)
         heartbeat_count = IDLE_TICK_HEARTBEATS if self._is_healthy() else TICK_HEARTBEATS
         self._step.next_tick_time = now + heartbeat_count * self._options.heartbeat_seconds
@@ -415,7 +426,10 @@ class RaftMember:
             state.is_slow = self._slowdown.is_slow_successor(now)
             core.draw_timeout()
             return
-        state.is_slow = self._slowdown.is_slow_leader(now)
+        state.is_slow = self._slowdown.is_slow_leader()
+        leader.is_stalling = self._slowdown.is_stalling()
+        if state.is_slow:
+            self._slowdown.exclude_member(now)
         leader.timeout_extension_ms = state.detector.get_extension_ms(now)
         if state.is_stopping:
             leader.check_members()

@@ -92,7 +92,9 @@ def _poll_endpoints(state: EngineState, end_ns: int) -> None:
     timeout_ms = max(end_ns - start_ns + _MILLISECOND_NS - 1, 0) // _MILLISECOND_NS
     event_count = _wait_for_events(state, MAIN_POLLER, timeout_ms)
     control.now_ns = state.statistics.wake_time_ns = read_monotonic_ns()
-    state.statistics.idle_ns += control.now_ns - start_ns
+    # After the timer has expired, the loop no longer waits for an event, but for a processor.
+    idle_end_ns = min(control.now_ns, control.timer_ns) if control.timer_ns else control.now_ns
+    state.statistics.idle_ns += max(idle_end_ns - start_ns, 0)
     has_input = False
     for position in range(event_count):
         data = state.events[MAIN_POLLER, position].data

@@ -1,0 +1,35 @@
+"""Accounts for the time of the thread that runs an engine."""
+
+import os
+import time
+
+from cerise.raft.core.slowdown import LoopTimes
+from cerise.transport.engine.engine import Engine
+
+# Its second number is the time in the run queue, in nanoseconds.
+_SCHEDULER_STATISTICS_PATH = "/proc/thread-self/schedstat"
+
+
+class LoopTimer:
+    """Create and use it in that thread."""
+
+    def __init__(self, engine: Engine) -> None:
+        self._statistics = engine.state.statistics
+        try:
+            self._descriptor: int | None = os.open(_SCHEDULER_STATISTICS_PATH, os.O_RDONLY)
+        except FileNotFoundError:
+            # The kernel was built without CONFIG_SCHED_INFO.
+            self._descriptor = None
+
+    def read_times(self) -> LoopTimes:
+        cpu_seconds = time.thread_time()
+        withheld_seconds = time.monotonic() - self._statistics.idle_ns / 1e9 - cpu_seconds
+        if self._descriptor is None:
+            # Any wait may then be due to this process's own load.
+            return LoopTimes(cpu_seconds, withheld_seconds, withheld_seconds)
+        queued_ns = int(os.pread(self._descriptor, 128, 0).split()[1])
+        return LoopTimes(cpu_seconds, withheld_seconds, queued_ns / 1e9)
+
+    def close(self) -> None:
+        if self._descriptor is not None:
+            os.close(self._descriptor)
