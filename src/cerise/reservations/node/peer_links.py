@@ -6,6 +6,7 @@ from functools import partial
 
 from cerise.config.alliance import Alliance, Node, Role
 from cerise.reservations.destinations import get_peer_destination, get_spare_destination
+from cerise.reservations.node.path_probes import serve_pings
 from cerise.reservations.node.replica import Replica
 from cerise.runtime.context import NodeContext
 from cerise.transport import Connection, Link, Router
@@ -36,7 +37,9 @@ class PeerLinks:
         self._epochs: list[int] = []
         self._router = Router()
         self._router.add_connect_handler(self._handle_connect)
+        serve_pings(self._router)
         self._second_router = Router()
+        serve_pings(self._second_router)
         self._second_router.add_connect_handler(self._handle_second_connect)
 
     def update_links(self, alliance: Alliance) -> None:

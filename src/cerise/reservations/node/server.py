@@ -47,6 +47,7 @@ from cerise.reservations.node.metrics import (
     ReplicaCollector,
     describe_replica,
 )
+from cerise.reservations.node.path_probes import PathProbes
 from cerise.reservations.node.peer_links import PeerLinks
 from cerise.reservations.node.recovery_service import RecoveryService, enter_manifest_epoch
 from cerise.reservations.node.replica import Replica
@@ -125,6 +126,7 @@ class ReplicaServer:
         router.add_call_handler(CONFIRM_LOG_METHOD, self._confirm_log)
         router.add_call_handler(_FETCH_METHOD, self._handle_fetch)
         self._driver.member.snapshot_store.request_repair = self.files.corrupt_names.add
+        path_probes = PathProbes(self._replica, router, self._get_member_link)
         self._driver.start(self._replica)
         listener = Listener(
             context.listen_host, context.node.port, lambda: context.tls.peer_server, router
@@ -145,6 +147,7 @@ class ReplicaServer:
                 report_connections(context, listener, self._update_connections),
                 recovery_service.log_actions(),
                 self._peer_links.watch_losses(),
+                path_probes.watch_streams(),
             )
         except StorageError:
             await recovery_service.restart_if_replaced()
@@ -197,12 +200,7 @@ class ReplicaServer:
             others = [node for node in replicas if node.index != context.node.index]
             if not others:
                 return None
-            node = others[attempt % len(others)]
-            host, port = context.get_address(node)
-            if (link := self._member_links.get(node.index)) is None:
-                link = self._create_link(node, Router())
-                self._member_links[node.index] = link
-            link.host, link.port = host, port
+            link = self._get_member_link(others[attempt % len(others)].index)
             try:
                 return await link.call(
                     _FETCH_METHOD, request, timeout_seconds=_FETCH_TIMEOUT_SECONDS
@@ -249,6 +247,15 @@ class ReplicaServer:
         replicas = self._context.alliance.list_nodes(Role.REPLICA)
         unlinked_names = {node.name for node in replicas if self._peer_links.is_down(node)}
         self._replica.update_connections(inbound_names - unlinked_names)
+
+    def _get_member_link(self, slot: int) -> Link:
+        """Return the link for calls to another replica of this region, opening it at first."""
+        replicas = self._context.alliance.list_nodes(Role.REPLICA, self._region)
+        node = next(node for node in replicas if node.index == slot)
+        if (link := self._member_links.get(slot)) is None:
+            link = self._member_links[slot] = self._create_link(node, Router())
+        link.host, link.port = self._context.get_address(node)
+        return link
 
     def _create_link(self, node: Node, router: Router) -> Link:
         context = self._context

@@ -194,6 +194,20 @@ class PeerStreams:
         """Return whether new shifts may be sent to the peer, as of the last tick or its frame."""
         return not self.control.unreachable_mask >> peer & 1
 
+    def list_impaired_peers(self, now: float) -> list[int]:
+        """Return the peers that are not responsive, or to which frames have recently been stuck.
+
+        A change of the peer's leader looks the same, so it is excluded.
+        """
+        responsive_peers, channels = self.get_responsive_peers(), self._arrays.channels
+        max_election_seconds = now - self.control.max_vote_delay_seconds
+        return [
+            peer
+            for peer in self.channel_peers
+            if (peer not in responsive_peers or now < channels["spare_end_seconds"][peer])
+            and channels["election_seconds"][peer] < max_election_seconds
+        ]
+
     def may_catch_up(self, peer: int) -> bool:
         """Return False for a lagging peer that is unreachable, rebuilds, or has a cold start."""
         header = self._arrays.headers[peer]
