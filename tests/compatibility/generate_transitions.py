@@ -13,7 +13,7 @@ import msgspec
 from cerise.config.sharing import SharingSettings
 from cerise.protocol.codes import INTERVAL_MS, Kind
 from cerise.protocol.control import SetClosed, SetLimit, SetQuota
-from cerise.reservations.leader.background_scans import create_directives
+from cerise.reservations.leader.background_scans import create_commands
 from cerise.reservations.state.entry_codec import encode_batch
 from cerise.reservations.state.state_machine import StateMachine
 from tests.reservations.exports import read_export
@@ -54,20 +54,25 @@ def restore_snapshot(region, snapshot, contents):
 
 
 def create_random_request(generator, grid, region, peer, shifts):
-    power_kw, terms = generator.randint(1, 500), {}
+    power_kw, options = generator.randint(1, 500), {}
     if generator.random() < 0.4:
-        terms["min_power_kw"] = generator.randint(1, power_kw)
+        options["min_power_kw"] = generator.randint(1, power_kw)
     if generator.random() < 0.4:
-        terms["max_delay_intervals"] = generator.randint(1, 30)
+        options["max_delay_intervals"] = generator.randint(1, 30)
     if generator.random() < 0.3:
-        terms["alternatives"] = list({0, 1, 2, 3} - {region.index, peer.index})
+        options["alternatives"] = list({0, 1, 2, 3} - {region.index, peer.index})
     own_requests = [request for source, request in shifts if source is region]
     if own_requests and generator.random() < 0.25:
-        terms["replaces"] = generator.choice(own_requests[-8:])
+        options["replaces"] = generator.choice(own_requests[-8:])
     start = grid.time_ms // INTERVAL_MS + generator.choice([0, 1, 2, 8, 12])
     operator_index = generator.choice([0, 0, 1])
     return grid.create_request(
-        peer.index, power_kw, start, generator.randint(1, 4), operator_index=operator_index, **terms
+        peer.index,
+        power_kw,
+        start,
+        generator.randint(1, 4),
+        operator_index=operator_index,
+        **options,
     )
 
 
@@ -119,7 +124,7 @@ def main():
             grid.log_hints(region)
         elif draw < 0.38:
             for source, request in shifts[-60::6]:
-                region.commit(directives=create_directives(Kind.ATTEST, source.index, request))
+                region.commit(commands=create_commands(Kind.ATTEST, source.index, request))
         else:
             region.send_to(peer)
     exports = [read_export(region.machine) for region in grid.regions]

@@ -16,7 +16,7 @@ from cerise.reservations.state.batch import (
     Batch,
     Chunk,
     Configuration,
-    Directive,
+    LeaderCommand,
     Resumption,
 )
 from cerise.reservations.state.entry_codec import encode_batch
@@ -41,7 +41,7 @@ def create_full_batch(version=FORMAT_VERSION, record_count=1):
             Chunk(1, (4, 3), 5, 6, 7, 2**64 - 1, messages, 4),
             Chunk(31, (0, 3), 8, 9, 10, 0, memoryview(b""), 8),
         ],
-        directives=[Directive(Kind.TIME_OUT, 2, create_records(KEY_DTYPE, record_count))],
+        commands=[LeaderCommand(Kind.TIME_OUT, 2, create_records(KEY_DTYPE, record_count))],
         changes=[change],
         requests=create_records(REQUEST_DTYPE, record_count),
         hints={200: np.array([(1, 2), (3, 4)], RUN_DTYPE).tobytes()},

@@ -181,7 +181,7 @@ def check_totals(machine):
             name: total[name] for name in names
         }
         for total in resolve_imports(machine.store.create_totals_view(Selection()).read_totals())
-        # An earlier ending with another reason leaves an empty total.
+        # An earlier termination with another reason leaves an empty total.
         if any(total[name] for name in ("event_count", *names)) and total["reason"] < ESTIMATE_FLAG
     }
     assert actual == expected, f"the totals of region {machine.region} differ from its shifts"

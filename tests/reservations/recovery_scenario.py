@@ -14,7 +14,7 @@ import numpy as np
 
 from cerise.protocol.codes import NO_DIRECTION, Flag, Kind, Reason, Status
 from cerise.protocol.control import SetLimit
-from cerise.reservations.leader.background_scans import create_directives
+from cerise.reservations.leader.background_scans import create_commands
 from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.recovery.phases import Phase
 from cerise.reservations.state.batch import create_configuration
@@ -284,8 +284,8 @@ class RecoveryScenario:
             peers = [each.index for each in self.grid.regions if each is not region]
             keys = np.empty(_STEP_COUNT, KEY_DTYPE)
             count = find_stalled_releases(region.machine.arrays, sum(1 << x for x in peers), keys)
-            directives = create_directives(Kind.REPLACE_WITNESS, region.index, keys[:count])
-            region.commit(directives=directives, responsive_peers=peers)
+            commands = create_commands(Kind.REPLACE_WITNESS, region.index, keys[:count])
+            region.commit(commands=commands, responsive_peers=peers)
 
     def check_lines(self):
         """A site runs only the last accepted shift of a chain of replacements."""
@@ -336,7 +336,7 @@ class RecoveryScenario:
             if shift.released_row is not None:
                 assert response["status"] != Status.ACCEPTED, "a release is lost"
                 assert not response["flags"] & Flag.UNACKNOWLEDGED, "a release is lost"
-                assert (row or ())[2:] == shift.released_row[2:], "an ending has changed"
+                assert (row or ())[2:] == shift.released_row[2:], "a termination has changed"
         assert len(set(replaced_ids)) == len(replaced_ids), "a shift has two replacements"
 
     def check_ledgers(self):

@@ -9,7 +9,7 @@ from cerise.protocol.records import (
     join_records,
     view_bytes,
 )
-from cerise.reservations.leader.background_scans import BackgroundScans, create_directives
+from cerise.reservations.leader.background_scans import BackgroundScans, create_commands
 from cerise.reservations.leader.stages.responses import shows_unprotected_release
 from cerise.reservations.state.batch import FORMAT_VERSION, Batch, Chunk, create_configuration
 from cerise.reservations.state.entry_codec import decode_batch, encode_batch
@@ -76,7 +76,7 @@ class ScriptedRegion:
         configuration=None,
         unreachable_mask=0,
         chunks=(),
-        directives=(),
+        commands=(),
         changes=(),
         hints=(),
         responsive_peers=(),
@@ -89,7 +89,7 @@ class ScriptedRegion:
             configuration,
             unreachable_mask,
             chunks,
-            directives,
+            commands,
             changes,
             payload,
             dict(hints),
@@ -139,18 +139,18 @@ class ScriptedRegion:
         )
 
     def time_out(self, request, **options):
-        self.commit(directives=create_directives(Kind.TIME_OUT, self.index, request), **options)
+        self.commit(commands=create_commands(Kind.TIME_OUT, self.index, request), **options)
 
     def change_leader(self):
-        """Lose the leader's scans and the directives that it has not committed."""
+        """Lose the leader's scans and the commands that it has not committed."""
         self._bulk_work = BackgroundScans(self.machine, self)
 
     def run_bulk_work(self):
         """Commit the curtailments and resends that a leader would."""
         for _ in range(20):
             self._bulk_seconds += 1
-            if directive := self._bulk_work.take_directive(self._bulk_seconds):
-                self.commit(directives=[directive])
+            if command := self._bulk_work.take_command(self._bulk_seconds):
+                self.commit(commands=[command])
 
     def get_reserved_kw(self, direction, interval=START_INTERVAL + 2):
         cell = self.machine.lines.read_cells(direction, interval, interval + 1)[0]

@@ -8,7 +8,7 @@ from cerise.errors import InputError
 from cerise.protocol.codes import INTERVAL_MS, Flag, Kind, Reason, Status
 from cerise.protocol.control import AttestStopped, ScanShifts, SetLimit, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE
-from cerise.reservations.leader.background_scans import create_directives
+from cerise.reservations.leader.background_scans import create_commands
 from cerise.reservations.node.stopped_loads import _create_search
 from cerise.reservations.queries.jobs import create_job
 from cerise.reservations.state import validation
@@ -52,7 +52,7 @@ def curtail_line(grid):
 
 
 def attest_line(grid, owner, request):
-    grid.regions[owner].commit(directives=create_directives(Kind.ATTEST, NORTH, request))
+    grid.regions[owner].commit(commands=create_commands(Kind.ATTEST, NORTH, request))
     grid.exchange_messages()
 
 
@@ -98,7 +98,7 @@ def test_transit_line_is_held_until_the_source_commits_the_attestation(grid):
     request = book_hour(grid)
     curtail_line(grid)
 
-    central.commit(directives=create_directives(Kind.ATTEST, NORTH, request))
+    central.commit(commands=create_commands(Kind.ATTEST, NORTH, request))
     grid.exchange_messages(excluded=[north])
     assert get_reserved_kw(grid) == [60_000, 60_000]
     grid.exchange_messages()
@@ -307,14 +307,14 @@ def test_replacement_is_pending_until_every_line_of_its_base_is_free(release):
     north, central, south = grid.regions
     first = grid.book_shift(north, south, 300)
     second = grid.book_shift(north, south, 300, replaces=first)
-    attestation = create_directives(Kind.ATTEST, north.index, first)
-    north.commit(directives=attestation)
+    attestation = create_commands(Kind.ATTEST, north.index, first)
+    north.commit(commands=attestation)
 
     response = grid.decide(north, grid.create_request(south.index, 300, replaces=second))
 
     assert response["reason"] == Reason.REPLACEMENT_PENDING
     if release == "attest":
-        central.commit(directives=attestation)
+        central.commit(commands=attestation)
     else:
         north.submit(first, Kind.ACKNOWLEDGE_REVOCATION)
     grid.exchange_messages()

@@ -152,7 +152,7 @@ def test_every_message_is_applied_once_with_its_row_and_in_the_order_of_its_shif
             ]
             unit = create_operations(MESSAGE_DTYPE, Kind.PREPARE, numbers)
             unit["id_high"][unit["id_low"] >= SHIFT_COUNT] = NEW_ID_HIGH
-            unit["kind"][:-1], unit["destination"] = Kind.TERMS, 2
+            unit["kind"][:-1], unit["destination"] = Kind.OPTIONS, 2
             if generator.random() < 0.01:
                 unit, numbers = create_operations(MESSAGE_DTYPE, Kind.RESEND_FINISHED, [2**40]), []
             parts.append(unit)

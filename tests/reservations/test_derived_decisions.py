@@ -58,7 +58,7 @@ def accept_without_commit(grid, power_kw=300_000, **options):
     return request
 
 
-def test_acceptance_and_the_ending_of_its_base_have_the_time_of_the_hold():
+def test_acceptance_and_the_termination_of_its_base_have_the_time_of_the_hold():
     grid = ScriptedGrid()
     north, _, south = grid.regions
     base = grid.book_shift(north, south, 1000, **RUNNING)

@@ -18,7 +18,7 @@ from cerise.protocol.records import view_bytes
 from cerise.reservations.entry import writer
 from cerise.reservations.entry.layout import MAX_ENTRY_RECORD_COUNT, get_entry_header
 from cerise.reservations.records import MESSAGE_DTYPE
-from cerise.reservations.state.batch import FORMAT_VERSION, Batch, Chunk, Directive, Resumption
+from cerise.reservations.state.batch import FORMAT_VERSION, Batch, Chunk, LeaderCommand, Resumption
 from cerise.reservations.state.entry_codec import decode_batch, encode_batch, finish_entry
 from cerise.reservations.state.snapshots import create_image
 from tests.reservations.entries import create_full_batch, create_records
@@ -43,13 +43,16 @@ def test_batch_survives_its_encoding(version, record_count):
     assert decode_batch(encode_batch(batch)) == batch
 
 
-def test_directives_keep_their_order_if_one_is_rare_content():
+def test_commands_keep_their_order_if_one_is_rare_content():
     keys = memoryview(bytes(20))
-    directives = [Directive(Kind.FINISH_RESEND, 1, keys, (0, 0)), Directive(Kind.TIME_OUT, 0, keys)]
+    commands = [
+        LeaderCommand(Kind.FINISH_RESEND, 1, keys, (0, 0)),
+        LeaderCommand(Kind.TIME_OUT, 0, keys),
+    ]
 
-    payload = encode_batch(replace(EMPTY_BATCH, directives=directives))
+    payload = encode_batch(replace(EMPTY_BATCH, commands=commands))
 
-    assert decode_batch(payload).directives == directives
+    assert decode_batch(payload).commands == commands
 
 
 def test_header_counts_the_records():
@@ -92,7 +95,7 @@ def test_version_5_has_one_chunk_for_the_deferrals_of_a_peer():
         {"responsive_peers": bytes([32])},
         {"resumptions": [Resumption(32, (0, 0), [])]},
         {"requests": memoryview(bytes(62))},
-        {"directives": [Directive(Kind.TIME_OUT, 0, memoryview(bytes(8)))]},
+        {"commands": [LeaderCommand(Kind.TIME_OUT, 0, memoryview(bytes(8)))]},
     ],
     ids=",".join,
 )
@@ -142,14 +145,14 @@ def find_cause(region, payload, time_ms=None):
     [
         ({}, "none"),
         ({"starts_term": True}, "none"),
-        ({"directives": [Directive(Kind.TIME_OUT, NORTH, memoryview(bytes(20)))]}, "none"),
+        ({"commands": [LeaderCommand(Kind.TIME_OUT, NORTH, memoryview(bytes(20)))]}, "none"),
         ({"format_version": 5}, "format"),
         ({"chunks": [Chunk(3, (0, 0), 0, 0, 0, 0, memoryview(b""))]}, "format"),
         ({"epoch": 1}, "recovery"),
         ({"is_rolled_back": True}, "recovery"),
         ({"chunks": [Chunk(CENTRAL, (1, 0), 0, 0, 0, 0, memoryview(b""))]}, "recovery"),
         ({"chunks": [Chunk(CENTRAL, (0, 0), 9, 0, 0, 0, memoryview(b""))]}, "recovery"),
-        ({"directives": [Directive(Kind.CONFIRM_LOG, NORTH, memoryview(b""))]}, "recovery"),
+        ({"commands": [LeaderCommand(Kind.CONFIRM_LOG, NORTH, memoryview(b""))]}, "recovery"),
         ({"changes": [create_change(SetLimit, NORTH_TO_CENTRAL, limit_kw=1)]}, "rare_content"),
         ({"requests": memoryview(bytes(64 * (MAX_ENTRY_RECORD_COUNT + 1)))}, "short_array"),
         ({"requests": memoryview(bytes(64 * 2**15 + 64))}, "full_table"),
@@ -205,8 +208,8 @@ def test_queue_of_outcomes_is_reused_without_python():
 
 def defer_in_python(messages, sequences):
     """Return the units of `sequences`, each of which is the index of one of `messages`."""
-    has_terms = [False, *(messages["kind"] == Kind.TERMS).tolist()]
-    return {x: messages[x - has_terms[x] : x + 1].tobytes() for x in sequences}
+    has_options = [False, *(messages["kind"] == Kind.OPTIONS).tolist()]
+    return {x: messages[x - has_options[x] : x + 1].tobytes() for x in sequences}
 
 
 @pytest.mark.parametrize("seed", range(5))

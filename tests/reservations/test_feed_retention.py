@@ -115,7 +115,7 @@ def test_acceptance_leaves_the_feed_with_its_cancellation():
 
 
 def create_replica_grid(deleted_powers_kw):
-    """Return a grid with a fixed log, sealed so that the given shifts' endings are deleted."""
+    """Return a grid with a fixed log, sealed so that the given shifts' terminations are deleted."""
     grid = create_grid()
     _, central, south = grid.regions
     first = grid.book_shift(central, south, 1)
@@ -132,7 +132,7 @@ def create_replica_grid(deleted_powers_kw):
     return grid
 
 
-def test_cursor_is_refused_by_a_replica_that_deleted_another_ending():
+def test_cursor_is_refused_by_a_replica_that_deleted_another_termination():
     (event,) = read_event(create_replica_grid([1])).events
     assert (event.shift.power_kw, event.shift.status) == (2, "accepted")
 

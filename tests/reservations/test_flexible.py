@@ -75,7 +75,7 @@ def test_retry_is_recognized_by_the_requested_fields(grid):
         )
 
 
-def test_grant_and_terms_are_restored_after_the_source_has_lost_them(grid):
+def test_grant_and_options_are_restored_after_the_source_has_lost_them(grid):
     north, central, south = grid.regions
     snapshot = north.take_snapshot()
     grid.book_shift(central, south, 70)
@@ -93,7 +93,7 @@ def test_grant_and_terms_are_restored_after_the_source_has_lost_them(grid):
     assert north.get_reserved_kw(NORTH_TO_CENTRAL) == 30
 
 
-def test_terms_survive_a_snapshot_between_them_and_their_prepare(grid):
+def test_options_survive_a_snapshot_between_them_and_their_prepare(grid):
     north, central, south = grid.regions
     grid.book_shift(central, south, 70)
     request = grid.create_request(SOUTH, 100, min_power_kw=1)

@@ -1,4 +1,4 @@
-"""Endings that their source had forgotten before its forced recovery."""
+"""Terminations that their source had forgotten before its forced recovery."""
 
 import pytest
 
@@ -41,7 +41,7 @@ def test_stopped_participant_settles_a_forgotten_revocation(grid):
 
 
 @pytest.mark.parametrize("is_stopped", [False, True])
-def test_line_export_fails_after_a_missed_ending(grid, is_stopped):
+def test_line_export_fails_after_a_missed_termination(grid, is_stopped):
     central = grid.regions[1]
     drop_revocation(grid, is_stopped)
 

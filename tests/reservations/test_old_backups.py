@@ -230,7 +230,7 @@ def test_participant_exports_a_dropped_revocation_of_a_forgotten_shift(
         if is_stopped:
             assert np.frombuffer(export_line(central).rows, SHIFT_DTYPE)["status"] == Status.REVOKED
         else:
-            with pytest.raises(InputError, match="missed the ending"):
+            with pytest.raises(InputError, match="missed the termination"):
                 export_line(central)
         grid.decide(north, request, Kind.ACKNOWLEDGE_REVOCATION)
     assert read_line_totals(grid) == [read_line_totals(grid)[0]] * 3

@@ -12,7 +12,7 @@ from tests.reservations.support import CENTRAL_TO_SOUTH
 from tests.reservations.test_settlement import advance_days, book_running_shift
 
 
-def test_participant_counts_an_undelivered_ending_that_a_rebuild_repeats():
+def test_participant_counts_an_undelivered_termination_that_a_rebuild_repeats():
     grid = ScriptedGrid()
     north, central, _ = grid.regions
     north.submit(book_running_shift(grid, is_commit_delivered=True), Kind.CANCEL)
@@ -26,7 +26,7 @@ def test_participant_counts_an_undelivered_ending_that_a_rebuild_repeats():
     assert read_totals(central.machine, direction=CENTRAL_TO_SOUTH) == expected
 
 
-def test_participant_counts_an_ending_whose_resend_arrives_after_retention():
+def test_participant_counts_a_termination_whose_resend_arrives_after_retention():
     grid = ScriptedGrid()
     north, central, _ = grid.regions
     north.submit(book_running_shift(grid, is_commit_delivered=True), Kind.CANCEL)

@@ -228,7 +228,7 @@ def test_recovery_derives_the_overlap_of_an_acceptance_that_was_not_sent(
     check_settlement(grid, 60, 15, regions=range(base_destination + 1))
 
 
-def test_recovery_restores_the_largest_terms_and_overlap():
+def test_recovery_restores_the_largest_options_and_overlap():
     grid = ScriptedGrid(limit_kw=MAX_POWER_KW)
     north, _, south = grid.regions
     window = {"start_interval": START_INTERVAL, "end_interval": START_INTERVAL + 570}

@@ -4,7 +4,7 @@ import pytest
 
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.control import ReadEvents, ScanShifts, SetLimit
-from cerise.reservations.leader.background_scans import create_directives
+from cerise.reservations.leader.background_scans import create_commands
 from cerise.reservations.queries.protection import create_protection_check
 from cerise.reservations.state import outcome_queue
 from cerise.reservations.state.batch import Batch, Resumption
@@ -170,8 +170,8 @@ def test_release_that_only_a_witness_has_survives_the_loss_of_its_source(create_
 
     north.submit = submit_and_back_up
     request, expected_status = create_release(grid)
-    directives = create_directives(Kind.REPLACE_WITNESS, NORTH, request)
-    north.commit(directives=directives, responsive_peers=[SOUTH])
+    commands = create_commands(Kind.REPLACE_WITNESS, NORTH, request)
+    north.commit(commands=commands, responsive_peers=[SOUTH])
     exchange_chunks(north, south)
     assert get_answer(north, request) is not None
 
@@ -254,7 +254,7 @@ def test_cancellation_that_overtakes_its_request_survives_the_loss_of_its_source
     force_recovery(north, backup)
     finish_rebuild(grid)
     north.commit(
-        directives=create_directives(Kind.REPLACE_WITNESS, NORTH, request),
+        commands=create_commands(Kind.REPLACE_WITNESS, NORTH, request),
         responsive_peers=[CENTRAL],
     )
     exchange_chunks(north, central)
@@ -559,7 +559,7 @@ def test_export_awaits_the_release_time_of_an_attestation():
     grid.exchange_messages()
     exchange_chunks(north, central)
 
-    north.commit(directives=create_directives(Kind.ATTEST, NORTH, request))
+    north.commit(commands=create_commands(Kind.ATTEST, NORTH, request))
 
     assert north.get_reserved_kw(NORTH_TO_CENTRAL) == 0
     is_protected = create_protection_check(north.machine, Selection(), includes_revocations=True)

@@ -170,7 +170,7 @@ def test_cancellation_during_the_rebuild_keeps_the_lost_acceptance(entry_version
 
 
 @pytest.mark.parametrize("kind", [Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION, Kind.REVOKE])
-def test_lost_cancellation_replaces_an_ending_during_the_rebuild(entry_version, grid, kind):
+def test_lost_cancellation_replaces_a_termination_during_the_rebuild(entry_version, grid, kind):
     north, central, south = grid.regions
     request = book_running_shift(grid)
     snapshot = north.take_snapshot()

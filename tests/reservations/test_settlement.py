@@ -160,7 +160,7 @@ def test_scan_of_unrestored_shifts_is_refused_before_the_table_is_sealed(is_froz
 
 
 @pytest.mark.parametrize("is_sealed", [False, True])
-def test_earlier_ending_from_another_region_replaces_a_counted_one(is_sealed):
+def test_earlier_termination_from_another_region_replaces_a_counted_one(is_sealed):
     grid = ScriptedGrid()
     north, _, south = grid.regions
     request = grid.book_shift(north, south, 60_000, interval_count=12)
@@ -197,7 +197,7 @@ def book_running_shift(grid, is_commit_delivered):
 @pytest.mark.parametrize("day_count", [1, 8, 20])
 @pytest.mark.parametrize("is_commit_delivered", [False, True])
 @pytest.mark.parametrize("is_revoked", [False, True])
-def test_participant_counts_an_ending_that_arrives_after_retention(
+def test_participant_counts_a_termination_that_arrives_after_retention(
     day_count, is_commit_delivered, is_revoked
 ):
     grid = ScriptedGrid()
@@ -225,7 +225,7 @@ def test_participant_counts_an_ending_that_arrives_after_retention(
     assert grid.count_open_shifts() == 0
 
 
-def test_ending_that_a_rebuild_repeats_after_retention_is_counted_once():
+def test_termination_that_a_rebuild_repeats_after_retention_is_counted_once():
     grid = ScriptedGrid()
     north, central, _ = grid.regions
     north.submit(book_running_shift(grid, is_commit_delivered=True), Kind.CANCEL)
@@ -242,7 +242,7 @@ def test_ending_that_a_rebuild_repeats_after_retention_is_counted_once():
 
 @pytest.mark.parametrize("is_acceptance_lost", [True, False])
 @pytest.mark.parametrize("is_revoked", [False, True])
-def test_later_endings_keep_a_recovered_total(is_acceptance_lost, is_revoked):
+def test_later_terminations_keep_a_recovered_total(is_acceptance_lost, is_revoked):
     grid = ScriptedGrid(retention_seconds=60, refusal_retention_seconds=60)
     north, _, south = grid.regions
     backup = north.take_snapshot()

@@ -6,7 +6,7 @@ import numpy as np
 
 from cerise.protocol.codes import Flag, Kind
 from cerise.protocol.control import SetLimit
-from cerise.reservations.leader.background_scans import create_directives
+from cerise.reservations.leader.background_scans import create_commands
 from cerise.reservations.records import MESSAGE_DTYPE
 from cerise.reservations.transitions.states import TRANSITIONS, ShiftState
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
@@ -76,7 +76,7 @@ class Comparison:
         region.commit(
             changes=[create_change(SetLimit, direction, limit_kw=0, curtail=True, **window)]
         )
-        region.commit(directives=create_directives(Kind.CURTAIL, NORTH, request))
+        region.commit(commands=create_commands(Kind.CURTAIL, NORTH, request))
         self.model.curtail(owner, shift)
 
     def deliver_messages(self, sender, receiver):

@@ -333,7 +333,9 @@ def test_withdrawn_replacement_leaves_the_committed_settlement(lost_request, is_
 @pytest.mark.parametrize("is_replaced", [False, True])
 @pytest.mark.parametrize("is_reported", [False, True])
 @pytest.mark.parametrize("is_transit_recovered", [False, True])
-def test_uncontradicted_ending_reaches_every_region(is_replaced, is_reported, is_transit_recovered):
+def test_uncontradicted_termination_reaches_every_region(
+    is_replaced, is_reported, is_transit_recovered
+):
     grid = ScriptedGrid()
     north, central, south = grid.regions
     central_backup = central.take_snapshot()

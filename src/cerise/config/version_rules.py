@@ -101,8 +101,8 @@ def keeps_forgotten_outcomes(version: int) -> bool:
     return version >= 5
 
 
-def withholds_endings_in_rebuild(version: int) -> bool:
-    """A rebuild applies and announces no ending that a report may still precede."""
+def withholds_terminations_in_rebuild(version: int) -> bool:
+    """A rebuild applies and announces no termination that a report may still precede."""
     return version >= 5
 
 
@@ -121,13 +121,13 @@ def attests_curtailing_shifts(version: int) -> bool:
     return version >= 5
 
 
-def checks_base_at_acceptance(version: int) -> bool:
-    """A replacement whose base ended during the votes is refused."""
+def checks_replaced_shift_at_acceptance(version: int) -> bool:
+    """A replacement whose replaced shift ended during the votes is refused."""
     return version >= 5
 
 
-def refuses_missing_bases(version: int) -> bool:
-    """A replacement whose base does not arrive gets a final answer."""
+def refuses_missing_replaced_shifts(version: int) -> bool:
+    """A replacement whose replaced shift does not arrive gets a final answer."""
     return version >= 5
 
 
@@ -166,8 +166,8 @@ def records_release_times(version: int) -> bool:
     return version >= 4
 
 
-def counts_late_endings(version: int) -> bool:
-    """Repeated endings are flagged, and a new one counts although its shift is forgotten."""
+def counts_late_terminations(version: int) -> bool:
+    """Repeated terminations are flagged, and a new one counts although its shift is forgotten."""
     return version >= 4
 
 
@@ -177,12 +177,12 @@ def lowers_backoff(version: int) -> bool:
 
 
 def refuses_preempted_replacements(version: int) -> bool:
-    """A replacement of a revoked base is refused, not invalid."""
+    """A replacement of a revoked shift is refused, not invalid."""
     return version >= 4
 
 
 def broadcasts_lost_replacements(version: int) -> bool:
-    """A replaced replacement whose acceptance was lost still ends its own base."""
+    """A replaced replacement whose acceptance was lost still ends the shift before it."""
     return version >= 4
 
 

@@ -20,7 +20,7 @@ TIMESTAMP_COUNTER_BITS = 20
 
 
 class Kind(IntEnum):
-    """What a request, directive or message asks for."""
+    """What a request, leader command or message asks for."""
 
     # From a site, through a gateway.
     RESERVE = 1
@@ -56,7 +56,7 @@ class Kind(IntEnum):
     REPLACED = 37
     # An attestation record, for the event feed.
     ATTESTATION = 38
-    # From version 6, to a region off the route: a release or, without an ending, a refusal.
+    # From version 6, to a region off the route: a release or, without a termination, a refusal.
     WITNESS = 39
     # From a participant to the source region.
     VOTE = 48
@@ -75,7 +75,7 @@ class Kind(IntEnum):
     # In either direction, after a forced recovery: the sender has nothing more to restore.
     RESEND_FINISHED = 64
     # In either direction: the request and the release state of the shift of the next message.
-    TERMS = 65
+    OPTIONS = 65
     # In either direction, after a forced recovery: a settlement total of a shared route.
     TOTAL = 66
     # From version 5, before RESEND_FINISHED: the sender has resent the records that it had.

@@ -19,7 +19,7 @@ from cerise.protocol.records import (
 )
 from cerise.reservations.apply import entries
 from cerise.reservations.apply.chunks import receive_chunk
-from cerise.reservations.apply.directives import apply_directives
+from cerise.reservations.apply.commands import apply_commands
 from cerise.reservations.apply.messages import apply_messages
 from cerise.reservations.apply.requests import apply_requests
 from cerise.reservations.capacity.hints import RUN_DTYPE, encode_runs
@@ -30,7 +30,7 @@ from cerise.reservations.leader import planning
 from cerise.reservations.leader.cold.precompile import load_cold_kernels
 from cerise.reservations.leader.request_path import load_leader_kernels
 from cerise.reservations.legacy.inheritance import inherit_holds
-from cerise.reservations.legacy.unverified_endings import send_unverified_endings
+from cerise.reservations.legacy.unverified_terminations import send_unverified_terminations
 from cerise.reservations.peers.precompile import load_peer_kernels
 from cerise.reservations.records import (
     KEY_DTYPE,
@@ -50,7 +50,7 @@ from cerise.reservations.state.batch import (
     Batch,
     Chunk,
     Configuration,
-    Directive,
+    LeaderCommand,
     Resumption,
 )
 from cerise.reservations.state.entry_codec import create_chunk_record, decode_batch, encode_batch
@@ -80,9 +80,9 @@ def _load_other_rules() -> None:
     machine = _create_machine()
     state, rows = machine.arrays, sort_current_rows(machine.select_pending_shifts())
     Stage(apply_requests, state)
-    Stage(apply_directives, state)
+    Stage(apply_commands, state)
     decide_shifts_in_doubt(state, rows)
-    send_unverified_endings(state, rows)
+    send_unverified_terminations(state, rows)
     send_messages(state, 0, view_records(b"", MESSAGE_DTYPE))
     move_times_to_timestamps(rows)
     for kernel in (inherit_holds, put_holds_in_doubt, send_final_markers, send_change_markers):
@@ -99,7 +99,7 @@ def _load_entry_kernels() -> None:
         Configuration(),
         0,
         [chunk],
-        [Directive(Kind.TIME_OUT, 0, no_data)],
+        [LeaderCommand(Kind.TIME_OUT, 0, no_data)],
         [],
         memoryview(bytes(REQUEST_DTYPE.itemsize)),
         {0: b""},
@@ -138,7 +138,7 @@ def _load_query_kernels() -> None:
     runs = np.empty(0, RUN_DTYPE)
     encode_runs.compile((typeof(state), int64, int64, typeof(runs)))  # type: ignore[attr-defined]
     encode_site_ranges(state, 0, hints.site_ranges[0])
-    for mark_victims in (planning.select_victims, planning.spare_victims):
+    for mark_victims in (planning.select_victims, planning.exclude_fitting_shifts):
         mark_victims(np.empty(0, VICTIM_DTYPE), np.empty(0, VICTIM_DTYPE), 0, np.empty(0, np.int64))
 
 

@@ -42,7 +42,7 @@ ROW_DTYPE = np.dtype(
         # Counts the row's changes. It orders the copies that have the same timestamps.
         ("revision", "<u2"),
         # The yes votes that an inherited hold lacks (`legacy/inheritance.py`). In a participant,
-        # 1 from that hold's ending until its source has counted them. Otherwise 0.
+        # 1 from that hold's termination until its source has counted them. Otherwise 0.
         ("missing_vote_mask", "<u2"),
         *TIMESTAMP_FIELDS,
         *TERMS_FIELDS,
@@ -54,7 +54,7 @@ ROW_DTYPE = np.dtype(
         ("is_excluded_from_totals", "u1"),
         # The source's times, where the timestamps do not have them (`table/source_times.py`).
         ("acceptance_offset_ms", "<u4"),
-        ("ending_offset_ms", "<u4"),
+        ("termination_offset_ms", "<u4"),
         # A shift and its replacement name each other while both hold capacity. Otherwise 0.
         ("paired_id_high", "<u8"),
         ("paired_id_low", "<u8"),
@@ -119,7 +119,7 @@ OUTCOME_MESSAGE_DTYPE = np.dtype(
     [
         *KEY_FIELDS,
         ("power_kw", "<u4"),
-        ("ending_offset_ms", "<u4"),
+        ("termination_offset_ms", "<u4"),
         ("packed_window_low", "<u2"),
         ("kind", "u1"),
         ("destination", "u1"),
@@ -128,8 +128,8 @@ OUTCOME_MESSAGE_DTYPE = np.dtype(
         *_MESSAGE_TAIL,
     ]
 )
-# TERMS. It starts with the key of the replaced shift, which the next message may look up.
-TERMS_MESSAGE_DTYPE = np.dtype(
+# OPTIONS. It starts with the key of the replaced shift, which the next message may look up.
+OPTIONS_MESSAGE_DTYPE = np.dtype(
     [
         ("replaced_id_high", "<u8"),
         ("replaced_id_low", "<u8"),
@@ -149,7 +149,7 @@ TERMS_MESSAGE_DTYPE = np.dtype(
 )
 # The shift has ended, and its source still counts votes that may add an acceptance.
 INHERITED_OUTCOME_FLAG = 1
-# The receiver may already have counted the shift's ending in its totals.
+# The receiver may already have counted the shift's termination in its totals.
 REPEATED_OUTCOME_FLAG = 2
 # The higher flags and the two start intervals are those of `pack_overlap`.
 OVERLAP_FLAG = 4

@@ -15,9 +15,9 @@ MARKER_DIRECTORY = Path(os.environ["MARKER_DIRECTORY"])
 def _acknowledge_instead_of_attesting():
     from cerise.reservations.node import stopped_loads
 
-    create_directives = stopped_loads.create_directives
+    create_commands = stopped_loads.create_commands
     own_region = ("north", "central", "south").index(_get_replica_name().partition("-")[0])
-    stopped_loads.create_directives = lambda kind, source, rows: create_directives(
+    stopped_loads.create_commands = lambda kind, source, rows: create_commands(
         Kind.ACKNOWLEDGE_REVOCATION if source == own_region else kind, source, rows
     )
 

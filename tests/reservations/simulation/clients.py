@@ -21,7 +21,7 @@ from tests.reservations.support import change_fields
 
 _RETRY_SECONDS = 0.06
 _DECISIONS = {Status.ACCEPTED, Status.REFUSED}
-_ENDINGS = {Status.CANCELLING, Status.CANCELLED, Status.REVOKED}
+_TERMINATIONS = {Status.CANCELLING, Status.CANCELLED, Status.REVOKED}
 
 
 @dataclass
@@ -86,7 +86,7 @@ class History:
         shift = self.shifts[int(response["id_low"])]
         status = Status(response["status"])
         assert response["validation_error"] != InvalidField.ID_CONFLICT, "a retry is invalid"
-        if status not in _DECISIONS | _ENDINGS:
+        if status not in _DECISIONS | _TERMINATIONS:
             return
         shift.statuses.add(status)
         if shift.first_response is None:
@@ -158,7 +158,7 @@ class History:
                 assert shift.last_status in (Status.ACCEPTED, Status.REVOKED), (
                     "an accepted shift is lost"
                 )
-            if shift.statuses & (_ENDINGS | {Status.REFUSED}):
+            if shift.statuses & (_TERMINATIONS | {Status.REFUSED}):
                 assert shift.last_status in shift.statuses - {Status.ACCEPTED}, (
                     "an ended shift is booked"
                 )
@@ -204,8 +204,8 @@ class Gateway:
         self._tag = 0
         self.states_cancellation_times = True
         self.unanswered = {}
-        # The requests that were sent after their site had heard of the shift's ending.
-        self._tags_after_ending = set()
+        # The requests that were sent after their site had heard of the shift's termination.
+        self._tags_after_termination = set()
 
     def submit(self, shift, kind):
         self._tag += 1
@@ -213,8 +213,8 @@ class Gateway:
         if kind == Kind.CANCEL and self.states_cancellation_times:
             fields["start_interval"] = self._grid.get_time_ms() // 1000
         self.unanswered[self._tag] = change_fields(shift.request, **fields)
-        if shift.statuses & _ENDINGS:
-            self._tags_after_ending.add(self._tag)
+        if shift.statuses & _TERMINATIONS:
+            self._tags_after_termination.add(self._tag)
         self._repeat_request(self._tag)
 
     def reconnect(self):
@@ -279,8 +279,8 @@ class Gateway:
             Status(response["status"]),
             self._grid.history.shifts[int(response["id_low"])],
         )
-        if shift.statuses & _ENDINGS and int(response["tag"]) in self._tags_after_ending:
-            assert status != Status.ACCEPTED, "accepted after its ending"
+        if shift.statuses & _TERMINATIONS and int(response["tag"]) in self._tags_after_termination:
+            assert status != Status.ACCEPTED, "accepted after its termination"
         shift.last_status = status
         is_retryable = response["reason"] in (
             Reason.OVERLOADED,

@@ -34,14 +34,14 @@ def _clear_inheritance(machine, is_selected):
 
 
 def _ignore_inheritance_in(monkeypatch, kind):
-    def apply_directive(original, machine, directive):
-        if directive.kind == kind:
+    def apply_command(original, machine, command):
+        if command.kind == kind:
             rows = machine.store.live_rows
-            is_named = np.isin(rows["id_low"], view_records(directive.keys, KEY_DTYPE)["id_low"])
+            is_named = np.isin(rows["id_low"], view_records(command.keys, KEY_DTYPE)["id_low"])
             _clear_inheritance(machine, is_named & (rows["status"] == Status.PENDING))
-        original(machine, directive)
+        original(machine, command)
 
-    _wrap_function(monkeypatch, StateMachine, "_apply_directive", apply_directive)
+    _wrap_function(monkeypatch, StateMachine, "_apply_command", apply_command)
 
 
 def _change_applied_rows(monkeypatch, change_rows):

@@ -10,8 +10,8 @@ from cerise.reservations.records import KEY_DTYPE, REPLY_MESSAGE_DTYPE
 
 
 def _list_ended_ids(batch):
-    """Return the `id_low` of each shift that the directives and requests of `batch` may end."""
-    keys = b"".join(each.keys for each in batch.directives if each.kind != Kind.RESEND_TOTALS)
+    """Return the `id_low` of each shift that the commands and requests of `batch` may end."""
+    keys = b"".join(each.keys for each in batch.commands if each.kind != Kind.RESEND_TOTALS)
     requests = view_records(batch.requests, REQUEST_DTYPE)
     return [
         *view_records(keys, KEY_DTYPE)["id_low"].tolist(),

@@ -14,9 +14,9 @@ from tests.reservations.exports import (
 
 class SettlementChecker:
     def __init__(self):
-        # By `id_low`, the source's export row whose acceptance, or ending, must stay.
+        # By `id_low`, the source's export row whose acceptance, or termination, must stay.
         self._acceptances = {}
-        self._endings = {}
+        self._terminations = {}
 
     def record_exports(self, machines, lost_region):
         """Record the sources' exports, without the transitions that only `lost_region` has.
@@ -29,7 +29,7 @@ class SettlementChecker:
                 source_row = exports[row.source][id_low]
                 self._acceptances.setdefault(id_low, source_row)
                 if row.ended_ms:
-                    self._endings.setdefault(id_low, source_row)
+                    self._terminations.setdefault(id_low, source_row)
         own_ids = {id_low for id_low, x in exports[lost_region].items() if x.source == lost_region}
         return own_ids - self._acceptances.keys()
 
@@ -44,10 +44,10 @@ class SettlementChecker:
             assert id_low in exports[expected.source], "the export has lost a shift"
             actual = exports[expected.source][id_low]
             assert actual.decided_ms == expected.decided_ms, "the export has another acceptance"
-        for id_low, expected in self._endings.items():
+        for id_low, expected in self._terminations.items():
             status = Status.CANCELLED if expected.status == Status.CANCELLING else expected.status
             actual = exports[expected.source][id_low]
-            assert actual == expected._replace(status=status), "the export has another ending"
+            assert actual == expected._replace(status=status), "the export has another termination"
         release_times = list(map(read_release_times, machines))
         overlaps = list(map(read_overlaps, machines))
         for export, times_ms, own_overlaps in zip(exports, release_times, overlaps, strict=True):

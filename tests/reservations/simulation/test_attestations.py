@@ -32,11 +32,11 @@ def test_promises_hold_with_attestations(seeds):
 
 
 def test_attestation_that_frees_every_line_is_caught(monkeypatch):
-    create_directives = stopped_loads.create_directives
+    create_commands = stopped_loads.create_commands
     monkeypatch.setattr(
         stopped_loads,
-        "create_directives",
-        lambda _kind, *arguments: create_directives(Kind.ACKNOWLEDGE_REVOCATION, *arguments),
+        "create_commands",
+        lambda _kind, *arguments: create_commands(Kind.ACKNOWLEDGE_REVOCATION, *arguments),
     )
 
     with pytest.raises(AssertionError, match=r"overloaded|released while its site runs it"):

@@ -22,7 +22,7 @@ from tests.reservations.simulation.scenario import run_random_scenario
 # Those that end in 9 have a forced recovery.
 SEEDS = (1, 2, 9, 29)
 _CHUNK_MESSAGE_COUNT = 3
-_CASES = {"barrier", "queued", "split_terms", "dropped"}
+_CASES = {"barrier", "queued", "split_options", "dropped"}
 
 
 def compile_mutant(kernel, *replacements, **callees):
@@ -38,7 +38,7 @@ def compile_mutant(kernel, *replacements, **callees):
 @functools.cache
 def compile_proposal(keeps_order):
     """Return a `begin_proposal` with short chunks, many deferrals and slow reads."""
-    order = "_follows_deferred_message(cold, peer, terms, message)"
+    order = "_follows_deferred_message(cold, peer, options, message)"
     forced = f"(first_sequence + index) % 4 == 0 or {order if keeps_order else False}"
     # The row of every third message can be read only once in 0.3 s, and another's once in 0.02 s.
     slow = "int(header.now * 100 + unit.sequence // 3) % (1, 2, 30)[unit.sequence % 3] == 0"
@@ -61,19 +61,19 @@ def force_deferrals(monkeypatch, *, keeps_order=True):
     def count_deferrals(sources, entry, now):
         deferred, earlier = sources.cold.messages, {}
         for peer in range(sources.peers.control.region_count):
-            first_index, end_index, _, terms = deferred.ranges[peer]
+            first_index, end_index, _, options = deferred.ranges[peer]
             id_lows = deferred.units[peer, first_index:end_index]["message"]["id_low"]
-            earlier[peer] = id_lows[id_lows != 0], terms["kind"] == Kind.TERMS
+            earlier[peer] = id_lows[id_lows != 0], options["kind"] == Kind.OPTIONS
         begin_proposal(sources, entry, now)
         batch = decode_batch(finish_entry(entry))
         for chunk in batch.chunks:
             sequences = batch.deferred_sequences.get(chunk.sender, [])
-            id_lows, has_terms = earlier[chunk.sender]
+            id_lows, has_options = earlier[chunk.sender]
             indexes = np.array(sequences, int) - chunk.first_sequence
             records = np.frombuffer(chunk.messages, MESSAGE_DTYPE)[indexes]
             counts["barrier"] += Kind.RESEND_FINISHED in records["kind"]
             counts["queued"] += np.isin(records["id_low"], id_lows).any()
-            counts["split_terms"] += has_terms and chunk.first_sequence in sequences
+            counts["split_options"] += has_options and chunk.first_sequence in sequences
 
     def count_dropped_units(streams, peer):
         counts["dropped"] += len(streams.get_deferred_units(peer))

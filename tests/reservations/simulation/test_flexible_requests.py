@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS, Kind, Reason, Status
-from cerise.reservations.leader.background_scans import create_directives
+from cerise.reservations.leader.background_scans import create_commands
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.state.state_machine import StateMachine
 from tests.reservations.simulation.clients import History
@@ -62,8 +62,8 @@ def plant_release_before_the_site_has_heard(monkeypatch):
     def acknowledge_replaced(leader):
         rows = leader._machine.store.live_rows
         rows = rows[(rows["reason"] == Reason.REPLACED) & (rows["flags"] != 0)]
-        leader.commands.add_directives(
-            create_directives(Kind.ACKNOWLEDGE_REVOCATION, leader._machine.region, rows)
+        leader.commands.add_commands(
+            create_commands(Kind.ACKNOWLEDGE_REVOCATION, leader._machine.region, rows)
         )
         finish_tick(leader)
         leader._request_python_tick()
@@ -86,7 +86,7 @@ def plant_base_that_lends_twice(monkeypatch):
     alter_rows_after_each_entry(monkeypatch, free_bases)
 
 
-def plant_acceptance_that_wins_over_an_ending(monkeypatch):
+def plant_acceptance_that_wins_over_a_termination(monkeypatch):
     stop_load = History.stop_load
 
     def stop_until_next_response(history, shift):
@@ -118,7 +118,7 @@ def plant_wrapping_revision(monkeypatch):
         (plant_release_before_the_site_has_heard, "overloaded|released while its site runs"),
         (plant_replacement_that_holds_only_the_excess, "overloaded|ledger"),
         (plant_base_that_lends_twice, "two replacements|overloaded|ledger"),
-        (plant_acceptance_that_wins_over_an_ending, "overloaded|lost|released while"),
+        (plant_acceptance_that_wins_over_a_termination, "overloaded|lost|released while"),
         (plant_settlement_of_both_shifts, "settled beyond its replacement|totals"),
         (plant_wrapping_revision, "diverge|no progress"),
     ],

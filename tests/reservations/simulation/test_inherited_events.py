@@ -24,12 +24,12 @@ def read_statuses(grid, cursor, region=NORTH):
     return view_records(page.rows, SHIFT_DTYPE)["status"].tolist(), page.next_cursor
 
 
-@pytest.mark.parametrize("ending", [Status.CANCELLED, Status.REVOKED])
+@pytest.mark.parametrize("termination", [Status.CANCELLED, Status.REVOKED])
 @pytest.mark.parametrize("region", [NORTH, CENTRAL])
-def test_ending_before_the_last_vote_is_reported_once(ending, region):
+def test_termination_before_the_last_vote_is_reported_once(termination, region):
     grid = SimulatedGrid(0, has_early_responses=True)
     shift = accept_and_lose_votes(grid)
-    if ending == Status.CANCELLED:
+    if termination == Status.CANCELLED:
         grid.submit(shift, Kind.CANCEL)
     else:
         grid.control_room.set_limit(NORTH_TO_CENTRAL, 0)
@@ -38,11 +38,11 @@ def test_ending_before_the_last_vote_is_reported_once(ending, region):
 
     heal_and_check(grid)
 
-    assert early_statuses + read_statuses(grid, cursor, region)[0] == [Status.ACCEPTED, ending]
-    assert read_statuses(grid, 0, region)[0] == [Status.ACCEPTED, ending]
+    assert early_statuses + read_statuses(grid, cursor, region)[0] == [Status.ACCEPTED, termination]
+    assert read_statuses(grid, 0, region)[0] == [Status.ACCEPTED, termination]
 
 
-def test_ending_is_reported_when_a_forced_recovery_loses_the_last_vote():
+def test_termination_is_reported_when_a_forced_recovery_loses_the_last_vote():
     grid = SimulatedGrid(0, has_early_responses=True)
     survivor = grid.groups[SOUTH].nodes[0]
     old_disk = survivor.copy_disk()
@@ -62,7 +62,7 @@ def test_ending_is_reported_when_a_forced_recovery_loses_the_last_vote():
     assert sorted(actual) == sorted(read_statuses(grid, 0)[0])
 
 
-def test_transit_feed_reports_an_ending_that_a_no_vote_follows():
+def test_transit_feed_reports_a_termination_that_a_no_vote_follows():
     grid = ScriptedGrid()
     north, central, south = grid.regions
     request = grid.create_request(SOUTH, 1)
@@ -121,7 +121,7 @@ def stop_counting_votes_of_first_row(state):
 
 
 @pytest.mark.parametrize("stops_counting_votes", [False, True])
-def test_ending_of_a_restored_inherited_hold_is_settled_once(stops_counting_votes):
+def test_termination_of_a_restored_inherited_hold_is_settled_once(stops_counting_votes):
     """A report adds the acceptance to an ended hold, whose last vote follows a snapshot."""
     grid = ScriptedGrid()
     north, _, south = grid.regions

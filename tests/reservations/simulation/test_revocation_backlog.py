@@ -56,9 +56,9 @@ def test_applied_declaration_survives_its_leader(grid, is_attestation):
 @pytest.mark.parametrize("changes_leader", [False, True])
 def test_repetition_completes_an_attestation_of_unrevoked_shifts(grid, monkeypatch, changes_leader):
     if changes_leader:
-        monkeypatch.setattr(background_scans, "_KEYS_PER_DIRECTIVE", 1)
+        monkeypatch.setattr(background_scans, "_KEYS_PER_COMMAND", 1)
     else:
-        monkeypatch.setattr(stopped_loads, "_MAX_DIRECTIVE_KEY_COUNT", 4)
+        monkeypatch.setattr(stopped_loads, "_MAX_COMMAND_KEY_COUNT", 4)
     for power_kw in (100, *[1] * 8):
         grid.request_shift(NORTH, SOUTH, power_kw)
         grid.simulation.run_for(0.2)

@@ -45,7 +45,7 @@ def isolate_replicas(grid, region):
 
 
 @pytest.mark.parametrize("kind", [Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION])
-def test_transit_export_fails_until_it_has_the_ending(kind):
+def test_transit_export_fails_until_it_has_the_termination(kind):
     grid, shift = create_booked_grid()
     if kind == Kind.ACKNOWLEDGE_REVOCATION:
         call_leader(grid, create_change(SetLimit, limit_kw=0, curtail=True))
@@ -235,7 +235,7 @@ def test_lines_are_listed_only_after_the_rebuild():
 
 @pytest.mark.parametrize("kind", [Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION])
 @pytest.mark.parametrize("version", [5, 6])
-def test_request_during_a_rebuild_adds_no_second_ending(kind, version):
+def test_request_during_a_rebuild_adds_no_second_termination(kind, version):
     grid = SimulatedGrid(0, active_version=version)
     grid.acknowledges_revocations = False
     survivor = grid.groups[NORTH].nodes[0]

@@ -1,1 +1,1 @@
-"""The kernels that apply an entry: requests of sites, messages of peers and directives."""
+"""The kernels that apply an entry: requests of sites, messages of peers and commands."""

@@ -130,15 +130,15 @@ def resume_messages(applier: Applier, peer: int, epochs: Record, sequences: Any)
     state, buffer = applier.state, applier.message_buffer
     if not has_current_epochs(state, peer, epochs):
         return
-    # A TERMS message at the end of the last chunk belongs to the first message of the next one.
-    terms, saved_terms, messages = state.outboxes.received_terms[peer], buffer[0], buffer[1:]
-    copy_prefix(saved_terms, terms)
-    clear_record(terms)
+    # An OPTIONS message at the end of the last chunk belongs to the first message of the next one.
+    options, saved_options, messages = state.outboxes.received_options[peer], buffer[0], buffer[1:]
+    copy_prefix(saved_options, options)
+    clear_record(options)
     step = len(messages) // 2
     for start in range(0, len(sequences), step):
         count = take_units(state.outboxes, peer, sequences[start : start + step], messages)
         call_stage(applier.rules, Rule.MESSAGES.value, view_bytes(messages[:count]), peer)
-    copy_prefix(terms, saved_terms)
+    copy_prefix(options, saved_options)
 
 
 @compile_loop_kernel

@@ -31,7 +31,7 @@ from cerise.reservations.legacy.inheritance import (
 from cerise.reservations.records import MESSAGE_DTYPE, REPEATED_OUTCOME_FLAG
 from cerise.reservations.recovery.markers import apply_marker
 from cerise.reservations.recovery.rebuilding import (
-    apply_broadcast_ending,
+    apply_broadcast_termination,
     apply_refusal_report,
     apply_report,
     import_total,
@@ -64,14 +64,14 @@ from cerise.reservations.transitions.effects import (
     view_as_reply,
 )
 from cerise.reservations.transitions.holds import get_hold_offset, get_restoring_mask, is_vote_late
-from cerise.reservations.transitions.late_endings import (
-    count_late_ending,
+from cerise.reservations.transitions.late_terminations import (
+    count_late_termination,
     find_late_row,
     may_undo_forgotten_outcome,
 )
 from cerise.reservations.transitions.merging import (
     adopt_booking,
-    copy_route_and_terms,
+    copy_route_and_options,
     insert_lost_shift,
     merge_outcome,
     read_outcome,
@@ -92,7 +92,7 @@ from cerise.reservations.transitions.outcomes import (
 )
 from cerise.reservations.transitions.replacement import (
     is_replaceable,
-    load_base,
+    load_replaced_shift,
     pair_shifts,
     restore_pair,
 )
@@ -111,14 +111,14 @@ _MESSAGE_SIZE = MESSAGE_DTYPE.itemsize
 def apply_messages(state: State, data: Bytes, peer: int) -> int:
     """The stage that applies the MESSAGE_DTYPE records in `data`."""
     messages = view_records(data, 0, len(data) // _MESSAGE_SIZE, MESSAGE_DTYPE)
-    terms = state.outboxes.received_terms[peer]
+    options = state.outboxes.received_options[peer]
     for message_index, message in enumerate(messages):
         prefetch_lookups(state.table, messages, message_index)
-        if message.kind == Kind.TERMS:
-            copy_prefix(terms, message)
+        if message.kind == Kind.OPTIONS:
+            copy_prefix(options, message)
             continue
         _apply_message(state, peer, message)
-        clear_record(terms)
+        clear_record(options)
     return OK
 
 
@@ -155,7 +155,7 @@ def _apply_recovery_message(state: State, peer: int, message: Record, kind: int)
         apply_refusal_report(state, peer, message)
         restore_witness(state, peer, message)
     elif kind == Kind.REPLACED or kind == CANCEL_LOST_BOOKING:
-        apply_broadcast_ending(state, peer, message)
+        apply_broadcast_termination(state, peer, message)
     elif kind == REPEAT_VOTE:
         repeat_lost_vote(state, peer, message)
     elif kind == Kind.TOTAL:
@@ -167,10 +167,10 @@ def _apply_recovery_message(state: State, peer: int, message: Record, kind: int)
 @compile_subroutine
 def _apply_prepare(state: State, source: int, prepare: Record) -> None:
     """Record the shift, holding this region's line if it is in transit, and vote."""
-    registers, terms = state.registers[0], state.outboxes.received_terms[source]
+    registers, options = state.registers[0], state.outboxes.received_options[source]
     version = registers.entry_version
     check_result = CheckResult(Reason.NONE.value, 0, 0, prepare.power_kw + 0)
-    row_index, base_index = load_row(state, prepare, source), -1
+    row_index, replaced_index = load_row(state, prepare, source), -1
     direction = find_owned_direction(state.ledger, prepare)
     if row_index >= 0:
         check_result = _repeat_vote(state, state.table.rows[row_index], prepare, direction)
@@ -188,24 +188,26 @@ def _apply_prepare(state: State, source: int, prepare: Record) -> None:
             # No limit change reaches that interval, although it may be to come for the source.
             check_result = CheckResult(Reason.EXPIRED.value, prepare.start_interval + 0, 0, 0)
         else:
-            if is_replacement(terms):
-                base_index = _find_lender(state, source, prepare, direction)
-            required_kw = terms.min_power_kw or prepare.power_kw
-            check_result = check_capacity(state, direction, prepare, required_kw, base_index)
+            if is_replacement(options):
+                replaced_index = _find_replaced_shift(state, source, prepare, direction)
+            required_kw = options.min_power_kw or prepare.power_kw
+            check_result = check_capacity(state, direction, prepare, required_kw, replaced_index)
     if row_index < 0 and check_result.reason == Reason.NONE:
         shift = insert_row(state.table, prepare, source)
-        copy_route_and_terms(state, shift, source, prepare)
+        copy_route_and_options(state, shift, source, prepare)
         shift.acceptance_offset_ms = get_hold_offset(state, view_as_outcome(prepare))
-        if base_index >= 0:
-            pair_shifts(state, state.table.rows[base_index], shift)
+        if replaced_index >= 0:
+            pair_shifts(state, state.table.rows[replaced_index], shift)
         set_booking(state, shift, Status.PENDING.value, 0, check_result.granted_kw)
     reason, limiting_interval, free_kw, granted_kw = check_result
-    if not is_flexible(terms):
+    if not is_flexible(options):
         granted_kw = 0
     elif (reason == Reason.QUOTA or reason == Reason.CAPACITY) and remembers_quota_refusals(
         version
     ):
-        granted_kw = encode_excluded_starts(state, direction, prepare, terms, base_index, reason)
+        granted_kw = encode_excluded_starts(
+            state, direction, prepare, options, replaced_index, reason
+        )
     check_result = CheckResult(reason, limiting_interval, free_kw, granted_kw)
     send_reply(state, source, prepare, Kind.VOTE.value, check_result)
 
@@ -224,17 +226,17 @@ def _repeat_vote(state: State, shift: Record, prepare: Record, direction: int) -
 
 
 @compile_cold_subroutine
-def _find_lender(state: State, source: int, prepare: Record, direction: int) -> Any:
-    """Return the row index of the prepare's base if that can lend it `direction`, or else -1."""
-    base_index = load_base(state, state.outboxes.received_terms[source], source)
-    if base_index < 0:
+def _find_replaced_shift(state: State, source: int, prepare: Record, direction: int) -> Any:
+    """Return the row index of the replaced shift if the prepare can reuse its line, or else -1."""
+    replaced_index = load_replaced_shift(state, state.outboxes.received_options[source], source)
+    if replaced_index < 0:
         return -1
-    base = state.table.rows[base_index]
+    replaced = state.table.rows[replaced_index]
     # An `id_high` of 0, which no UUIDv7 has, would read as having no paired shift.
-    has_valid_ids = base.id_high != 0 and prepare.id_high != 0
-    is_on_line = find_owned_direction(state.ledger, base) == direction
-    can_lend = has_valid_ids and is_replaceable(state, base) and is_on_line
-    return base_index if can_lend else -1
+    has_valid_ids = replaced.id_high != 0 and prepare.id_high != 0
+    is_on_line = find_owned_direction(state.ledger, replaced) == direction
+    can_lend = has_valid_ids and is_replaceable(state, replaced) and is_on_line
+    return replaced_index if can_lend else -1
 
 
 @compile_subroutine
@@ -262,7 +264,7 @@ def _apply_decision(state: State, source: int, decision: Record) -> None:
 def _apply_source_record(state: State, source: int, message: Record) -> None:
     """Apply a RELEASE or RESTORE."""
     row_index, outcome = load_row(state, message, source), read_outcome(state, source, message)
-    outcome_flags = state.outboxes.received_terms[source].outcome_flags + 0
+    outcome_flags = state.outboxes.received_options[source].outcome_flags + 0
     if row_index < 0:
         row_index = find_late_row(state, message, source)
     # A shift that was revoked while undecided may be running, on a hold that this region has lost.
@@ -279,15 +281,17 @@ def _apply_source_record(state: State, source: int, message: Record) -> None:
     )
     is_recorded = outcome.acceptance_offset_ms != 0 or is_lost_hold or is_protecting
     is_missing = row_index < 0 and is_recorded
-    has_new_ending = outcome.ending_offset_ms != 0 and not outcome_flags & REPEATED_OUTCOME_FLAG
+    has_new_termination = (
+        outcome.termination_offset_ms != 0 and not outcome_flags & REPEATED_OUTCOME_FLAG
+    )
     if is_missing and (
-        has_new_ending or not may_undo_forgotten_outcome(state, source, message, outcome)
+        has_new_termination or not may_undo_forgotten_outcome(state, source, message, outcome)
     ):
         if message.kind == Kind.RESTORE and not _admit_restored_shift(state, source, message):
             return
         row_index = insert_lost_shift(state, source, message, source)
-        if has_new_ending:
-            count_late_ending(state, state.table.rows[row_index], outcome)
+        if has_new_termination:
+            count_late_termination(state, state.table.rows[row_index], outcome)
     if row_index >= 0:
         shift = state.table.rows[row_index]
         was_refused = shift.status == Status.REFUSED

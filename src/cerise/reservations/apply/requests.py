@@ -9,7 +9,7 @@ from cerise.config.version_rules import (
     keeps_forgotten_outcomes,
     protects_outcomes,
     takes_epochs_from_manifest,
-    withholds_endings_in_rebuild,
+    withholds_terminations_in_rebuild,
 )
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.native.buffers import view_records
@@ -26,7 +26,7 @@ from cerise.protocol.codes import (
 from cerise.protocol.records import REQUEST_DTYPE
 from cerise.reservations.capacity.choices import choose_grant, choose_route
 from cerise.reservations.capacity.ledger import set_status
-from cerise.reservations.legacy.unverified_endings import has_unverified_ending
+from cerise.reservations.legacy.unverified_terminations import has_unverified_termination
 from cerise.reservations.table.index import insert_row, load_row
 from cerise.reservations.table.layout import State
 from cerise.reservations.table.memory import Record
@@ -49,6 +49,12 @@ from cerise.reservations.transitions.effects import (
     set_requester,
 )
 from cerise.reservations.transitions.holds import record_hold_time
+from cerise.reservations.transitions.options import (
+    find_choice_validation_error,
+    has_options,
+    is_retry,
+    record_options,
+)
 from cerise.reservations.transitions.outcomes import (
     await_participants,
     complete_revocation,
@@ -57,18 +63,12 @@ from cerise.reservations.transitions.outcomes import (
 )
 from cerise.reservations.transitions.protection import has_unprotected_release
 from cerise.reservations.transitions.replacement import (
-    find_base_validation_error,
+    find_replacement_error,
     is_replaceable,
-    load_base,
+    load_replaced_shift,
     pair_shifts,
 )
 from cerise.reservations.transitions.states import Event, has_transition
-from cerise.reservations.transitions.terms import (
-    find_choice_validation_error,
-    has_options,
-    is_retry,
-    record_terms,
-)
 from cerise.reservations.transitions.witnesses import insert_tombstone, protect_tombstone
 
 _REQUEST_SIZE = REQUEST_DTYPE.itemsize
@@ -102,7 +102,7 @@ def apply_requests(state: State, data: Bytes) -> int:
 def _is_retained_for_pair(state: State, shift: Record) -> bool:
     """Return whether `shift` is past retention, and has a row only for its paired shift's booking.
 
-    That row may be from a backup, and lack an ending that the peers have forgotten.
+    That row may be from a backup, and lack a termination that the peers have forgotten.
     """
     registers = state.registers[0]
     return bool(
@@ -174,15 +174,17 @@ def _may_have_lost_release(state: State, shift: Record) -> bool:
 
 
 @compile_subroutine
-def _may_repeat_lost_ending(state: State, request: Record, shift: Record) -> bool:
-    """Return whether `request` would end a shift whose ending a peer may still report."""
+def _may_repeat_lost_termination(state: State, request: Record, shift: Record) -> bool:
+    """Return whether `request` would end a shift whose termination a peer may still report."""
     registers = state.registers[0]
-    if registers.rebuilding_mask == 0 or not withholds_endings_in_rebuild(registers.entry_version):
+    if registers.rebuilding_mask == 0 or not withholds_terminations_in_rebuild(
+        registers.entry_version
+    ):
         return False
     if request.kind == Kind.ACKNOWLEDGE_REVOCATION:
         return _may_have_lost_revocation(state, shift)
-    has_no_ending = shift.status == Status.ACCEPTED or shift.status == Status.PENDING
-    return bool(request.kind == Kind.CANCEL and has_no_ending)
+    has_no_termination = shift.status == Status.ACCEPTED or shift.status == Status.PENDING
+    return bool(request.kind == Kind.CANCEL and has_no_termination)
 
 
 @compile_subroutine
@@ -207,7 +209,7 @@ def _apply_to_known_shift(state: State, request: Record, shift: Record) -> None:
     is_tombstone = shift.power_kw == 0
     if request.kind == Kind.RESERVE and not (is_tombstone or is_retry(request, shift)):
         _reject_invalid(state, request, InvalidField.ID_CONFLICT.value)
-    elif _may_repeat_lost_ending(state, request, shift):
+    elif _may_repeat_lost_termination(state, request, shift):
         _reject_request(state, request, Reason.REBUILDING.value)
     elif _may_cancel_used_time(state, request, shift):
         _reject_request(state, request, Reason.CLOCK_AHEAD.value)
@@ -230,7 +232,7 @@ def _stop_shift(state: State, request: Record, shift: Record) -> Any:
         return shift.reason + 0
     if has_transition(shift, Event.ACKNOWLEDGE):
         # While a report may still undo the replacement, the response is REBUILDING.
-        if not (shift.reason == Reason.REPLACED and has_unverified_ending(state, shift)):
+        if not (shift.reason == Reason.REPLACED and has_unverified_termination(state, shift)):
             complete_revocation(state, shift)
     elif is_acknowledgement:
         if _may_have_lost_revocation(state, shift):
@@ -304,26 +306,27 @@ def _decide_new_shift(state: State, request: Record) -> None:
     if latest_end > registers.current_interval + 1 + HORIZON_INTERVAL_COUNT:
         _reject_invalid(state, request, InvalidField.DISTANT_WINDOW.value)
         return
-    base_index = load_base(state, request, registers.region)
-    validation_error = find_base_validation_error(state, request, base_index)
-    if base_index >= 0 and _has_unprotected_refusal(state, state.table.rows[base_index]):
-        # The base counts as undecided, since an error would show its refusal.
+    replaced_index = load_replaced_shift(state, request, registers.region)
+    validation_error = find_replacement_error(state, request, replaced_index)
+    if replaced_index >= 0 and _has_unprotected_refusal(state, state.table.rows[replaced_index]):
+        # The replaced shift counts as undecided, since an error would show its refusal.
         validation_error = InvalidField.NONE.value
     if is_replacement(request) and validation_error != InvalidField.NONE:
         _reject_invalid(state, request, validation_error)
         return
-    if base_index >= 0 and is_inherited(state.table.rows[base_index]):
-        # The site may know that the base is accepted, so it must not be refused as undecided.
+    if replaced_index >= 0 and is_inherited(state.table.rows[replaced_index]):
+        # The site may know that the replaced shift is accepted, so it must not be refused as
+        # undecided.
         _reject_request(state, request, Reason.NO_LEADER.value)
         return
     shift = insert_row(state.table, request, registers.region)
     set_requester(shift, request)
     if has_options(request):
-        record_terms(shift, request)
-        if is_replacement(request) and base_index < 0:
+        record_options(shift, request)
+        if is_replacement(request) and replaced_index < 0:
             reason, flags = Reason.REPLACEMENT_PENDING.value, 0
         else:
-            reason, flags = _plan_flexible_shift(state, shift, base_index)
+            reason, flags = _plan_flexible_shift(state, shift, replaced_index)
     else:
         reason, flags = choose_route(state, shift, request.route_mask), 0
     if reason != Reason.NONE:
@@ -337,12 +340,12 @@ def _decide_new_shift(state: State, request: Record) -> None:
 
 
 @compile_cold_subroutine
-def _plan_flexible_shift(state: State, shift: Record, base_index: int) -> tuple[int, int]:
-    if base_index >= 0 and state.table.rows[base_index].status == Status.REVOKED:
+def _plan_flexible_shift(state: State, shift: Record, replaced_index: int) -> tuple[int, int]:
+    if replaced_index >= 0 and state.table.rows[replaced_index].status == Status.REVOKED:
         return Reason.REPLACED_SHIFT_REVOKED.value, 0
-    if base_index >= 0 and not is_replaceable(state, state.table.rows[base_index]):
+    if replaced_index >= 0 and not is_replaceable(state, state.table.rows[replaced_index]):
         return Reason.REPLACEMENT_PENDING.value, 0
-    reason, flags = choose_grant(state, shift, base_index)
-    if base_index >= 0 and reason == Reason.NONE:
-        pair_shifts(state, state.table.rows[base_index], shift)
+    reason, flags = choose_grant(state, shift, replaced_index)
+    if replaced_index >= 0 and reason == Reason.NONE:
+        pair_shifts(state, state.table.rows[replaced_index], shift)
     return reason, flags

@@ -62,12 +62,14 @@ class CheckResult(NamedTuple):
 
 
 @compile_subroutine
-def find_credit(state: State, base_index: int, direction: int) -> Credit:
-    """Return the credit from the replaced shift in row `base_index`, which is -1 for none."""
-    if base_index >= 0:
-        base = state.table.rows[base_index]
-        if uses_direction(base, direction) and not base.flags & CURTAILING_FLAG:
-            return Credit(base.start_interval + 0, get_end_interval(base), base.power_kw + 0)
+def find_credit(state: State, replaced_index: int, direction: int) -> Credit:
+    """Return the credit from the replaced shift in row `replaced_index`, which is -1 for none."""
+    if replaced_index >= 0:
+        replaced = state.table.rows[replaced_index]
+        if uses_direction(replaced, direction) and not replaced.flags & CURTAILING_FLAG:
+            return Credit(
+                replaced.start_interval + 0, get_end_interval(replaced), replaced.power_kw + 0
+            )
     return Credit(0, 0, 0)
 
 
@@ -77,9 +79,9 @@ def get_credit_kw(credit: Credit, interval: int) -> Any:
 
 
 @compile_subroutine
-def find_account(state: State, direction: int, shift: Record, base_index: int) -> Account:
+def find_account(state: State, direction: int, shift: Record, replaced_index: int) -> Account:
     site_row = find_site_row(state.ledger, shift, direction)
-    credit = find_credit(state, base_index, direction)
+    credit = find_credit(state, replaced_index, direction)
     return create_account(state, direction, get_operator_index(shift), site_row, credit)
 
 
@@ -169,7 +171,7 @@ def skip_full_intervals(
 
 @compile_subroutine
 def check_capacity(
-    state: State, direction: int, shift: Record, required_kw: int, base_index: int
+    state: State, direction: int, shift: Record, required_kw: int, replaced_index: int
 ) -> CheckResult:
     """Check the shift's window on `direction`, for its power or at least `required_kw`."""
     start, end = clip_to_ring(state, shift.start_interval, get_end_interval(shift))
@@ -178,7 +180,7 @@ def check_capacity(
     if _compute_certain_capacity(state, direction, shift, start, end) >= shift.power_kw:
         return CheckResult(Reason.NONE.value, 0, 0, shift.power_kw + 0)
     return _check_intervals(
-        state, direction, view_as_booking(shift), required_kw + 0, base_index + 0
+        state, direction, view_as_booking(shift), required_kw + 0, replaced_index + 0
     )
 
 
@@ -210,10 +212,10 @@ def _compute_certain_capacity(
 
 @compile_cold_subroutine
 def _check_intervals(
-    state: State, direction: int, shift: Record, required_kw: int, base_index: int
+    state: State, direction: int, shift: Record, required_kw: int, replaced_index: int
 ) -> CheckResult:
     start, end = shift.start_interval + 0, get_end_interval(shift)
-    account = find_account(state, direction, shift, base_index)
+    account = find_account(state, direction, shift, replaced_index)
     granted_kw = np.int64(shift.power_kw)
     contended_interval = contended_kw = -1
     for interval in range(start, end):

@@ -116,13 +116,13 @@ def choose_route(state: State, shift: Record, route_mask: int) -> int:
 
 
 @compile_subroutine
-def choose_grant(state: State, shift: Record, base_index: int) -> tuple[int, int]:
+def choose_grant(state: State, shift: Record, replaced_index: int) -> tuple[int, int]:
     """Set what a flexible shift will hold. Return a refusal's reason or Reason.NONE, and its flags.
 
     It holds all that its first line offers, so that an outdated hint does not reduce the grant.
     """
     start_count = shift.latest_start_interval + 1 - shift.earliest_start_interval
-    windows = Windows(shift, base_index, start_count)
+    windows = Windows(shift, replaced_index, start_count)
     choice = _search_hinted_choices(state, windows)
     expected_kw = choice.power_kw
     flags = HINTED_START_FLAG if expected_kw > 0 and start_count > 1 else 0
@@ -141,8 +141,8 @@ def choose_grant(state: State, shift: Record, base_index: int) -> tuple[int, int
             if reason != Reason.CONTENDED:
                 forget_refusals(state, shift)
             return reason, 0
-    shift.power_kw = _try_choice(state, shift, base_index, choice).granted_kw
-    subtract_hold(state, shift, base_index, expected_kw)
+    shift.power_kw = _try_choice(state, shift, replaced_index, choice).granted_kw
+    subtract_hold(state, shift, replaced_index, expected_kw)
     return Reason.NONE.value, flags
 
 
@@ -153,7 +153,7 @@ def _search_hinted_choices(state: State, windows: Windows) -> _Choice:
     for prefix_count in _PREFIX_START_COUNTS:
         if 2 * (prefix_count + shift.interval_count) <= windows.start_count:
             clear_cache(state)
-            prefix = Windows(shift, windows.base_index, prefix_count)
+            prefix = Windows(shift, windows.replaced_index, prefix_count)
             choice = _search_choices(state, prefix, _Search.HINTED.value)
             if choice.power_kw == shift.power_kw and choice.start_interval != _UNDETERMINED_START:
                 return choice
@@ -204,10 +204,10 @@ def _count_destinations(state: State, shift: Record) -> int:
 
 
 @compile_cold_subroutine
-def _try_choice(state: State, shift: Record, base_index: int, choice: _Choice) -> CheckResult:
+def _try_choice(state: State, shift: Record, replaced_index: int, choice: _Choice) -> CheckResult:
     _set_route(state, shift, choice.destination, choice.route_index)
     shift.start_interval = choice.start_interval
-    return check_capacity(state, shift.route[0] + 0, shift, shift.min_power_kw, base_index)
+    return check_capacity(state, shift.route[0] + 0, shift, shift.min_power_kw, replaced_index)
 
 
 @compile_subroutine
@@ -225,12 +225,14 @@ def _find_preferred_choice(state: State, shift: Record) -> _Choice:
 @compile_subroutine
 def _explain_refusal(state: State, windows: Windows, unbooked: _Choice) -> int:
     """Name a choice and its limiting line. The reason is CAPACITY only if it is for all choices."""
-    shift, base_index = windows.shift, windows.base_index
+    shift, replaced_index = windows.shift, windows.replaced_index
     check_result = CheckResult(Reason.NONE.value, 0, 0, 0)
     if unbooked.power_kw > 0:
-        check_result = _try_choice(state, shift, base_index, unbooked)
+        check_result = _try_choice(state, shift, replaced_index, unbooked)
     if check_result.reason == Reason.NONE:
-        check_result = _try_choice(state, shift, base_index, _find_preferred_choice(state, shift))
+        check_result = _try_choice(
+            state, shift, replaced_index, _find_preferred_choice(state, shift)
+        )
         # A preferred choice that passes the check is full on a remote line.
         if not _is_reachable(state, shift.route) or check_result.reason == Reason.NONE:
             return Reason.REGION_UNREACHABLE.value

@@ -125,12 +125,12 @@ def get_hint_rows(hints: Hints, direction: Any, operator_index: Any) -> tuple[An
 
 
 @compile_subroutine
-def subtract_hold(state: State, shift: Record, base_index: int, power_kw: Any) -> None:
+def subtract_hold(state: State, shift: Record, replaced_index: int, power_kw: Any) -> None:
     """Keep later requests from counting on the same remote capacity until the next hint."""
     hints, operator_index = state.routing.hints, get_operator_index(shift)
     for hop in range(1, count_hops(shift.route)):
         direction = shift.route[hop] + 0
-        credit = find_credit(state, base_index, direction)
+        credit = find_credit(state, replaced_index, direction)
         subtract_site_hold(hints, direction, shift, credit, power_kw)
         for interval in range(shift.start_interval, get_end_interval(shift)):
             added_kw = max(power_kw - get_credit_kw(credit, interval), 0)

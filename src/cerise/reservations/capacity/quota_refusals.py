@@ -31,15 +31,15 @@ _COUNT_BITS = 16
 
 @compile_cold_subroutine
 def encode_excluded_starts(
-    state: State, direction: int, prepare: Record, terms: Record, base_index: int, reason: int
+    state: State, direction: int, prepare: Record, options: Record, replaced_index: int, reason: int
 ) -> Any:
     """Return the `granted_kw` of a vote on `prepare` whose `reason` is QUOTA or CAPACITY."""
-    account = find_account(state, direction, prepare, base_index)
+    account = find_account(state, direction, prepare, replaced_index)
     start, duration = np.int64(prepare.start_interval), np.int64(prepare.interval_count)
     first, end = clip_to_ring(
-        state, terms.earliest_start_interval, np.int64(terms.latest_start_interval) + duration
+        state, options.earliest_start_interval, np.int64(options.latest_start_interval) + duration
     )
-    required_kw = terms.min_power_kw + 0
+    required_kw = options.min_power_kw + 0
     earlier = (start + duration - 2, first - 1, -1)
     earlier_count = _count_excluded_starts(account, earlier, duration, required_kw, reason)
     later_count = _count_excluded_starts(

@@ -38,10 +38,10 @@ class Measure(IntEnum):
 
 
 class Windows(NamedTuple):
-    """The first `start_count` starts of `shift`. `base_index` is the replaced row, or -1."""
+    """The first `start_count` starts of `shift`. `replaced_index` is the replaced row, or -1."""
 
     shift: Record
-    base_index: Any
+    replaced_index: Any
     start_count: Any
 
 
@@ -139,7 +139,7 @@ def _read_ledger(
     are read only next to a probe that has the minimum power.
     """
     shift = windows.shift
-    account = find_account(state, direction, shift, windows.base_index)
+    account = find_account(state, direction, shift, windows.replaced_index)
     first, duration = shift.earliest_start_interval + 0, shift.interval_count + 0
     end, read_end, probe = first + len(free_capacity_kw), first, first + duration - 1
     is_booked_only, min_kw = measure == Measure.UNBOOKED, shift.min_power_kw + 0
@@ -172,7 +172,7 @@ def _read_hint(state: State, windows: Windows, direction: int, free_capacity_kw:
         end_index = min(site_range.end_interval - first_interval, len(free_capacity_kw))
         for index in range(max(site_range.start_interval - first_interval, 0), end_index):
             free_capacity_kw[index] = min(free_capacity_kw[index], max(site_range.allowed_kw, 0))
-    credit = find_credit(state, windows.base_index, direction)
+    credit = find_credit(state, windows.replaced_index, direction)
     first_index = max(credit.start_interval - first_interval, 0)
     credited_kw = free_capacity_kw[first_index : max(credit.end_interval - first_interval, 0)]
     for index in range(len(credited_kw)):

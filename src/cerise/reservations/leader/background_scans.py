@@ -1,4 +1,4 @@
-"""Directives that come from scans of the store: curtailment, and resends after a recovery.
+"""Commands that come from scans of the store: curtailment, and resends after a recovery.
 
 They are released a few hundred at a time, so that prepares never queue behind them.
 """
@@ -25,33 +25,35 @@ from cerise.reservations.records import (
     TOTAL_MESSAGE_DTYPE,
     WITNESSED_ROW_DTYPE,
 )
-from cerise.reservations.state.batch import Directive
+from cerise.reservations.state.batch import LeaderCommand
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import MIN_KEY, Key, run_file_job
 from cerise.reservations.store.totals import convert_totals, resolve_imports
 from cerise.reservations.table.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
 
-_KEYS_PER_DIRECTIVE = 512
+_KEYS_PER_COMMAND = 512
 _RESCAN_SECONDS = 0.1
 
 
-def create_directives(
+def create_commands(
     kind: Kind, region: int, rows: Records, epochs: tuple[int, int] | None = None
-) -> list[Directive]:
+) -> list[LeaderCommand]:
     keys = copy_prefixes(rows, KEY_DTYPE)
     return [
-        Directive(int(kind), region, view_bytes(keys[start : start + _KEYS_PER_DIRECTIVE]), epochs)
-        for start in range(0, len(keys), _KEYS_PER_DIRECTIVE)
+        LeaderCommand(
+            int(kind), region, view_bytes(keys[start : start + _KEYS_PER_COMMAND]), epochs
+        )
+        for start in range(0, len(keys), _KEYS_PER_COMMAND)
     ]
 
 
 def _list_resent_keys(rows: Records) -> Records:
-    """Return the keys of `rows`. A base with a later ID is repeated before its replacement."""
-    has_later_base = (rows["replaced_id_high"] > rows["id_high"]) | (
+    """Return the keys of `rows`, repeating a later replaced shift before its replacement."""
+    has_later_replaced = (rows["replaced_id_high"] > rows["id_high"]) | (
         (rows["replaced_id_high"] == rows["id_high"]) & (rows["replaced_id_low"] > rows["id_low"])
     )
-    indexes = np.flatnonzero(has_later_base)
-    keys = copy_prefixes(rows.repeat(1 + has_later_base), KEY_DTYPE)
+    indexes = np.flatnonzero(has_later_replaced)
+    keys = copy_prefixes(rows.repeat(1 + has_later_replaced), KEY_DTYPE)
     for name in ("id_high", "id_low"):
         keys[name][indexes + np.arange(len(indexes))] = rows[f"replaced_{name}"][indexes]
     return keys
@@ -69,27 +71,27 @@ def _mark_protected_refusals(rows: Records) -> Records:
     A rebuild cannot tell which refusals were protected, so those that it restored all count.
     """
     is_protected = rows.view(WITNESSED_ROW_DTYPE)["witness_code"] >= NO_WITNESS_CODE
-    is_restored = rows["ending_offset_ms"] != 0
+    is_restored = rows["termination_offset_ms"] != 0
     return np.asarray(is_protected | is_restored | (rows["reason"] == Reason.TIMEOUT))
 
 
-def _plan_directives(kind: Kind, scans: list[Callable[[], Records]]) -> list[Directive]:
-    directives = []
+def _plan_commands(kind: Kind, scans: list[Callable[[], Records]]) -> list[LeaderCommand]:
+    commands = []
     for scan in scans:
         shifts = scan()
         for source in np.unique(shifts["source"]).tolist():
             keys = shifts.compress(shifts["source"] == source)
-            directives += create_directives(kind, source, keys)
-    return directives
+            commands += create_commands(kind, source, keys)
+    return commands
 
 
 class BackgroundScans:
-    """Runs one scan at a time, and only when the previous one's directives are used up."""
+    """Runs one scan at a time, and only when the previous one's commands are used up."""
 
     def __init__(self, machine: StateMachine, host: ReplicaHost) -> None:
         self._machine = machine
         self._host = host
-        self._directives: deque[Directive] = deque()
+        self._commands: deque[LeaderCommand] = deque()
         self._is_scanning = False
         self._next_scan_seconds = 0.0
         # By peer, the stream's epochs and where its resend continues: at the key of a shift, then
@@ -101,20 +103,18 @@ class BackgroundScans:
         self._routeless_scan_key: Key | None = MIN_KEY
 
     def get_due_seconds(self) -> float:
-        """Return the time from which `take_directive` must be called at each tick."""
+        """Return the time from which `take_command` must be called at each tick."""
         is_resending = self._machine.get_register("resending_mask") != 0
         return (
-            0.0
-            if self._directives or self._is_scanning or is_resending
-            else self._next_scan_seconds
+            0.0 if self._commands or self._is_scanning or is_resending else self._next_scan_seconds
         )
 
-    def take_directive(self, now: float) -> Directive | None:
-        """Return this tick's directive, if there is one."""
-        if self._directives:
-            # The next curtailment scan must see the effect of this directive.
+    def take_command(self, now: float) -> LeaderCommand | None:
+        """Return this tick's command, if there is one."""
+        if self._commands:
+            # The next curtailment scan must see the effect of this command.
             self._next_scan_seconds = now + _RESCAN_SECONDS
-            return self._directives.popleft()
+            return self._commands.popleft()
         if not self._is_scanning and not self._start_resend() and now >= self._next_scan_seconds:
             self._next_scan_seconds = now + _RESCAN_SECONDS
             self._start_curtailment()
@@ -122,9 +122,9 @@ class BackgroundScans:
                 self._start_routeless_scan()
         return None
 
-    def _start_scan(self, scan: Callable[[], list[Directive]]) -> None:
-        def finish_scan(directives: list[Directive] | None) -> None:
-            self._directives += directives or ()
+    def _start_scan(self, scan: Callable[[], list[LeaderCommand]]) -> None:
+        def finish_scan(commands: list[LeaderCommand] | None) -> None:
+            self._commands += commands or ()
             self._is_scanning = False
 
         self._is_scanning = True
@@ -138,7 +138,7 @@ class BackgroundScans:
         if self._attested_epoch < epoch and machine.lines.is_replicated:
             # Otherwise the attested shifts would count toward the excess.
             self._rerun_attestations(epoch)
-        if self._is_scanning or self._directives:
+        if self._is_scanning or self._commands:
             return
         scans = []
         for direction in machine.lines.initial_limits_kw:
@@ -146,13 +146,13 @@ class BackgroundScans:
             if scan := create_victim_scan(machine, direction, excess_kw):
                 scans.append(scan)
         if scans:
-            self._start_scan(lambda: _plan_directives(Kind.CURTAIL, scans))
+            self._start_scan(lambda: _plan_commands(Kind.CURTAIL, scans))
 
     def _rerun_attestations(self, epoch: int) -> None:
-        def scan() -> list[Directive]:
-            directives = _plan_directives(Kind.ATTEST, scans)
+        def scan() -> list[LeaderCommand]:
+            commands = _plan_commands(Kind.ATTEST, scans)
             self._attested_epoch = epoch
-            return directives
+            return commands
 
         if scans := create_attestation_scans(self._machine):
             self._start_scan(scan)
@@ -160,7 +160,7 @@ class BackgroundScans:
             self._attested_epoch = epoch
 
     def _start_routeless_scan(self) -> None:
-        """Scan the next page for endings that a rebuild before version 5 left without a booking."""
+        """Scan the next page for shifts that a rebuild before version 5 left without a booking."""
         machine, start_key = self._machine, self._routeless_scan_key
         has_recovered = machine.streams.get_own_epoch() > 0
         if start_key is None or not has_recovered:
@@ -171,9 +171,9 @@ class BackgroundScans:
             Selection(source=region, status_mask=status_mask, end_interval=1)
         )
 
-        def scan() -> list[Directive]:
+        def scan() -> list[LeaderCommand]:
             rows, self._routeless_scan_key = view.read_page(start_key)
-            return create_directives(Kind.REQUEST_BOOKING, region, rows)
+            return create_commands(Kind.REQUEST_BOOKING, region, rows)
 
         self._start_scan(scan)
 
@@ -196,8 +196,8 @@ class BackgroundScans:
 
     def _get_logged_position(self, peer: int) -> tuple[tuple[int, int] | None, Key | None]:
         """Return the epochs and the page of the last resend to `peer` by an earlier leader."""
-        directive = self._machine.last_resends.get(peer)
-        return (directive.epochs, directive.page_key) if directive else (None, None)
+        command = self._machine.last_resends.get(peer)
+        return (command.epochs, command.page_key) if command else (None, None)
 
     def _resend_page(self, peer: int, epochs: tuple[int, int], start_key: Key) -> None:
         machine = self._machine
@@ -211,20 +211,20 @@ class BackgroundScans:
             index for index, item in enumerate(machine.configuration.directions) if item[1] == peer
         ]
 
-        def scan() -> list[Directive]:
+        def scan() -> list[LeaderCommand]:
             rows, next_key = view.read_page(start_key)
             self._resend_positions[peer] = (epochs, next_key or 0)
             is_own = (rows["status"] != Status.REFUSED) | _mark_protected_refusals(rows)
             is_own &= rows["source"] == region
             is_own &= np.isin(rows["route"], directions).any(axis=1)
-            directives = []
+            commands = []
             for kind, is_resent in (
                 (Kind.RESEND_AS_SOURCE, is_own | mark_witnessed_rows(rows, region, peer)),
                 (Kind.RESEND_AS_PARTICIPANT, rows["source"] == peer),
             ):
                 keys = _list_resent_keys(rows[is_resent])
-                directives += create_directives(kind, peer, keys, epochs)
-            return [replace(directive, page_key=start_key) for directive in directives]
+                commands += create_commands(kind, peer, keys, epochs)
+            return [replace(command, page_key=start_key) for command in commands]
 
         self._start_scan(scan)
 
@@ -232,7 +232,7 @@ class BackgroundScans:
         machine = self._machine
         # Only a region that has had a forced recovery can lack totals.
         lost_end_interval = machine.get_register("current_interval") if epochs[0] > 0 else 0
-        # Any participant can lack an ending, and forget its shift before this resend arrives.
+        # Any participant can lack a termination, and forget its shift before this resend arrives.
         sends_own_totals = machine.get_register("unverified_timestamp") == 0
         end_interval = MAX_INTEGER if sends_own_totals else lost_end_interval
         view = machine.store.create_totals_view(
@@ -243,7 +243,7 @@ class BackgroundScans:
             index for index, item in enumerate(machine.configuration.directions) if peer in item[:2]
         ]
 
-        def scan() -> list[Directive]:
+        def scan() -> list[LeaderCommand]:
             totals, next_interval = next(view.iterate_ranges())
             self._resend_positions[peer] = (epochs, next_interval)
             is_sent = (totals["interval"] < lost_end_interval) | (totals["source"] == region)
@@ -251,14 +251,15 @@ class BackgroundScans:
             messages = convert_totals(resolve_imports(shared), TOTAL_MESSAGE_DTYPE)
             messages["kind"] = Kind.TOTAL
             messages["has_rows"] = messages["interval"] + 1 >= floor_interval
-            parts = np.split(messages, range(0, len(messages), _KEYS_PER_DIRECTIVE))[1:]
-            directives = [
-                Directive(int(Kind.RESEND_TOTALS), peer, view_bytes(part), epochs) for part in parts
+            parts = np.split(messages, range(0, len(messages), _KEYS_PER_COMMAND))[1:]
+            commands = [
+                LeaderCommand(int(Kind.RESEND_TOTALS), peer, view_bytes(part), epochs)
+                for part in parts
             ]
             if next_interval is None:
-                directives += create_directives(
+                commands += create_commands(
                     Kind.FINISH_RESEND, peer, np.zeros(1, KEY_DTYPE), epochs
                 )
-            return directives
+            return commands
 
         self._start_scan(scan)

@@ -11,11 +11,11 @@ import numpy as np
 
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import Records
-from cerise.reservations.leader.background_scans import create_directives
+from cerise.reservations.leader.background_scans import create_commands
 from cerise.reservations.peers.peer_streams import PeerStreams
 from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.recovery.phases import Phase
-from cerise.reservations.state.batch import Directive
+from cerise.reservations.state.batch import LeaderCommand
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.table.shifts import CONFIRMATION_BIT
 
@@ -27,11 +27,11 @@ class ColdStart:
         self,
         machine: StateMachine,
         peers: PeerStreams,
-        submit_directive: Callable[[Directive, Callable[[bool], None]], None],
+        submit_command: Callable[[LeaderCommand, Callable[[bool], None]], None],
     ) -> None:
         self._machine = machine
         self._peers = peers
-        self._submit_directive = submit_directive
+        self._submit_command = submit_command
         self._is_probing = self._is_confirming = False
         # The regions' epochs when the markers were sent. A new epoch or region needs new ones.
         self._probed_epochs: list[int] = []
@@ -46,7 +46,7 @@ class ColdStart:
             self._is_probing = True
             self._submit(Kind.PROBE_STREAMS, self._record_markers)
         else:
-            # If a peer's hash differs, the next entry halts the region before any directive.
+            # If a peer's hash differs, the next entry halts the region before any command.
             peers = self._list_confirming_peers()
             region_count = max(region_count, len(self._probed_epochs))
             # The lost entries, and the manifest on an old disk, may lack regions that were added.
@@ -66,8 +66,8 @@ class ColdStart:
         machine = self._machine
         if not is_committed or machine.recovery.phase != Phase.COLD_START:
             return
-        if directives := create_directives(Kind.DECIDE_HOLD, machine.region, self._select_holds()):
-            self._submit_directive(directives[0], self._decide_holds)
+        if commands := create_commands(Kind.DECIDE_HOLD, machine.region, self._select_holds()):
+            self._submit_command(commands[0], self._decide_holds)
         else:
             self._submit(Kind.CONFIRM_LOG, lambda _is_committed: None)
 
@@ -76,8 +76,8 @@ class ColdStart:
         return rows.compress(rows["awaited_mask"] & CONFIRMATION_BIT != 0)
 
     def _submit(self, kind: Kind, callback: Callable[[bool], None]) -> None:
-        (directive,) = create_directives(kind, self._machine.region, np.zeros(1, KEY_DTYPE))
-        self._submit_directive(directive, callback)
+        (command,) = create_commands(kind, self._machine.region, np.zeros(1, KEY_DTYPE))
+        self._submit_command(command, callback)
 
     def _record_markers(self, is_committed: bool) -> None:
         if is_committed:

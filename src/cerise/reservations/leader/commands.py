@@ -6,7 +6,7 @@ from collections.abc import Callable
 from cerise.protocol.control import ChangeResult, LineChange
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.leader.stages.state import LeaderRegisters
-from cerise.reservations.state.batch import Batch, Directive
+from cerise.reservations.state.batch import Batch, LeaderCommand
 
 # Called with the result, or with None if leadership ends before the change is known to commit.
 ChangeCallback = Callable[[ChangeResult | None], None]
@@ -22,28 +22,28 @@ class CommandQueue:
         self._registers = registers
         self._term = raft.term
         # These three await the next entry.
-        self.directives: list[Directive] = []
+        self.commands: list[LeaderCommand] = []
         self.changes: list[LineChange] = []
         self.invalid_changes: list[LineChange] = []
-        self._proposed_directives: deque[Directive] = deque()
-        # By the `id` of an unapplied directive.
-        self._directive_callbacks: dict[int, CommitCallback] = {}
+        self._proposed_commands: deque[LeaderCommand] = deque()
+        # By the `id` of an unapplied command.
+        self._command_callbacks: dict[int, CommitCallback] = {}
         self._change_callbacks: deque[tuple[LineChange, ChangeCallback]] = deque()
         self._invalid_callbacks: deque[tuple[LineChange, CommitCallback]] = deque()
 
-    def submit_directive(self, directive: Directive, callback: CommitCallback) -> None:
-        """Commit `directive` once its rows are read."""
+    def submit_command(self, command: LeaderCommand, callback: CommitCallback) -> None:
+        """Commit `command` once its rows are read."""
         if not self._is_leading():
             callback(False)
             return
-        self.directives.append(directive)
-        self._directive_callbacks[id(directive)] = callback
+        self.commands.append(command)
+        self._command_callbacks[id(command)] = callback
         self._request_proposal()
 
-    def add_directives(self, directives: list[Directive]) -> None:
-        """Commit `directives`, whose results nobody awaits."""
-        if directives:
-            self.directives += directives
+    def add_commands(self, commands: list[LeaderCommand]) -> None:
+        """Commit `commands`, whose results nobody awaits."""
+        if commands:
+            self.commands += commands
             self._request_proposal()
 
     def submit_change(self, change: LineChange, callback: ChangeCallback) -> None:
@@ -66,13 +66,13 @@ class CommandQueue:
     def list_unapplied_invalid_changes(self) -> list[LineChange]:
         return [change for change, _ in self._invalid_callbacks]
 
-    def take_directives(self) -> list[Directive]:
-        directives, self.directives = self.directives, []
-        return directives
+    def take_commands(self) -> list[LeaderCommand]:
+        commands, self.commands = self.commands, []
+        return commands
 
-    def record_proposal(self, directives: list[Directive]) -> None:
-        """Note that an entry has `directives`, and all waiting changes."""
-        self._proposed_directives += directives
+    def record_proposal(self, commands: list[LeaderCommand]) -> None:
+        """Note that an entry has `commands`, and all waiting changes."""
+        self._proposed_commands += commands
         self.changes, self.invalid_changes = [], []
 
     def report_results(self, batch: Batch, change_results: list[ChangeResult]) -> None:
@@ -81,9 +81,9 @@ class CommandQueue:
             self._change_callbacks.popleft()[1](result)
         for _ in batch.invalid_changes:
             self._invalid_callbacks.popleft()[1](True)
-        for _ in batch.directives:
-            directive = self._proposed_directives.popleft()
-            if callback := self._directive_callbacks.pop(id(directive), None):
+        for _ in batch.commands:
+            command = self._proposed_commands.popleft()
+            if callback := self._command_callbacks.pop(id(command), None):
                 callback(True)
 
     def close(self) -> None:
@@ -91,7 +91,7 @@ class CommandQueue:
             callback(None)
         for _, report_commit in self._invalid_callbacks:
             report_commit(False)
-        for report_commit in self._directive_callbacks.values():
+        for report_commit in self._command_callbacks.values():
             report_commit(False)
 
     def _request_proposal(self) -> None:

@@ -14,7 +14,7 @@ from cerise.protocol.codes import (
     Status,
 )
 from cerise.protocol.records import Records, copy_prefixes, join_records
-from cerise.reservations.leader.planning import select_victims, spare_victims
+from cerise.reservations.leader.planning import exclude_fitting_shifts, select_victims
 from cerise.reservations.records import VICTIM_DTYPE, join_rows
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.view import StoreView
@@ -67,7 +67,9 @@ def create_victim_scan(
             groups.append(candidates[select_victims(candidates, pairs, first_interval, excess_kw)])
             if not np.any(excess_kw > 0):
                 break
-        groups = [x[~spare_victims(x, pairs, first_interval, excess_kw)] for x in groups[::-1]]
+        groups = [
+            x[~exclude_fitting_shifts(x, pairs, first_interval, excess_kw)] for x in groups[::-1]
+        ]
         return join_records(groups[::-1], VICTIM_DTYPE)
 
     return find_victims

@@ -31,7 +31,7 @@ def select_open_shifts(machine: StateMachine, direction: int) -> Selection:
     return Selection(direction=direction, start_interval=start_interval, include_settled=False)
 
 
-def _get_ending_times_ms(rows: Records) -> NDArray[np.int64]:
+def _get_termination_times_ms(rows: Records) -> NDArray[np.int64]:
     return np.asarray(rows["ended_timestamp"] >> TIMESTAMP_COUNTER_BITS, np.int64)
 
 
@@ -43,11 +43,11 @@ def order_revocations(
     `timestamp` is one for all rows, or an array with one for each.
     """
     time_ms, copies = timestamp >> TIMESTAMP_COUNTER_BITS, rows.copy()
-    is_earlier = _get_ending_times_ms(rows) <= time_ms
+    is_earlier = _get_termination_times_ms(rows) <= time_ms
     is_earlier |= mark_curtailed_shifts(rows, timestamp)
-    # The row of a delayed message or of a rebuild has a later timestamp than its ending.
+    # The row of a delayed message or of a rebuild has a later timestamp than its termination.
     move_times_to_timestamps(copies)
-    age_ms = time_ms - _get_ending_times_ms(copies)
+    age_ms = time_ms - _get_termination_times_ms(copies)
     is_own, is_curtailed = rows["source"] == region, rows["reason"] == Reason.CURTAILED
     is_earlier |= is_curtailed & (age_ms >= np.where(is_own, 0, _MAX_OFFSET_MS))
     # A replacement is dated to its hold, and another region's recovery can accept it much later.

@@ -13,7 +13,7 @@ from cerise.protocol.records import Records, copy_prefixes
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.host import ReplicaHost
-from cerise.reservations.leader.background_scans import BackgroundScans, create_directives
+from cerise.reservations.leader.background_scans import BackgroundScans, create_commands
 from cerise.reservations.leader.cold.reader import RowReader
 from cerise.reservations.leader.cold.rows import ColdRows
 from cerise.reservations.leader.cold_start import ColdStart
@@ -85,7 +85,7 @@ class RegionLeader:
         self.status = status = LogStatus(machine, raft, host, peers, path.registers)
         self.commands = commands = CommandQueue(raft, path.registers)
         self.commit_records = CommitRecords(raft, machine, path.registers)
-        self.cold_start = ColdStart(machine, peers, commands.submit_directive)
+        self.cold_start = ColdStart(machine, peers, commands.submit_command)
         self.queries = QueryScheduler(host)
         self.curtailed_sites = CurtailedSites(machine, host)
         self._scans = BackgroundScans(machine, host)
@@ -93,7 +93,7 @@ class RegionLeader:
         self._protection = Protection(
             machine,
             peers,
-            commands.submit_directive,
+            commands.submit_command,
         )
         self.proposer = Proposer(machine, raft, status, path, self._cold_rows, commands)
         self._tick_callbacks: list[Callable[[bool], None]] = []
@@ -197,10 +197,10 @@ class RegionLeader:
             self._time_out_shifts(_find_waiting_keys(self._machine, lost_mask))
         self._protection.handle_tick()
         self._time_out_shifts(self.path.take_expired_keys())
-        if not (self.commands.directives or self._cold_rows.has_directives):
+        if not (self.commands.commands or self._cold_rows.has_commands):
             self._time_out_shifts(self._revocations.take_ended_rows())
-            if directive := self._scans.take_directive(now):
-                self.commands.add_directives([directive])
+            if command := self._scans.take_command(now):
+                self.commands.add_commands([command])
         if is_unconfirmed := status.is_unconfirmed():
             self.cold_start.handle_tick(len(self._alliance.topology.regions))
         is_rolled_back = is_unconfirmed or status.is_rebuild_due() or status.detect_rollback()
@@ -236,6 +236,4 @@ class RegionLeader:
 
     def _time_out_shifts(self, keys: Records) -> None:
         if len(keys) > 0:
-            self.commands.add_directives(
-                create_directives(Kind.TIME_OUT, self._machine.region, keys)
-            )
+            self.commands.add_commands(create_commands(Kind.TIME_OUT, self._machine.region, keys))

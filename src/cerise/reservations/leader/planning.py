@@ -51,7 +51,7 @@ def select_victims(
 
 
 @compile_kernel
-def spare_victims(
+def exclude_fitting_shifts(
     victims: Records, pairs: Records, first_interval: int, excess_kw: NDArray[np.int64]
 ) -> NDArray[np.bool_]:
     """Mark, in reverse order, each victim that fits after all, and add it back to `excess_kw`."""

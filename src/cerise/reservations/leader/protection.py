@@ -8,10 +8,10 @@ from collections.abc import Callable
 import numpy as np
 
 from cerise.protocol.codes import Kind
-from cerise.reservations.leader.background_scans import create_directives
+from cerise.reservations.leader.background_scans import create_commands
 from cerise.reservations.peers.peer_streams import PeerStreams
 from cerise.reservations.records import KEY_DTYPE
-from cerise.reservations.state.batch import Directive
+from cerise.reservations.state.batch import LeaderCommand
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.transitions.protection import find_stalled_releases
 
@@ -25,15 +25,15 @@ class Protection:
         self,
         machine: StateMachine,
         peers: PeerStreams,
-        submit_directive: Callable[[Directive, Callable[[bool], None]], None],
+        submit_command: Callable[[LeaderCommand, Callable[[bool], None]], None],
     ) -> None:
         self._machine = machine
         self._peers = peers
-        self._submit_directive = submit_directive
-        self._directive_count = 0
+        self._submit_command = submit_command
+        self._command_count = 0
 
     def handle_tick(self) -> None:
-        if self._machine.unprotected.release_count > 0 and self._directive_count == 0:
+        if self._machine.unprotected.release_count > 0 and self._command_count == 0:
             self._replace_witnesses()
 
     def _replace_witnesses(self) -> None:
@@ -41,9 +41,9 @@ class Protection:
         machine, keys = self._machine, np.empty(_MAX_STALLED_COUNT, KEY_DTYPE)
         responsive_mask = sum(1 << peer for peer in self._peers.get_responsive_peers())
         count = responsive_mask and find_stalled_releases(machine.arrays, responsive_mask, keys)
-        for directive in create_directives(Kind.REPLACE_WITNESS, machine.region, keys[:count]):
-            self._directive_count += 1
-            self._submit_directive(directive, self._finish_directive)
+        for command in create_commands(Kind.REPLACE_WITNESS, machine.region, keys[:count]):
+            self._command_count += 1
+            self._submit_command(command, self._finish_command)
 
-    def _finish_directive(self, _is_committed: bool) -> None:
-        self._directive_count -= 1
+    def _finish_command(self, _is_committed: bool) -> None:
+        self._command_count -= 1

@@ -134,7 +134,7 @@ class Revocations:
             self._replay, self._replay_gateway_indexes = None, set()
 
     def take_ended_rows(self) -> Records:
-        """Return the next shifts for a Kind.TIME_OUT directive. Each interval starts a pass."""
+        """Return the next shifts for a Kind.TIME_OUT command. Each interval starts a pass."""
         if self._machine.recovery.phase == Phase.COLD_START:
             # Lost entries may have released the shift earlier, or accepted its replacement.
             return _NO_ROWS

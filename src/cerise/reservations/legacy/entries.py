@@ -62,9 +62,5 @@ def decode_entry(payload: bytes | memoryview) -> Batch:
         return _convert_records(batch, unpack_records)
     if batch.format_version != 2:
         return batch
-    directives = [
-        replace(each, keys=version_2.convert_keys(each.keys)) for each in batch.directives
-    ]
-    return replace(
-        batch, requests=version_2.convert_requests(batch.requests), directives=directives
-    )
+    commands = [replace(each, keys=version_2.convert_keys(each.keys)) for each in batch.commands]
+    return replace(batch, requests=version_2.convert_requests(batch.requests), commands=commands)

@@ -3,7 +3,7 @@
 A leader of release 0.3.0 answers `accepted` as it appends the last vote, which its log may
 then lose. So only a no vote refuses such an inherited hold. Its votes are still
 counted after it has been cancelled or revoked, so that the export shows it if all of them are yes.
-Until then, the event feeds of the source and of the participants omit that ending.
+Until then, the event feeds of the source and of the participants omit that termination.
 """
 
 from typing import Any
@@ -24,7 +24,7 @@ from cerise.reservations.table.shifts import (
     set_limiting_line,
     was_accepted,
 )
-from cerise.reservations.table.source_times import convert_to_offset, get_ending_offset
+from cerise.reservations.table.source_times import convert_to_offset, get_termination_offset
 from cerise.reservations.transitions.effects import repeat_to_participants, send_reply
 from cerise.reservations.transitions.merging import Outcome, merge_outcome
 
@@ -59,10 +59,11 @@ def stop_counting_votes(state: State, shift: Record) -> None:
     """End the inheritance of a hold whose votes can no longer add an acceptance."""
     set_missing_votes(state, shift, 0)
     # After a forced recovery, a report may have added the acceptance. The totals then count the
-    # ending by its timestamp, and would count a second one again.
+    # termination by its timestamp, and would count a second one again.
     if shift.ended_timestamp != 0 and not was_accepted(shift):
-        # The event feed has omitted the ending so far, and a cursor may have passed its timestamp.
-        shift.ending_offset_ms = get_ending_offset(shift)
+        # The event feed has omitted the termination so far, and a cursor may have passed its
+        # timestamp.
+        shift.termination_offset_ms = get_termination_offset(shift)
         shift.ended_timestamp = take_timestamp(state)
 
 
@@ -104,7 +105,7 @@ def repeat_lost_vote(state: State, source: int, prepare: Record) -> None:
     """Vote yes on an inherited hold that has ended, with the power that this region granted.
 
     If the region has no record of it, the site may still have been told `accepted`. The vote books
-    nothing: it only has the shift settled until its ending.
+    nothing: it only has the shift settled until its termination.
     """
     row_index = load_row(state, prepare, source)
     granted_kw = state.table.rows[row_index].power_kw if row_index >= 0 else prepare.power_kw

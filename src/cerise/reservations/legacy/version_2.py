@@ -22,7 +22,7 @@ from cerise.reservations.table.layout import (
     CapacityLedger,
 )
 
-# Requests and the keys of directives had this size.
+# Requests and the keys of commands had this size.
 _OPERATION_SIZE = 48
 _PLAIN_REQUEST_SIZE = REQUEST_DTYPE.fields["max_delay_intervals"][1]  # type: ignore[index]
 _CELL_FIELD_NAMES = ["limit_kw", "booked_kw", "held_kw", "curtailing_kw", "closed"]
@@ -64,10 +64,10 @@ def convert_rows(data: bytes | memoryview) -> Records:
     rows["awaited_mask"] = old_rows["reserved"]
     # The source's times were kept in the fields that the row's status left unused.
     has_acceptance = rows["status"] != Status.REFUSED
-    has_ending = has_acceptance & (rows["limiting_direction"] == NO_DIRECTION)
+    has_termination = has_acceptance & (rows["limiting_direction"] == NO_DIRECTION)
     for is_offset, old_name, name in (
         (has_acceptance, "free_kw", "acceptance_offset_ms"),
-        (has_ending, "limiting_interval", "ending_offset_ms"),
+        (has_termination, "limiting_interval", "termination_offset_ms"),
     ):
         rows[name] = old_rows[old_name] * is_offset
         rows[old_name] *= ~is_offset

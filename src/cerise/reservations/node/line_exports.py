@@ -18,7 +18,7 @@ from cerise.reservations.queries.jobs import (
 )
 from cerise.reservations.queries.scheduler import Job, Reply
 from cerise.reservations.state.state_machine import StateMachine
-from cerise.reservations.store.totals import has_missed_ending
+from cerise.reservations.store.totals import has_missed_termination
 from cerise.reservations.table.scanning import ANY, MAX_INTEGER, Selection
 
 _TICKS_PER_OUTCOME_SCAN = 5
@@ -27,8 +27,8 @@ _OUTDATED_MESSAGE = (
     "the line's region awaits the outcome of shifts that may have been accepted or ended; "
     "repeat the export once their source regions are reachable"
 )
-_MISSED_ENDING_MESSAGE = (
-    "the line's region missed the ending, release or acceptance of a shift of this period, "
+_MISSED_TERMINATION_MESSAGE = (
+    "the line's region missed the termination, release or acceptance of a shift of this period, "
     "which is past retention_seconds; use --summary, or start later"
 )
 
@@ -70,18 +70,18 @@ def serve_line_export(
 
 
 def _get_period_end_ms(call: Query) -> float:
-    """Return the time from which an ending changes nothing that the caller uses."""
+    """Return the time from which a termination changes nothing that the caller uses."""
     shift_filter = call.filter
     if shift_filter.end_interval is None or shift_filter.after_timestamp:
         return math.inf
-    # A row shows the ending of its shift, even if that follows the period.
+    # A row shows the termination of its shift, even if that follows the period.
     has_rows = isinstance(call, control.ScanShifts)
     end_ms = math.inf if has_rows else shift_filter.end_interval * INTERVAL_MS
     return shift_filter.end_time_ms or end_ms
 
 
-def _create_ending_check(machine: StateMachine, call: Query) -> Callable[[], bool]:
-    """Return a background check for an ending that this region has only in imported totals."""
+def _create_termination_check(machine: StateMachine, call: Query) -> Callable[[], bool]:
+    """Return a background check for a termination that this region has only in imported totals."""
     shift_filter = call.filter
     # An outage delays this region's floor, but not the source's.
     floor_interval = machine.get_register("retention_floor_interval")
@@ -96,7 +96,7 @@ def _create_ending_check(machine: StateMachine, call: Query) -> Callable[[], boo
     if not is_first_page or selection.start_interval >= selection.end_interval:
         return lambda: False
     view = machine.store.create_totals_view(selection)
-    return lambda: any(has_missed_ending(totals) for totals, _ in view.iterate_ranges())
+    return lambda: any(has_missed_termination(totals) for totals, _ in view.iterate_ranges())
 
 
 def _create_checked_job(
@@ -110,11 +110,11 @@ def _create_checked_job(
         for source in sources
         if isinstance(call, control.ScanShifts)
     ]
-    lacks_ending = _create_ending_check(machine, call)
+    lacks_termination = _create_termination_check(machine, call)
 
     def read_checked_page() -> msgspec.Struct:
-        if lacks_ending():
-            raise InputError(_MISSED_ENDING_MESSAGE)
+        if lacks_termination():
+            raise InputError(_MISSED_TERMINATION_MESSAGE)
         page = read_page()
         if isinstance(page, control.TotalsPage):
             is_outdated = any(total.source in sources for total in page.totals)

@@ -15,7 +15,7 @@ from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
 from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Flag, Kind, Status
 from cerise.protocol.records import Records
-from cerise.reservations.leader.background_scans import create_directives
+from cerise.reservations.leader.background_scans import create_commands
 from cerise.reservations.leader.curtailment import create_current_open_view
 from cerise.reservations.leader.declarations import order_revocations, select_open_shifts
 from cerise.reservations.leader.leader import RegionLeader
@@ -28,12 +28,12 @@ from cerise.reservations.node.protected_replies import wait_for_protection
 from cerise.reservations.queries.protection import create_protection_check
 from cerise.reservations.queries.scheduler import Caller, Job, Reply, Result
 from cerise.reservations.records import join_rows
-from cerise.reservations.state.batch import Directive
+from cerise.reservations.state.batch import LeaderCommand
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.table.scanning import ANY, Selection
 
-# A call commits directives for at most this many shifts, and is `pending` if more remain.
-_MAX_DIRECTIVE_KEY_COUNT = 2**17
+# A call commits commands for at most this many shifts, and is `pending` if more remain.
+_MAX_COMMAND_KEY_COUNT = 2**17
 _LISTED_SHIFT_COUNT = 10_000
 
 _Declaration = control.AcknowledgeSite | control.AttestStopped
@@ -76,10 +76,10 @@ def acknowledge_for_site(
     """Record `change`, and release the site's revoked shifts that start with its direction."""
 
     def submit_acknowledgement(found: _Unacknowledged) -> None:
-        rows = found.rows[:_MAX_DIRECTIVE_KEY_COUNT]
+        rows = found.rows[:_MAX_COMMAND_KEY_COUNT]
         result = _create_result(found, is_complete=len(rows) == len(found.rows))
-        directives = create_directives(Kind.ACKNOWLEDGE_REVOCATION, machine.region, rows)
-        _commit_directives(leader, change, directives, partial(await_protection, result), reply)
+        commands = create_commands(Kind.ACKNOWLEDGE_REVOCATION, machine.region, rows)
+        _commit_commands(leader, change, commands, partial(await_protection, result), reply)
 
     def await_protection(result: Result) -> None:
         # A repetition or preview no longer finds the shifts that an earlier call has released.
@@ -142,10 +142,10 @@ def _attest_shifts(
     """Record `change`, and have the source of each covered shift free the direction."""
 
     def submit_attestation(found: _Unacknowledged) -> None:
-        rows, directives = found.rows[:_MAX_DIRECTIVE_KEY_COUNT], []
+        rows, commands = found.rows[:_MAX_COMMAND_KEY_COUNT], []
         for source in np.unique(rows["source"]).tolist():
             source_rows = rows.compress(rows["source"] == source)
-            directives += create_directives(Kind.ATTEST, source, source_rows)
+            commands += create_commands(Kind.ATTEST, source, source_rows)
         # Another source commits only after this region has, so a repetition reports its shifts.
         own_count = np.count_nonzero(rows["source"] == machine.region)
         is_complete = int(own_count) == found.shift_count and not found.unrevoked_count
@@ -153,7 +153,7 @@ def _attest_shifts(
         if is_complete and len(found.uncovered_rows) > 0:
             victims = describe_shifts(found.uncovered_rows)
             result = control.ChangeResult("pending", (), found.shift_count, victims)
-        _commit_directives(leader, change, directives, partial(report_result, result), reply)
+        _commit_commands(leader, change, commands, partial(report_result, result), reply)
 
     def report_result(result: control.ChangeResult) -> None:
         if result.status == "applied" and change.change_id in machine.lines.records:
@@ -173,26 +173,26 @@ def _create_result(found: _Unacknowledged, *, is_complete: bool) -> control.Chan
     return control.ChangeResult("applied" if is_complete else "pending", (), found.shift_count)
 
 
-def _commit_directives(
+def _commit_commands(
     leader: RegionLeader,
     change: _Declaration,
-    directives: list[Directive],
+    commands: list[LeaderCommand],
     handle_commit: Callable[[], None],
     reply: Reply,
 ) -> None:
-    """Commit one directive at a time, so that prepares do not queue behind the releases."""
-    remaining = iter(directives)
+    """Commit one command at a time, so that prepares do not queue behind the releases."""
+    remaining = iter(commands)
 
     def submit_next(is_committed: bool) -> None:
         if not is_committed:
             reply(UnavailableError(LEADER_CHANGED))
-        elif (directive := next(remaining, None)) is not None:
-            leader.commands.submit_directive(directive, submit_next)
+        elif (command := next(remaining, None)) is not None:
+            leader.commands.submit_command(command, submit_next)
         else:
             handle_commit()
 
-    if directives:
-        # The change commits with the first directive, or earlier if that waits for its rows.
+    if commands:
+        # The change commits with the first command, or earlier if that waits for its rows.
         leader.commands.submit_change(change, lambda _result: None)
         submit_next(is_committed=True)
     else:
@@ -277,7 +277,7 @@ def _create_search(
             if record is None:
                 # The attestation follows the request to revoke them in their source's stream.
                 rows = join_rows([rows, unrevoked.compress(unrevoked["source"] != region)])
-            if len(found_rows) <= _MAX_DIRECTIVE_KEY_COUNT:
+            if len(found_rows) <= _MAX_COMMAND_KEY_COUNT:
                 is_selected = source_mask >> rows["source"].astype(np.int64) & 1 == 1
                 found_rows = join_rows([found_rows, rows.compress(is_selected)])
         is_outdated = any(any(map(len, each.iterate_pages())) for each in outdated_views)

@@ -18,7 +18,7 @@ _UNCONFIRMED_KINDS = (
     Kind.VOTE.value,
     Kind.COMMIT.value,
     Kind.RELEASED.value,
-    Kind.TERMS.value,
+    Kind.OPTIONS.value,
 )
 
 

@@ -74,7 +74,7 @@ def _start_frame(peers: Peers, peer: int, first_sequence: int, now: float) -> No
     header.first_sequence, header.next_sequence = first_sequence, stream.next_sequence
     header.known_epoch, header.known_term = latest.sender_epoch, latest.term
     header.sent_ms = int(now * 1000)
-    # A third region may still report a lost ending, for which the outbox has no message yet.
+    # A third region may still report a lost termination, for which the outbox has no message yet.
     may_lack_messages = (
         registers.rebuilding_mask != 0
         or peers.control.is_cold_start

@@ -39,14 +39,14 @@ def _expand_events(rows: Records, after_timestamp: int, last_timestamp: int) -> 
             np.flatnonzero((rows[field] > after_timestamp) & (rows[field] <= last_timestamp))
         )
 
-    decisions, endings = (
+    decisions, terminations = (
         select_by_timestamp("decided_timestamp"),
         select_by_timestamp("ended_timestamp"),
     )
-    # An inherited hold's ending gets a new timestamp once no vote is missing, unless it already
-    # follows the acceptance.
-    is_final = (endings["missing_vote_mask"] == 0) | (endings["decided_timestamp"] != 0)
-    endings = endings.compress(is_final)
+    # An inherited hold's termination gets a new timestamp once no vote is missing, unless it
+    # already follows the acceptance.
+    is_final = (terminations["missing_vote_mask"] == 0) | (terminations["decided_timestamp"] != 0)
+    terminations = terminations.compress(is_final)
     has_ended = decisions["ended_timestamp"] != 0
     original_values = {
         "status": Status.ACCEPTED,
@@ -59,8 +59,8 @@ def _expand_events(rows: Records, after_timestamp: int, last_timestamp: int) -> 
     for field, value in original_values.items():
         decisions[field][has_ended] = value
     # The source's commit is irrevocable, so a shift that is being cancelled will be.
-    endings["status"][endings["status"] == Status.CANCELLING] = Status.CANCELLED
-    return join_rows([decisions, endings])
+    terminations["status"][terminations["status"] == Status.CANCELLING] = Status.CANCELLED
+    return join_rows([decisions, terminations])
 
 
 def _extract_times(events: Records) -> bytes:

@@ -79,7 +79,7 @@ def create_holder_check(
     """Return a background check for a shift of `source` that holds capacity after `time_ms`.
 
     It covers the IDs from `call.cursor` to its argument, the page's `next_cursor`. It ignores
-    `after_timestamp`, which the ending of any such shift would match.
+    `after_timestamp`, which the termination of any such shift would match.
     """
     selection = create_selection(machine.region, call.filter)
     selection = selection._replace(

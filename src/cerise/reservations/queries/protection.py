@@ -31,7 +31,7 @@ def create_protection_check(
 
     A recovery would accept a shift whose refusal it has lost, so refusals count in any selection.
     With `includes_revocations`, so do undecided replacements: an acceptance by a recovery would
-    move the ending of their base.
+    move the termination of their replaced shift.
     """
     selection = selection._replace(status_mask=ANY, after_timestamp=ANY)
     last_timestamp = machine.get_register("timestamp")
@@ -52,7 +52,7 @@ def create_protection_check(
 def create_decision_check(machine: StateMachine, selection: Selection) -> Callable[[], bool]:
     """Return a check for whether the holds that could change the past of `selection` are decided.
 
-    An acceptance is dated to its hold, and so is the ending of the shift that it replaces.
+    An acceptance is dated to its hold, and so is the termination of the shift that it replaces.
     """
     begun = selection._replace(
         source=machine.region,

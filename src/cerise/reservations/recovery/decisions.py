@@ -36,7 +36,7 @@ from cerise.reservations.table.shifts import (
     is_replacement,
 )
 from cerise.reservations.table.source_times import (
-    get_ending_offset,
+    get_termination_offset,
     rebase_offset,
 )
 from cerise.reservations.transitions.effects import respond_without_shift, send_to_participants
@@ -47,7 +47,7 @@ from cerise.reservations.transitions.outcomes import (
     refuse_shift,
     revoke_shift,
 )
-from cerise.reservations.transitions.replacement import load_base
+from cerise.reservations.transitions.replacement import load_replaced_shift
 
 
 @compile_loop_kernel
@@ -64,7 +64,7 @@ def decide_shifts_in_doubt(state: State, rows: Records) -> None:
 
 
 def sort_latest_holds_first(rows: Records) -> Records:
-    """A base's second replacement was admitted only because the first one had been refused."""
+    """A shift's second replacement was admitted only because the first one had been refused."""
     hold_times = (rows["id_high"] >> 16).astype(np.int64) + rows["acceptance_offset_ms"]
     return rows.take(np.argsort(-hold_times, kind="stable"))
 
@@ -76,7 +76,7 @@ def _get_live_row(state: State, key: Record) -> Record:
 
 @compile_cold_subroutine
 def _decide_shift(state: State, key: Record, shift: Record) -> None:
-    registers, replaced_offset = state.registers[0], shift.ending_offset_ms + 0
+    registers, replaced_offset = state.registers[0], shift.termination_offset_ms + 0
     if is_below_floors(shift, registers.refusal_floor_ms, registers.retention_floor_interval):
         _forget_shift(state, key, shift)
     elif registers.rebuilding_mask != 0 and is_below_floors(
@@ -84,7 +84,7 @@ def _decide_shift(state: State, key: Record, shift: Record) -> None:
     ):
         # The end of the rebuild adopts the reported floors, and forgets the shift.
         return
-    elif is_derivable(state, shift) and is_held_by_all(shift) and _may_replace_base(state, shift):
+    elif is_derivable(state, shift) and is_held_by_all(shift) and _may_replace_shift(state, shift):
         _derive_acceptance(state, shift)
     elif replaced_offset != 0:
         end_replaced_shift(state, shift, replaced_offset)
@@ -105,7 +105,7 @@ def decide_confirmed_hold(state: State, key: Record) -> None:
     shift = state.table.rows[row_index]
     if shift.awaited_mask != CONFIRMATION_BIT:
         refuse_hold(state, shift, Reason.TIMEOUT.value)
-    elif _may_replace_base(state, shift):
+    elif _may_replace_shift(state, shift):
         shift.awaited_mask = 0
         _derive_acceptance(state, shift)
     else:
@@ -114,7 +114,7 @@ def decide_confirmed_hold(state: State, key: Record) -> None:
 
 @compile_cold_subroutine
 def _derive_acceptance(state: State, shift: Record) -> None:
-    replaced_offset = shift.ending_offset_ms + 0
+    replaced_offset = shift.termination_offset_ms + 0
     commit_shift(state, shift, shift.flags & CURTAILING_FLAG)
     if replaced_offset != 0:
         end_replaced_shift(state, shift, replaced_offset)
@@ -124,21 +124,22 @@ def _derive_acceptance(state: State, shift: Record) -> None:
 
 
 @compile_subroutine
-def _may_replace_base(state: State, shift: Record) -> Any:
-    """Return False if the base was released, or replaced by another shift.
+def _may_replace_shift(state: State, shift: Record) -> Any:
+    """Return False if the shift that it names was released, or replaced by another one.
 
-    A rebuild releases nothing, so the lost log had that ending, and cannot have accepted `shift`.
+    A rebuild releases nothing, so the lost log had that termination, and cannot have accepted
+    `shift`.
     """
-    base_index = load_base(state, shift, shift.source + 0)
-    if base_index < 0:
+    replaced_index = load_replaced_shift(state, shift, shift.source + 0)
+    if replaced_index < 0:
         return True
-    base = state.table.rows[base_index]
+    replaced = state.table.rows[replaced_index]
     hold_offset = rebase_offset(shift, shift.acceptance_offset_ms + 0)
-    if is_in_doubt(base):
-        return base.ending_offset_ms == 0 or base.ending_offset_ms == hold_offset
-    if base.reason == Reason.REPLACED:
-        return get_ending_offset(base) == hold_offset
-    return is_holding(base)
+    if is_in_doubt(replaced):
+        return replaced.termination_offset_ms == 0 or replaced.termination_offset_ms == hold_offset
+    if replaced.reason == Reason.REPLACED:
+        return get_termination_offset(replaced) == hold_offset
+    return is_holding(replaced)
 
 
 @compile_subroutine

@@ -33,7 +33,7 @@ from cerise.config.version_rules import (
 )
 from cerise.protocol.codes import Kind, Status
 from cerise.protocol.records import Records, copy_prefixes
-from cerise.reservations.legacy.unverified_endings import send_unverified_endings
+from cerise.reservations.legacy.unverified_terminations import send_unverified_terminations
 from cerise.reservations.records import BOOKING_DTYPE
 from cerise.reservations.recovery.decisions import decide_shifts_in_doubt, sort_latest_holds_first
 from cerise.reservations.recovery.losses import close_loss, open_loss
@@ -45,10 +45,11 @@ from cerise.reservations.table.layout import State
 from cerise.reservations.table.shifts import CONFIRMATION_BIT
 from cerise.reservations.transitions.protection import void_sequences
 
-# An acceptance, its ending and the ending of its base, each with a TERMS message.
+# An acceptance, its termination and the termination of its replaced shift, each with an OPTIONS
+# message.
 _OPERATIONS_PER_DECISION = 6
 # The leader nominates these shifts again after the rebuild.
-_ENDING_DIRECTIVE_KINDS = (Kind.TIME_OUT, Kind.CURTAIL)
+_TERMINATION_COMMAND_KINDS = (Kind.TIME_OUT, Kind.CURTAIL)
 
 
 class Phase(StrEnum):
@@ -109,7 +110,7 @@ class _Machine(Protocol):
 
 
 class Recovery:
-    """Call `start_entry`, `finish_messages` and `finish_directives` for each entry, in order."""
+    """Call `start_entry`, `finish_messages` and `finish_commands` for each entry, in order."""
 
     def __init__(self, machine: _Machine) -> None:
         self._machine = machine
@@ -156,13 +157,13 @@ class Recovery:
             is_own = (rows["source"] == machine.region) & (rows["status"] == Status.PENDING)
             rows["awaited_mask"][is_own & (rows["awaited_mask"] != 0)] |= CONFIRMATION_BIT
 
-    def permits_directive(self, kind: int) -> bool:
-        """Return False for a directive that would end a shift by incomplete records."""
+    def permits_command(self, kind: int) -> bool:
+        """Return False for a command that would end a shift by incomplete records."""
         machine = self._machine
         if kind == Kind.DECIDE_HOLD:
             return self.phase == Phase.COLD_START
         return not (
-            kind in _ENDING_DIRECTIVE_KINDS
+            kind in _TERMINATION_COMMAND_KINDS
             and machine.get_register("rebuilding_mask") != 0
             and takes_epochs_from_manifest(machine.entry_version)
         )
@@ -240,7 +241,7 @@ class Recovery:
         elif unreported_mask != self._unreported_mask and not unreported_mask & self.restoring_mask:
             self._finish_reports()
 
-    def finish_directives(self) -> None:
+    def finish_commands(self) -> None:
         if self._machine.get_register("unfinished_mask") != 0:
             send_final_markers(self._machine.arrays)
 
@@ -316,7 +317,7 @@ class Recovery:
         close_loss(machine.registers)
         if machine.get_register("unverified_timestamp") != 0:
             rows = machine.select_own_shifts(1 << Status.CANCELLING | 1 << Status.REVOKED)
-            send_unverified_endings(machine.arrays, sort_current_rows(rows))
+            send_unverified_terminations(machine.arrays, sort_current_rows(rows))
             machine.registers["unverified_timestamp"] = 0
         # Shifts in doubt and the entry's requests need the floors that the peers have reported.
         machine.advance_time(time_ms)

@@ -26,11 +26,11 @@ from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.records import Records
 from cerise.reservations.capacity.ledger import set_booking, set_status
 from cerise.reservations.legacy.inheritance import set_missing_votes
-from cerise.reservations.legacy.unverified_endings import (
-    has_unverified_ending,
-    send_without_ending,
-    verify_ending,
-    withdraw_ending,
+from cerise.reservations.legacy.unverified_terminations import (
+    has_unverified_termination,
+    send_without_termination,
+    verify_termination,
+    withdraw_termination,
 )
 from cerise.reservations.records import ATTESTATION_STATUS, TOTAL_MESSAGE_DTYPE
 from cerise.reservations.table.index import (
@@ -62,9 +62,9 @@ from cerise.reservations.table.source_times import (
     attach_window,
     convert_to_offset,
     get_acceptance_offset,
-    get_ending_offset,
     get_release_offset,
     get_replacement_offset,
+    get_termination_offset,
     unpack_window,
 )
 from cerise.reservations.transitions.effects import (
@@ -88,11 +88,11 @@ from cerise.reservations.transitions.holds import (
     get_restoring_mask,
     is_derivable,
 )
-from cerise.reservations.transitions.late_endings import find_late_row
+from cerise.reservations.transitions.late_terminations import find_late_row
 from cerise.reservations.transitions.merging import (
     Outcome,
     adopt_booking,
-    create_ending,
+    create_termination,
     has_other_booking,
     insert_lost_shift,
     is_same_hold,
@@ -111,7 +111,7 @@ from cerise.reservations.transitions.outcomes import (
     refuse_shift,
     revoke_shift,
 )
-from cerise.reservations.transitions.replacement import load_base
+from cerise.reservations.transitions.replacement import load_replaced_shift
 from cerise.reservations.transitions.witnesses import is_from_witness, resend_to_witness
 
 _view_as_total = create_record_cast(TOTAL_MESSAGE_DTYPE)
@@ -153,7 +153,7 @@ def request_booking(state: State, key: Record) -> None:
         return
     shift = state.table.rows[row_index]
     shift_key = Key(shift.id_high, shift.id_low, shift.site_key)
-    _broadcast_ending(state, shift, shift_key, CANCEL_LOST_BOOKING, get_release_offset(shift))
+    _broadcast_termination(state, shift, shift_key, CANCEL_LOST_BOOKING, get_release_offset(shift))
     is_old = get_id_time_ms(shift) // INTERVAL_MS < state.registers[0].retention_floor_interval
     if is_old and shift.status == Status.CANCELLING:
         # The peers may have forgotten it.
@@ -174,8 +174,8 @@ def _send_outcome(state: State, participant: int, shift: Record) -> None:
     else:
         version = state.registers[0].entry_version
         is_revoked = shift.status == Status.REVOKED and records_release_times(version)
-        if has_unverified_ending(state, shift):
-            send_without_ending(state, participant, shift)
+        if has_unverified_termination(state, shift):
+            send_without_termination(state, participant, shift)
         elif is_revoked or was_accepted(shift) or not is_holding(shift):
             repeat_outcome(state, participant, shift)
         return
@@ -202,7 +202,7 @@ def resend_as_source(state: State, participant: int, key: Record) -> None:
         send_shift(state, participant, shift, Kind.WITNESS.value)
     is_resent = hop >= 0 and shift.status != Status.REFUSED
     if not is_resent and restores_refusals(state.registers[0].entry_version):
-        # The leader names the base of a replacement without reading its row.
+        # The leader names a replaced shift without reading its row.
         return
     if is_inherited(shift):
         if shift.missing_vote_mask >> hop & 1:
@@ -237,20 +237,22 @@ def resend_as_participant(state: State, source: int, key: Record) -> None:
 
 @compile_subroutine
 def _lacks_decision(state: State, shift: Record) -> Any:
-    """Return whether a participant has a timed hold, and at most a broadcast ending."""
+    """Return whether a participant has a timed hold, and at most a broadcast termination."""
     is_replaced = shift.reason == Reason.REPLACED and not was_accepted(shift) and is_holding(shift)
     return (shift.status == Status.PENDING or is_replaced) and get_hold_offset(state, shift) != 0
 
 
 @compile_cold_subroutine
 def _report_refusal(state: State, source: int, shift: Record) -> None:
-    """Report the REFUSED `shift`, with the time at which its ABORT arrived as the ending."""
-    # A row with an ending was revoked, and aborted only because its source had forgotten it.
+    """Report the REFUSED `shift`, with the time at which its ABORT arrived as the termination."""
+    # A row with a termination was revoked, and aborted only because its source had forgotten it.
     if shift.ended_timestamp == 0:
         report = start_shift_message(state, source, shift, Kind.REPORT_REFUSAL.value, 0)
         if shift.decided_timestamp != 0:
             offset = convert_to_offset(shift, shift.decided_timestamp)
-            view_as_outcome(report).ending_offset_ms = shift.ending_offset_ms + 0 or offset
+            view_as_outcome(report).termination_offset_ms = (
+                shift.termination_offset_ms + 0 or offset
+            )
         finish_message(state, source, report)
 
 
@@ -264,9 +266,13 @@ def apply_refusal_report(state: State, participant: int, report: Record) -> None
     row_index = load_row(state, report, registers.region)
     if row_index >= 0:
         shift = state.table.rows[row_index]
-        if registers.was_halted and shift.status == Status.REFUSED and not shift.ending_offset_ms:
+        if (
+            registers.was_halted
+            and shift.status == Status.REFUSED
+            and not shift.termination_offset_ms
+        ):
             # No hold may replace the refusal any more.
-            shift.ending_offset_ms = convert_to_offset(shift, shift.decided_timestamp)
+            shift.termination_offset_ms = convert_to_offset(shift, shift.decided_timestamp)
             shift.revision += 1
         if not is_in_doubt(shift) or has_other_booking(shift, report):
             return
@@ -281,7 +287,7 @@ def apply_refusal_report(state: State, participant: int, report: Record) -> None
         set_booking(state, shift, Status.REFUSED.value, 0, requested_kw + 0)
     else:
         return
-    shift.ending_offset_ms = view_as_outcome(report).ending_offset_ms
+    shift.termination_offset_ms = view_as_outcome(report).termination_offset_ms
 
 
 @compile_cold_subroutine
@@ -316,10 +322,12 @@ def apply_report(state: State, participant: int, report: Record) -> None:
     if is_in_doubt(shift) and accepts_at_hold_time(state.registers[0].entry_version):
         _count_hold(state, shift, participant, report, is_adopted)
         if report.kind == Kind.REPORT_HOLD and is_derivable(state, shift):
-            shift.ending_offset_ms = shift.ending_offset_ms or outcome.ending_offset_ms
+            shift.termination_offset_ms = (
+                shift.termination_offset_ms or outcome.termination_offset_ms
+            )
             return
-    verify_ending(state, shift, outcome.ending_offset_ms)
-    replaced_offset = shift.ending_offset_ms * is_in_doubt(shift)
+    verify_termination(state, shift, outcome.termination_offset_ms)
+    replaced_offset = shift.termination_offset_ms * is_in_doubt(shift)
     has_changed = _merge_at_source(state, shift, outcome, had_waiter)
     if has_changed and replaced_offset != 0:
         end_replaced_shift(state, shift, replaced_offset)
@@ -363,9 +371,9 @@ def apply_deferred_revocation(state: State, shift: Record) -> None:
 
 
 @compile_cold_subroutine
-def end_replaced_shift(state: State, base: Record, ending_offset: Any) -> None:
-    outcome = create_ending(ending_offset, Reason.REPLACED.value, 0)
-    _merge_at_source(state, base, outcome, has_waiter(base))
+def end_replaced_shift(state: State, replaced: Record, termination_offset: Any) -> None:
+    outcome = create_termination(termination_offset, Reason.REPLACED.value, 0)
+    _merge_at_source(state, replaced, outcome, has_waiter(replaced))
 
 
 @compile_cold_subroutine
@@ -394,81 +402,88 @@ def _publish_outcome(state: State, shift: Record, had_waiter: bool, was_revoked:
         and is_replacement(shift)
         and broadcasts_lost_replacements(state.registers[0].entry_version)
     ):
-        # Only an accepted shift can be replaced, so this one had replaced its own base. The peers
-        # report that ending, which bounds the work for one message in a chain of any length.
+        # Only an accepted shift can be replaced, so this one had replaced another. The peers
+        # report that termination, which bounds the work for one message in a chain of any length.
         _broadcast_replacement(state, shift)
 
 
 @compile_subroutine
 def _was_refused(state: State, shift: Record) -> Any:
-    """Return whether the accepted `shift` has the ending of `revoke_refused_shift`."""
+    """Return whether the accepted `shift` has the termination of `revoke_refused_shift`."""
     return (
         reconciles_bookings(state.registers[0].entry_version)
         and shift.reason == Reason.REGION_RECOVERED
-        and get_ending_offset(shift) == get_acceptance_offset(shift)
+        and get_termination_offset(shift) == get_acceptance_offset(shift)
     )
 
 
 @compile_cold_subroutine
 def restore_replacement(state: State, replacement: Record, reporter: Any) -> None:
-    """End the base of an accepted replacement. The base's route may not have heard of it.
+    """End the shift that an accepted `replacement` names. Its route may not have heard of that.
 
     `reporter` is the peer that has just reported `replacement`, or -1 after the last report.
     """
-    region, ending_offset = state.registers[0].region, get_replacement_offset(replacement)
-    base_index = load_base(state, replacement, region)
+    region, termination_offset = state.registers[0].region, get_replacement_offset(replacement)
+    replaced_index = load_replaced_shift(state, replacement, region)
     if _was_refused(state, replacement):
-        if base_index >= 0:
-            base = state.table.rows[base_index]
-            is_replaced = base.reason == Reason.REPLACED and has_unverified_ending(state, base)
-            if is_replaced and get_ending_offset(base) == ending_offset:
-                withdraw_ending(state, base)
-    elif base_index >= 0 and is_derivable(state, state.table.rows[base_index]):
+        if replaced_index >= 0:
+            replaced = state.table.rows[replaced_index]
+            is_replaced = replaced.reason == Reason.REPLACED and has_unverified_termination(
+                state, replaced
+            )
+            if is_replaced and get_termination_offset(replaced) == termination_offset:
+                withdraw_termination(state, replaced)
+    elif replaced_index >= 0 and is_derivable(state, state.table.rows[replaced_index]):
         # Its acceptance must come first.
-        base = state.table.rows[base_index]
-        _derive_overlap(state, base, replacement, reporter)
-        base.ending_offset_ms = ending_offset
-    elif base_index >= 0:
-        base = state.table.rows[base_index]
-        had_waiter = has_waiter(base)
-        is_replaced = base.reason == Reason.REPLACED and has_unverified_ending(state, base)
-        if is_replaced and get_ending_offset(base) < ending_offset:
+        replaced = state.table.rows[replaced_index]
+        _derive_overlap(state, replaced, replacement, reporter)
+        replaced.termination_offset_ms = termination_offset
+    elif replaced_index >= 0:
+        replaced = state.table.rows[replaced_index]
+        had_waiter = has_waiter(replaced)
+        is_replaced = replaced.reason == Reason.REPLACED and has_unverified_termination(
+            state, replaced
+        )
+        if is_replaced and get_termination_offset(replaced) < termination_offset:
             # No shift is replaced twice, so the earlier replacement never committed.
-            withdraw_ending(state, base)
-        overlap = _derive_overlap(state, base, replacement, reporter)
-        outcome = create_ending(ending_offset, Reason.REPLACED.value, overlap)
-        _merge_at_source(state, base, outcome, had_waiter)
+            withdraw_termination(state, replaced)
+        overlap = _derive_overlap(state, replaced, replacement, reporter)
+        outcome = create_termination(termination_offset, Reason.REPLACED.value, overlap)
+        _merge_at_source(state, replaced, outcome, had_waiter)
     else:
         _broadcast_replacement(state, replacement)
 
 
 @compile_cold_subroutine
-def _derive_overlap(state: State, base: Record, replacement: Record, reporter: Any) -> Any:
-    """Return the overlap of an ending that `base` lacks, or else 0.
+def _derive_overlap(state: State, replaced: Record, replacement: Record, reporter: Any) -> Any:
+    """Return the overlap of a termination that `replaced` lacks, or else 0.
 
-    An ending that was sent keeps its overlap, which is 0 before cluster version 6. A peer reports
-    a base before its replacement, so only one on the base's route shows that none was sent. After
-    another peer's report, the regions of that route measure the overlap if they lack the ending.
+    A termination that was sent keeps its overlap, which is 0 before cluster version 6. A peer
+    reports a replaced shift before its replacement, so only one on the replaced shift's route shows
+    that none was sent. After another peer's report, the regions of that route measure the overlap
+    if they lack the termination.
     """
     is_recorded = records_overlaps(state.registers[0].entry_version)
-    if not is_recorded or get_ending_offset(base) == get_replacement_offset(replacement):
+    if not is_recorded or get_termination_offset(replaced) == get_replacement_offset(replacement):
         return 0
-    if reporter < 0 or find_hop(state.routing.importers, base.route, reporter) >= 0:
-        return measure_row_overlap(state, base, replacement)
+    if reporter < 0 or find_hop(state.routing.importers, replaced.route, reporter) >= 0:
+        return measure_row_overlap(state, replaced, replacement)
     _broadcast_replacement(state, replacement)
     return 0
 
 
 @compile_cold_subroutine
 def _broadcast_replacement(state: State, replacement: Record) -> None:
-    """Have every region that stores the base of `replacement` end it and report it."""
+    """Have every region that stores the shift that `replacement` names end it and report it."""
     key = Key(replacement.replaced_id_high, replacement.replaced_id_low, replacement.site_key)
-    ending_offset = get_replacement_offset(replacement)
-    _broadcast_ending(state, replacement, key, Kind.REPLACED.value, ending_offset)
+    termination_offset = get_replacement_offset(replacement)
+    _broadcast_termination(state, replacement, key, Kind.REPLACED.value, termination_offset)
 
 
 @compile_cold_subroutine
-def _broadcast_ending(state: State, shift: Record, key: Key, kind: int, ending_offset: Any) -> None:
+def _broadcast_termination(
+    state: State, shift: Record, key: Key, kind: int, termination_offset: Any
+) -> None:
     """End the shift of `key`. If `shift` is its accepted replacement, attach that one's booking."""
     has_booking = kind == Kind.REPLACED and was_accepted(shift)
     for peer in range(len(state.outboxes.streams)):
@@ -479,7 +494,7 @@ def _broadcast_ending(state: State, shift: Record, key: Key, kind: int, ending_o
             message.id_low = key.id_low
             message.site_key = key.site_key
             set_message_kind(message, kind)
-            view_as_outcome(message).ending_offset_ms = ending_offset
+            view_as_outcome(message).termination_offset_ms = termination_offset
             if has_booking and records_overlaps(state.registers[0].entry_version):
                 message.power_kw = shift.power_kw
                 attach_window(view_as_outcome(message), shift)
@@ -489,17 +504,19 @@ def _broadcast_ending(state: State, shift: Record, key: Key, kind: int, ending_o
 
 
 @compile_cold_subroutine
-def apply_broadcast_ending(state: State, source: int, message: Record) -> None:
+def apply_broadcast_termination(state: State, source: int, message: Record) -> None:
     """End a shift whose replacement or booking its source had lost, and report it again."""
     row_index, outcome = load_row(state, message, source), read_outcome(state, source, message)
     if row_index < 0:
         return
     shift = state.table.rows[row_index]
-    if message.power_kw != 0 and get_ending_offset(shift) != outcome.ending_offset_ms:
+    if message.power_kw != 0 and get_termination_offset(shift) != outcome.termination_offset_ms:
         start, end = unpack_window(view_as_outcome(message))
         overlap = measure_overlap(state, shift, message, start, end)
-        ending = create_ending(outcome.ending_offset_ms, Reason.REPLACED.value, overlap)
-        has_changed = merge_outcome(state, shift, ending)
+        termination = create_termination(
+            outcome.termination_offset_ms, Reason.REPLACED.value, overlap
+        )
+        has_changed = merge_outcome(state, shift, termination)
     else:
         has_changed = merge_outcome(state, shift, outcome)
     if has_changed or outcome.is_released:
@@ -514,7 +531,7 @@ def revoke_refused_shift(state: State, source: int, shift: Record) -> None:
     its forced recovery has applied.
     """
     reason = Reason.REGION_RECOVERED.value
-    outcome = create_ending(get_acceptance_offset(shift), reason, 0)
+    outcome = create_termination(get_acceptance_offset(shift), reason, 0)
     merge_outcome(state, shift, outcome)
     resend_as_participant(state, source, shift)
 
@@ -536,7 +553,7 @@ def import_total(state: State, peer: int, message: Record) -> None:
     is_restoring = get_restoring_mask(state) >> peer & 1 != 0
     is_needed = is_on_route and is_restoring
     if keeps_forgotten_outcomes(registers.entry_version):
-        # The reset of the source's stream may have dropped the ending of a forgotten shift.
+        # The reset of the source's stream may have dropped the termination of a forgotten shift.
         is_resending = is_source and registers.unreported_mask >> peer & 1 != 0
         interval = _view_as_total(message).interval
         # After an outage, this region's floor is behind the source's.
@@ -545,7 +562,8 @@ def import_total(state: State, peer: int, message: Record) -> None:
             is_resending and interval + 1 < registers.retention_floor_interval
         )
         if takes_epochs_from_manifest(registers.entry_version) and _view_as_total(message).has_rows:
-            # Otherwise the rows are counted, and a total would keep an ending that they supersede.
+            # Otherwise the rows are counted, and a total would keep a termination that they
+            # supersede.
             is_needed &= interval <= registers.retention_floor_interval
     if is_needed and is_restoring:
         call_store(state.table, StoreCall.IMPORT_TOTAL.value, get_address(message))

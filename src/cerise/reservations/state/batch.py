@@ -96,7 +96,7 @@ class Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.messages[(sequence - self.first_sequence) * MESSAGE_DTYPE.itemsize :]
 
 
-class Directive(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class LeaderCommand(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The leader's own operations of one Kind, as keys or, for RESEND_TOTALS, messages."""
 
     kind: int
@@ -105,7 +105,7 @@ class Directive(msgspec.Struct, frozen=True, array_like=True, gc=False):
     keys: memoryview
     # For a resend, the (peer, own) epochs of the stream that it belongs to.
     epochs: tuple[int, int] | None = None
-    # For a resend of shifts, the key before which earlier directives have resent all of them.
+    # For a resend of shifts, the key before which earlier commands have resent all of them.
     # It changes no decision, so a release that ignores it applies the entry alike.
     page_key: tuple[int, int, int, int] | None = None
 
@@ -127,7 +127,7 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # A hint: one bit for each region that new shifts should not be sent to.
     unreachable_mask: int
     chunks: list[Chunk]
-    directives: list[Directive]
+    commands: list[LeaderCommand]
     changes: list[LineChange]
     requests: memoryview
     # The hints of other regions, for this and later batches' flexible requests. In
@@ -160,8 +160,8 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
             record_count += len(chunk.messages) // MESSAGE_DTYPE.itemsize
         for resumption in self.resumptions:
             record_count += len(resumption.sequences)
-        for directive in self.directives:
-            record_count += len(directive.keys) // KEY_DTYPE.itemsize
+        for command in self.commands:
+            record_count += len(command.keys) // KEY_DTYPE.itemsize
         return count_operations(record_count, len(self.stored_rows) // ROW_DTYPE.itemsize)
 
 

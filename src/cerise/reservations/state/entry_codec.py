@@ -33,7 +33,7 @@ from cerise.reservations.state.batch import (
     Batch,
     Chunk,
     Configuration,
-    Directive,
+    LeaderCommand,
     Resumption,
     encode_message,
 )
@@ -50,10 +50,10 @@ _CHUNK = struct.Struct("<6qQ")
 
 
 class _RareContent(msgspec.Struct, frozen=True, array_like=True):
-    """Fields of `Batch`. The directives follow those of the COMMANDS sections."""
+    """Fields of `Batch`. The commands follow those of the COMMANDS sections."""
 
     configuration: Configuration | None = None
-    directives: list[Directive] = []
+    commands: list[LeaderCommand] = []
     changes: list[LineChange] = []
     invalid_changes: list[LineChange] = []
 
@@ -91,7 +91,7 @@ def create_chunk_record(chunk: Chunk) -> Record:
     return np.array([fields], CHUNK_DTYPE)[0]
 
 
-def _write_sections(entry: Bytes, batch: Batch, commands: Sequence[Directive]) -> None:
+def _write_sections(entry: Bytes, batch: Batch, commands: Sequence[LeaderCommand]) -> None:
     for direction, hint in batch.hints.items():
         writer.add_hint(entry, direction, copy_to_array(hint))
     if batch.stored_rows:
@@ -116,7 +116,7 @@ def _compute_buffer_size(batch: Batch) -> int:
     """Return a size in which every section of `batch` can be packed."""
     sizes = [len(batch.requests), len(batch.stored_rows), *map(len, batch.hints.values())]
     sizes += [len(chunk.messages) for chunk in batch.chunks]
-    sizes += [len(directive.keys) for directive in batch.directives]
+    sizes += [len(command.keys) for command in batch.commands]
     sizes += [8 * len(resumption.sequences) for resumption in batch.resumptions]
     sizes += [8 * len(sequences) for sequences in batch.deferred_sequences.values()]
     return ENTRY_HEADER_SIZE + 9 * sum(sizes) // 8 + 2 * writer.MAX_SECTION_OVERHEAD * len(sizes)
@@ -132,13 +132,13 @@ def encode_batch(batch: Batch) -> bytes:
     header = entry[:ENTRY_HEADER_SIZE].view(ENTRY_HEADER_DTYPE)
     header["starts_term"], header["is_rolled_back"] = batch.starts_term, batch.is_rolled_back
     header["responsive_peers"][0, : len(batch.responsive_peers)] = list(batch.responsive_peers)
-    # Directives keep their order, so either all of them are rare content or none is.
-    is_rare = any(x.epochs is not None or x.page_key is not None for x in batch.directives)
-    _write_sections(entry, batch, () if is_rare else batch.directives)
+    # Commands keep their order, so either all of them are rare content or none is.
+    is_rare = any(x.epochs is not None or x.page_key is not None for x in batch.commands)
+    _write_sections(entry, batch, () if is_rare else batch.commands)
     return finish_entry(
         entry,
         configuration=batch.configuration,
-        directives=batch.directives if is_rare else (),
+        commands=batch.commands if is_rare else (),
         changes=batch.changes,
         invalid_changes=batch.invalid_changes,
     )
@@ -148,7 +148,7 @@ def finish_entry(
     entry: Bytes,
     *,
     configuration: Configuration | None = None,
-    directives: Sequence[Directive] = (),
+    commands: Sequence[LeaderCommand] = (),
     changes: Sequence[LineChange] = (),
     invalid_changes: Sequence[LineChange] = (),
 ) -> bytes:
@@ -156,7 +156,7 @@ def finish_entry(
 
     If its version is 5, the payload has that version's format.
     """
-    content = _RareContent(configuration, list(directives), list(changes), list(invalid_changes))
+    content = _RareContent(configuration, list(commands), list(changes), list(invalid_changes))
     entry = entry[: writer.get_entry_size(entry)]
     if not has_fixed_entry_header(entry.item(1)):
         return legacy.encode_entry(_decode_entry(entry, content))
@@ -195,7 +195,7 @@ def _decode_chunk(sender: int, prefix: memoryview, messages: memoryview) -> Chun
 
 def _decode_entry(entry: Bytes, content: _RareContent = _NO_RARE_CONTENT) -> Batch:
     unpacked = _unpack_entry(entry)
-    chunks, directives, requests, resumptions = [], [], [], []
+    chunks, commands, requests, resumptions = [], [], [], []
     hints, deferred_sequences, rows, read_timestamps = {}, {}, [], []
     for kind, subject, command, prefix, data in _iterate_sections(unpacked.data):
         if kind == SectionKind.CHUNK:
@@ -212,7 +212,7 @@ def _decode_entry(entry: Bytes, content: _RareContent = _NO_RARE_CONTENT) -> Bat
         elif kind == SectionKind.DEFERRALS:
             deferred_sequences[subject] = data.cast("q").tolist()
         elif kind == SectionKind.COMMANDS:
-            directives.append(Directive(command, subject, data))
+            commands.append(LeaderCommand(command, subject, data))
         else:
             content = _decode_rare_content(data)
     stored_rows = b""
@@ -230,7 +230,7 @@ def _decode_entry(entry: Bytes, content: _RareContent = _NO_RARE_CONTENT) -> Bat
         content.configuration,
         unreachable_mask,
         chunks,
-        directives + content.directives,
+        commands + content.commands,
         content.changes,
         requests[0] if len(requests) == 1 else memoryview(b"".join(requests)),
         hints,

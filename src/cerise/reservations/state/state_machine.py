@@ -40,7 +40,7 @@ from cerise.protocol.records import (
     view_records,
 )
 from cerise.reservations.apply.chunks import CONTRADICTED, receive_chunk
-from cerise.reservations.apply.directives import apply_directives
+from cerise.reservations.apply.commands import apply_commands
 from cerise.reservations.apply.entries import (
     CONTROL_DTYPE,
     Applier,
@@ -77,7 +77,7 @@ from cerise.reservations.state.batch import (
     Batch,
     Chunk,
     Configuration,
-    Directive,
+    LeaderCommand,
 )
 from cerise.reservations.state.entry_codec import create_chunk_record
 from cerise.reservations.state.hints import create_hints, load_hints
@@ -180,9 +180,9 @@ class StateMachine:
         self.registers["region"] = region
         self.streams = Streams(region)
         self.unprotected = UnprotectedOutcomes()
-        # By peer, the latest directive of a resend, from which a new leader continues. Snapshots
+        # By peer, the latest command of a resend, from which a new leader continues. Snapshots
         # omit it, because repeating a part of a resend costs only time.
-        self.last_resends: dict[int, Directive] = {}
+        self.last_resends: dict[int, LeaderCommand] = {}
         self.lines = OwnedLines(region, self.streams.get_own_epoch, self.register_array)
         self.line_replication = LineReplication(region, self.lines, self.send_messages)
         # The bound on the messages to one peer that the current entry has reserved room for.
@@ -233,7 +233,7 @@ class StateMachine:
         if not is_stage_bound(self._rules, Rule.REQUESTS):
             self._rules.bind(Rule.REQUESTS, Stage(apply_requests, self.arrays))
             self._rules.bind(Rule.MESSAGES, Stage(apply_messages, self.arrays))
-            self._rules.bind(Rule.COMMANDS, Stage(apply_directives, self.arrays))
+            self._rules.bind(Rule.COMMANDS, Stage(apply_commands, self.arrays))
 
     @property
     def applied_index(self) -> int:
@@ -382,9 +382,9 @@ class StateMachine:
         self.recovery.finish_messages(time_ms)
         if stores_line_changes_at_peers(batch.format_version):
             self._send_line_settings()
-        for directive in batch.directives:
-            self._apply_directive(directive)
-        self.recovery.finish_directives()
+        for command in batch.commands:
+            self._apply_command(command)
+        self.recovery.finish_commands()
         sweep_outcomes(self.arrays)
         results = self._apply_changes(batch, time_ms)
         if batch.requests:
@@ -480,23 +480,21 @@ class StateMachine:
         if shortages:
             self.refresh_arrays()
 
-    def _apply_directive(self, directive: Directive) -> None:
-        is_current = directive.epochs in (None, self.streams.get_epochs(directive.region))
-        if not (is_current and self.recovery.permits_directive(directive.kind)):
+    def _apply_command(self, command: LeaderCommand) -> None:
+        is_current = command.epochs in (None, self.streams.get_epochs(command.region))
+        if not (is_current and self.recovery.permits_command(command.kind)):
             return
-        if directive.page_key is not None:
-            self.last_resends[directive.region] = directive
-        if directive.kind == Kind.RESEND_TOTALS:
-            send_messages(
-                self.arrays, directive.region, view_records(directive.keys, MESSAGE_DTYPE)
-            )
-        elif directive.kind == Kind.PROBE_STREAMS:
+        if command.page_key is not None:
+            self.last_resends[command.region] = command
+        if command.kind == Kind.RESEND_TOTALS:
+            send_messages(self.arrays, command.region, view_records(command.keys, MESSAGE_DTYPE))
+        elif command.kind == Kind.PROBE_STREAMS:
             send_change_markers(self.arrays)
-        elif directive.kind == Kind.CONFIRM_LOG:
+        elif command.kind == Kind.CONFIRM_LOG:
             self.recovery.cold_region_count = 0
         else:
-            keys = copy_to_array(directive.keys)
-            apply_directives(self.arrays, keys, int(directive.kind), directive.region)
+            keys = copy_to_array(command.keys)
+            apply_commands(self.arrays, keys, int(command.kind), command.region)
 
     def _apply_chunk(self, chunk: Chunk, deferred_sequences: list[int] | None) -> None:
         peer, data = chunk.sender, copy_to_array(chunk.messages)

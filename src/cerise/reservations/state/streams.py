@@ -18,9 +18,9 @@ from cerise.protocol.records import (
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.records import (
     MESSAGE_DTYPE,
-    TERMS_MESSAGE_DTYPE,
+    OPTIONS_MESSAGE_DTYPE,
 )
-from cerise.reservations.state.deferral import MESSAGE_SIZE, get_trailing_terms
+from cerise.reservations.state.deferral import MESSAGE_SIZE, get_trailing_options
 from cerise.reservations.store.outbox_files import OutboxSegment
 from cerise.reservations.store.sealed_file import SealedFile
 from cerise.reservations.table.layout import (
@@ -50,7 +50,7 @@ class StreamImage(msgspec.Struct, frozen=True, array_like=True):
     positions: tuple[int, int, int, int, int]
     messages: bytes
     hashes: bytes
-    received_terms: bytes = bytes(TERMS_MESSAGE_DTYPE.itemsize)
+    received_options: bytes = bytes(OPTIONS_MESSAGE_DTYPE.itemsize)
     deferred_units: dict[int, bytes] = {}
 
 
@@ -82,7 +82,7 @@ class Streams:
             np.zeros(region_count, STREAM_DTYPE),
             _create_rows(region_count, capacity, MESSAGE_DTYPE),
             _create_rows(region_count, capacity, np.uint64),
-            np.zeros(region_count, TERMS_MESSAGE_DTYPE),
+            np.zeros(region_count, OPTIONS_MESSAGE_DTYPE),
             np.zeros(region_count, np.int64),
             np.zeros(region_count, np.int64),
             np.zeros(1, np.int64),
@@ -139,8 +139,8 @@ class Streams:
         first_index, end_index, _ = self.outboxes.deferred_ranges.item(peer)
         units = self.outboxes.deferred[peer, first_index:end_index]
         units = units.compress(units["is_waiting"])
-        # A record ends with its TERMS message and the message.
-        sizes = MESSAGE_SIZE * (1 + (units["terms"]["kind"] == Kind.TERMS))
+        # A record ends with its OPTIONS message and the message.
+        sizes = MESSAGE_SIZE * (1 + (units["options"]["kind"] == Kind.OPTIONS))
         records = units.view(f"V{DEFERRED_DTYPE.itemsize}").tolist()
         fields = zip(units["sequence"].tolist(), records, sizes.tolist(), strict=True)
         return {sequence: record[-size:] for sequence, record, size in fields}
@@ -160,12 +160,14 @@ class Streams:
         """Call if this log has lost entries. They may have changed any of the region's lines."""
         self.outboxes.halted_mask[0] = (1 << len(self.epochs)) - 1
 
-    def get_received_terms(self, peer: int) -> bytes:
-        """Return the TERMS message that belongs to the next message of `peer`, or nothing."""
-        return get_trailing_terms(self.outboxes.received_terms[peer].tobytes())
+    def get_received_options(self, peer: int) -> bytes:
+        """Return the OPTIONS message that belongs to the next message of `peer`, or nothing."""
+        return get_trailing_options(self.outboxes.received_options[peer].tobytes())
 
-    def set_received_terms(self, peer: int, terms: bytes) -> None:
-        view_bytes(self.outboxes.received_terms[peer : peer + 1])[:] = terms or bytes(MESSAGE_SIZE)
+    def set_received_options(self, peer: int, options: bytes) -> None:
+        view_bytes(self.outboxes.received_options[peer : peer + 1])[:] = options or bytes(
+            MESSAGE_SIZE
+        )
 
     def add_regions(self, region_count: int) -> None:
         is_halted = self._region in self.halted_regions
@@ -186,7 +188,7 @@ class Streams:
     def reset_stream(self, peer: int) -> None:
         self._drop_segments(peer, self.get_positions(peer)[1])
         self.outboxes.spilled_sequences[peer] = 0
-        self.outboxes.streams[peer] = self.outboxes.received_terms[peer] = 0
+        self.outboxes.streams[peer] = self.outboxes.received_options[peer] = 0
         if self._region not in self.halted_regions:
             self.set_halted(peer, False)
         # Like messages in flight, they have had no effect, and the rebuild replaces them.
@@ -269,10 +271,12 @@ class Streams:
                 for ring in (self.outboxes.messages, self.outboxes.hashes)
             )
             is_halted = peer in self.halted_regions
-            terms = self.outboxes.received_terms[peer].tobytes()
+            options = self.outboxes.received_options[peer].tobytes()
             units = self.get_deferred_units(peer)
             images.append(
-                StreamImage(self.epochs[peer], is_halted, positions, messages, hashes, terms, units)
+                StreamImage(
+                    self.epochs[peer], is_halted, positions, messages, hashes, options, units
+                )
             )
         return images
 
@@ -287,7 +291,7 @@ class Streams:
             self.set_halted(peer, image.is_halted)
             self._load_deferred_units(peer, image.deferred_units)
             self.outboxes.streams[peer] = image.positions
-            self.set_received_terms(peer, image.received_terms)
+            self.set_received_options(peer, image.received_options)
             start, end = image.positions[1] - len(image.hashes) // 8, image.positions[1]
             self.outboxes.spilled_sequences[peer] = start if start > image.positions[0] else 0
             rings = (self.outboxes.messages, self.outboxes.hashes)

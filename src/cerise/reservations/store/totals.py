@@ -28,7 +28,7 @@ class TableRecords(NamedTuple):
 
     after_timestamp: int
     rows: Records
-    # Copies of rows from before a forced recovery replaced their ending by an earlier one.
+    # Copies of rows from before a forced recovery replaced their termination by an earlier one.
     superseded_rows: Records
     # The totals that other regions have sent after a forced recovery.
     total_messages: Records
@@ -49,7 +49,7 @@ def add_totals(added: Sequence[Records], subtracted: Sequence[Records] = ()) -> 
 
 
 def compute_totals(rows: Records, accepted: tuple[int, int], ended: tuple[int, int]) -> Records:
-    """Add up distinct shifts' acceptances and endings in (after_timestamp, last_timestamp)."""
+    """Add up distinct shifts' acceptances and terminations in (after_timestamp, last_timestamp)."""
     steps = kernels.compute_steps(rows, accepted, ended)
     keys = steps.view(np.int64).reshape(-1, steps.itemsize // 8)[:, :TOTAL_KEY_WORD_COUNT]
     return kernels.accumulate_steps(steps.take(np.lexsort(keys.T)))
@@ -171,8 +171,8 @@ def resolve_imports(totals: Records) -> Records:
     return kernels.combine_totals(totals)
 
 
-def has_missed_ending(totals: Records) -> bool:
-    """Return whether imported totals count an acceptance, ending or release that own ones lack."""
+def has_missed_termination(totals: Records) -> bool:
+    """Return whether imported totals count a transition or release that own ones lack."""
     if not totals["is_imported"].any():
         return False
     own, resolved = totals.compress(totals["is_imported"] == 0), resolve_imports(totals)

@@ -73,13 +73,13 @@ def defer_messages(
             continue
         unit = _append_unit(outboxes, peer, first_sequence + index)
         copy_prefix(unit.message, messages[index])
-        clear_record(unit.terms)
+        clear_record(unit.options)
         if index == 0:
-            copy_prefix(unit.terms, outboxes.received_terms[peer])
-            clear_record(outboxes.received_terms[peer])
-        elif is_previous_kept and messages[kept_count - 1].kind == Kind.TERMS:
+            copy_prefix(unit.options, outboxes.received_options[peer])
+            clear_record(outboxes.received_options[peer])
+        elif is_previous_kept and messages[kept_count - 1].kind == Kind.OPTIONS:
             kept_count -= 1
-            copy_prefix(unit.terms, messages[kept_count])
+            copy_prefix(unit.options, messages[kept_count])
         position += 1
         is_previous_kept = False
     return kept_count
@@ -115,8 +115,8 @@ def take_units(
         if unit.is_waiting:
             unit.is_waiting = 0
             extent.waiting_count -= 1
-            if unit.terms.kind == Kind.TERMS:
-                copy_prefix(messages[count], unit.terms)
+            if unit.options.kind == Kind.OPTIONS:
+                copy_prefix(messages[count], unit.options)
                 count += 1
             copy_prefix(messages[count], unit.message)
             count += 1

@@ -113,12 +113,12 @@ STREAM_DTYPE = np.dtype(
     ]
 )
 
-# A received message that is not applied yet, with the TERMS message before it, or zeros.
+# A received message that is not applied yet, with the OPTIONS message before it, or zeros.
 DEFERRED_DTYPE = np.dtype(
     [
         ("sequence", "<i8"),
         ("is_waiting", "<i8"),
-        ("terms", MESSAGE_DTYPE),
+        ("options", MESSAGE_DTYPE),
         ("message", MESSAGE_DTYPE),
     ]
 )
@@ -290,8 +290,8 @@ class Outboxes(NamedTuple):
     streams: Records
     messages: Records  # [peer, sequence modulo capacity]
     hashes: NDArray[np.uint64]
-    # By peer, the last received message if that is of Kind.TERMS, and otherwise zeros.
-    received_terms: Records
+    # By peer, the last received message if that is of Kind.OPTIONS, and otherwise zeros.
+    received_options: Records
     # By peer, the sequence up to which this replica has moved messages out of the ring.
     spilled_sequences: NDArray[np.int64]
     # By region, this one included, the highest group epoch that the log has seen.

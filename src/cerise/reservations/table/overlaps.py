@@ -1,7 +1,7 @@
 """The part of a replaced shift's booking that its replacement also has, for settlement.
 
-It is fixed when the replacement is accepted, and travels with the replaced shift's ending. As a
-value it is one integer, `overlap_window << 32 | overlap_kw` of OVERLAP_ROW_DTYPE, or 0 for none.
+It is fixed when the replacement is accepted, and travels with the replaced shift's termination. As
+a value it is one integer, `overlap_window << 32 | overlap_kw` of OVERLAP_ROW_DTYPE, or 0 for none.
 """
 
 from typing import Any
@@ -29,7 +29,7 @@ from cerise.reservations.table.shifts import (
 )
 
 _RADIX = OVERLAP_WINDOW_RADIX
-# The `outcome_flags` of a TERMS message have 5 free bits, from this one on.
+# The `outcome_flags` of an OPTIONS message have 5 free bits, from this one on.
 _FLAG_BIT_COUNT = 3
 _LOW_MASK = 2**32 - 1
 
@@ -71,33 +71,35 @@ def set_overlap(shift: Record, overlap: Any) -> None:
 
 
 @compile_cold_subroutine
-def measure_overlap(state: State, base: Record, replacement: Record, start: Any, end: Any) -> Any:
-    """Return the overlap of `base` with the row or message of an accepted `replacement`.
+def measure_overlap(
+    state: State, replaced: Record, replacement: Record, start: Any, end: Any
+) -> Any:
+    """Return the overlap of `replaced` with the row or message of an accepted `replacement`.
 
     `start` and `end` are the replacement's intervals.
     """
     is_recorded = records_overlaps(state.registers[0].entry_version)
-    if not (is_recorded and was_accepted(base)):
+    if not (is_recorded and was_accepted(replaced)):
         return 0
-    for hop in range(count_hops(base.route)):
-        if not has_direction(replacement.route, base.route[hop]):
+    for hop in range(count_hops(replaced.route)):
+        if not has_direction(replacement.route, replaced.route[hop]):
             return 0
-    start, end = max(np.int64(base.start_interval), start), min(get_end_interval(base), end)
-    power_kw = np.int64(min(base.power_kw, replacement.power_kw))
+    start, end = max(np.int64(replaced.start_interval), start), min(get_end_interval(replaced), end)
+    power_kw = np.int64(min(replaced.power_kw, replacement.power_kw))
     if start >= end or power_kw == 0:
         return 0
-    return (start - base.start_interval) * _RADIX + end - start << 32 | power_kw
+    return (start - replaced.start_interval) * _RADIX + end - start << 32 | power_kw
 
 
 @compile_subroutine
-def measure_row_overlap(state: State, base: Record, replacement: Record) -> Any:
+def measure_row_overlap(state: State, replaced: Record, replacement: Record) -> Any:
     start = np.int64(replacement.start_interval)
-    return measure_overlap(state, base, replacement, start, get_end_interval(replacement))
+    return measure_overlap(state, replaced, replacement, start, get_end_interval(replacement))
 
 
 @compile_cold_subroutine
-def pack_overlap(terms: Record, shift: Record) -> None:
-    """Put the overlap of `shift` into its TERMS message, in place of the two start intervals.
+def pack_overlap(options: Record, shift: Record) -> None:
+    """Put the overlap of `shift` into its OPTIONS message, in place of the two start intervals.
 
     Those become distances from the granted start. With the window they are four digits, or 37 bits.
     """
@@ -106,27 +108,32 @@ def pack_overlap(terms: Record, shift: Record) -> None:
         digits = (start - shift.earliest_start_interval) * _RADIX
         digits += shift.latest_start_interval - start
     digits = digits * OVERLAP_WINDOW_LIMIT + row.overlap_window
-    terms.outcome_flags |= OVERLAP_FLAG | digits >> 32 << _FLAG_BIT_COUNT
-    terms.earliest_start_interval, terms.latest_start_interval = digits & _LOW_MASK, row.overlap_kw
+    options.outcome_flags |= OVERLAP_FLAG | digits >> 32 << _FLAG_BIT_COUNT
+    options.earliest_start_interval, options.latest_start_interval = (
+        digits & _LOW_MASK,
+        row.overlap_kw,
+    )
 
 
 @compile_subroutine
-def _get_digits(terms: Record) -> Any:
-    return np.int64(terms.outcome_flags) >> _FLAG_BIT_COUNT << 32 | terms.earliest_start_interval
+def _get_digits(options: Record) -> Any:
+    return (
+        np.int64(options.outcome_flags) >> _FLAG_BIT_COUNT << 32 | options.earliest_start_interval
+    )
 
 
 @compile_subroutine
-def unpack_overlap(terms: Record) -> Any:
-    if not terms.outcome_flags & OVERLAP_FLAG:
+def unpack_overlap(options: Record) -> Any:
+    if not options.outcome_flags & OVERLAP_FLAG:
         return 0
-    return _get_digits(terms) % OVERLAP_WINDOW_LIMIT << 32 | terms.latest_start_interval
+    return _get_digits(options) % OVERLAP_WINDOW_LIMIT << 32 | options.latest_start_interval
 
 
 @compile_subroutine
-def unpack_starts(shift: Record, terms: Record, start_interval: Any) -> None:
-    """Give `shift` the earliest and latest start of `terms`, which has OVERLAP_FLAG."""
-    earlier_count, later_count = divmod(_get_digits(terms) // OVERLAP_WINDOW_LIMIT, _RADIX)
-    start_interval *= is_flexible(terms)
+def unpack_starts(shift: Record, options: Record, start_interval: Any) -> None:
+    """Give `shift` the earliest and latest start of `options`, which has OVERLAP_FLAG."""
+    earlier_count, later_count = divmod(_get_digits(options) // OVERLAP_WINDOW_LIMIT, _RADIX)
+    start_interval *= is_flexible(options)
     shift.earliest_start_interval = start_interval - earlier_count
     shift.latest_start_interval = start_interval + later_count
 

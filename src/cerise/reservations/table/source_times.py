@@ -57,20 +57,20 @@ def get_acceptance_offset(shift: Record) -> Any:
 
 
 @compile_subroutine
-def get_ending_offset(shift: Record) -> Any:
+def get_termination_offset(shift: Record) -> Any:
     """Return the offset of the shift's cancellation or revocation, or 0 if it has none."""
     if shift.ended_timestamp == 0:
         return 0
-    return np.int64(shift.ending_offset_ms) or convert_to_offset(shift, shift.ended_timestamp)
+    return np.int64(shift.termination_offset_ms) or convert_to_offset(shift, shift.ended_timestamp)
 
 
 @compile_subroutine
 def is_reported_refusal(shift: Record) -> Any:
-    """Return whether a rebuild has restored this refusal, with its time in `ending_offset_ms`."""
+    """Return whether a rebuild restored this refusal, with its time in `termination_offset_ms`."""
     return (
         shift.status == Status.REFUSED
         and shift.ended_timestamp == 0
-        and shift.ending_offset_ms != 0
+        and shift.termination_offset_ms != 0
     )
 
 
@@ -79,7 +79,7 @@ def get_release_offset(shift: Record) -> Any:
     """Return the offset at which the shift released its last line, or NO_RELEASE_OFFSET."""
     if has_release_offset(shift):
         return np.int64(view_as_revoked(shift).release_offset_ms)
-    return NO_RELEASE_OFFSET if is_holding(shift) else get_ending_offset(shift)
+    return NO_RELEASE_OFFSET if is_holding(shift) else get_termination_offset(shift)
 
 
 @compile_subroutine
@@ -112,17 +112,18 @@ def get_acceptance_ms(shift: Record) -> Any:
 
 
 @compile_subroutine
-def get_ending_ms(shift: Record) -> Any:
-    return get_id_time_ms(shift) + get_ending_offset(shift) - _OFFSET_BIAS_MS
+def get_termination_ms(shift: Record) -> Any:
+    return get_id_time_ms(shift) + get_termination_offset(shift) - _OFFSET_BIAS_MS
 
 
 @compile_subroutine
 def get_replacement_offset(replacement: Record) -> Any:
     """Return the time at which `replacement` was accepted, as an offset of the replaced shift.
 
-    If a forced recovery has lost that time, return its upper bound, the ending of `replacement`.
+    If a forced recovery has lost that time, return its upper bound, the termination of
+    `replacement`.
     """
-    offset = get_acceptance_offset(replacement) or get_ending_offset(replacement)
+    offset = get_acceptance_offset(replacement) or get_termination_offset(replacement)
     return rebase_offset(replacement, offset)
 
 
@@ -137,16 +138,21 @@ def rebase_offset(replacement: Record, offset: Any) -> Any:
 def move_times_to_timestamps(rows: Records) -> None:
     """Put the source's times into the timestamps of copied `rows`, which then are no cursors."""
     for row in rows:
-        acceptance_offset, ending_offset = get_acceptance_offset(row), get_ending_offset(row)
+        acceptance_offset, termination_offset = (
+            get_acceptance_offset(row),
+            get_termination_offset(row),
+        )
         if is_reported_refusal(row):
-            acceptance_offset = np.int64(row.ending_offset_ms)
+            acceptance_offset = np.int64(row.termination_offset_ms)
         if acceptance_offset != 0:
             row.decided_timestamp = _replace_timestamp_time(
                 row, row.decided_timestamp, acceptance_offset
             )
-        if ending_offset != 0:
-            row.ended_timestamp = _replace_timestamp_time(row, row.ended_timestamp, ending_offset)
-        row.acceptance_offset_ms = row.ending_offset_ms = 0
+        if termination_offset != 0:
+            row.ended_timestamp = _replace_timestamp_time(
+                row, row.ended_timestamp, termination_offset
+            )
+        row.acceptance_offset_ms = row.termination_offset_ms = 0
 
 
 @compile_subroutine
@@ -168,7 +174,7 @@ def attach_times(outcome: Record, shift: Record) -> None:
     """Put the shift's offsets and window into an outcome message."""
     attach_window(outcome, shift)
     outcome.acceptance_offset_ms = get_acceptance_offset(shift)
-    outcome.ending_offset_ms = get_ending_offset(shift)
+    outcome.termination_offset_ms = get_termination_offset(shift)
 
 
 @compile_subroutine

@@ -41,7 +41,7 @@ from cerise.reservations.transitions.effects import (
     view_as_outcome,
 )
 from cerise.reservations.transitions.holds import get_restoring_mask
-from cerise.reservations.transitions.merging import copy_route_and_terms
+from cerise.reservations.transitions.merging import copy_route_and_options
 from cerise.reservations.transitions.protection import add_outcome, await_participant_receipts
 from cerise.reservations.transitions.releases import finish_hold, get_attested_flag
 
@@ -51,7 +51,7 @@ _SHIFT_VERSION_FIELD = 7
 
 
 @compile_cold_subroutine
-def apply_attestation_directive(state: State, source: int, key: Record) -> None:
+def apply_attestation_command(state: State, source: int, key: Record) -> None:
     """Attest for this region's line, or ask the shift's source to."""
     row_index = load_row(state, key, source)
     if row_index < 0:
@@ -85,11 +85,11 @@ def apply_attestation_message(state: State, peer: int, message: Record) -> None:
                 _attest_line(state, shift, hop)
     elif row_index < 0 and (source == peer or get_restoring_mask(state) >> peer & 1):
         record = insert_row(state.table, message, source)
-        copy_route_and_terms(state, record, peer, message)
+        copy_route_and_options(state, record, peer, message)
         record.start_interval, end_interval = unpack_window(view_as_outcome(message))
         record.interval_count = end_interval - record.start_interval
         record.reason = message.reason
-        record.ending_offset_ms = view_as_outcome(message).ending_offset_ms
+        record.termination_offset_ms = view_as_outcome(message).termination_offset_ms
         _publish_record(state, record)
 
 
@@ -126,7 +126,7 @@ def _create_record(state: State, shift: Record, hop: int) -> None:
     record = state.table.rows[row_index]
     record.id_high = id_high
     record.decided_timestamp = record.paired_id_high = record.paired_id_low = 0
-    record.acceptance_offset_ms = record.ending_offset_ms = 0
+    record.acceptance_offset_ms = record.termination_offset_ms = 0
     record.flags = record.free_kw = record.awaited_mask = record.missing_vote_mask = 0
     _publish_record(state, record)
 

@@ -3,9 +3,9 @@
 from typing import Any
 
 from cerise.config.version_rules import (
-    counts_late_endings,
+    counts_late_terminations,
     keeps_forgotten_outcomes,
-    withholds_endings_in_rebuild,
+    withholds_terminations_in_rebuild,
 )
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
@@ -14,10 +14,10 @@ from cerise.reservations.records import (
     INHERITED_OUTCOME_FLAG,
     MAX_PUBLIC_REVISION,
     MESSAGE_DTYPE,
+    OPTIONS_MESSAGE_DTYPE,
     OUTCOME_MESSAGE_DTYPE,
     REPEATED_OUTCOME_FLAG,
     REPLY_MESSAGE_DTYPE,
-    TERMS_MESSAGE_DTYPE,
 )
 from cerise.reservations.table.index import initialize_shift
 from cerise.reservations.table.layout import State
@@ -45,14 +45,14 @@ from cerise.reservations.table.shifts import (
 )
 from cerise.reservations.table.source_times import attach_times
 from cerise.reservations.transitions.holds import get_hold_offset
-from cerise.reservations.transitions.terms import copy_terms
+from cerise.reservations.transitions.options import copy_options
 
 _WORD_COUNT = MESSAGE_DTYPE.itemsize // 8
 _PREFETCH_DISTANCE = 16
 
 view_as_outcome = create_record_cast(OUTCOME_MESSAGE_DTYPE)
 view_as_reply = create_record_cast(REPLY_MESSAGE_DTYPE)
-_view_as_terms = create_record_cast(TERMS_MESSAGE_DTYPE)
+_view_as_options = create_record_cast(OPTIONS_MESSAGE_DTYPE)
 
 
 @compile_subroutine
@@ -116,7 +116,7 @@ def send_reply(
 
 @compile_subroutine
 def send_shift(state: State, peer: int, shift: Record, kind: int) -> None:
-    """Send `kind` with the row's reason and, if that kind carries them, its terms and times."""
+    """Send `kind` with the row's reason and, if that kind carries them, its options and times."""
     _send_flagged_shift(state, peer, shift, kind, 0)
 
 
@@ -124,9 +124,9 @@ def send_shift(state: State, peer: int, shift: Record, kind: int) -> None:
 def repeat_outcome(state: State, participant: int, shift: Record) -> None:
     """Send a RESTORE or RELEASE with transitions that `participant` may already know."""
     version = state.registers[0].entry_version
-    has_ending = shift.ended_timestamp != 0 and counts_late_endings(version)
+    has_termination = shift.ended_timestamp != 0 and counts_late_terminations(version)
     kind = Kind.RESTORE.value if is_holding(shift) else Kind.RELEASE.value
-    _send_flagged_shift(state, participant, shift, kind, REPEATED_OUTCOME_FLAG * has_ending)
+    _send_flagged_shift(state, participant, shift, kind, REPEATED_OUTCOME_FLAG * has_termination)
 
 
 @compile_cold_subroutine
@@ -142,24 +142,24 @@ def _send_flagged_shift(state: State, peer: int, shift: Record, kind: int, flags
 
 @compile_subroutine
 def start_shift_message(state: State, peer: int, shift: Record, kind: int, flags: Any) -> Record:
-    """Send the TERMS message of `shift` if it needs one, and return its unfinished message."""
+    """Send the OPTIONS message of `shift` if it needs one, and return its unfinished message."""
     outcome_flags = flags | INHERITED_OUTCOME_FLAG * is_inherited(shift)
     attested_mask = get_attested_mask(shift)
     has_release_state = attested_mask != 0 or (has_release_offset(shift) and not is_holding(shift))
-    has_terms = is_flexible(shift) and kind != Kind.COMMIT and kind != Kind.ABORT
-    if has_release_state or has_terms or outcome_flags != 0 or has_overlap(shift):
+    has_options = is_flexible(shift) and kind != Kind.COMMIT and kind != Kind.ABORT
+    if has_release_state or has_options or outcome_flags != 0 or has_overlap(shift):
         message = start_message(state, peer)
         clear_record(message)
-        message.kind = Kind.TERMS.value
+        message.kind = Kind.OPTIONS.value
         message.site_key = shift.site_key
-        terms = _view_as_terms(message)
-        copy_terms(terms, shift)
-        terms.outcome_flags = outcome_flags
+        options = _view_as_options(message)
+        copy_options(options, shift)
+        options.outcome_flags = outcome_flags
         if has_overlap(shift):
-            pack_overlap(terms, shift)
+            pack_overlap(options, shift)
         if has_release_state:
-            terms.attested_mask = attested_mask
-            terms.release_offset_ms = view_as_revoked(shift).release_offset_ms
+            options.attested_mask = attested_mask
+            options.release_offset_ms = view_as_revoked(shift).release_offset_ms
         finish_message(state, peer, message)
     message = start_message_about(state, peer, shift, kind, shift.reason + 0)
     if kind != Kind.PREPARE and kind != Kind.ABORT:
@@ -217,7 +217,7 @@ def is_revocation_withheld(state: State, shift: Record) -> Any:
     registers = state.registers[0]
     return (
         registers.rebuilding_mask != 0
-        and withholds_endings_in_rebuild(registers.entry_version)
+        and withholds_terminations_in_rebuild(registers.entry_version)
         and shift.reason == Reason.REPLACED
         and is_unacknowledged(shift)
     )

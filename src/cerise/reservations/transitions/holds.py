@@ -5,7 +5,7 @@ From cluster version 6, a row that is not accepted has the time of its hold in
 derived. No request waits for a shift in doubt, and it has not ended, so two of its fields are free:
 
 - `tag` has bit `i` set once the region at the end of `route[i]` has reported the hold.
-- `ending_offset_ms` is the time at which the shift was replaced, if that is known already.
+- `termination_offset_ms` is the time at which the shift was replaced, if that is known already.
 """
 
 from typing import Any

@@ -1,7 +1,7 @@
 """Merges another region's record of a shift into this region's.
 
 The merged shift is accepted, with its grant, if either side is. It has the later acceptance, the
-earlier ending and the earlier release, and the attestations and overlap of both. The order of
+earlier termination and the earlier release, and the attestations and overlap of both. The order of
 merges therefore does not matter.
 """
 
@@ -39,8 +39,8 @@ from cerise.reservations.table.shifts import (
 )
 from cerise.reservations.table.source_times import (
     get_acceptance_offset,
-    get_ending_offset,
     get_release_offset,
+    get_termination_offset,
     is_reported_refusal,
     unpack_window,
 )
@@ -50,11 +50,11 @@ from cerise.reservations.transitions.message_kinds import (
     CANCEL_LOST_BOOKING,
     get_message_kind,
 )
+from cerise.reservations.transitions.options import copy_options
 from cerise.reservations.transitions.releases import (
     get_attested_flag,
     set_release_offset,
 )
-from cerise.reservations.transitions.terms import copy_terms
 
 # A cancellation releases the shift when it ends it.
 _RELEASING_KINDS = (
@@ -69,49 +69,49 @@ class Outcome(NamedTuple):
     """What another record knows of a shift. An offset is 0 for a transition that it lacks."""
 
     acceptance_offset_ms: Any
-    ending_offset_ms: Any
+    termination_offset_ms: Any
     reason: Any
     power_kw: Any
     is_released: Any
     attested_mask: Any
     # NO_RELEASE_OFFSET while the shift holds a line.
     release_offset_ms: Any
-    # That of the ending (`table/overlaps.py`), or 0.
+    # That of the termination (`table/overlaps.py`), or 0.
     overlap: Any
 
 
 @compile_subroutine
-def create_ending(ending_offset: Any, reason: Any, overlap: Any) -> Outcome:
+def create_termination(termination_offset: Any, reason: Any, overlap: Any) -> Outcome:
     """Return the outcome of a revocation that is not acknowledged."""
-    return Outcome(0, np.int64(ending_offset), reason, 0, False, 0, NO_RELEASE_OFFSET, overlap)
+    return Outcome(0, np.int64(termination_offset), reason, 0, False, 0, NO_RELEASE_OFFSET, overlap)
 
 
 @compile_subroutine
 def read_outcome(state: State, peer: int, message: Record) -> Outcome:
-    record, terms = view_as_outcome(message), state.outboxes.received_terms[peer]
+    record, options = view_as_outcome(message), state.outboxes.received_options[peer]
     is_released = get_message_kind(record) in _RELEASING_KINDS
-    default_offset = max(record.ending_offset_ms + 0, 1) if is_released else NO_RELEASE_OFFSET
+    default_offset = max(record.termination_offset_ms + 0, 1) if is_released else NO_RELEASE_OFFSET
     return Outcome(
         get_reported_acceptance(record),
-        record.ending_offset_ms + 0,
+        record.termination_offset_ms + 0,
         record.reason + 0,
         record.power_kw + 0,
         is_released,
-        terms.attested_mask + 0,
-        terms.release_offset_ms + 0 or default_offset,
-        unpack_overlap(terms),
+        options.attested_mask + 0,
+        options.release_offset_ms + 0 or default_offset,
+        unpack_overlap(options),
     )
 
 
 @compile_subroutine
-def copy_route_and_terms(state: State, shift: Record, peer: int, message: Record) -> None:
+def copy_route_and_options(state: State, shift: Record, peer: int, message: Record) -> None:
     """Complete a shift that was initialized from the message of `peer`."""
     for hop in range(MAX_ROUTE_LENGTH):
         shift.route[hop] = message.route[hop]
-    terms = state.outboxes.received_terms[peer]
-    copy_terms(shift, terms)
-    if terms.outcome_flags & OVERLAP_FLAG:
-        unpack_starts(shift, terms, unpack_window(view_as_outcome(message))[0])
+    options = state.outboxes.received_options[peer]
+    copy_options(shift, options)
+    if options.outcome_flags & OVERLAP_FLAG:
+        unpack_starts(shift, options, unpack_window(view_as_outcome(message))[0])
 
 
 @compile_cold_subroutine
@@ -126,7 +126,7 @@ def insert_lost_shift(state: State, peer: int, message: Record, source: int) -> 
 @compile_subroutine
 def _copy_booking(state: State, shift: Record, peer: int, message: Record) -> None:
     """Give a shift that holds no capacity the booking in an outcome message."""
-    copy_route_and_terms(state, shift, peer, message)
+    copy_route_and_options(state, shift, peer, message)
     shift.power_kw, shift.destination = message.power_kw, message.destination
     shift.start_interval, end_interval = unpack_window(view_as_outcome(message))
     shift.interval_count = end_interval - shift.start_interval
@@ -166,15 +166,15 @@ def adopt_booking(state: State, shift: Record, peer: int, message: Record) -> bo
     """Replace a refusal, or a booking that was never accepted, by the one in `message`.
 
     A forced recovery applies the survivor's uncommitted entries, and the lost log may have decided
-    the ID differently. The shift is booked without a check, and keeps its ending. Return whether it
-    has changed.
+    the ID differently. The shift is booked without a check, and keeps its termination. Return
+    whether it has changed.
     """
     is_refused = shift.status == Status.REFUSED
     has_accepted_booking = was_accepted(shift) and shift.power_kw != 0
     if not reconciles_bookings(state.registers[0].entry_version) or has_accepted_booking:
         return False
     record = view_as_outcome(message)
-    is_decided = get_reported_acceptance(record) != 0 or record.ending_offset_ms != 0
+    is_decided = get_reported_acceptance(record) != 0 or record.termination_offset_ms != 0
     # A hold with the same booking has only missed the ABORT of a refusal that had committed.
     is_committed = is_reported_refusal(shift) or (
         is_same_hold(state, shift, message) and not state.registers[0].was_halted
@@ -189,7 +189,7 @@ def adopt_booking(state: State, shift: Record, peer: int, message: Record) -> bo
     shift.decided_timestamp, shift.ended_timestamp = 0, ended_timestamp
     shift.awaited_mask = shift.counts_for_site = 0
     if is_refused:
-        shift.reason, shift.ending_offset_ms = Reason.NONE.value, 0
+        shift.reason, shift.termination_offset_ms = Reason.NONE.value, 0
         set_limiting_line(shift, NO_DIRECTION, 0, 0)
     set_status(state, shift, status, flags)
     return True
@@ -207,8 +207,8 @@ class _Additions(NamedTuple):
     acceptance: Any
     # Of two acceptances, the earlier is from an entry that a cut-off leader never committed.
     later_acceptance: Any
-    # Its first ending, or an earlier one.
-    ending: Any
+    # Its first termination, or an earlier one.
+    termination: Any
     overlap: Any
     release: Any
     release_time: Any
@@ -218,18 +218,18 @@ class _Additions(NamedTuple):
 def _merge_release(state: State, shift: Record, outcome: Outcome) -> tuple[Any, Any]:
     """Return the attested mask and the release offset that the merged shift has."""
     attested_mask, release_offset = get_attested_mask(shift), get_release_offset(shift)
-    has_ending = outcome.is_released or outcome.ending_offset_ms != 0
-    if has_ending and records_release_times(state.registers[0].entry_version):
+    has_termination = outcome.is_released or outcome.termination_offset_ms != 0
+    if has_termination and records_release_times(state.registers[0].entry_version):
         attested_mask |= outcome.attested_mask if is_holding(shift) else 0
         release_offset = min(release_offset, outcome.release_offset_ms)
     return attested_mask, release_offset
 
 
 @compile_subroutine
-def _adds_ending(shift: Record, outcome: Outcome) -> Any:
+def _adds_termination(shift: Record, outcome: Outcome) -> Any:
     if shift.ended_timestamp == 0:
-        return outcome.is_released or outcome.ending_offset_ms != 0
-    return 0 < outcome.ending_offset_ms < get_ending_offset(shift)
+        return outcome.is_released or outcome.termination_offset_ms != 0
+    return 0 < outcome.termination_offset_ms < get_termination_offset(shift)
 
 
 @compile_subroutine
@@ -237,16 +237,16 @@ def _find_additions(state: State, shift: Record, outcome: Outcome) -> _Additions
     is_later = 0 < get_acceptance_offset(shift) < outcome.acceptance_offset_ms
     is_later &= reconciles_bookings(state.registers[0].entry_version)
     is_first = outcome.acceptance_offset_ms != 0 and shift.decided_timestamp == 0
-    is_same_ending = outcome.ending_offset_ms == get_ending_offset(shift)
-    is_same_ending &= outcome.reason == shift.reason
+    is_same_termination = outcome.termination_offset_ms == get_termination_offset(shift)
+    is_same_termination &= outcome.reason == shift.reason
     attested_mask, release_offset = _merge_release(state, shift, outcome)
     adds_time = has_release_offset(shift) and release_offset != get_release_offset(shift)
     adds_release = outcome.is_released and is_holding(shift)
     return _Additions(
         is_first or is_later,
         is_later,
-        _adds_ending(shift, outcome),
-        is_same_ending and outcome.overlap != 0 and get_overlap(shift) == 0,
+        _adds_termination(shift, outcome),
+        is_same_termination and outcome.overlap != 0 and get_overlap(shift) == 0,
         adds_release or adds_time or attested_mask != get_attested_mask(shift),
         adds_time,
     )
@@ -254,26 +254,26 @@ def _find_additions(state: State, shift: Record, outcome: Outcome) -> _Additions
 
 @compile_subroutine
 def _supersede_counted_row(state: State, shift: Record, adds: _Additions) -> Any:
-    """Take what `adds` replaces out of the totals. Return whether the ending needs a timestamp.
+    """Take what `adds` replaces out of the totals. Return whether to redate the termination.
 
-    The totals replace a counted ending, its overlap and its release together. In the event feed,
-    the ending must follow an acceptance that this region learns of after it.
+    The totals replace a counted termination, its overlap and its release together. In the event
+    feed, the termination must follow an acceptance that this region learns of after it.
     """
-    has_ending = shift.ended_timestamp != 0
+    has_termination = shift.ended_timestamp != 0
     replaces_release = adds.overlap or (
         adds.release_time and get_release_offset(shift) != NO_RELEASE_OFFSET
     )
     if adds.later_acceptance:
         call_store(state.table, StoreCall.RECORD_SUPERSEDED_ACCEPTANCE.value, get_address(shift))
-    elif replaces_release or (adds.ending and has_ending):
+    elif replaces_release or (adds.termination and has_termination):
         call_store(state.table, StoreCall.RECORD_SUPERSEDED_ROW.value, get_address(shift))
-    return adds.ending or replaces_release or (adds.acceptance and has_ending)
+    return adds.termination or replaces_release or (adds.acceptance and has_termination)
 
 
 @compile_subroutine
 def _merge_status(shift: Record, outcome: Outcome, adds: _Additions) -> tuple[Any, Any]:
     """Return the status and the flags of the merged shift, apart from its release."""
-    if not adds.ending:
+    if not adds.termination:
         status = Status.ACCEPTED.value if shift.status == Status.PENDING else shift.status + 0
         return status, shift.flags & REVOKING_FLAGS
     status = Status.CANCELLED.value if outcome.reason == Reason.NONE else Status.REVOKED.value
@@ -281,30 +281,32 @@ def _merge_status(shift: Record, outcome: Outcome, adds: _Additions) -> tuple[An
 
 
 @compile_subroutine
-def _set_ending_time(state: State, shift: Record, ending_offset: Any) -> None:
+def _set_termination_time(state: State, shift: Record, termination_offset: Any) -> None:
     # Otherwise `limiting_interval` is the participant's `curtailment_offset_ms`.
     if shift.source == state.registers[0].region or not shift.flags & CURTAILING_FLAG:
         shift.limiting_direction, shift.limiting_interval = NO_DIRECTION, 0
-    shift.ending_offset_ms = ending_offset
+    shift.termination_offset_ms = termination_offset
     shift.ended_timestamp = take_timestamp(state)
 
 
 @compile_subroutine
 def _merge_transitions(state: State, shift: Record, outcome: Outcome, adds: _Additions) -> Any:
-    """Give the row its acceptance and ending, but not yet their status. Return its new power."""
+    """Give the row its acceptance and termination, but not their status. Return its new power."""
     power_kw, overlap = shift.power_kw + 0, get_overlap(shift)
-    ending_offset = outcome.ending_offset_ms if adds.ending else get_ending_offset(shift)
-    has_new_ending = _supersede_counted_row(state, shift, adds)
+    termination_offset = (
+        outcome.termination_offset_ms if adds.termination else get_termination_offset(shift)
+    )
+    has_new_termination = _supersede_counted_row(state, shift, adds)
     set_overlap(shift, 0)
     if adds.acceptance:
         power_kw = trim_power(shift, outcome.power_kw)
         shift.acceptance_offset_ms = outcome.acceptance_offset_ms
         shift.decided_timestamp = take_timestamp(state)
-    if adds.ending:
+    if adds.termination:
         shift.reason = outcome.reason
-    if has_new_ending:
-        _set_ending_time(state, shift, ending_offset)
-    set_overlap(shift, outcome.overlap if adds.ending or adds.overlap else overlap)
+    if has_new_termination:
+        _set_termination_time(state, shift, termination_offset)
+    set_overlap(shift, outcome.overlap if adds.termination or adds.overlap else overlap)
     return power_kw
 
 
@@ -312,7 +314,7 @@ def _merge_transitions(state: State, shift: Record, outcome: Outcome, adds: _Add
 def merge_outcome(state: State, shift: Record, outcome: Outcome) -> bool:
     """Return whether `outcome` has changed the shift."""
     adds = _find_additions(state, shift, outcome)
-    has_changed = adds.acceptance or adds.ending or adds.overlap or adds.release
+    has_changed = adds.acceptance or adds.termination or adds.overlap or adds.release
     if shift.status == Status.REFUSED or not has_changed:
         return False
     status, flags = _merge_status(shift, outcome, adds)
@@ -325,8 +327,8 @@ def merge_outcome(state: State, shift: Record, outcome: Outcome) -> bool:
         view_as_revoked(shift).attested_mask = attested_mask
         flags |= get_attested_flag(state, shift, attested_mask)
     set_booking(state, shift, status, 0 if outcome.is_released else flags, power_kw)
-    has_new_ending = shift.ended_timestamp != ended_timestamp
-    has_new_ending &= records_release_times(state.registers[0].entry_version)
-    if status == Status.REVOKED and (has_new_ending or adds.release_time):
+    has_new_termination = shift.ended_timestamp != ended_timestamp
+    has_new_termination &= records_release_times(state.registers[0].entry_version)
+    if status == Status.REVOKED and (has_new_termination or adds.release_time):
         set_release_offset(state, shift, release_offset)
     return True

@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 
 from cerise.config.version_rules import (
-    checks_base_at_acceptance,
+    checks_replaced_shift_at_acceptance,
     lowers_backoff,
     protects_outcomes,
     records_release_times,
@@ -52,7 +52,7 @@ from cerise.reservations.transitions.protection import (
     confirm_outcome,
 )
 from cerise.reservations.transitions.releases import finish_hold, start_hold
-from cerise.reservations.transitions.replacement import load_base
+from cerise.reservations.transitions.replacement import load_replaced_shift
 from cerise.reservations.transitions.states import Event, has_transition
 from cerise.reservations.transitions.witnesses import finish_release
 
@@ -64,8 +64,8 @@ def await_participants(shift: Record) -> None:
 
 @compile_subroutine
 def accept_shift(state: State, shift: Record) -> None:
-    """Accept a PENDING shift, for which every participant has voted, unless its base has ended."""
-    if is_replacement(shift) and _has_ended_base(state, shift):
+    """Accept a PENDING shift that has every vote, unless the shift that it replaces has ended."""
+    if is_replacement(shift) and _has_replaced_shift_ended(state, shift):
         refuse_hold(state, shift, Reason.REPLACED_SHIFT_REVOKED.value)
         return
     if shift.flags & HINTED_START_FLAG and lowers_backoff(state.registers[0].entry_version):
@@ -87,24 +87,26 @@ def commit_shift(state: State, shift: Record, flags: Any) -> None:
 
 
 @compile_cold_subroutine
-def _has_ended_base(state: State, replacement: Record) -> bool:
-    """Return whether the base was cancelled or revoked while `replacement` awaited its votes."""
-    if not checks_base_at_acceptance(state.registers[0].entry_version):
+def _has_replaced_shift_ended(state: State, replacement: Record) -> bool:
+    """Return whether the replaced shift has ended while `replacement` awaited its votes."""
+    if not checks_replaced_shift_at_acceptance(state.registers[0].entry_version):
         return False
-    base_index = load_base(state, replacement, replacement.source + 0)
-    return bool(base_index < 0 or not has_transition(state.table.rows[base_index], Event.REPLACE))
+    replaced_index = load_replaced_shift(state, replacement, replacement.source + 0)
+    return bool(
+        replaced_index < 0 or not has_transition(state.table.rows[replaced_index], Event.REPLACE)
+    )
 
 
 @compile_cold_subroutine
 def _end_replaced_shift(state: State, replacement: Record) -> None:
-    """Revoke the base, which its site runs until it has heard of the replacement."""
-    base_index = load_base(state, replacement, replacement.source + 0)
-    if base_index >= 0 and has_transition(state.table.rows[base_index], Event.REPLACE):
-        base = state.table.rows[base_index]
+    """Revoke the replaced shift, which its site runs until it has heard of the replacement."""
+    replaced_index = load_replaced_shift(state, replacement, replacement.source + 0)
+    if replaced_index >= 0 and has_transition(state.table.rows[replaced_index], Event.REPLACE):
+        replaced = state.table.rows[replaced_index]
         if replacement.acceptance_offset_ms != 0:
-            base.ending_offset_ms = get_replacement_offset(replacement)
-        set_overlap(base, measure_row_overlap(state, base, replacement))
-        revoke_shift(state, base, Reason.REPLACED.value)
+            replaced.termination_offset_ms = get_replacement_offset(replacement)
+        set_overlap(replaced, measure_row_overlap(state, replaced, replacement))
+        revoke_shift(state, replaced, Reason.REPLACED.value)
 
 
 @compile_subroutine
@@ -143,13 +145,13 @@ def refuse_hold(state: State, shift: Record, reason: int) -> None:
 
 
 @compile_subroutine
-def _refuse_pending_replacement(state: State, base: Record) -> None:
-    """Call before releasing `base`, whose queued release will hold only its excess over the pair.
+def _refuse_pending_replacement(state: State, replaced: Record) -> None:
+    """Call before releasing `replaced`, whose queued release holds only its excess over the pair.
 
     The last vote would refuse the replacement anyway, and a no vote would free the rest at once.
     """
-    if is_paired(base) and protects_outcomes(state.registers[0].entry_version):
-        replacement = load_paired_shift(state, base)
+    if is_paired(replaced) and protects_outcomes(state.registers[0].entry_version):
+        replacement = load_paired_shift(state, replaced)
         if is_refusable(replacement):
             refuse_hold(state, replacement, Reason.REPLACED_SHIFT_REVOKED.value)
 
@@ -262,7 +264,7 @@ def curtail_shift(state: State, shift: Record, direction: int, interval: int) ->
     if has_transition(shift, Event.CURTAIL):
         set_limiting_line(shift, direction, interval, 0)
         if awaits_confirmation(shift) or is_derivable(state, shift):
-            # An ending now would lose an acceptance (`apply_deferred_revocation`).
+            # A termination now would lose an acceptance (`apply_deferred_revocation`).
             set_status(state, shift, Status.PENDING.value, shift.flags | CURTAILING_FLAG)
         elif is_refusable(shift):
             refuse_hold(state, shift, note_line_refusal(state, shift, Reason.CAPACITY.value))

@@ -192,7 +192,8 @@ def _is_selected(outcome: Record, selection: Selection) -> Any:
         and selection.status_mask >> np.int64(outcome.status) & 1 == 1
         and selection.after_timestamp <= outcome.previous_timestamp < selection.last_timestamp
         and is_of_site
-        # A recovery that accepts a replacement ends its base, which may have any window and route.
+        # A recovery that accepts a replacement ends its replaced shift, which may have any window
+        # and route.
         and (is_in_range or outcome.is_replacement != 0)
     )
 

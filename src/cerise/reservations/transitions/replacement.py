@@ -1,4 +1,4 @@
-"""Finds the shift that a replacement names, called its base, and makes the two paired shifts."""
+"""Finds the shift that a replacement names, and makes the two paired shifts."""
 
 from typing import Any
 
@@ -6,7 +6,7 @@ import numpy as np
 
 from cerise.config.version_rules import (
     maintains_pairs,
-    refuses_missing_bases,
+    refuses_missing_replaced_shifts,
     refuses_preempted_replacements,
 )
 from cerise.jit import compile_cold_subroutine, compile_subroutine
@@ -29,15 +29,16 @@ from cerise.reservations.table.shifts import (
     was_accepted,
 )
 
-# Until its ID is this old, a replacement is rejected if its base is not recorded.
-_MISSING_BASE_TIMEOUT_MS = 2000
+# Until its ID is this old, a replacement is rejected if its replaced shift is not recorded.
+_MISSING_SHIFT_TIMEOUT_MS = 2000
 
-# Each refused replacement adds 2 to its base's 16-bit `revision`, which orders the row's copies.
-_MAX_BASE_REVISION = 60_000
+# Each refused replacement adds 2 to its replaced shift's 16-bit `revision`, which orders the row's
+# copies.
+_MAX_REPLACED_REVISION = 60_000
 
 
 @compile_subroutine
-def load_base(state: State, replacement: Record, source: int) -> Any:
+def load_replaced_shift(state: State, replacement: Record, source: int) -> Any:
     """Return the row index of the shift that `replacement` names, or -1."""
     if not is_replacement(replacement):
         return -1
@@ -46,15 +47,15 @@ def load_base(state: State, replacement: Record, source: int) -> Any:
 
 
 @compile_subroutine
-def _find_missing_base_error(state: State, request: Record) -> int:
+def _find_missing_shift_error(state: State, request: Record) -> int:
     """REPLACED_UNKNOWN does not settle other copies of `request`, so a repetition must not get it.
 
-    NONE means that the base may still arrive, and the request is refused.
+    NONE means that the replaced shift may still arrive, and the request is refused.
     """
     registers = state.registers[0]
     if (
-        not refuses_missing_bases(registers.entry_version)
-        or get_id_time_ms(request) >= registers.log_time_ms - _MISSING_BASE_TIMEOUT_MS
+        not refuses_missing_replaced_shifts(registers.entry_version)
+        or get_id_time_ms(request) >= registers.log_time_ms - _MISSING_SHIFT_TIMEOUT_MS
     ):
         return InvalidField.REPLACED_UNKNOWN.value
     if np.int64(request.replaced_id_high >> np.uint64(16)) < registers.admission_floor_ms:
@@ -63,36 +64,40 @@ def _find_missing_base_error(state: State, request: Record) -> int:
 
 
 @compile_subroutine
-def find_base_validation_error(state: State, request: Record, base_index: int) -> int:
-    if base_index < 0:
-        return _find_missing_base_error(state, request)
-    base = state.table.rows[base_index]
+def find_replacement_error(state: State, request: Record, replaced_index: int) -> int:
+    if replaced_index < 0:
+        return _find_missing_shift_error(state, request)
+    replaced = state.table.rows[replaced_index]
     # A site cannot know of such a revocation in time, so its request is refused, not invalid.
     is_preempted = (
-        base.status == Status.REVOKED
-        and base.reason != Reason.REPLACED
+        replaced.status == Status.REVOKED
+        and replaced.reason != Reason.REPLACED
         and refuses_preempted_replacements(state.registers[0].entry_version)
     )
-    if base.status != Status.ACCEPTED and base.status != Status.PENDING and not is_preempted:
+    if (
+        replaced.status != Status.ACCEPTED
+        and replaced.status != Status.PENDING
+        and not is_preempted
+    ):
         return InvalidField.REPLACED_NOT_ACCEPTED.value
-    if get_end_interval(base) <= state.registers[0].current_interval:
+    if get_end_interval(replaced) <= state.registers[0].current_interval:
         return InvalidField.REPLACED_FINISHED.value
     return InvalidField.NONE.value
 
 
 @compile_subroutine
-def is_replaceable(state: State, base: Record) -> Any:
-    """Return whether `base` can lend its capacity, which it does to one paired shift at a time."""
+def is_replaceable(state: State, replaced: Record) -> Any:
+    """Return whether `replaced` can share its capacity, as it does with one shift at a time."""
     version = state.registers[0].entry_version
-    may_wrap = base.revision >= _MAX_BASE_REVISION and maintains_pairs(version)
-    return base.status == Status.ACCEPTED and not (is_paired(base) or may_wrap)
+    may_wrap = replaced.revision >= _MAX_REPLACED_REVISION and maintains_pairs(version)
+    return replaced.status == Status.ACCEPTED and not (is_paired(replaced) or may_wrap)
 
 
 @compile_subroutine
-def pair_shifts(state: State, base: Record, replacement: Record) -> None:
-    """Pair `base` and `replacement`, of which one must hold no capacity."""
-    set_paired_shift(state, base, replacement.id_high, replacement.id_low)
-    set_paired_shift(state, replacement, base.id_high, base.id_low)
+def pair_shifts(state: State, replaced: Record, replacement: Record) -> None:
+    """Pair `replaced` and `replacement`, of which one must hold no capacity."""
+    set_paired_shift(state, replaced, replacement.id_high, replacement.id_low)
+    set_paired_shift(state, replacement, replaced.id_high, replaced.id_low)
 
 
 @compile_subroutine
@@ -104,37 +109,39 @@ def _find_pairable_direction(state: State, shift: Record) -> Any:
 
 
 @compile_subroutine
-def _is_pair_obsolete(state: State, base: Record, replacement: Record) -> Any:
-    """Return whether the acceptance of `replacement` shows that the pair of `base` had ended.
+def _is_pair_obsolete(state: State, replaced: Record, replacement: Record) -> Any:
+    """Return whether the acceptance of `replacement` shows that the pair of `replaced` had ended.
 
-    The source accepts a replacement only after it has released the base's own base and refused
-    every earlier replacement. A rebuild, which follows ID order, can restore those endings later.
+    The source accepts a replacement only after it has released the shift that `replaced` had
+    replaced and refused every earlier replacement. A rebuild, which follows ID order, can restore
+    those terminations later.
     """
-    has_own_base = (
-        base.paired_id_high == base.replaced_id_high and base.paired_id_low == base.replaced_id_low
+    is_paired_with_replaced = (
+        replaced.paired_id_high == replaced.replaced_id_high
+        and replaced.paired_id_low == replaced.replaced_id_low
     )
     return was_accepted(replacement) and (
-        has_own_base or not was_accepted(load_paired_shift(state, base))
+        is_paired_with_replaced or not was_accepted(load_paired_shift(state, replaced))
     )
 
 
 @compile_cold_subroutine
 def restore_pair(state: State, message: Record, source: int) -> None:
-    """Pair the shift that `message` has restored with its base, if both hold the same line."""
+    """Pair the shift that `message` restored with the one it replaces, if both hold one line."""
     row_index = find_live_row(state.table, message, source)
     if row_index < 0 or not maintains_pairs(state.registers[0].entry_version):
         return
     shift = state.table.rows[row_index]
     direction = -1 if is_paired(shift) else _find_pairable_direction(state, shift)
-    base_index = load_base(state, shift, source) if direction >= 0 else -1
-    if base_index < 0 or base_index == row_index:
+    replaced_index = load_replaced_shift(state, shift, source) if direction >= 0 else -1
+    if replaced_index < 0 or replaced_index == row_index:
         return
-    base = state.table.rows[base_index]
-    is_on_line = _find_pairable_direction(state, base) == direction
-    if is_on_line and (not is_paired(base) or _is_pair_obsolete(state, base, shift)):
-        status, flags, power_kw = base.status + 0, base.flags + 0, base.power_kw + 0
-        set_booking(state, base, status, flags, np.int64(0))
-        if is_paired(base):
-            set_paired_shift(state, load_paired_shift(state, base), np.uint64(0), np.uint64(0))
-        pair_shifts(state, base, shift)
-        set_booking(state, base, status, flags, power_kw)
+    replaced = state.table.rows[replaced_index]
+    is_on_line = _find_pairable_direction(state, replaced) == direction
+    if is_on_line and (not is_paired(replaced) or _is_pair_obsolete(state, replaced, shift)):
+        status, flags, power_kw = replaced.status + 0, replaced.flags + 0, replaced.power_kw + 0
+        set_booking(state, replaced, status, flags, np.int64(0))
+        if is_paired(replaced):
+            set_paired_shift(state, load_paired_shift(state, replaced), np.uint64(0), np.uint64(0))
+        pair_shifts(state, replaced, shift)
+        set_booking(state, replaced, status, flags, power_kw)

@@ -92,7 +92,7 @@ def resend_to_witness(state: State, peer: Any, shift: Record) -> None:
 
 @compile_cold_subroutine
 def apply_witness_message(state: State, source: int, message: Record) -> None:
-    """Store a release of `source`. One without an ending is a refusal."""
+    """Store a release of `source`. One without a termination is a refusal."""
     row_index, outcome = load_row(state, message, source), read_outcome(state, source, message)
     if is_tombstone(state, message):
         if row_index < 0:
@@ -102,7 +102,7 @@ def apply_witness_message(state: State, source: int, message: Record) -> None:
         row_index = insert_lost_shift(state, source, message, source)
         state.table.rows[row_index].is_excluded_from_totals = 1
     shift = state.table.rows[row_index]
-    if outcome.ending_offset_ms != 0:
+    if outcome.termination_offset_ms != 0:
         merge_outcome(state, shift, outcome)
     elif shift.status == Status.PENDING:
         shift.reason = outcome.reason

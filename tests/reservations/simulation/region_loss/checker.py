@@ -42,7 +42,7 @@ class Row(NamedTuple):
     # (decided_ms, grant, route)
     acceptance: tuple
     # (ended_ms, whether it was cancelled, reason), or None.
-    ending: tuple | None
+    termination: tuple | None
     released_ms: int | None
 
 
@@ -57,11 +57,11 @@ def read_rows(export):
             decided_ms, ended_ms = (each >> TIMESTAMP_COUNTER_BITS for each in timestamps)
             grant = record[["power_kw", "start_interval", "destination"]].item()
             route = tuple(each for each in record["route"].tolist() if each != NO_DIRECTION)
-            ending = ended_ms, record["status"] in CANCELLATIONS, Reason(record["reason"])
+            termination = ended_ms, record["status"] in CANCELLATIONS, Reason(record["reason"])
             if decided_ms and route:
                 rows[record["id_low"].item()] = Row(
                     (decided_ms, grant, route),
-                    ending if ended_ms else None,
+                    termination if ended_ms else None,
                     released_ms if 0 < released_ms < control.NOT_RELEASED_MS else None,
                 )
     return rows
@@ -151,8 +151,8 @@ class Checker:
             if later.status in CANCELLATIONS and is_uninformed:
                 is_kept &= earlier.received_seconds < shift.cancellation_seconds
             # A derived replacement ends its base before a curtailment did.
-            is_same_ending = later.reason in (earlier.reason, Reason.REPLACED)
-            if earlier.status == Status.REVOKED and is_kept and not is_same_ending:
+            is_same_termination = later.reason in (earlier.reason, Reason.REPLACED)
+            if earlier.status == Status.REVOKED and is_kept and not is_same_termination:
                 return "a revocation is lost"
         return None
 
@@ -222,16 +222,22 @@ class Checker:
                 continue
             decided_ms, grant, route = row.acceptance
             assert (grant, route) == (last.grant, last.route), f"{row} is not {last}"
-            assert (row.ending is None) == (last.status == Status.ACCEPTED), f"{row} is not {last}"
+            assert (row.termination is None) == (last.status == Status.ACCEPTED), (
+                f"{row} is not {last}"
+            )
             end_ms = _convert_to_ms(first.received_seconds) if first else math.inf
             assert decided_ms <= end_ms, f"shift {id_low} is settled from after its answer"
             if shift.base is not None:
                 replaced_ids.append(shift.base.id_low)
-                ending = final_rows[shift.base.id_low].ending
-                assert ending == (decided_ms, False, Reason.REPLACED), (
-                    f"the base of shift {id_low}, {row}, ends with {ending}"
+                termination = final_rows[shift.base.id_low].termination
+                assert termination == (decided_ms, False, Reason.REPLACED), (
+                    f"the base of shift {id_low}, {row}, ends with {termination}"
                 )
-        expected = [k for k, x in final_rows.items() if x.ending and x.ending[2] == Reason.REPLACED]
+        expected = [
+            k
+            for k, x in final_rows.items()
+            if x.termination and x.termination[2] == Reason.REPLACED
+        ]
         assert sorted(replaced_ids) == sorted(expected), "a base has no or two replacements"
 
     def _check_rows(self, export, final_rows):
@@ -262,7 +268,7 @@ class Checker:
             end = min(start + shift.request["interval_count"].item(), shift_filter.end_interval)
             is_own = shift_filter.direction is None and shift.source == export.region
             if (is_own or shift_filter.direction in route) and start < end:
-                end_ms = min(end * INTERVAL_MS, row.ending[0] if row.ending else math.inf)
+                end_ms = min(end * INTERVAL_MS, row.termination[0] if row.termination else math.inf)
                 energy_kw_ms = power_kw * max(end_ms - max(start * INTERVAL_MS, decided_ms), 0)
                 key = shift.site_key >> SITE_INDEX_BITS, route
                 expected[*key, "shift_count"] += 1
@@ -307,9 +313,13 @@ class Checker:
                 call.operator_index << SITE_INDEX_BITS | call.site_index
             )
             shifts = [x for x in self._record.shifts.values() if x.site_key == site_key]
-            endings = [rows[shift.id_low].ending for shift in shifts if shift.id_low in rows]
-            # A later ending follows a lost revocation, or is that of another shift.
-            if all(each and each[0] <= _convert_to_ms(change.sent_seconds) for each in endings):
+            terminations = [
+                rows[shift.id_low].termination for shift in shifts if shift.id_low in rows
+            ]
+            # A later termination follows a lost revocation, or is that of another shift.
+            if all(
+                each and each[0] <= _convert_to_ms(change.sent_seconds) for each in terminations
+            ):
                 self._counts["checked_declarations"] += 1
                 assert site_key not in report.unacknowledged_site_keys, (
                     f"an applied declaration has no effect: {change}, shift {shifts[-1].id_low}"

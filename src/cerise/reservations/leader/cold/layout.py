@@ -200,15 +200,15 @@ class WaitingRequests(NamedTuple):
 
 
 MAX_UNIT_COUNT = 2**14
-# A deferred message, with the TERMS message before it or zeros.
-UNIT_DTYPE = np.dtype([("sequence", "<i8"), ("terms", MESSAGE_DTYPE), ("message", MESSAGE_DTYPE)])
+# A deferred message, with the OPTIONS message before it or zeros.
+UNIT_DTYPE = np.dtype([("sequence", "<i8"), ("options", MESSAGE_DTYPE), ("message", MESSAGE_DTYPE)])
 UNIT_RANGE_DTYPE = np.dtype(
     [
         ("first_index", "<i8"),
         ("end_index", "<i8"),
         ("scan_number", "<i8"),
-        # The stream's last message if that is of Kind.TERMS, and otherwise zeros.
-        ("terms", MESSAGE_DTYPE),
+        # The stream's last message if that is of Kind.OPTIONS, and otherwise zeros.
+        ("options", MESSAGE_DTYPE),
     ]
 )
 # A slot is empty if `unit_count` is 0. The last field is like that of SITE_QUEUE_DTYPE.

@@ -54,17 +54,17 @@ def _is_barrier(message: Record) -> Any:
 
 
 @compile_subroutine
-def _compute_digests(cold: Cold, terms: Record, message: Record) -> tuple[Any, Any]:
+def _compute_digests(cold: Cold, options: Record, message: Record) -> tuple[Any, Any]:
     """Return the digests of the message's shift and of the replaced one, or the first twice."""
     seed = cold.reads.header[0].hash_seed
     digest = np.int64(hash_key(seed, message))
-    is_replacement = terms.kind == Kind.TERMS and (terms.id_high != 0 or terms.id_low != 0)
-    return digest, np.int64(hash_key(seed, terms)) if is_replacement else digest
+    is_replacement = options.kind == Kind.OPTIONS and (options.id_high != 0 or options.id_low != 0)
+    return digest, np.int64(hash_key(seed, options)) if is_replacement else digest
 
 
 @compile_subroutine
 def _attach_message(
-    cold: Cold, state: State, peer: int, terms: Record, message: Record, permission: Any
+    cold: Cold, state: State, peer: int, options: Record, message: Record, permission: Any
 ) -> Any:
     """Attach all cold rows of `message`, or none. Return their highest state."""
     if message.kind == Kind.VOTE or message.kind >= Kind.RESEND_FINISHED:
@@ -75,8 +75,8 @@ def _attach_message(
     # A replaced shift lends its line to a PREPARE or RESTORE, and is ended by a report.
     may_pair = message.kind == Kind.PREPARE or message.kind == Kind.RESTORE
     is_transit = may_pair and message.destination != region
-    if terms.kind == Kind.TERMS and terms.id_high != 0 and (is_transit or source == region):
-        row_state = max(row_state, attach_shift(cold, state, terms, source, permission))
+    if options.kind == Kind.OPTIONS and options.id_high != 0 and (is_transit or source == region):
+        row_state = max(row_state, attach_shift(cold, state, options, source, permission))
     if row_state != READY:
         cold.header[0].row_count = row_count
     if row_state in (NO_ROOM, POSTPONED):
@@ -85,7 +85,7 @@ def _attach_message(
 
 
 @compile_cold_subroutine
-def _add_unit(cold: Cold, peer: int, sequence: int, terms: Record, message: Record) -> None:
+def _add_unit(cold: Cold, peer: int, sequence: int, options: Record, message: Record) -> None:
     units, extent = cold.messages.units[peer], cold.messages.ranges[peer]
     if extent.end_index == MAX_UNIT_COUNT:
         if extent.first_index == 0:
@@ -96,18 +96,18 @@ def _add_unit(cold: Cold, peer: int, sequence: int, terms: Record, message: Reco
     unit = units[extent.end_index]
     extent.end_index += 1
     unit.sequence = sequence
-    copy_prefix(unit.terms, terms)
+    copy_prefix(unit.options, options)
     copy_prefix(unit.message, message)
-    for digest in _compute_digests(cold, terms, message):
+    for digest in _compute_digests(cold, options, message):
         add_key(cold.messages.keys[peer], digest)
 
 
 @compile_subroutine
-def _follows_deferred_message(cold: Cold, peer: int, terms: Record, message: Record) -> Any:
+def _follows_deferred_message(cold: Cold, peer: int, options: Record, message: Record) -> Any:
     if _count_units(cold, peer) == 0:
         return False
     keys, is_deferred = cold.messages.keys[peer], _is_barrier(message)
-    for digest in _compute_digests(cold, terms, message):
+    for digest in _compute_digests(cold, options, message):
         is_deferred |= keys[find_key_slot(keys, digest)].unit_count != 0
     return is_deferred
 
@@ -120,21 +120,21 @@ def defer_messages(
 
     Put the sequences of the deferred ones into `sequences`, and return their count.
     """
-    terms, count = cold.messages.ranges[peer].terms, 0
+    options, count = cold.messages.ranges[peer].options, 0
     for index, message in enumerate(messages):
         prefetch_stored_lookups(state.table, messages, index)
-        if message.kind == Kind.TERMS:
-            copy_prefix(terms, message)
+        if message.kind == Kind.OPTIONS:
+            copy_prefix(options, message)
             continue
         permission = ANYWHERE if _count_units(cold, peer) < _MAX_READING_COUNT else ON_LOOP
         if (
-            _follows_deferred_message(cold, peer, terms, message)
-            or _attach_message(cold, state, peer, terms, message, permission) != READY
+            _follows_deferred_message(cold, peer, options, message)
+            or _attach_message(cold, state, peer, options, message, permission) != READY
         ):
-            _add_unit(cold, peer, first_sequence + index, terms, message)
+            _add_unit(cold, peer, first_sequence + index, options, message)
             sequences[count] = first_sequence + index
             count += 1
-        clear_record(terms)
+        clear_record(options)
     return count
 
 
@@ -143,7 +143,7 @@ def _is_blocked(cold: Cold, peer: int, unit: Record) -> Any:
     """Return whether the current scan has left an earlier message of the unit's shifts."""
     keys, scan_number = cold.messages.keys[peer], cold.messages.ranges[peer].scan_number
     is_blocked = False
-    for digest in _compute_digests(cold, unit.terms, unit.message):
+    for digest in _compute_digests(cold, unit.options, unit.message):
         is_blocked |= keys[find_key_slot(keys, digest)].blocked_scan_number == scan_number
     return is_blocked
 
@@ -152,7 +152,7 @@ def _is_blocked(cold: Cold, peer: int, unit: Record) -> Any:
 def _finish_unit(cold: Cold, peer: int, unit: Record, is_resumed: Any) -> None:
     """Remove the unit's keys, or else block them for the rest of the scan."""
     keys, scan_number = cold.messages.keys[peer], cold.messages.ranges[peer].scan_number
-    for digest in _compute_digests(cold, unit.terms, unit.message):
+    for digest in _compute_digests(cold, unit.options, unit.message):
         if is_resumed:
             remove_key(keys, digest)
         else:
@@ -191,7 +191,7 @@ def resume_messages(cold: Cold, state: State, peer: int, sequences: Words) -> in
             break
         unit, is_first = cold.messages.units[peer, index], index - extent.first_index == count
         row_count = header.row_count
-        row_state = _attach_message(cold, state, peer, unit.terms, unit.message, ON_THREAD)
+        row_state = _attach_message(cold, state, peer, unit.options, unit.message, ON_THREAD)
         # A corrupt page must not keep the rows of other shifts from being read.
         reading_count += row_state != READY and row_state != FAILED
         is_next = is_first or not (_is_barrier(unit.message) or _is_blocked(cold, peer, unit))
@@ -216,5 +216,5 @@ def load_units(cold: Cold, peer: int, units: Records) -> None:
         _finish_unit(cold, peer, unit, True)
     extent.first_index = extent.end_index = 0
     for unit in units:
-        _add_unit(cold, peer, unit.sequence, unit.terms, unit.message)
+        _add_unit(cold, peer, unit.sequence, unit.options, unit.message)
     cold.header[0].due_peer_mask |= 1 << peer

@@ -19,7 +19,7 @@ from cerise.reservations.leader.cold.layout import Cold, DeferredMessages, RowRe
 from cerise.reservations.leader.cold.prefetch import Prefetcher, prefetch_rows
 from cerise.reservations.leader.cold.reader import RowReader, create_sparse_grid
 from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE, ROW_DTYPE
-from cerise.reservations.state.batch import Directive
+from cerise.reservations.state.batch import LeaderCommand
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.file_set import FileSet
 from cerise.reservations.store.shift_store import compute_warm_timestamp
@@ -97,7 +97,7 @@ class ColdRows:
         self._header["read_budget"] = host.get_read_budget()
         self._requests_header = self.arrays.requests.header[0]
         self._scratch_requests = np.empty(_MAX_WAITING_COUNT, REQUEST_DTYPE)
-        self._directives: list[Directive] = []
+        self._commands: list[LeaderCommand] = []
         self._is_closed = False
         prefetcher = create_reference(Prefetcher(self.arrays, machine.arrays))
         self.prefetch_stage = Stage(prefetch_rows, prefetcher)
@@ -106,8 +106,8 @@ class ColdRows:
         machine.store.handle_new_files = reader.set_files
 
     @property
-    def has_directives(self) -> bool:
-        return bool(self._directives)
+    def has_commands(self) -> bool:
+        return bool(self._commands)
 
     def reset_stream(self, peer: int) -> None:
         """Start from the replicated state of the stream from `peer`."""
@@ -117,22 +117,22 @@ class ColdRows:
         units = copy_to_array(data).view(layout.UNIT_DTYPE)
         units["sequence"] = list(data_by_sequence)
         messages.load_units(self.arrays, peer, units)
-        terms = streams.get_received_terms(peer).ljust(MESSAGE_DTYPE.itemsize, b"\0")
-        self.arrays.messages.ranges["terms"][peer] = np.frombuffer(terms, MESSAGE_DTYPE)[0]
+        options = streams.get_received_options(peer).ljust(MESSAGE_DTYPE.itemsize, b"\0")
+        self.arrays.messages.ranges["options"][peer] = np.frombuffer(options, MESSAGE_DTYPE)[0]
 
-    def exchange_directives(self, directives: list[Directive]) -> list[Directive]:
-        """Take new `directives`. Return those, new or earlier, that can enter the log now.
+    def exchange_commands(self, commands: list[LeaderCommand]) -> list[LeaderCommand]:
+        """Take new `commands`. Return those, new or earlier, that can enter the log now.
 
         Call it between `begin_entry` and `end_entry`. Only those of a resend keep their order.
         """
-        candidates, self._directives, ready = self._directives + directives, [], []
+        candidates, self._commands, ready = self._commands + commands, [], []
         is_resend_delayed = False
-        for directive in candidates:
-            is_resend = directive.epochs is not None
-            if not (is_resend and is_resend_delayed) and self._attach_rows(directive):
-                ready.append(directive)
+        for command in candidates:
+            is_resend = command.epochs is not None
+            if not (is_resend and is_resend_delayed) and self._attach_rows(command):
+                ready.append(command)
             else:
-                self._directives.append(directive)
+                self._commands.append(command)
                 is_resend_delayed |= is_resend
         return ready
 
@@ -147,7 +147,7 @@ class ColdRows:
             self._reject_requests(rejected[:count])
         if counts["read_only_count"]:
             self._start_read_index()
-        if counts["waiting_count"] or self._directives or cold.messages.ranges["end_index"].any():
+        if counts["waiting_count"] or self._commands or cold.messages.ranges["end_index"].any():
             header["are_requests_due"], header["due_peer_mask"] = 1, -1
             self._raft.request_proposal()
 
@@ -158,11 +158,11 @@ class ColdRows:
         self._reader.set_completion_handler(None)
         self._reader.set_files(FileSet())
 
-    def _attach_rows(self, directive: Directive) -> bool:
-        if directive.kind in (Kind.RESEND_TOTALS, Kind.FINISH_RESEND):
+    def _attach_rows(self, command: LeaderCommand) -> bool:
+        if command.kind in (Kind.RESEND_TOTALS, Kind.FINISH_RESEND):
             return True
-        machine, keys = self._machine, copy_to_array(directive.keys).view(KEY_DTYPE)
-        source = machine.region if directive.kind == Kind.RESEND_AS_SOURCE else directive.region
+        machine, keys = self._machine, copy_to_array(command.keys).view(KEY_DTYPE)
+        source = machine.region if command.kind == Kind.RESEND_AS_SOURCE else command.region
         return reads.attach_key_rows(self.arrays, machine.arrays, keys, source)
 
     def _reject_requests(self, rejected: Records) -> None:

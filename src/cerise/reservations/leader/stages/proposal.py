@@ -42,7 +42,7 @@ from cerise.reservations.peers.chunks import (
 from cerise.reservations.peers.layout import Peers
 from cerise.reservations.table.layout import Hints
 from cerise.reservations.table.packing import Bytes
-from cerise.reservations.transitions.terms import has_options
+from cerise.reservations.transitions.options import has_options
 
 # Messages come first, since they finish begun work. This much of an entry remains for requests.
 _MIN_REQUEST_COUNT = MAX_RECORD_COUNT // 4

@@ -44,7 +44,7 @@ def may_be_lost(leader: LeaderState, key: Record) -> Any:
 
 @compile_subroutine
 def _awaits_commit_record(leader: LeaderState, response: Record) -> Any:
-    """An ending must not overtake the acceptance before it.
+    """A termination must not overtake the acceptance before it.
 
     A refusal starts no load, and may have little of its deadline left.
     """

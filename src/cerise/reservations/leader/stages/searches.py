@@ -25,7 +25,7 @@ from cerise.reservations.leader.stages.responses import reject_queued_request
 from cerise.reservations.leader.stages.state import MAX_SEARCH_COUNT, LeaderState
 from cerise.reservations.table.layout import RING_LENGTH
 from cerise.reservations.table.memory import Record, copy_prefix, fill_slice, mix_word
-from cerise.reservations.transitions.terms import get_destination
+from cerise.reservations.transitions.options import get_destination
 
 # A token bucket of estimated CPU time. It refills in one tick, and its size bounds an entry.
 MAX_WORK_NS = 3_000_000

@@ -102,12 +102,12 @@ def _extend_range(values: Words, shift: Any, mask: Any, bounds: Words) -> None:
         value = values[index] >> shift & mask
         low, lowest, high = min(low, value - 1 & mask), min(lowest, value), max(high, value)
     bounds[0], bounds[1], bounds[2] = low, lowest, high
-    while (high - _get_base(bounds)) >> bounds[3] != 0:
+    while (high - _get_replaced_shift(bounds)) >> bounds[3] != 0:
         bounds[3] += 1
 
 
 @compile_subroutine
-def _get_base(bounds: Words) -> Any:
+def _get_replaced_shift(bounds: Words) -> Any:
     return bounds[0] + (bounds[1] != 0) if bounds[2] != 0 else 0
 
 
@@ -144,7 +144,11 @@ def _pack_page(block: Words, record_count: int, columns: Words, ranges: Words, p
     position = _COUNT_BITS
     for index in range(len(columns)):
         values, shift = block[columns[index, 0], :record_count], columns[index, 1]
-        mask, base, width = (1 << columns[index, 2]) - 1, _get_base(ranges[index]), ranges[index, 3]
+        mask, base, width = (
+            (1 << columns[index, 2]) - 1,
+            _get_replaced_shift(ranges[index]),
+            ranges[index, 3],
+        )
         _write_bits(page, position, width << 1 | (ranges[index, 1] == 0))
         _write_bits(page, position + _WIDTH_BITS + 1, base)
         position += _WIDTH_BITS + 1 + columns[index, 2]

@@ -1,8 +1,8 @@
 """Adds up shifts into exact integer totals by operator, route and interval.
 
-An acceptance adds the energy from its time to the end of the window, and an ending subtracts the
-energy from its own time on. Each is counted once, by the timestamp that this region gave it, so the
-totals of consecutive ranges of timestamps add up.
+An acceptance adds the energy from its time to the end of the window, and a termination subtracts
+the energy from its own time on. Each is counted once, by the timestamp that this region gave it, so
+the totals of consecutive ranges of timestamps add up.
 
 Revoked shifts also have a total for each reason. There the revocation adds the energy from its time
 on, and the release of the last line subtracts it again. The total with OVERLAP_REASON does the same
@@ -42,8 +42,8 @@ from cerise.reservations.table.shifts import (
 )
 from cerise.reservations.table.source_times import (
     get_acceptance_ms,
-    get_ending_ms,
     get_release_ms,
+    get_termination_ms,
 )
 
 TOTAL_KEY_WORD_COUNT = 3
@@ -65,7 +65,7 @@ TOTAL_DTYPE = np.dtype(
         # The accepted shifts whose window covers the interval, and those that start with it.
         ("shift_count", "<i8"),
         ("start_count", "<i8"),
-        # The acceptances and endings of the former.
+        # The acceptances and terminations of the former.
         ("event_count", "<i8"),
     ]
 )
@@ -202,7 +202,7 @@ def _add_row(block: _Block, row: Record, accepted: tuple[int, int], ended: tuple
         _add_event(block, first_index, window, time_ms, (power_kw, 0, 1))
     if row.ended_timestamp == 0:
         return
-    time_ms = min(max(time_ms, get_ending_ms(row)), end_ms)
+    time_ms = min(max(time_ms, get_termination_ms(row)), end_ms)
     if _is_in_range(row.ended_timestamp, ended):
         cancelled_kw = 0 if row.status == Status.REVOKED else power_kw
         _add_event(block, first_index, window, time_ms, (-power_kw, cancelled_kw, 0))
@@ -272,7 +272,7 @@ def compute_steps(rows: Records, accepted: tuple[int, int], ended: tuple[int, in
     """Return by how much each total differs from that of the interval before.
 
     Count the acceptances whose timestamps are above the first and up to the second value of
-    `accepted`, and the endings and releases within `ended`. `start_count` is no difference.
+    `accepted`, and the terminations and releases within `ended`. `start_count` is no difference.
     """
     steps = np.empty(_MAX_STEPS_PER_ROW * _BLOCK_ROW_COUNT, TOTAL_DTYPE)
     block = _Block(steps, np.zeros(1, np.int64), np.zeros(1, TOTAL_DTYPE))
@@ -325,8 +325,8 @@ def accumulate_steps(steps: Records) -> Records:
 def _rank_total(total: Record) -> tuple[Any, Any, Any]:
     """Return a value that each event increases, unless that event leaves the interval unchanged.
 
-    An acceptance adds a shift, and an ending lowers the energy. With a reason, a revocation adds
-    to `cancelled_kw_ms`, and a release lowers the energy.
+    An acceptance adds a shift, and a termination lowers the energy. With a reason, a revocation
+    adds to `cancelled_kw_ms`, and a release lowers the energy.
     """
     revoked_kw_ms = total.cancelled_kw_ms if total.reason != Reason.NONE else 0
     return total.shift_count, revoked_kw_ms, -total.energy_kw_ms

@@ -1,7 +1,7 @@
-"""The endings on a recovered disk from before cluster version 5, which may not have committed.
+"""The terminations on a recovered disk from before cluster version 5, which may not have committed.
 
-The source sends such an ending to no participant until one reports it, or the rebuild ends. Until
-then no other region has it, so the source can still withdraw it.
+The source sends such a termination to no participant until one reports it, or the rebuild ends.
+Until then no other region has it, so the source can still withdraw it.
 """
 
 from typing import Any
@@ -22,7 +22,7 @@ from cerise.reservations.table.shifts import (
     set_limiting_line,
     was_accepted,
 )
-from cerise.reservations.table.source_times import get_acceptance_offset, get_ending_offset
+from cerise.reservations.table.source_times import get_acceptance_offset, get_termination_offset
 from cerise.reservations.transitions.effects import (
     finish_message,
     repeat_to_participants,
@@ -32,30 +32,30 @@ from cerise.reservations.transitions.effects import (
 
 
 @compile_subroutine
-def has_unverified_ending(state: State, shift: Record) -> Any:
-    """Return whether the source's `shift` has an open ending that no participant has reported."""
+def has_unverified_termination(state: State, shift: Record) -> Any:
+    """Return whether the source's `shift` has an open termination that no peer has reported."""
     if not 0 < np.int64(shift.ended_timestamp) <= state.registers[0].unverified_timestamp:
         return False
     is_revoking = is_unacknowledged(shift) and get_attested_mask(shift) == 0
     return (
         (is_revoking or shift.status == Status.CANCELLING)
-        and shift.ending_offset_ms == 0
+        and shift.termination_offset_ms == 0
         and was_accepted(shift)
         and not is_inherited(shift)
     )
 
 
 @compile_cold_subroutine
-def send_without_ending(state: State, participant: int, shift: Record) -> None:
+def send_without_termination(state: State, participant: int, shift: Record) -> None:
     """Send only the acceptance, so that a `participant` that lost `shift` holds its line."""
     message = start_shift_message(state, participant, shift, Kind.RESTORE.value, 0)
-    message.reason, view_as_outcome(message).ending_offset_ms = Reason.NONE.value, 0
+    message.reason, view_as_outcome(message).termination_offset_ms = Reason.NONE.value, 0
     finish_message(state, participant, message)
 
 
 @compile_cold_subroutine
-def withdraw_ending(state: State, shift: Record) -> None:
-    """Make a shift with an unverified ending ACCEPTED again."""
+def withdraw_termination(state: State, shift: Record) -> None:
+    """Make a shift with an unverified termination ACCEPTED again."""
     # The acceptance gets a new timestamp, by which this copy supersedes the sealed ones.
     call_store(state.table, StoreCall.RECORD_SUPERSEDED_ACCEPTANCE.value, get_address(shift))
     shift.acceptance_offset_ms = get_acceptance_offset(shift)
@@ -66,21 +66,21 @@ def withdraw_ending(state: State, shift: Record) -> None:
 
 
 @compile_cold_subroutine
-def verify_ending(state: State, shift: Record, committed_offset: Any) -> None:
-    """Confirm an unverified ending at `committed_offset`, or withdraw an earlier one."""
-    if not has_unverified_ending(state, shift):
+def verify_termination(state: State, shift: Record, committed_offset: Any) -> None:
+    """Confirm an unverified termination at `committed_offset`, or withdraw an earlier one."""
+    if not has_unverified_termination(state, shift):
         return
-    if get_ending_offset(shift) < committed_offset:
-        withdraw_ending(state, shift)
-    elif get_ending_offset(shift) == committed_offset:
-        shift.ending_offset_ms = committed_offset
+    if get_termination_offset(shift) < committed_offset:
+        withdraw_termination(state, shift)
+    elif get_termination_offset(shift) == committed_offset:
+        shift.termination_offset_ms = committed_offset
         shift.revision += 1
         repeat_to_participants(state, shift)
 
 
 @compile_loop_kernel
-def send_unverified_endings(state: State, rows: Records) -> None:
-    """Send those unverified endings of `rows` that no report has contradicted."""
+def send_unverified_terminations(state: State, rows: Records) -> None:
+    """Send those unverified terminations of `rows` that no report has contradicted."""
     for shift in rows:
-        if has_unverified_ending(state, shift):
+        if has_unverified_termination(state, shift):
             repeat_to_participants(state, shift)

@@ -1,6 +1,6 @@
 """Applies what the region's own leader has decided to put in the log, from its timers and scans.
 
-The leader only nominates shifts. Whether a directive changes anything depends on replicated state.
+The leader only nominates shifts. Whether a command changes anything depends on replicated state.
 """
 
 from cerise.config.version_rules import attests_curtailing_shifts
@@ -34,7 +34,7 @@ from cerise.reservations.table.shifts import (
     view_as_revoked,
 )
 from cerise.reservations.table.source_times import convert_to_offset
-from cerise.reservations.transitions.attestation import apply_attestation_directive
+from cerise.reservations.transitions.attestation import apply_attestation_command
 from cerise.reservations.transitions.effects import send_reply
 from cerise.reservations.transitions.outcomes import (
     complete_revocation,
@@ -49,7 +49,7 @@ _KEY_SIZE = KEY_DTYPE.itemsize
 
 
 @compile_loop_kernel
-def apply_directives(state: State, data: Bytes, kind: int, region: int) -> int:
+def apply_commands(state: State, data: Bytes, kind: int, region: int) -> int:
     """The stage that applies `kind` to each key. `region` is the source, or a resend's peer."""
     for key in view_records(data, 0, len(data) // _KEY_SIZE, KEY_DTYPE):
         if kind == Kind.TIME_OUT:
@@ -59,7 +59,7 @@ def apply_directives(state: State, data: Bytes, kind: int, region: int) -> int:
         elif kind == Kind.CURTAIL:
             _curtail(state, region, key)
         elif kind == Kind.ATTEST:
-            apply_attestation_directive(state, region, key)
+            apply_attestation_command(state, region, key)
         elif kind == Kind.RESEND_AS_SOURCE:
             resend_as_source(state, region, key)
         elif kind == Kind.RESEND_AS_PARTICIPANT:

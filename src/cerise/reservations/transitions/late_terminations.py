@@ -1,4 +1,4 @@
-"""Counts an ending that reaches a participant after it has forgotten the shift.
+"""Counts a termination that reaches a participant after it has forgotten the shift.
 
 That happens if the participant was cut off from the source for longer than retention. A source
 that was recovered from a backup of that age sends outdated records of such shifts instead.
@@ -6,7 +6,7 @@ that was recovered from a backup of that age sends outdated records of such shif
 
 from typing import Any
 
-from cerise.config.version_rules import counts_late_endings, keeps_forgotten_outcomes
+from cerise.config.version_rules import counts_late_terminations, keeps_forgotten_outcomes
 from cerise.jit import compile_cold_subroutine
 from cerise.protocol.codes import INTERVAL_MS, TIMESTAMP_COUNTER_BITS
 from cerise.reservations.table.index import find_live_row
@@ -28,7 +28,7 @@ def _compute_floor_timestamp(state: State) -> Any:
 
 @compile_cold_subroutine
 def may_undo_forgotten_outcome(state: State, source: int, message: Record, outcome: Outcome) -> Any:
-    """Return whether the repeated `outcome` may lack an ending or release of a forgotten row.
+    """Return whether the repeated `outcome` may lack a termination or release of a forgotten row.
 
     That is so unless its own release is past retention too. A later one may repeat a lost release.
     """
@@ -48,7 +48,7 @@ def find_late_row(state: State, key: Record, source: int) -> Any:
     not have added that event to its totals yet.
     """
     registers, row_index = state.registers[0], find_live_row(state.table, key, source)
-    if row_index < 0 or not counts_late_endings(registers.entry_version):
+    if row_index < 0 or not counts_late_terminations(registers.entry_version):
         return -1
     shift = state.table.rows[row_index]
     floor_timestamp = _compute_floor_timestamp(state)
@@ -56,13 +56,13 @@ def find_late_row(state: State, key: Record, source: int) -> Any:
 
 
 @compile_cold_subroutine
-def count_late_ending(state: State, shift: Record, outcome: Outcome) -> None:
-    """Have the totals count the new ending, but not the acceptance, of a reinserted `shift`."""
+def count_late_termination(state: State, shift: Record, outcome: Outcome) -> None:
+    """Have the totals count the termination, but not the acceptance, of a reinserted `shift`."""
     registers = state.registers[0]
     # A region that is rebuilding gets the totals of forgotten shifts from the source.
     is_rebuilding = get_restoring_mask(state) >> shift.source & 1 != 0
     is_counted = shift.is_excluded_from_totals and outcome.acceptance_offset_ms != 0
-    if is_counted and counts_late_endings(registers.entry_version) and not is_rebuilding:
+    if is_counted and counts_late_terminations(registers.entry_version) and not is_rebuilding:
         shift.is_excluded_from_totals = 0
         shift.acceptance_offset_ms = outcome.acceptance_offset_ms
         shift.decided_timestamp = _COUNTED_TIMESTAMP

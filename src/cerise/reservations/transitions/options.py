@@ -57,7 +57,7 @@ def find_choice_validation_error(state: State, request: Record) -> int:
 
 
 @compile_subroutine
-def record_terms(shift: Record, request: Record) -> None:
+def record_options(shift: Record, request: Record) -> None:
     shift.replaced_id_high = request.replaced_id_high
     shift.replaced_id_low = request.replaced_id_low
     shift.requested_power_kw = request.power_kw
@@ -69,8 +69,8 @@ def record_terms(shift: Record, request: Record) -> None:
 
 
 @compile_subroutine
-def copy_terms(target: Record, source: Record) -> None:
-    """Copy between a row and a TERMS message."""
+def copy_options(target: Record, source: Record) -> None:
+    """Copy between a row and an OPTIONS message."""
     target.replaced_id_high = source.replaced_id_high
     target.replaced_id_low = source.replaced_id_low
     target.requested_power_kw = source.requested_power_kw
