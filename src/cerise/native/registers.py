@@ -8,7 +8,7 @@ so a plain function (`jit.register_functions`) runs compiled on the one and unco
 import ctypes
 import functools
 import inspect
-from typing import Any, TypeVar, cast
+from typing import Any, Self, TypeVar, cast
 
 import numpy as np
 
@@ -21,6 +21,14 @@ _CTYPE_BY_ANNOTATION: dict[type, Any] = {
 
 class Registers(ctypes.Structure):
     """The base of a class with `define_registers`. Every field starts as zero."""
+
+    def __new__(cls, *_arguments: Any, **_options: Any) -> Self:
+        # The garbage collector cannot see an array's base. An object that held a view of itself
+        # would never be freed, so views refer to a separate buffer.
+        buffer = bytearray(ctypes.sizeof(cls))
+        registers = cls.from_buffer(buffer)
+        registers._buffer = buffer
+        return registers
 
 
 RegistersT = TypeVar("RegistersT", bound=Registers)
@@ -53,7 +61,7 @@ def create_dtype(cls: type[Registers]) -> np.dtype[Any]:
 def view_as_record(registers: RegistersT, cls: type[RegistersT] | None = None) -> RegistersT:
     """Return `registers` for a kernel: all fields, or only those of its base class `cls`."""
     dtype = create_dtype(cls or type(registers))
-    record: RegistersT = np.frombuffer(cast(bytes, registers), dtype, 1)[0]
+    record: RegistersT = np.frombuffer(vars(registers).get("_buffer", registers), dtype, 1)[0]
     return record
 
 
