@@ -31,11 +31,11 @@ Each row includes those above it, and all have one durable write for each commit
 | Several writes in flight from the first segment on | 0, 0 | 0, 0 | 133, 129 |
 
 I expected the timeout to be the whole problem, and it was the smallest part. With several writes in flight, a vote arrives after 90 ms, in time even for the old rule. The
-rule matters from about 50 ms for each flush. The refusals came from one stall of 1 to 2 s, in which the log waited for its next segment: 64 synchronous writes of zeros. The
+rule matters for slower disks: without it, the simulator refuses shifts at 60 ms for each flush. The refusals came from one stall of 1 to 2 s, in which the log waited for its next segment: 64 synchronous writes of zeros. The
 late decisions of the first 4 s came from a limit of one write in flight, which was refreshed only when Python wrote. The simulator has neither segments nor that limit.
 
 ## Limits
 - **A stalled transit region refuses shifts.** For its first 200 ms, a region whose replicas all stall cannot be told from a partitioned one: neither sends anything. A partition must be
   refused within the deadline, and the refusal must start about 40 ms before it. So a longer stall is refused too. That is safe, since every hold is released, and the site may ask again at once.
 - **With 15 ms for each flush, a partition can make one refusal slightly late** (204 ms in the simulator): that of a shift whose vote was on its way. Detecting silence takes three heartbeats.
-- Only the source's commit time is measured. If a single region's commits take over about 60 ms, shifts through it are refused.
+- Only the source's commit time is measured. By calculation, shifts through a single region whose commits take over about 60 ms can be refused.

@@ -25,6 +25,7 @@ from cerise.reservations.leader.proposal import Proposer
 from cerise.reservations.leader.protection import Protection
 from cerise.reservations.leader.request_path import RequestPath
 from cerise.reservations.leader.revocations import Revocations
+from cerise.reservations.leader.slow_request_log import SlowRequestLog
 from cerise.reservations.leader.stages.holds import add_holds
 from cerise.reservations.peers.peer_streams import PeerStreams
 from cerise.reservations.queries.curtailed_sites import CurtailedSites
@@ -81,7 +82,8 @@ class RegionLeader:
         )
         path = self.path
         # Inherited prepares are sent again, so their time starts again.
-        add_holds(path.state, inherited_keys, now)
+        add_holds(path.state, inherited_keys, now, now, now)
+        self._slow_requests = SlowRequestLog(path.state, path.registers)
         self.status = status = LogStatus(machine, raft, host, peers, path.registers)
         self.commands = commands = CommandQueue(raft, path.registers)
         self.commit_records = CommitRecords(raft, machine, path.registers)
@@ -107,6 +109,7 @@ class RegionLeader:
     def update_alliance(self, alliance: Alliance) -> None:
         self._alliance = alliance
         self.status.update_alliance(alliance)
+        self._slow_requests.region_names = [region.name for region in alliance.topology.regions]
         gateways = alliance.list_nodes(Role.GATEWAY, self._machine.region)
         self._machine.set_gateway_count(len(gateways))
         self.proposer.update_alliance(alliance)
@@ -117,6 +120,7 @@ class RegionLeader:
         self._machine.set_gateway_count(0)
         self.peers.end_term()
         self._cold_rows.close()
+        self._slow_requests.close()
         self.queries.close()
         self.commands.close()
         self.commit_records.close()
@@ -214,6 +218,7 @@ class RegionLeader:
         status.clock_state = self._raft.get_clock_state()
         status.refresh_registers()
         self.commit_records.run_callbacks()
+        self._slow_requests.handle_tick(now)
         is_steady = not (is_rolled_back or registers.rejection_reason) and registers.has_storage
         is_busy = self._revocations.is_scanning or self.commit_records.has_callbacks
         if is_busy or registers.has_rare_content or not is_steady:

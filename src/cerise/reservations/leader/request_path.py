@@ -59,7 +59,7 @@ def load_leader_kernels(peers: Peers, cold: Cold) -> None:
     admission.is_overloaded(leader, 0.0)
     delivery.deliver_outputs(leader, 0, 0, 0, False, 0.0)
     responses.send_unlogged_responses(leader, NO_DATA, 0.0)
-    holds.add_holds(leader, keys, 0.0)
+    holds.add_holds(leader, keys, 0.0, 0.0, 0.0)
 
 
 class RequestPath:

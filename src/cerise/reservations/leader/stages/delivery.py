@@ -1,6 +1,6 @@
 """The third stage of a request: the leader sends the results of an applied entry."""
 
-from cerise.jit import compile_loop_kernel
+from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.native.stages import OK
 from cerise.reservations.entry.layout import get_entry_header
 from cerise.reservations.host import TICK_SECONDS
@@ -14,9 +14,27 @@ from cerise.reservations.leader.stages.responses import (
     send_protected_responses,
     send_recorded_results,
 )
-from cerise.reservations.leader.stages.state import LeaderState
+from cerise.reservations.leader.stages.slow_requests import record_slow_request
+from cerise.reservations.leader.stages.state import LeaderState, SlowCause
 from cerise.reservations.peers.sending import send_new_messages
 from cerise.reservations.table.packing import Bytes
+
+
+@compile_subroutine
+def _finish_requests(leader: LeaderState, request_count: int, now: float) -> None:
+    """Start the timeouts of the entry's holds. If the entry is late, record one of its requests."""
+    outputs = leader.machine.outputs
+    arrival_seconds, closing_seconds = finish_proposal(leader, request_count, now)
+    holds = outputs.new_holds[: outputs.counts[0].hold_count]
+    add_holds(leader, holds, arrival_seconds, closing_seconds, now)
+    if now - arrival_seconds > leader.registers.deadline_seconds:
+        seconds = closing_seconds - arrival_seconds, now - closing_seconds, 0.0
+        for gateway_index, response_count in enumerate(outputs.response_counts):
+            if response_count > 0:
+                # Requests are applied last, so earlier responses may be those of other entries.
+                response = outputs.responses[gateway_index, response_count - 1]
+                record_slow_request(leader, response, SlowCause.LOG.value, seconds, 0)
+                return
 
 
 @compile_loop_kernel
@@ -40,6 +58,8 @@ def deliver_outputs(
         registers.commit_record_deadline_seconds = now + TICK_SECONDS
         if registers.needs_commit_records:
             registers.required_index = log_index
+    if request_count > 0:
+        _finish_requests(leader, request_count, now)
     send_recorded_results(leader)
     send_protected_responses(leader)
     for gateway_index, response_count in enumerate(outputs.response_counts):
@@ -48,9 +68,6 @@ def deliver_outputs(
         release_revocations(leader, gateway_index, outputs.revocations[: counts.revocation_count])
         outputs.response_counts[gateway_index] = 0
     finish_frame(leader)
-    if request_count > 0:
-        arrival_seconds = finish_proposal(leader, request_count, now)
-        add_holds(leader, outputs.new_holds[: counts.hold_count], arrival_seconds)
     counts.revocation_count = counts.hold_count = 0
     if registers.awaited_index > registers.proposed_index:
         leader.raft.status.is_proposal_requested = True

@@ -13,7 +13,8 @@ from cerise.reservations.leader.stages.queues import (
     push_item,
     view_items,
 )
-from cerise.reservations.leader.stages.state import LeaderState
+from cerise.reservations.leader.stages.slow_requests import record_slow_hold
+from cerise.reservations.leader.stages.state import LeaderState, SlowCause
 from cerise.reservations.table.index import find_live_row, view_as_key
 from cerise.reservations.table.layout import State
 from cerise.reservations.table.memory import Record, copy_prefix
@@ -22,11 +23,15 @@ from cerise.reservations.table.shifts import count_hops
 
 
 @compile_loop_kernel
-def add_holds(leader: LeaderState, keys: Records, arrival_seconds: float) -> None:
+def add_holds(
+    leader: LeaderState, keys: Records, arrival_seconds: float, closing_seconds: float, now: float
+) -> None:
     for key in keys:
         hold = push_item(leader.queues.holds)
         copy_prefix(hold, key)
-        hold.arrival_seconds = arrival_seconds
+        hold.arrival_seconds, hold.recorded_cause = arrival_seconds, 0
+        hold.queue_seconds = closing_seconds - arrival_seconds
+        hold.commit_seconds = now - closing_seconds
 
 
 @compile_subroutine
@@ -67,7 +72,7 @@ def count_undecided_holds(leader: LeaderState, max_arrival_seconds: float) -> in
 
 
 @compile_subroutine
-def take_expired_holds(leader: LeaderState, undecided_count: int) -> None:
+def take_expired_holds(leader: LeaderState, undecided_count: int, now: float) -> None:
     """Move the expired ones of those that `count_undecided_holds` has found to `expired_keys`.
 
     One has expired if it awaits a region, and arrived by its time in `max_arrivals_seconds`.
@@ -77,6 +82,7 @@ def take_expired_holds(leader: LeaderState, undecided_count: int) -> None:
         for region, max_seconds in enumerate(leader.queues.max_arrivals_seconds):
             is_expired = hold.awaited_mask >> region & 1 and hold.arrival_seconds <= max_seconds
             if is_expired and count_free_items(keys) > 0:
+                record_slow_hold(leader, hold, SlowCause.TIMEOUT.value, now)
                 copy_prefix(push_item(keys), view_as_key(hold))
                 hold.awaited_mask = 0
     _remove_finished_holds(leader, undecided_count)

@@ -91,7 +91,7 @@ def _estimate_commit_time(leader: LeaderState, seconds: float) -> None:
 
 @compile_subroutine
 def finish_proposal(leader: LeaderState, request_count: int, now: float) -> Any:
-    """Note that the oldest entry with requests has been applied, and return their arrival time."""
+    """Note that the oldest entry with requests is applied. Return its arrival and closing times."""
     if count_items(leader.queues.proposals) == 0:
         raise IndexError("an applied entry has requests that this leader has not proposed")
     proposal = view_items(leader.queues.proposals)[0]
@@ -101,4 +101,4 @@ def finish_proposal(leader: LeaderState, request_count: int, now: float) -> Any:
     _estimate_commit_time(leader, now - closing_seconds)
     record_latency(leader.statistics, BATCH_STAGE, closing_seconds - arrival_seconds)
     record_latency(leader.statistics, COMMIT_STAGE, now - closing_seconds)
-    return arrival_seconds
+    return arrival_seconds, closing_seconds

@@ -3,6 +3,7 @@
 After a change of leader, the gateways repeat their unanswered requests.
 """
 
+from enum import IntEnum
 from typing import Any, NamedTuple
 
 import msgspec
@@ -33,6 +34,7 @@ _SLOT_COUNT = 2**16
 _COPY_COUNT = 2**16
 # Released copies enter the queue even if it is full.
 _REQUEST_CAPACITY = MAX_UNAPPLIED_COUNT + MAX_REQUESTS_PER_FRAME + _COPY_COUNT
+_MAX_SLOW_REQUEST_COUNT = 64
 _SITE_HASH_COUNT = 2**14
 _OPERATOR_INDEX_COUNT = 2 ** (32 - SITE_INDEX_BITS)
 
@@ -45,7 +47,23 @@ _DELAYED_DTYPE = np.dtype(
     [*RESPONSE_DTYPE.descr, ("required_index", "<i8"), ("is_revocation", "?")]
 )
 # `awaited_mask` has a bit for each region whose vote was missing at the last check.
-_HOLD_DTYPE = np.dtype([*KEY_FIELDS, ("awaited_mask", "<u4"), ("arrival_seconds", "<f8")])
+_HOLD_DTYPE = np.dtype(
+    [
+        *KEY_FIELDS,
+        ("awaited_mask", "<u4"),
+        ("arrival_seconds", "<f8"),
+        # For the log of slow requests.
+        ("queue_seconds", "<f4"),
+        ("commit_seconds", "<f4"),
+        ("recorded_cause", "<i8"),
+    ]
+)
+_SLOW_REQUEST_DTYPE = np.dtype(
+    [
+        *((name, "<u8") for name in ("id_high", "id_low", "cause", "awaited_mask")),
+        *((f"{stage}_seconds", "<f8") for stage in ("queue", "commit", "wait", "tick_gap")),
+    ]
+)
 _COPY_DTYPE = np.dtype(
     [
         ("arrival_seconds", "<f8"),
@@ -59,6 +77,15 @@ _COPY_DTYPE = np.dtype(
         ("gateway_index", "<u4"),
     ]
 )
+
+
+class SlowCause(IntEnum):
+    """What a slow request has waited for. A hold that was recorded for VOTES may still time out."""
+
+    LOG = 1
+    VOTES = 2
+    TIMEOUT = 3
+    PROTECTION = 4
 
 
 @define_registers
@@ -96,6 +123,11 @@ class LeaderRegisters(Registers):
     commit_seconds: float
 
     tick_count: int
+    # The time of the last tick, and how long after the one before it that was.
+    tick_seconds: float
+    tick_gap_seconds: float
+    # The slow requests since the last line of the log that found no room in their queue.
+    omitted_slow_count: int
     # Python's part of the tick is due at this time. 0 requests it for the next tick.
     python_tick_seconds: float
     # For that part: a bit for each peer that has become unreachable.
@@ -165,6 +197,7 @@ class Queues(NamedTuple):
     holds: RecordQueue
     # The holds that Python has yet to time out.
     expired_keys: RecordQueue
+    slow_requests: RecordQueue
     # Scratch: by region, the latest arrival of a hold that has expired, and one key.
     max_arrivals_seconds: NDArray[np.float64]
     stalled_keys: Records
@@ -196,6 +229,7 @@ def _create_queues(inherited_hold_count: int) -> Queues:
         create_queue(_DELAYED_DTYPE, 2 * MAX_UNAPPLIED_COUNT),
         create_queue(_HOLD_DTYPE, 16 * MAX_UNAPPLIED_COUNT + inherited_hold_count),
         create_queue(KEY_DTYPE, MAX_UNAPPLIED_COUNT),
+        create_queue(_SLOW_REQUEST_DTYPE, _MAX_SLOW_REQUEST_COUNT),
         np.zeros(MAX_REGION_COUNT),
         np.zeros(1, KEY_DTYPE),
         create_sparse_array(request_count, REQUEST_DTYPE),

@@ -10,8 +10,11 @@ from typing import Any
 from cerise.config.version_rules import protects_outcomes
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import NO_REGION
+from cerise.reservations.host import TICK_SECONDS
 from cerise.reservations.leader.stages.holds import count_undecided_holds, take_expired_holds
-from cerise.reservations.leader.stages.state import LeaderState
+from cerise.reservations.leader.stages.queues import view_items
+from cerise.reservations.leader.stages.slow_requests import record_slow_hold
+from cerise.reservations.leader.stages.state import LeaderState, SlowCause
 from cerise.reservations.peers.channels import (
     MIN_SILENCE_SECONDS,
     get_contact_seconds,
@@ -92,13 +95,26 @@ def _get_timeout_seconds(leader: LeaderState, peers: Peers, peer: int, now: floa
 
 
 @compile_subroutine
-def expire_holds(leader: LeaderState, peers: Peers, now: float) -> None:
-    """Move the holds whose timeouts have passed by `now` to `expired_keys`."""
-    count = count_undecided_holds(leader, now - _get_early_seconds(leader, peers))
-    if count > 0:
-        max_arrivals_seconds = leader.queues.max_arrivals_seconds
-        for peer in range(len(max_arrivals_seconds)):
-            max_arrivals_seconds[peer] = now
-            if has_channel(peers, peer):
-                max_arrivals_seconds[peer] -= _get_timeout_seconds(leader, peers, peer, now)
-        take_expired_holds(leader, count)
+def expire_holds(leader: LeaderState, peers: Peers, lost_mask: int, now: float) -> None:
+    """Move the holds that have timed out to `expired_keys`, and record the slow ones.
+
+    Python times out every shift that awaits a region in `lost_mask`.
+    """
+    # A hold ends at the last tick before its timeout, since the refusal must still commit.
+    end_seconds = now + TICK_SECONDS
+    min_age_seconds = 0.0 if lost_mask != 0 else _get_early_seconds(leader, peers)
+    count = count_undecided_holds(leader, end_seconds - min_age_seconds)
+    if count == 0:
+        return
+    late_seconds = end_seconds + _GATEWAY_SECONDS - leader.registers.deadline_seconds
+    for hold in view_items(leader.queues.holds)[:count]:
+        if hold.awaited_mask & lost_mask != 0:
+            record_slow_hold(leader, hold, SlowCause.TIMEOUT.value, now)
+        elif hold.arrival_seconds < late_seconds:
+            record_slow_hold(leader, hold, SlowCause.VOTES.value, now)
+    max_arrivals_seconds = leader.queues.max_arrivals_seconds
+    for peer in range(len(max_arrivals_seconds)):
+        max_arrivals_seconds[peer] = end_seconds
+        if has_channel(peers, peer):
+            max_arrivals_seconds[peer] -= _get_timeout_seconds(leader, peers, peer, end_seconds)
+    take_expired_holds(leader, count, now)

@@ -19,6 +19,7 @@ from cerise.reservations.leader.stages.queues import count_items
 from cerise.reservations.leader.stages.repeats import release_old_copies
 from cerise.reservations.leader.stages.responses import drop_expired_responses
 from cerise.reservations.leader.stages.searches import reject_expired_searches
+from cerise.reservations.leader.stages.slow_requests import record_slow_responses
 from cerise.reservations.leader.stages.state import LeaderState
 from cerise.reservations.leader.stages.timeouts import expire_holds
 from cerise.reservations.peers import timers as peer_timers
@@ -82,9 +83,11 @@ def run_timers(sources: Sources, _data: Any, now_ns: int) -> int:
     leader, peers, registers = sources.leader, sources.peers, sources.leader.registers
     now = now_ns / 1e9
     leader.raft.status.timer_time = now + TICK_SECONDS
+    previous_seconds = registers.tick_seconds or now
+    registers.tick_seconds, registers.tick_gap_seconds = now, now - previous_seconds
     registers.lost_peer_mask |= peer_timers.handle_tick(peers, now)
-    # A hold ends at the last tick before its timeout, since the refusal must still commit.
-    expire_holds(leader, peers, now + TICK_SECONDS)
+    expire_holds(leader, peers, registers.lost_peer_mask, now)
+    record_slow_responses(leader, previous_seconds, now)
     drop_expired_responses(leader, now)
     release_old_copies(leader, now)
     reject_expired_searches(leader, now)
