@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from cerise.bench.proxy import ProxyPlan, ProxyRoute
+from cerise.bench.proxy import ProxyPlan, ProxyRoute, ProxyUpdate
 from cerise.bench.workers import WorkerProcess
 from cerise.config.alliance import LOOPBACK_HOST
 
@@ -34,7 +34,7 @@ def connection() -> Iterator[ProxiedConnection]:
 
 
 def set_blocked_pairs(proxy: WorkerProcess, *pairs: tuple[int, int]) -> None:
-    proxy.send_message(pairs)
+    proxy.send_message(ProxyUpdate(set(pairs), {}))
     proxy.receive_message(bool)
 
 

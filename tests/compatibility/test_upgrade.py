@@ -14,6 +14,7 @@ from cerise.bench.shifts.checkout import precompile_checkout, use_checkout
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.roles import RESERVATION_ROLES
 from cerise.config.alliance import Role
+from tests.cluster.test_moves import begin_move
 from tests.compatibility.generate_fixture import SETTINGS
 from tests.compatibility.support import extract_release
 from tests.support.clusters import (
@@ -186,3 +187,13 @@ def test_gateway_of_an_earlier_release_is_refused_and_named(release_environment,
                 assert not cluster.get_node_status(gateway)["ready"]
             finally:
                 process.terminate()
+
+
+def test_release_reads_the_manifest_of_a_move(run_release, tmp_path: Path) -> None:
+    cluster = create_cluster(tmp_path / "grid")
+    begin_move(cluster, tmp_path / "new", format_topology())
+
+    listing = run_release("member", "list", "--cluster", cluster.path)
+
+    assert listing["revision"] == cluster.alliance.revision == 2
+    assert len(listing["nodes"]) == len(cluster.alliance.nodes)

@@ -48,6 +48,7 @@ def test_refusals_in_time_pass_and_give_the_recovery_time():
         ("isolate-region", 121, 0.17, "no_refusal_in_time"),
         ("isolate-region", slice(100, 150, 2), 0.02, "bystander_latency"),
         ("wipe-disk", 170, 0.17, "late_during_rejoin"),
+        ("move-replica", 120, 0.17, "late_during_membership_change"),
         ("pause-machine", 120, 0.17, "late_during_failover"),
     ],
 )

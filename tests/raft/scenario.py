@@ -89,6 +89,12 @@ class Scenario:
             if node.application.state.digest != digest:
                 raise InvariantError(f"seed={self.simulation.seed}: {node.name} has diverged")
 
+    def has_final_state(self, node: SimulatedNode) -> bool:
+        """After `check_progress`: whether a learner has the members' state."""
+        return node.is_running and node.application.state.digest == (
+            self.nodes[0].application.state.digest
+        )
+
     def _send_requests(self, mean_gap_seconds: float) -> None:
         if not self._is_load_running:
             return
@@ -106,9 +112,14 @@ class Scenario:
 
 def run_random_scenario(seed: int) -> Counter[str]:
     """Run load under random faults, heal them and check progress. Return what happened."""
+    return run_with_faults(*create_random_scenario(seed), 2.0)
+
+
+def create_random_scenario(seed: int, member_count: int = 0) -> tuple[Scenario, RandomFaults]:
+    """Return a group under load, whose settings and faults depend on `seed`."""
     scenario = Scenario(
         seed,
-        member_count=5 if seed % 2 else 3,
+        member_count=member_count or (5 if seed % 2 else 3),
         snapshot_interval=(7, 30, NO_SNAPSHOTS)[seed % 3],
         file_size=(0, 100, 100, 100, 100, 100, 2 * CHUNK_BYTES + 1)[seed % 7] if seed % 3 else 50,
         options=dataclasses.replace(
@@ -122,7 +133,7 @@ def run_random_scenario(seed: int) -> Counter[str]:
         node.disk.max_write_count = (1, 3, *[node.disk.max_write_count] * 3)[seed % 5]
     scenario.start_load(mean_gap_seconds=0.008)
     faults = RandomFaults(scenario.simulation, mean_gap_seconds=(0.03, 0.1, 0.2)[seed // 6 % 3])
-    return run_with_faults(scenario, faults, 2.0)
+    return scenario, faults
 
 
 def run_with_faults(

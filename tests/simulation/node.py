@@ -132,7 +132,8 @@ class SimulatedNode:
         self.simulation.network.send(self.name, destination_name, message)
 
     def send_message(self, slot: int, message: Message) -> None:
-        self.simulation.network.send(self.name, self.group.nodes[slot].name, message)
+        if (destination := self.group.get_node(slot)) is not None:
+            self.simulation.network.send(self.name, destination.name, message)
 
     def send_frame(self, slot: int, kind: int, payload: bytes) -> None:
         """The network carries decoded messages, so that a test can select and change them."""
@@ -171,9 +172,10 @@ class SimulatedNode:
         self.is_running = True
         random_source = random.Random(self.simulation.random.getrandbits(64))
         self._raft_loop = RaftLoop(
-            self.slot, len(group.nodes), group.options, self, self.disk, self.disk, random_source
+            self.slot, group.member_count, group.options, self, self.disk, self.disk, random_source
         )
         self.raft = self._raft_loop.member
+        self.raft.set_learner_slots(group.learner_by_slot.keys() - {self.slot})
         self.application = group.create_application(self)
         self._checked_application = CheckedApplication(self, group.checker, self.application)
         self._raft_loop.start(self._checked_application)
@@ -285,7 +287,7 @@ class SimulatedNode:
             self._raft_loop.handle_message(message)  # type: ignore[arg-type]
             self._check_member()
         elif isinstance(message, ConnectionReset):
-            for node in self.group.nodes:
+            for node in (*self.group.nodes, *self.group.learner_by_slot.values()):
                 if node.name == source_name:
                     self._raft_loop.handle_disconnect(node.slot)
             if hasattr(self.application, "handle_disconnect"):

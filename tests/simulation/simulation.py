@@ -36,7 +36,12 @@ class Group:
         self.options = options
         self.create_application = create_application
         self.nodes = [SimulatedNode(simulation, self, slot) for slot in range(member_count)]
+        self.member_count = member_count
+        self.learner_by_slot: dict[int, SimulatedNode] = {}
         self.checker = SafetyChecker(self.nodes)
+
+    def get_node(self, slot: int) -> SimulatedNode | None:
+        return self.nodes[slot] if slot < len(self.nodes) else self.learner_by_slot.get(slot)
 
     @property
     def node_names(self) -> list[str]:

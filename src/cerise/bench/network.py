@@ -8,7 +8,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Self
 
-from cerise.bench.proxy import ProxyPlan, ProxyRoute
+from cerise.bench.proxy import ProxyPlan, ProxyRoute, ProxyUpdate
 from cerise.bench.workers import WorkerProcess
 from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import LOOPBACK_HOST, Node, Role
@@ -40,6 +40,7 @@ class WideAreaNetwork:
         # The proxy's "regions" are only labels of a route's two ends. Here each node has its own.
         self._labels = {node.name: index for index, node in enumerate(nodes)}
         self._blocked: Counter[tuple[int, int]] = Counter()
+        self._port_by_target: dict[int, int] = {}
         self._lock = threading.Lock()
         self._proxies: list[WorkerProcess] = []
         self._exit_stack = ExitStack()
@@ -89,6 +90,11 @@ class WideAreaNetwork:
         finally:
             self._update_proxies(Counter(), labels)
 
+    def update_port(self, node: Node) -> None:
+        """Lead new connections to the port of a node that has moved."""
+        self._port_by_target[self._labels[node.name]] = node.port
+        self._update_proxies(Counter(), Counter())
+
     def _get_labels(self, pair: NodePair) -> tuple[int, int]:
         return self._labels[pair[0].name], self._labels[pair[1].name]
 
@@ -98,6 +104,6 @@ class WideAreaNetwork:
         with self._lock:
             self._blocked = self._blocked + added - removed
             for proxy in self._proxies:
-                proxy.send_message(list(self._blocked))
+                proxy.send_message(ProxyUpdate(set(self._blocked), self._port_by_target))
             for proxy in self._proxies:
                 proxy.receive_message(bool)

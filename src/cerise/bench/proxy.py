@@ -1,7 +1,7 @@
 """A TCP proxy process that adds a constant delay and can hold traffic back, like a partition.
 
-It reads a ProxyPlan, replies with one listening port for each route, and then reads sets of
-blocked `(sending region, receiving region)` pairs, confirming each.
+It reads a ProxyPlan, replies with one listening port for each route, and then reads and
+confirms ProxyUpdates.
 """
 
 import gc
@@ -39,6 +39,13 @@ class ProxyPlan(msgspec.Struct, frozen=True):
     routes: list[ProxyRoute]
 
 
+class ProxyUpdate(msgspec.Struct, frozen=True):
+    # (sending region, receiving region)
+    blocked_pairs: set[RegionPair]
+    # Replaces the `port` of the routes to a `target_region`.
+    port_by_target: dict[int, int]
+
+
 class _Endpoint:
     """One socket of a proxied connection, with the data on its way to that socket."""
 
@@ -64,6 +71,7 @@ class DelayProxy:
         self._poller = PrecisePoller()
         self._delay_seconds = plan.one_way_delay_seconds
         self._blocked_pairs: set[RegionPair] = set()
+        self._port_by_target: dict[int, int] = {}
         self._delayed_chunks: deque[tuple[float, _Endpoint, bytes]] = deque()
         self._endpoints: dict[int, _Endpoint] = {}
         self._listeners: dict[int, tuple[socket.socket, ProxyRoute]] = {}
@@ -89,7 +97,7 @@ class DelayProxy:
                 elif descriptor in self._listeners:
                     self._accept_connection(*self._listeners[descriptor])
                 elif descriptor == sys.stdin.fileno():
-                    self._update_blocked_pairs()
+                    self._receive_update()
             now = time.monotonic()
             while delayed_chunks and delayed_chunks[0][0] <= now:
                 _, endpoint, chunk = delayed_chunks.popleft()
@@ -97,8 +105,9 @@ class DelayProxy:
                 if len(endpoint.due_chunks) == 1:
                     self._send_due_chunks(endpoint)
 
-    def _update_blocked_pairs(self) -> None:
-        self._blocked_pairs = receive_from_parent(set[RegionPair])
+    def _receive_update(self) -> None:
+        update = receive_from_parent(ProxyUpdate)
+        self._blocked_pairs, self._port_by_target = update.blocked_pairs, update.port_by_target
         for endpoint in list(self._endpoints.values()):
             self._send_due_chunks(endpoint)
         send_to_parent(True)
@@ -108,7 +117,8 @@ class DelayProxy:
         server = _Endpoint(socket.socket(), (route.source_region, route.target_region))
         server.socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         # A refused connection shows as a failed read, and reaches the client after the delay.
-        server.socket.connect_ex((route.host, route.port))
+        port = self._port_by_target.get(route.target_region, route.port)
+        server.socket.connect_ex((route.host, port))
         client.other, server.other = server, client
         for endpoint in (client, server):
             self._endpoints[endpoint.socket.fileno()] = endpoint

@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import math
 from pathlib import Path
 
 import click
@@ -19,10 +20,12 @@ from cerise.cluster.membership import (
     activate_version,
     apply_topology,
     approve_requests,
+    begin_moves,
     is_key_listed,
     load_certificate,
     renew_certificates,
 )
+from cerise.cluster.moving import cancel_move, finish_move
 from cerise.cluster.placement import place_nodes
 from cerise.cluster.publishing import publish_directory, synchronize_authority
 from cerise.cluster.versions import NodeVersion, fetch_node_versions
@@ -38,7 +41,7 @@ from cerise.config.changes import check_topology_change
 from cerise.config.cluster_version import MAX_CLUSTER_VERSION
 from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.config.topology_file import parse_topology_file, read_topology_file
-from cerise.config.units import format_time
+from cerise.config.units import format_time, parse_duration_seconds
 from cerise.errors import InputError
 from cerise.files import write_file_atomically
 
@@ -147,14 +150,22 @@ def request_membership(
     help="Refuse a request unless it has one of these fingerprints. Can be repeated.",
 )
 @click.option("--replace", is_flag=True, help="Let a request replace the key of a dead node.")
+@click.option(
+    "--move",
+    is_flag=True,
+    help="Start moving a running replica to its address in topology.toml.",
+)
 @format_option
 def approve_membership(
     cluster_directory: Path,
     request_paths: tuple[Path, ...],
     fingerprints: tuple[str, ...],
     replace: bool,
+    move: bool,
 ) -> None:
     """Certify the keys in each REQUEST. Run it in the authority's directory."""
+    if replace and move:
+        raise InputError("pass either --replace or --move")
     requests, fingerprint_by_name = [], dict[str, str]()
     for path in request_paths:
         file_requests = decode_requests(_read_input_file(path), path)
@@ -169,11 +180,22 @@ def approve_membership(
     directory = ClusterDirectory(cluster_directory)
     synchronize_authority(directory)
     previous = load_alliance(cluster_directory)
-    alliance = approve_requests(directory, requests, allow_replacement=replace)
+    if move:
+        path = directory.topology_path
+        topology = parse_topology_file(read_topology_file(path), path, previous.topology)
+        alliance = begin_moves(directory, requests, topology)
+    else:
+        alliance = approve_requests(directory, requests, allow_replacement=replace)
     changes = [
         f"{'keep the key of' if is_key_listed(previous, each) else 'approve'} {each.node_name} "
         f"(fingerprint {fingerprint_by_name[each.node_name]})"
         for each in requests
+    ]
+    changes += [
+        f"start the successor of {each.replica_name} on {alliance.get_successor(each).host}, and "
+        f"then run `cerise member move {each.replica_name}`"
+        for each in alliance.moves
+        if each.replica_name in fingerprint_by_name
     ]
     # A first approval revokes nothing, and its nodes get it through `member install`.
     _publish_and_print(cluster_directory, alliance, changes, must_reach_node=replace)
@@ -241,6 +263,31 @@ def apply_topology_file(cluster_directory: Path, topology_path: Path | None, pre
     if not directory.topology_path.exists() or not source_path.samefile(directory.topology_path):
         write_file_atomically(directory.topology_path, content, mode=0o644)
     _publish_and_print(cluster_directory, alliance, changes)
+
+
+@command.command("move")
+@cluster_option
+@click.argument("name", metavar="REPLICA")
+@click.option("--cancel", is_flag=True, help="Keep the old machine, and revoke the new one's key.")
+@click.option("--wait", help="Exit with 4 if the move has not finished after this long.")
+@format_option
+def move_replica(cluster_directory: Path, name: str, cancel: bool, wait: str | None) -> None:
+    """Hand REPLICA over to its new machine, once that has caught up. `approve --move` comes first.
+
+    Repeat it if it was interrupted.
+    """
+    timeout_seconds = math.inf if wait is None else parse_duration_seconds(wait)
+    directory = ClusterDirectory(cluster_directory)
+    synchronize_authority(directory)
+    name = load_alliance(cluster_directory).get_node(name).name
+    if cancel:
+        alliance = cancel_move(directory, name)
+    else:
+        alliance = finish_move(
+            directory, name, timeout_seconds, lambda text: click.echo(text, err=True)
+        )
+    change = f"{name} is on {alliance.get_node(name).host}; stop its process on any other machine"
+    _publish_and_print(cluster_directory, alliance, [change])
 
 
 @command.command("renew")
@@ -314,10 +361,12 @@ def list_members(cluster_directory: Path) -> None:
             "max_version": versions.get(node.name, unknown).max_version,
             "version_state": versions.get(node.name, unknown).state,
         }
-        for node in alliance.nodes
+        for node in alliance.list_processes()
     ]
     # The form of curl's --pinnedpubkey. It is too wide for the table.
-    pins = (base64.b64encode(bytes.fromhex(node.key_fingerprint)) for node in alliance.nodes)
+    pins = (
+        base64.b64encode(bytes.fromhex(node.key_fingerprint)) for node in alliance.list_processes()
+    )
     nodes = [
         row | {"key_pin": f"sha256//{pin.decode()}" if pin else None}
         for row, pin in zip(rows, pins, strict=True)

@@ -153,10 +153,9 @@ def install_approval(directory: NodeDirectory, manifest: bytes, source: object) 
             f"{source} is revision {alliance.revision}, and the node already has revision "
             f"{current.revision}; get the latest manifest from the authority"
         )
-    node = alliance.get_node(settings.name)
-    if node.key_fingerprint != compute_key_fingerprint(
-        load_tls_key(directory.key_path).public_key()
-    ):
+    fingerprint = compute_key_fingerprint(load_tls_key(directory.key_path).public_key())
+    node = alliance.get_key_holder(settings.name, fingerprint)
+    if node.key_fingerprint != fingerprint:
         raise AuthorizationError(
             f"{source} (revision {alliance.revision}) does not certify this directory's key for "
             f"{node.name}; send its request to the authority for `cerise member approve`, and "

@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from msgspec.structs import replace
 
 from cerise.cluster.joining import JoinRequest
-from cerise.cluster.placement import place_nodes
+from cerise.cluster.placement import place_learner, place_nodes
 from cerise.cluster.provisioning import (
     certify_node,
     create_private_directory,
@@ -21,11 +21,21 @@ from cerise.cluster.provisioning import (
     write_default_tokens,
 )
 from cerise.cluster.versions import select_next_version
-from cerise.config.alliance import Alliance, Node, Role, load_alliance, read_manifest
+from cerise.config.alliance import (
+    LOOPBACK_HOST,
+    SUCCESSOR_SLOT,
+    Alliance,
+    Move,
+    Node,
+    Role,
+    load_alliance,
+    read_manifest,
+)
 from cerise.config.changes import check_topology_change
 from cerise.config.cluster_version import check_known_version
 from cerise.config.layout import ClusterDirectory
 from cerise.config.topology import Topology
+from cerise.config.version_rules import has_learners
 from cerise.errors import AuthorizationError, InputError, StorageError
 from cerise.identity.authority import (
     CERTIFICATE_LIFETIME,
@@ -63,11 +73,59 @@ def approve_requests(
     return revise_manifest(directory, approve_all)
 
 
+def begin_moves(
+    directory: ClusterDirectory, requests: Sequence[JoinRequest], topology: Topology
+) -> Alliance:
+    """List each request's key as the successor of its replica, at the address in `topology`."""
+
+    def add_successors(authority: Authority, alliance: Alliance) -> Alliance:
+        if not has_learners(alliance.active_version):
+            raise InputError(
+                f"a move needs cluster version 6, and {alliance.active_version} is active; run "
+                "`cerise member activate`"
+            )
+        check_topology_change(alliance.topology, topology)
+        for request in requests:
+            alliance = _add_successor(authority, alliance, request, topology)
+        return alliance
+
+    return revise_manifest(directory, add_successors)
+
+
+def remove_move(alliance: Alliance, move: Move) -> Alliance:
+    """Return `alliance` without `move` and its successor."""
+    return replace(
+        alliance,
+        learners=tuple(node for node in alliance.learners if node.name != move.successor_name),
+        moves=tuple(other for other in alliance.moves if other != move),
+    )
+
+
+def hand_over_slot(authority: Authority, alliance: Alliance, move: Move) -> Alliance:
+    """Give the replica its successor's key and address. Its process must have ended for good."""
+    old, successor = alliance.get_node(move.replica_name), alliance.get_successor(move)
+    node = replace(successor, name=old.name, index=old.index)
+    node = certify_node(authority, alliance, node, _get_public_key(successor))
+    regions = list(alliance.topology.regions)
+    if move.address is not None:
+        region = regions[old.region_index]
+        hosts = list(region.replica_hosts or [LOOPBACK_HOST] * region.replica_count)
+        hosts[old.index] = move.address
+        regions[old.region_index] = replace(region, replica_hosts=tuple(hosts))
+    return replace(
+        remove_move(alliance, move),
+        topology=replace(alliance.topology, regions=tuple(regions)),
+        nodes=tuple(node if other == old else other for other in alliance.nodes),
+    )
+
+
 def apply_topology(directory: ClusterDirectory, topology: Topology) -> Alliance:
     """Adopt `topology`. New local nodes are provisioned, and others must then join."""
 
     def apply_change(authority: Authority, alliance: Alliance) -> Alliance:
         check_topology_change(alliance.topology, topology)
+        if topology != alliance.topology and alliance.moves:
+            raise _create_move_error(alliance.moves[0])
         old_node_by_name = {node.name: node for node in alliance.nodes}
         nodes = []
         for node in place_nodes(topology, alliance.nodes):
@@ -112,13 +170,16 @@ def renew_certificates(
                 write_default_tokens(
                     directory.path, load_alliance(directory.path), index, load_signing_key(key_path)
                 )
-        nodes = tuple(
-            certify_node(authority, alliance, node, _get_public_key(node), lifetime)
-            if node.key_fingerprint
-            else node
-            for node in alliance.nodes
+        nodes, learners = (
+            tuple(
+                certify_node(authority, alliance, node, _get_public_key(node), lifetime)
+                if node.key_fingerprint
+                else node
+                for node in group
+            )
+            for group in (alliance.nodes, alliance.learners)
         )
-        return replace(alliance, nodes=nodes)
+        return replace(alliance, nodes=nodes, learners=learners)
 
     return revise_manifest(directory, renew_all, admin_key=generate_tls_key())
 
@@ -215,34 +276,79 @@ def _record_additions(current: Alliance, revised: Alliance) -> Alliance:
 
 
 def _collect_fingerprints(alliance: Alliance) -> set[str]:
-    fingerprints = (node.key_fingerprint for node in alliance.nodes)
+    fingerprints = (node.key_fingerprint for node in alliance.list_processes())
     return {alliance.admin_key_fingerprint, *fingerprints} - {""}
 
 
-def _approve_request(
-    authority: Authority, alliance: Alliance, request: JoinRequest, allow_replacement: bool
-) -> Alliance:
+def _create_move_error(move: Move) -> InputError:
+    return InputError(
+        f"{move.replica_name} is moving; first run `cerise member move {move.replica_name}`, "
+        "with or without --cancel"
+    )
+
+
+def _check_request(alliance: Alliance, request: JoinRequest) -> tuple[Node, bool]:
+    """Return the holder of the request's key, or else its node, and whether the key is new."""
     if request.cluster_id != alliance.cluster_id:
         raise AuthorizationError(
             f"the request of {request.node_name!r} is for cluster {request.cluster_id!r}, not "
             f"{alliance.cluster_id}; create it again from this alliance's manifest"
         )
     node = alliance.get_node(request.node_name)
-    public_key = request.get_tls_public_key()
-    fingerprint = compute_key_fingerprint(public_key)
-    if node.key_fingerprint == fingerprint:
-        return alliance
+    fingerprint = compute_key_fingerprint(request.get_tls_public_key())
+    move = alliance.find_move(node.name)
+    for holder in [node, *([alliance.get_successor(move)] if move else [])]:
+        if holder.key_fingerprint == fingerprint:
+            return holder, False
+    if move is not None:
+        raise _create_move_error(move)
     if fingerprint in alliance.revoked_key_fingerprints:
         raise InputError(
             f"the key in the request of {node.name} is revoked; request from a new directory"
         )
+    if any(other.key_fingerprint == fingerprint for other in alliance.list_processes()):
+        raise InputError(f"another node has the key of {node.name}; request from a new directory")
+    return node, True
+
+
+def _add_successor(
+    authority: Authority, alliance: Alliance, request: JoinRequest, topology: Topology
+) -> Alliance:
+    node, is_new_key = _check_request(alliance, request)
+    if not is_new_key:
+        return alliance
+    if node.role is not Role.REPLICA or not node.key_fingerprint:
+        raise InputError(f"--move is for a replica that has joined, which {node.name} is not")
+    for move in alliance.moves:
+        if alliance.get_successor(move).region_index == node.region_index:
+            raise _create_move_error(move)
+    hosts = topology.regions[node.region_index].replica_hosts
+    move = Move(node.name, f"{node.name}-successor", hosts[node.index] if hosts else None)
+    successor = place_learner(node, move.address, alliance.list_processes())
+    successor = replace(successor, name=move.successor_name, index=SUCCESSOR_SLOT, is_founder=False)
+    successor = certify_node(authority, alliance, successor, request.get_tls_public_key())
+    return replace(
+        alliance, learners=(*alliance.learners, successor), moves=(*alliance.moves, move)
+    )
+
+
+def _approve_request(
+    authority: Authority, alliance: Alliance, request: JoinRequest, allow_replacement: bool
+) -> Alliance:
+    node, is_new_key = _check_request(alliance, request)
+    if not is_new_key:
+        move = alliance.find_move(node.name)
+        if move is not None and node.name == move.successor_name and allow_replacement:
+            return hand_over_slot(authority, alliance, move)
+        return alliance
     if node.key_fingerprint and not allow_replacement:
         raise InputError(
             f"node {node.name} has already joined with another key; once its old machine is "
             "off for good, pass --replace"
+            + ", or pass --move to move a running replica"
+            * (node.role is Role.REPLICA)
         )
-    if any(other.key_fingerprint == fingerprint for other in alliance.nodes):
-        raise InputError(f"another node has the key of {node.name}; request from a new directory")
+    public_key = request.get_tls_public_key()
     if node.role is Role.OPERATOR:
         alliance = _add_operator_key(alliance, node, request.operator_public_key)
     unsigned = replace(node, is_founder=not node.key_fingerprint)

@@ -1,7 +1,7 @@
 """The nodes that a topology implies, with their addresses."""
 
 import ipaddress
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from typing import NamedTuple
 
 from cerise.cluster.ports import allocate_ports
@@ -75,17 +75,48 @@ def place_nodes(topology: Topology, existing_nodes: Sequence[Node] = ()) -> tupl
         if slot.name in nodes:
             continue
         host, first_port = addresses[slot.name]
-        ports: Sequence[int] = []
-        candidate_port = first_port or DEFAULT_FIRST_PORT
-        while not ports or (first_port is None and any((host, port) in users for port in ports)):
-            if first_port is None and is_loopback(host):
-                ports = allocate_ports(PORTS_PER_NODE)
-            else:
-                ports = range(candidate_port, candidate_port + PORTS_PER_NODE)
-                candidate_port += PORTS_PER_NODE
-        port, http_port, manifest_port, admin_port = ports
+        port, http_port, manifest_port, admin_port = _choose_ports(host, first_port, users)
         add_node(Node(*slot[:4], host, port, http_port, manifest_port, admin_port))
     return tuple(nodes[slot.name] for slot in slots)
+
+
+def place_learner(node: Node, address: str | None, others: Sequence[Node]) -> Node:
+    """Return `node` at `address`, on ports that none of `others` uses."""
+    host, first_port = split_host(address or LOOPBACK_HOST)
+    if is_loopback(host) != is_loopback(node.host):
+        raise InputError(f"host={host!r} and host={node.host!r} must both be loopback, or neither")
+    users = {(other.host, port): other.name for other in others for port in list_ports(other)}
+    port, http_port, manifest_port, admin_port = ports = _choose_ports(host, first_port, users)
+    if used_ports := [each for each in ports if (host, each) in users]:
+        raise InputError(
+            f"node {users[host, used_ports[0]]} uses {host}:{used_ports[0]}; write the new "
+            "machine's address into the region's replica_hosts in topology.toml"
+        )
+    return Node(
+        node.name,
+        node.role,
+        node.region_index,
+        node.index,
+        host,
+        port,
+        http_port,
+        manifest_port,
+        admin_port,
+    )
+
+
+def _choose_ports(
+    host: str, first_port: int | None, used_ports: Container[tuple[str, int]]
+) -> Sequence[int]:
+    ports: Sequence[int] = []
+    candidate_port = first_port or DEFAULT_FIRST_PORT
+    while not ports or (first_port is None and any((host, port) in used_ports for port in ports)):
+        if first_port is None and is_loopback(host):
+            ports = allocate_ports(PORTS_PER_NODE)
+        else:
+            ports = range(candidate_port, candidate_port + PORTS_PER_NODE)
+            candidate_port += PORTS_PER_NODE
+    return ports
 
 
 def _iterate_slots(topology: Topology) -> Iterator[_Slot]:

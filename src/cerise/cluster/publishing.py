@@ -78,7 +78,7 @@ def publish_directory(path: Path, revocation: Revocation | None = None) -> Publi
     """
     alliance = load_alliance(path)
     update = Update(read_manifest(path), alliance.revoked_tokens, time.time())
-    nodes = [node for node in alliance.nodes if node.key_fingerprint]
+    nodes = [node for node in alliance.list_processes() if node.key_fingerprint]
     is_stored_locally = False
     revocations_by_name: dict[str, tuple[Revocation, ...]] = {}
     directory_errors: dict[str, CeriseError] = {}

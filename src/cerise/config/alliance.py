@@ -19,6 +19,8 @@ MAX_MANIFEST_BYTES = 16 << 20
 LOOPBACK_HOST = "127.0.0.1"
 # Nodes on these hosts live in the cluster directory. Even 127.0.0.2 counts as another machine.
 LOCAL_HOSTS = (LOOPBACK_HOST, "localhost")
+# The Raft slot of the learner to which a replica of the region is moving.
+SUCCESSOR_SLOT = 5
 
 
 class Role(StrEnum):
@@ -85,6 +87,17 @@ class RegionRecovery(msgspec.Struct, frozen=True):
     source_index: int = 0
 
 
+class Move(msgspec.Struct, frozen=True):
+    """A replica's move to the machine of the learner `successor_name`."""
+
+    replica_name: str
+    successor_name: str
+    # The replica's next entry in `Region.replica_hosts`, if the region has those.
+    address: str | None
+    # A retired replica takes no part in its group, so that its successor may get the slot.
+    is_retired: bool = False
+
+
 class Alliance(msgspec.Struct, frozen=True):
     """One revision of the manifest."""
 
@@ -113,6 +126,9 @@ class Alliance(msgspec.Struct, frozen=True):
     revision_ids: dict[int, str] = {}
     # Every `cerise region recover`, oldest first.
     recoveries: tuple[RegionRecovery, ...] = ()
+    # Processes that follow a region's log without a vote. Clients and other regions ignore them.
+    learners: tuple[Node, ...] = ()
+    moves: tuple[Move, ...] = ()
 
     def list_nodes(self, role: Role, region_index: int | None = None) -> list[Node]:
         """Return the nodes of `role` by region and index, optionally those of one region."""
@@ -125,6 +141,26 @@ class Alliance(msgspec.Struct, frozen=True):
     def get_node(self, name: str) -> Node:
         """Return the node called `name`, or raise InputError."""
         return self.nodes[find_name_index("node", name, [node.name for node in self.nodes])]
+
+    def list_processes(self) -> tuple[Node, ...]:
+        """Return the nodes and the learners."""
+        return self.nodes + self.learners
+
+    def list_learners(self, region_index: int) -> list[Node]:
+        return [node for node in self.learners if node.region_index == region_index]
+
+    def find_move(self, name: str) -> Move | None:
+        """Return the move of which `name` is the replica or the successor."""
+        moves = (move for move in self.moves if name in (move.replica_name, move.successor_name))
+        return next(moves, None)
+
+    def get_successor(self, move: Move) -> Node:
+        return next(node for node in self.learners if node.name == move.successor_name)
+
+    def get_key_holder(self, name: str, key_fingerprint: str) -> Node:
+        """Return the learner with that key, or else the node `name`, whatever its key."""
+        learners = (node for node in self.learners if node.key_fingerprint == key_fingerprint)
+        return next(learners, None) or self.get_node(name)
 
     def list_recoveries(self, region_index: int) -> list[RegionRecovery]:
         """Return the recoveries of a region, oldest first."""

@@ -68,6 +68,11 @@ def requires_gateway_lease(version: int) -> bool:
     return version >= 6
 
 
+def has_learners(version: int) -> bool:
+    """A manifest may list learners, through which a replica moves to another machine."""
+    return version >= 6
+
+
 # Versions 3 to 5. These are false only while a stored entry of an earlier version is replayed.
 
 

@@ -34,7 +34,7 @@ def write_manifest(path: Path, alliance: Alliance, manifest: bytes) -> None:
     directory = NodeDirectory(path)
     if directory.key_path.exists():
         fingerprint = compute_key_fingerprint(load_tls_key(directory.key_path).public_key())
-        for node in alliance.nodes:
+        for node in alliance.list_processes():
             if node.key_fingerprint == fingerprint:
                 _write_public_file(directory.certificate_path, node.certificate_pem.encode())
     _write_public_file(path / MANIFEST_FILE_NAME, manifest)

@@ -221,5 +221,6 @@ class NodeTls:
         # A new object makes the open connections check their peers again.
         self.manifest_server.key_fingerprints = {}
         self.peer_server.key_fingerprints = self.peer_client.key_fingerprints = {
-            get_node_identity(alliance, node): node.key_fingerprint for node in alliance.nodes
+            get_node_identity(alliance, node): node.key_fingerprint
+            for node in alliance.list_processes()
         }

@@ -27,7 +27,7 @@ from cerise.config.layout import NodeDirectory
 from cerise.errors import AuthorizationError, InputError
 from cerise.files import sync_directory
 from cerise.identity.authority import verify_first_manifest
-from cerise.identity.keys import load_signing_key
+from cerise.identity.keys import compute_key_fingerprint, load_signing_key, load_tls_key
 from cerise.identity.tls import NodeTls, get_node_identity
 from cerise.runtime.boot_clock import get_boot_seconds
 from cerise.transport import Connection, Router
@@ -58,7 +58,11 @@ class NodeContext:
             revoked_tokens=self.alliance.revoked_tokens,
         )
         check_active_version(self.alliance.active_version)
-        self.node = self.alliance.get_node(self.settings.name)
+        self.key_fingerprint = compute_key_fingerprint(
+            load_tls_key(directory.key_path).public_key()
+        )
+        # It changes only when a learner takes a replica's slot.
+        self.node = self.alliance.get_key_holder(self.settings.name, self.key_fingerprint)
         self.identity = get_node_identity(self.alliance, self.node)
         self.data_directory = directory.data_directory
         self.tls = NodeTls(self.alliance, directory)
@@ -76,6 +80,7 @@ class NodeContext:
         self._is_ready: Callable[[], bool] = lambda: False
         self._get_role_status: Callable[[], Mapping[str, object]] = dict
         self._get_raft_status: Callable[[], Mapping[str, object]] = dict
+        self._get_action: Callable[[], str | None] = lambda: None
 
     @property
     def listen_host(self) -> str:
@@ -89,6 +94,10 @@ class NodeContext:
         if not is_ip_address(self.node.host):
             return ALL_ADDRESSES
         return "::" if ":" in self.node.host else "0.0.0.0"
+
+    @property
+    def is_learner(self) -> bool:
+        return self.node.name != self.settings.name
 
     @property
     def lease_expiry_seconds(self) -> float:
@@ -136,6 +145,9 @@ class NodeContext:
         self.manifest = manifest or self.manifest
         self.tls.update_trusted_keys(alliance)
         self.tls.update_protocols(alliance)
+        node = alliance.get_node(self.settings.name) if self.is_learner else self.node
+        if self.is_learner and node.key_fingerprint == self.key_fingerprint:
+            self.node, self.identity = node, get_node_identity(alliance, node)
         self.logger.info(
             "alliance_changed",
             revision=alliance.revision,
@@ -183,8 +195,15 @@ class NodeContext:
         """Add the fields that every Raft member has to /status."""
         self._get_raft_status = get_status
 
+    def set_default_action(self, get_action: Callable[[], str | None]) -> None:
+        """Have /status show `get_action()` unless the role has an `action`."""
+        self._get_action = get_action
+
     def is_ready(self) -> bool:
         return not (self.stop_event.is_set() or self.is_certificate_expired) and self._is_ready()
 
     def get_role_status(self) -> Mapping[str, object]:
-        return {**self._get_raft_status(), **self._get_role_status()}
+        status = {**self._get_raft_status(), **self._get_role_status()}
+        if not status.get("action") and (action := self._get_action()):
+            status["action"] = action
+        return status

@@ -192,7 +192,8 @@ class GossipService:
                     self._pull_from_random_peer(), self._pull_from_unreached_peers()
                 )
                 is_starting = self._list_unreached_peers() and time.monotonic() < retry_deadline
-                must_retry = is_starting or not has_pulled
+                # Once the manifest has given a learner a slot, no node accepts its old certificate.
+                must_retry = is_starting or not has_pulled or self._context.is_learner
                 interval = _RETRY_INTERVAL_SECONDS if must_retry else _MEAN_PULL_INTERVAL_SECONDS
                 await asyncio.sleep(interval * random.uniform(0.5, 1.5))
 

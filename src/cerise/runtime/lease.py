@@ -113,6 +113,9 @@ class ReplicaLease:
     async def run(self) -> None:
         """Catch up, and then wait until cancelled."""
         context, retry_seconds = self._context, _RETRY_SECONDS
+        # A revocation is confirmed without the learners, so they catch up once they have a slot.
+        while context.is_learner:
+            await asyncio.sleep(_RETRY_SECONDS)
         async with asyncio.TaskGroup() as group:
             while not context.has_lease:
                 peers = [

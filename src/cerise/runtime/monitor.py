@@ -86,7 +86,7 @@ class NodeMonitor:
             "Always 1. The labels identify the node.",
             ["node", "role", "region"],
             registry=context.registry,
-        ).labels(node.name, node.role, region_name).set(1)
+        ).labels(context.settings.name, node.role, region_name).set(1)
         Gauge(
             "cerise_build_info",
             "Always 1. The label is the installed version.",

@@ -18,7 +18,13 @@ _TRANSIT_SECONDS = 0.03
 _AFTERMATH_SECONDS = 60.0
 _MAX_SLOWDOWN = 1.25
 # These faults touch no gateway and no link to one, so the deadline holds in their regions too.
-_KINDS_WITH_WORKING_GATEWAYS = ("isolate-region", "cut-regions", "one-way-regions", "wipe-disk")
+_KINDS_WITH_WORKING_GATEWAYS = (
+    "isolate-region",
+    "cut-regions",
+    "one-way-regions",
+    "wipe-disk",
+    "move-replica",
+)
 _FAILOVER_KINDS = ("pause-machine", "kill-gateway", "pause-gateway", "restart")
 
 
@@ -127,6 +133,11 @@ class Timeline(Outcomes):
                 period = self.select_period(fault.end, end)
                 yield from report_shifts(
                     "late_during_rejoin", numbers[period][self.is_late[period]]
+                )
+            elif fault.kind == "move-replica":
+                period = self.select_period(fault.start, end)
+                yield from report_shifts(
+                    "late_during_membership_change", numbers[period][self.is_late[period]]
                 )
             elif fault.kind == "isolate-region":
                 yield from self._check_isolation(fault)

@@ -16,6 +16,7 @@ import numpy as np
 from cerise.bench.checker.disks import read_shift_numbers
 from cerise.bench.faults.budgets import import_history, list_trainers, record_budget
 from cerise.bench.faults.hooks import Switch, map_switches
+from cerise.bench.faults.membership import MembershipChanges
 from cerise.bench.faults.region_loss import RegionLoss
 from cerise.bench.faults.session import RECOVERY_TIMEOUT_SECONDS, ClientSession
 from cerise.bench.load.record import Rows
@@ -66,6 +67,7 @@ class FaultActions:
             cluster, session.observations, session.control_room, session.reader, session.run_call
         )
         self.destroy_region = self._region_loss.destroy_region
+        self.move_replica = MembershipChanges(cluster, network, session.observations).move_replica
 
     def excuse_exit(self, node_name: str, log_tail: str) -> bool:
         """Return whether the node's error names a file that a fault corrupted, once for each."""

@@ -8,6 +8,7 @@ from dataclasses import dataclass, replace
 
 from cerise.bench.faults.actions import FaultActions
 from cerise.bench.faults.hooks import Switch
+from cerise.bench.faults.membership import MOVE_KILLS
 from cerise.bench.faults.region_loss import RecoverySource
 from cerise.bench.load.record import REGION_LOSS_KINDS
 from cerise.cluster.local import LocalCluster
@@ -45,9 +46,10 @@ FAULT_KINDS = (
     "disk-and-pause",
 )
 # These run only on request, because each takes up to a minute.
-OPTIONAL_KINDS = ("long-outage", *REGION_LOSS_KINDS)
+_MEMBERSHIP_KINDS = ("move-replica", "move-and-kill")
+OPTIONAL_KINDS = ("long-outage", *REGION_LOSS_KINDS, *_MEMBERSHIP_KINDS)
 # These start in a healthy cluster, and no other fault starts meanwhile.
-EXCLUSIVE_KINDS = ("second-restart", "disk-and-pause", *REGION_LOSS_KINDS)
+EXCLUSIVE_KINDS = ("second-restart", "disk-and-pause", *REGION_LOSS_KINDS, *_MEMBERSHIP_KINDS)
 DISK_LOSS_KINDS = ("corrupt-disk", "corrupt-page", "old-disk", "wipe-disk")
 _GROUP_KINDS = ("pause-machine", "clock-jump-majority", "cold-cache", "corrupt-page")
 
@@ -74,6 +76,7 @@ class FaultCatalog:
         self._alliance = cluster.alliance
         self._actions = actions
         self._recovery_sources = itertools.cycle(RecoverySource)
+        self._move_kills = itertools.cycle(MOVE_KILLS)
 
     def plan_fault(self, kind: str, generator: random.Random) -> PlannedFault:
         """Choose the target of a fault of `kind`. Leaders are those of this moment."""
@@ -145,6 +148,10 @@ class FaultCatalog:
             target = f"{group[0].name}: {source}"
             action = actions.destroy_region(group, source)
             return PlannedFault(group, action, _get_names(group), target)
+        if kind in _MEMBERSHIP_KINDS:
+            kill = next(self._move_kills) if kind == "move-and-kill" else None
+            target = f"{group[0].name}: {kill}" if kill else group[0].name
+            return PlannedFault(group, actions.move_replica(group, kill), _get_names(group), target)
         if kind == "clock-jump-majority":
             nodes = [*group[generator.randint(0, 1) :], gateway]
             action = actions.set_switch(nodes, Switch.CLOCK_OFFSET_SECONDS, _draw_offset(generator))

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import shutil
 import tempfile
 import time
 from contextlib import ExitStack
@@ -19,6 +20,7 @@ from cerise.bench.network import WideAreaNetwork
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.provisioning import initialize_cluster
 from cerise.config.alliance import Role
+from cerise.config.layout import ClusterDirectory
 from cerise.config.topology_file import load_topology
 from cerise.errors import StorageError, UnavailableError
 
@@ -38,6 +40,7 @@ def run_local_faults(
             stack.enter_context(tempfile.TemporaryDirectory(prefix="cerise-faults-"))
         )
         initialize_cluster(directory / "cluster", load_topology(topology_path))
+        shutil.copyfile(topology_path, ClusterDirectory(directory / "cluster").topology_path)
         stack.enter_context(use_hooks())
         cluster = LocalCluster(directory / "cluster", may_fork=False)
         for node in list_trainers(cluster):

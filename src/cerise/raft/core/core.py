@@ -180,7 +180,7 @@ class RaftCore:
         return not (
             self.campaign is not None
             or self._pending_vote is not None
-            or self.state.is_recovering
+            or (self.state.is_recovering and not self.state.is_learner)
             or self.state.hard_state.disk_state is DiskState.FORCED
             or (self.leader is not None and self.leader.is_resigning)
         )
@@ -215,7 +215,7 @@ class RaftCore:
         if self.leader is not None:
             return self.leader.is_fence_pending
         state, follower = self.state, self.follower
-        if state.member_count != FENCING_MEMBER_COUNT:
+        if state.member_count != FENCING_MEMBER_COUNT or state.is_learner:
             return False
         options = state.options
         if follower is None or self.leader_slot is None:
@@ -249,6 +249,17 @@ class RaftCore:
         timeout_seconds = state.detector.get_timeout_seconds()
         state.timeout_seconds = timeout_seconds * (1 + jitter * state.random_source.random())
 
+    def take_slot(self, slot: int) -> None:
+        """Turn this learner into a new incarnation of the member `slot`, which then rejoins.
+
+        As for any restart, every earlier process of `slot` must have ended for good.
+        """
+        if not self.state.is_learner:
+            raise ValueError(f"slot={self.state.slot} is no learner, and cannot take slot={slot}")
+        self.state.slot = slot
+        self.state.begin_recovery()
+        self.step_down()
+
     def step_down(self) -> None:
         self._abandon_role()
         self._restart_election_timer()
@@ -257,7 +268,7 @@ class RaftCore:
         state = self.state
         expire_attestation(state)
         # Another attempt cannot succeed before the previous vote is on disk.
-        if self.may_campaign and state.is_hard_state_durable:
+        if self.may_campaign and state.is_hard_state_durable and not state.is_learner:
             self._start_campaign(is_pre_vote=True, incarnation_id_by_slot={})
         else:
             self.leader_slot = None

@@ -22,7 +22,12 @@ from cerise.raft.core.messages import (
 )
 from cerise.raft.core.quorum import ElectionResult
 from cerise.raft.core.records import encode_records
-from cerise.raft.core.registers import LeaderRegisters, ProgressRegisters, reuse_registers
+from cerise.raft.core.registers import (
+    SLOT_COUNT,
+    LeaderRegisters,
+    ProgressRegisters,
+    reuse_registers,
+)
 from cerise.raft.core.ring import get_slot
 from cerise.raft.core.state import MemberState
 from cerise.raft.core.wire import encode_health
@@ -58,9 +63,8 @@ class Leader(LeaderRegisters):
     ) -> None:
         self._state = state
         self.first_index = state.log.last_index + 1
-        self.progress_by_slot = {slot: self._create_progress(slot) for slot in state.peer_slots}
-        self._followers = list(self.progress_by_slot.values())
-        state.arrays.follower_slots[:] = state.peer_slots
+        self.progress_by_slot: dict[int, Progress] = {}
+        self.update_followers()
         for vote in votes.values():
             # A voter is often a few entries behind, and a probe would cost two round trips.
             is_cached = state.log.first_cached_index <= vote.last_index < self.first_index
@@ -96,6 +100,23 @@ class Leader(LeaderRegisters):
             bool(election_result.admitted_incarnation_ids),
         )
 
+    def update_followers(self) -> None:
+        """Serve the current members and learners."""
+        state, previous = self._state, self.progress_by_slot
+        slots = [*state.peer_slots, *state.learner_slots]
+        self.progress_by_slot = {}
+        for slot in range(SLOT_COUNT):
+            if slot in slots:
+                progress = previous[slot] if slot in previous else self._create_progress(slot)
+                progress.is_learner = slot >= state.member_count
+                self.progress_by_slot[slot] = progress
+            else:
+                reuse_registers(Progress, state.arrays.progress[slot])
+        # Every rule of this class concerns only the members.
+        self._followers = [self.progress_by_slot[slot] for slot in state.peer_slots]
+        state.set_follower_slots(slots)
+        self.next_send_time = 0.0
+
     def append_entry(
         self,
         payload: bytes,
@@ -110,7 +131,8 @@ class Leader(LeaderRegisters):
     def handle_response(self, message: AppendResponse) -> None:
         state = self._state
         log = state.log
-        progress = self.progress_by_slot[message.slot]
+        if (progress := self.progress_by_slot.get(message.slot)) is None:
+            return
         # A new process may have an older disk, so its predecessor's acknowledgements end here.
         if message.incarnation_id != progress.incarnation_id:
             if progress.incarnation_id:
@@ -119,9 +141,9 @@ class Leader(LeaderRegisters):
             progress.incarnation_time, progress.rejoin_read_sequence = state.now, None
             progress.match_index = progress.read_sequence = 0
             progress.is_voter = False
-        if not progress.is_voter:
+        if not (progress.is_voter or progress.is_learner):
             self._admit_member(progress, message)
-        if message.is_stopping and not progress.is_stopping:
+        if message.is_stopping and not (progress.is_stopping or progress.is_learner):
             self.begin_stop()
             state.stopping_member = message.slot, message.incarnation_id
         progress.is_stopping, progress.health = message.is_stopping, message.health
@@ -137,7 +159,8 @@ class Leader(LeaderRegisters):
 
     def handle_disconnect(self, slot: int) -> None:
         """Stop sending entries to `slot` until it answers again."""
-        rewind_follower(self.progress_by_slot[slot], self._state.log.last_index + 1)
+        if slot in self.progress_by_slot:
+            rewind_follower(self.progress_by_slot[slot], self._state.log.last_index + 1)
 
     def get_confirmed_read_sequence(self) -> int:
         return commitment.get_confirmed_read_sequence(self._state.arrays)
@@ -284,7 +307,8 @@ class Leader(LeaderRegisters):
     def _create_progress(self, slot: int) -> Progress:
         state = self._state
         progress = reuse_registers(Progress, state.arrays.progress[slot])
-        progress.slot, progress.next_index, progress.send_time = slot, self.first_index, -1.0
+        progress.slot, progress.send_time = slot, -1.0
+        progress.next_index = state.log.last_index + 1
         progress.contact_time = progress.match_time = state.now
         return progress
 

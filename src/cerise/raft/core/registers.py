@@ -11,6 +11,8 @@ from cerise.raft.core.ring import LogArrays
 from cerise.raft.shared import ClockRegisters, StatusRegisters
 
 NO_SLOT = -1
+# The members have the lowest slots, and a learner has any other.
+SLOT_COUNT = 8
 # The indexes of `RaftArrays.stages` (`raft/interface.py`).
 STAGE_NAMES = ("reap", "input", "timer", "propose", "flush", "write", "apply", "deliver")
 REAP_STAGE, INPUT_STAGE, TIMER_STAGE, PROPOSE_STAGE = range(4)
@@ -144,6 +146,8 @@ class ProgressRegisters(Registers):
     incarnation_id: int
     # Whether this incarnation has finished recovery and the log admits its incarnation ID.
     is_voter: bool
+    # It gets the log, and is never admitted, fenced or counted.
+    is_learner: bool
     is_eligible: bool
     is_stopping: bool
     is_slow: bool
@@ -197,7 +201,8 @@ class RaftArrays(NamedTuple):
     wall_samples: Any
     contacts: Any
     progress: Any
-    # The followers' slots. The one that was last the first to acknowledge an entry comes first.
+    # The followers' slots. The member that was last the first to acknowledge an entry comes first,
+    # and learners come last.
     follower_slots: Any
     # The argument of `compute_quorum_value`, by slot.
     quorum_values: Any

@@ -17,7 +17,7 @@ def _list_incarnation_ids(state: MemberState, disk_state: DiskState) -> list[int
     max_silence_seconds = 2 * state.options.max_election_timeout_seconds
     incarnation_ids = [
         peer.incarnation_id
-        for peer in state.contact_by_slot.values()
+        for peer in map(state.contact_by_slot.__getitem__, state.peer_slots)
         if peer.disk_state is disk_state
         and peer.contact_time > max(peer.reset_time, state.now - max_silence_seconds)
     ]

@@ -18,7 +18,7 @@ from cerise.raft.core.health import Dependency, Health
 from cerise.raft.core.log import HardState, RaftLog
 from cerise.raft.core.messages import DiskState, IncarnationSuperseded, Message
 from cerise.raft.core.peers import PeerContact
-from cerise.raft.core.registers import MemberRegisters, OptionRegisters, RaftArrays
+from cerise.raft.core.registers import SLOT_COUNT, MemberRegisters, OptionRegisters, RaftArrays
 from cerise.raft.core.timing import FailureDetector, RaftOptions
 from cerise.raft.core.wire import encode_health
 
@@ -38,7 +38,8 @@ class MemberState(MemberRegisters):
         now: float,
     ) -> None:
         self.slot, self.member_count, self.now = slot, member_count, now
-        self.peer_slots = [other for other in range(member_count) if other != slot]
+        # The learners that this member serves while it leads.
+        self.learner_slots: Sequence[int] = ()
         self.random_source = random_source
         self.detector = FailureDetector(options)
         self.clock = LogClock(member_count, now)
@@ -54,12 +55,12 @@ class MemberState(MemberRegisters):
             registers.FollowerRegisters(),
             registers.LeaderRegisters(),
             self.clock.wall_samples,
-            (registers.ContactRegisters * member_count)(),
-            (registers.ProgressRegisters * member_count)(),
+            (registers.ContactRegisters * SLOT_COUNT)(),
+            (registers.ProgressRegisters * SLOT_COUNT)(),
             (ctypes.c_int64 * (member_count - 1))(),
-            (ctypes.c_int64 * member_count)(),
+            (ctypes.c_int64 * SLOT_COUNT)(),
             copy_to_array(encode_health(self._health)),
-            create_frame_queue(member_count),
+            create_frame_queue(SLOT_COUNT),
             StageTable(len(registers.STAGE_NAMES)),
         )
         # The log's arrays change most often, and a small reference is updated sooner.
@@ -67,7 +68,7 @@ class MemberState(MemberRegisters):
         self.reference = create_reference(self._view_arrays())
         self.options = options
         self.contact_by_slot = {
-            other: PeerContact.from_buffer(self.arrays.contacts[other]) for other in self.peer_slots
+            each: PeerContact.from_buffer(self.arrays.contacts[each]) for each in range(SLOT_COUNT)
         }
         for contact in self.contact_by_slot.values():
             contact.contact_time = -math.inf
@@ -100,6 +101,16 @@ class MemberState(MemberRegisters):
         self.log, self.commit_index = log, log.base_index
         log.handle_growth = self._update_log_arrays
         self._update_log_arrays()
+
+    @property
+    def is_learner(self) -> bool:
+        """A learner follows the leader, but stays recovering and takes no part in elections."""
+        return self.slot >= self.member_count
+
+    @property
+    def peer_slots(self) -> list[int]:
+        """The other members, without learners."""
+        return [slot for slot in range(self.member_count) if slot != self.slot]
 
     @property
     def options(self) -> RaftOptions:
@@ -139,6 +150,12 @@ class MemberState(MemberRegisters):
         """Have the kernels send through `frames`, whose first destinations are the slots."""
         self.arrays = self.arrays._replace(frames=frames)
         update_reference(self.reference, self._view_arrays())
+
+    def set_follower_slots(self, slots: Sequence[int]) -> None:
+        if len(slots) != len(self.arrays.follower_slots):
+            self.arrays = self.arrays._replace(follower_slots=(ctypes.c_int64 * len(slots))())
+            update_reference(self.reference, self._view_arrays())
+        self.arrays.follower_slots[:] = slots
 
     def get_header(self) -> tuple[int, int, int, int]:
         """Return the fields with which every message starts."""

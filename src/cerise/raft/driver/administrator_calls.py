@@ -68,7 +68,8 @@ def describe_member(
         if status.clock_state == "ahead" and not member.clock.has_peer_groups:
             # No group can rebuild the aggregators' log, and they resume without a command.
             action = None
-        if status.is_recovering and status.commit_index < status.durable_index == status.last_index:
+        is_rejoining = status.is_recovering and not member.state.is_learner
+        if is_rejoining and status.commit_index < status.durable_index == status.last_index:
             action = _REJOIN_ACTION
     elif member.state.now - member.state.leader_contact_time > _LOST_DISKS_DELAY_SECONDS:
         action = _LOST_DISKS_ACTION if has_lost_most_disks(member.state) else action

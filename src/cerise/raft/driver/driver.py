@@ -5,7 +5,7 @@ import contextlib
 import random
 import ssl
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,6 +15,7 @@ from cerise.errors import InputError
 from cerise.identity.tls import PeerIdentity
 from cerise.raft.core.log import HardState
 from cerise.raft.core.messages import DiskState, Message, decode_message, encode_message
+from cerise.raft.core.registers import SLOT_COUNT
 from cerise.raft.core.timing import RaftOptions
 from cerise.raft.core.wire import APPEND_KIND, MESSAGE_KIND, RESPONSE_KIND, decode_frame
 from cerise.raft.driver.clock_offset_saver import ClockOffsetSaver
@@ -30,7 +31,6 @@ from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.segmented_log import SegmentedLog
 from cerise.raft.storage.segments import append_hard_state, replay_segments
 from cerise.transport import Connection, Limits, Link, ProtocolError, Router
-from cerise.transport.connection import describe_peer
 from cerise.transport.engine.engine import Engine
 
 _KERNEL_KINDS = (APPEND_KIND, RESPONSE_KIND)
@@ -73,9 +73,9 @@ def _log_deletion_error(get_result: Callable[[], None]) -> None:
 class RaftDriver:
     """Implements `Host`. Construct it in the running loop, which loads the storage.
 
-    `peers` has one item for each slot, including this member's. `router` belongs to the node's
-    listener. Two members share one connection, so that TCP's acknowledgements travel with Raft's.
-    The lower slot opens it and marks it as Raft's with an empty frame.
+    `peers` has one item for each member, including this one unless it is a learner. `router`
+    belongs to the node's listener. Two members share one connection, so that TCP's acknowledgements
+    travel with Raft's. The lower slot opens it and marks it as Raft's with an empty frame.
 
     A member's destination in `engine` is its slot. The application may use the higher ones, up to
     `destination_count`.
@@ -90,7 +90,7 @@ class RaftDriver:
         get_tls_context: Callable[[], ssl.SSLContext],
         router: Router,
         options: RaftOptions,
-        member_names: Sequence[str] = (),
+        get_name: Callable[[int], str] = "slot {}".format,
         has_free_disk: Callable[[], bool] = lambda: True,
         destination_count: int = 0,
         is_version_6_active: Callable[[], bool] = lambda: True,
@@ -107,9 +107,10 @@ class RaftDriver:
         self._connections: dict[int, Connection] = {}
         # New connections whose slot has another one, which is being probed.
         self._probe_by_connection: dict[Connection, asyncio.Task[None]] = {}
+        self._link_router = Router()
         self.duplicate_detector = DuplicateDetector(
-            member_names or [describe_peer(peer.identity) for peer in peers],
-            slot,
+            get_name,
+            lambda: self.member.state.slot,
             options.max_election_timeout_seconds,
         )
         self._is_started = self._is_closed = False
@@ -126,7 +127,7 @@ class RaftDriver:
         offset_saver = ClockOffsetSaver(path, self._log_scheduler)
         self.get_clock_offset_ms = offset_saver.get_offset_ms
         self.save_clock_offset = offset_saver.save_offset
-        self.engine = Engine(max(destination_count, len(peers)), self._scheduler.report_failure)
+        self.engine = Engine(max(destination_count, SLOT_COUNT), self._scheduler.report_failure)
         # The application adds its connections, which the member reads when it can use their frames.
         self.read_input = self.engine.read_input
         self._loop_timer = LoopTimer(self.engine)
@@ -161,18 +162,21 @@ class RaftDriver:
         )
         self.engine.bind_frame_stage(_KERNEL_KINDS, self.raft_loop.frame_stage)
         self.engine.bind_step(self.raft_loop.step_stage, self.raft_loop.finish_step)
-        router = Router()
-        self._register_handlers(router)
-        self.duplicate_detector.register_handler(router)
-        router.add_connect_handler(self._greet_peer)
-        for slot, peer in self._peers.items():
-            if slot > self.member.state.slot:
-                self._links[slot] = Link(*peer, self._get_tls_context, router, _LINK_LIMITS)
+        self._register_handlers(self._link_router)
+        self.duplicate_detector.register_handler(self._link_router)
+        self._link_router.add_connect_handler(self._greet_peer)
+        self._update_links()
 
-    def set_peer_address(self, slot: int, host: str, port: int) -> None:
-        """Use a new address for `slot` from the next connection attempt on."""
-        if slot in self._links:
-            self._links[slot].host, self._links[slot].port = host, port
+    def update_peers(self, own_slot: int, peer_by_slot: Mapping[int, RaftPeer]) -> None:
+        """Adopt the members' addresses and the learners. A learner may get a member's slot."""
+        state = self.member.state
+        if own_slot != state.slot:
+            # No message for the learner's slot may reach the member.
+            self._set_peers({})
+            self.member.take_slot(own_slot)
+        peers = {slot: peer for slot, peer in peer_by_slot.items() if slot != own_slot}
+        self._set_peers(peers)
+        self.member.set_learner_slots([slot for slot in peers if slot >= state.member_count])
 
     async def run_until(self, stop_event: asyncio.Event) -> None:
         """Serve until `stop_event`, hand over leadership and close. Raise the member's failure."""
@@ -228,6 +232,37 @@ class RaftDriver:
     def set_input_paused(self, _is_paused: bool) -> None:
         self.engine.request_pass()
 
+    def _set_peers(self, peers: dict[int, RaftPeer]) -> None:
+        for connection, probe in list(self._probe_by_connection.items()):
+            if self._slot_by_identity[connection.peer] not in peers:
+                probe.cancel()
+                del self._probe_by_connection[connection]
+                connection.close()
+        for slot in self._connections.keys() - peers.keys():
+            connection = self._connections[slot]
+            self._handle_close(connection)
+            connection.close("its slot has left the group")
+        self._peers = peers
+        self._slot_by_identity = {peer.identity: slot for slot, peer in peers.items()}
+        if self._is_started and not self._is_closed:
+            self._update_links()
+
+    def _update_links(self) -> None:
+        """A new address applies from the next connection attempt on, which has no backoff."""
+        for slot, link in list(self._links.items()):
+            if slot in self._peers and link.is_connected:
+                link.host, link.port = self._peers[slot][:2]
+            else:
+                self._links.pop(slot).close()
+        for slot, peer in self._peers.items():
+            if slot > self.member.state.slot and slot not in self._links:
+                router = self._link_router
+                self._links[slot] = Link(*peer, self._get_tls_context, router, _LINK_LIMITS)
+
+    def _has_connected_majority(self) -> bool:
+        slots = self.member.state.peer_slots
+        return sum(slot in self._connections for slot in slots) >= len(slots) / 2 > 0
+
     def _send_payload(self, slot: int, kind: int, payload: bytes) -> None:
         connection = self._connections.get(slot)
         if connection is not None and connection.buffered_byte_count < MAX_BACKLOG_BYTES:
@@ -269,7 +304,7 @@ class RaftDriver:
                 member.core.is_stop_pending()
                 or (was_leader and member.leader_slot in (own_slot, None))
             )
-            and len(self._connections) >= len(self._peers) / 2 > 0
+            and self._has_connected_majority()
             and time.monotonic() < deadline
         ):
             await asyncio.sleep(_STOP_POLL_SECONDS)

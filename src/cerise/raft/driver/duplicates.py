@@ -7,7 +7,7 @@ the other's incarnation ID, and neither could commit its Rejoin while another me
 
 import math
 import time
-from collections.abc import Sequence
+from collections.abc import Callable
 
 import structlog
 
@@ -26,11 +26,16 @@ _logger = structlog.get_logger(__name__)
 
 
 class DuplicateDetector:
-    """`member_names` has one item for each slot, including `own_slot`."""
+    """`get_name` takes a slot."""
 
-    def __init__(self, member_names: Sequence[str], own_slot: int, timeout_seconds: float) -> None:
-        self._member_names = member_names
-        self._own_slot = own_slot
+    def __init__(
+        self,
+        get_name: Callable[[int], str],
+        get_own_slot: Callable[[], int],
+        timeout_seconds: float,
+    ) -> None:
+        self._get_name = get_name
+        self._get_own_slot = get_own_slot
         self._timeout_seconds = timeout_seconds
         self._action = ""
         self._detection_time = -math.inf
@@ -39,7 +44,7 @@ class DuplicateDetector:
         """Answer the calls on the connections that this member opens through `router`."""
 
         async def handle_call(_connection: Connection, request: bytes) -> bytes:
-            self._record_duplicate(self._own_slot, request.decode(errors="replace"))
+            self._record_duplicate(self._get_own_slot(), request.decode(errors="replace"))
             return b""
 
         router.add_call_handler(_DUPLICATE_CALL_METHOD, handle_call)
@@ -71,7 +76,7 @@ class DuplicateDetector:
         return True
 
     def _record_duplicate(self, slot: int, addresses: str) -> None:
-        name = self._member_names[slot]
+        name = self._get_name(slot)
         if self.get_action() is None:
             _logger.warning("two processes have one identity", member=name, addresses=addresses)
         self._detection_time = time.monotonic()

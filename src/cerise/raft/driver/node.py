@@ -1,6 +1,6 @@
 """Creates the Raft driver of a replica or an aggregator from its node configuration."""
 
-from cerise.config.alliance import Alliance, Role
+from cerise.config.alliance import Alliance, Node, Role
 from cerise.config.recovery_command import format_recovery_command
 from cerise.identity.tls import get_node_identity
 from cerise.raft.core.timing import WIDE_AREA_OPTIONS, RaftOptions
@@ -31,28 +31,33 @@ def create_driver(
             election_timeout_seconds=settings.election_timeout_ms / 1000,
         )
     nodes.sort(key=lambda node: node.index)
+    name_by_slot: dict[int, str] = {}
+
+    def create_peer(node: Node) -> RaftPeer:
+        name_by_slot[node.index] = node.name
+        return RaftPeer(*context.get_address(node), get_node_identity(context.alliance, node))
+
     if context.is_new_group:
         initialize_storage(context.directory.raft_directory)
         context.clear_new_group()
     driver = RaftDriver(
         path=context.directory.raft_directory,
         slot=context.node.index,
-        peers=[
-            RaftPeer(*context.get_address(node), get_node_identity(context.alliance, node))
-            for node in nodes
-        ],
+        peers=list(map(create_peer, nodes)),
         get_tls_context=lambda: context.tls.peer_client,
         router=router,
         options=options,
-        member_names=[node.name for node in nodes],
+        get_name=name_by_slot.__getitem__,
         has_free_disk=lambda: context.has_free_disk,
         destination_count=destination_count,
         is_version_6_active=lambda: context.alliance.active_version >= 6,
     )
 
-    def update_addresses(_alliance: Alliance) -> None:
-        for node in nodes:
-            driver.set_peer_address(node.index, *context.get_address(node))
+    def update_peers(alliance: Alliance) -> None:
+        is_replica = context.node.role is Role.REPLICA
+        learners = alliance.list_learners(context.node.region_index) if is_replica else []
+        peers = {node.index: create_peer(node) for node in (*nodes, *learners)}
+        driver.update_peers(context.node.index, peers)
 
     def get_raft_status() -> dict[str, object]:
         if context.node.role is Role.AGGREGATOR:
@@ -63,7 +68,8 @@ def create_driver(
         # A duplicate is the cause of any other action, and makes `cerise node resume` unsafe.
         return {**status, "action": driver.duplicate_detector.get_action() or status["action"]}
 
-    context.on_alliance_change(update_addresses)
+    update_peers(context.alliance)
+    context.on_alliance_change(update_peers)
     context.registry.register(RaftCollector(driver.raft_loop))
     context.registry.register(EngineCollector(driver.engine))
     context.set_raft_status(get_raft_status)

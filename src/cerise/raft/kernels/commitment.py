@@ -37,8 +37,8 @@ def advance_commit_index(raft: RaftArrays) -> None:
     for slot in raft.follower_slots:
         progress = raft.progress[slot]
         raft.quorum_values[slot] = progress.match_index
-        voter_index = progress.match_index if progress.is_voter else 0
-        member.replicated_index = min(member.replicated_index, voter_index)
+        held_index = progress.match_index if progress.is_voter or progress.is_learner else 0
+        member.replicated_index = min(member.replicated_index, held_index)
     quorum_index = compute_quorum_value(raft, own_index)
     # Entries of earlier terms commit only together with one of this term.
     if member.commit_index < quorum_index >= leader.first_index:

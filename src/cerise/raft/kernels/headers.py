@@ -28,7 +28,7 @@ def is_from_known_process(raft: RaftArrays, header: Any, slot: int) -> bool:
     """Whether a frame has the current epoch and term, and is from the last process of `slot`."""
     member = raft.member
     return bool(
-        0 <= slot < member.member_count
+        0 <= slot < len(raft.contacts)
         and header.slot == slot
         and header.epoch == member.epoch
         and header.term == member.term

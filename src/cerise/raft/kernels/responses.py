@@ -13,7 +13,7 @@ from cerise.raft.shared import record_wall_time
 
 
 def receive_response(raft: RaftArrays, data: Any, slot: int) -> bool:
-    """Take a voter's AppendResponse that reports no conflict, planned stop or change of health.
+    """Take a voter's or learner's AppendResponse with no conflict, planned stop or new health.
 
     Return False, with nothing changed, for any other frame.
     """
@@ -24,7 +24,7 @@ def receive_response(raft: RaftArrays, data: Any, slot: int) -> bool:
         return False
     progress = raft.progress[slot]
     if not (
-        progress.is_voter
+        (progress.is_voter or progress.is_learner)
         and message.incarnation_id == progress.incarnation_id
         and not message.has_conflict
         and message.is_stopping == progress.is_stopping
@@ -46,12 +46,14 @@ def record_response(raft: RaftArrays, progress: ProgressRegisters, message: Appe
     progress.contact_time = now
     progress.is_eligible = message.is_eligible
     progress.is_slow = message.is_slow
-    sample = raft.wall_samples[progress.slot]
-    record_wall_time(raft.clock, sample, now, message.wall_time_ms, message.saved_time_ms)
+    if not progress.is_learner:
+        sample = raft.wall_samples[progress.slot]
+        record_wall_time(raft.clock, sample, now, message.wall_time_ms, message.saved_time_ms)
     progress.read_sequence = max(progress.read_sequence, message.read_sequence)
     if progress.match_index < message.match_index <= last_index:
         # The first follower to acknowledge an entry gets the next one at once.
-        if message.match_index > raft.progress[raft.follower_slots[0]].match_index:
+        is_first = message.match_index > raft.progress[raft.follower_slots[0]].match_index
+        if is_first and not progress.is_learner:
             _move_to_front(raft.follower_slots, progress.slot)
         progress.match_index = message.match_index
         progress.match_time = now

@@ -39,9 +39,11 @@ def schedule_entry(raft: RaftArrays) -> None:
     for rank in range(len(raft.follower_slots)):
         progress = raft.progress[raft.follower_slots[rank]]
         may_delay = may_delay and progress.is_voter and not progress.is_catching_up
-        progress.is_delayed = (
-            may_delay and rank >= member.member_count // 2 and progress.send_time > min_send_time
-        )
+        if progress.is_learner:
+            progress.is_delayed = not progress.is_catching_up
+        else:
+            is_spare = may_delay and rank >= member.member_count // 2
+            progress.is_delayed = is_spare and progress.send_time > min_send_time
         if progress.is_catching_up and not progress.is_probing:
             entry_bytes = count_bytes(log, previous_index, previous_index + 1)
             progress.credit_bytes += _CATCH_UP_RATE_FACTOR * entry_bytes
@@ -200,14 +202,16 @@ def _is_heartbeat_due(raft: RaftArrays, progress: ProgressRegisters) -> bool:
 
 def _is_read_due(raft: RaftArrays, progress: ProgressRegisters) -> bool:
     is_unsent = progress.sent_read_sequence < raft.leader.read_sequence
-    return is_unsent and raft.member.now >= raft.leader.read_deadline
+    return is_unsent and raft.member.now >= raft.leader.read_deadline and not progress.is_learner
 
 
 def _get_due_time(raft: RaftArrays, progress: ProgressRegisters) -> float:
     """Return when a delayed follower gets its entries: soon, unless they commit without it."""
+    heartbeat_time = progress.send_time + raft.options.heartbeat_seconds
+    if progress.is_learner:
+        return heartbeat_time
     if _is_read_due(raft, progress) or raft.leader.is_resigning:
         return raft.member.now
-    heartbeat_time = progress.send_time + raft.options.heartbeat_seconds
     if raft.member.commit_index == raft.log.cursors.last_index:
         return heartbeat_time
     return min(heartbeat_time, raft.leader.entry_time + raft.step.entry_interval_seconds)

@@ -6,6 +6,7 @@ from functools import partial
 from cerise.raft.core.core import RaftCore
 from cerise.raft.core.leader import Leader, Progress
 from cerise.raft.core.messages import Record
+from cerise.raft.core.registers import NO_SLOT
 from cerise.raft.interface import Entry
 from cerise.raft.kernels.applying import MAX_APPLY_BYTES
 from cerise.raft.kernels.sending import get_window_bytes
@@ -13,7 +14,7 @@ from cerise.raft.member.effects import LogRead, StorageEffect
 
 
 class EntryReader:
-    """Has at most one read outstanding for each slot. The own slot stands for applying."""
+    """Has at most one read outstanding for each slot. NO_SLOT stands for applying."""
 
     def __init__(self, core: RaftCore, effects: list[StorageEffect]) -> None:
         self._core = core
@@ -36,8 +37,8 @@ class EntryReader:
         elif first_index >= self._log.first_cached_index:
             records = self._log.read_records(first_index, last_index)
         else:
-            if state.slot not in self._busy_slots:
-                self._start_read(state.slot, first_index, MAX_APPLY_BYTES, self._keep_records)
+            if NO_SLOT not in self._busy_slots:
+                self._start_read(NO_SLOT, first_index, MAX_APPLY_BYTES, self._keep_records)
             return []
         entries = []
         for record in records:

@@ -72,6 +72,8 @@ class RaftMember:
         # How long each stage took by which this member became the leader. Empty on a follower.
         self.takeover_times_ms: dict[str, float] = {}
         self._has_storage = True
+        # Set while a learner prepares to take this slot, so that another member leads by then.
+        self.is_leaving = False
         self._earliest_ready_time = 0.0
         self.fence_stall_seconds = _FENCE_STALL_SHARE * self._options.fence_before_stop_seconds
         self._storage_effects: list[StorageEffect] = []
@@ -216,6 +218,24 @@ class RaftMember:
         self._advance_tick()
         self.request_step()
         return True
+
+    def set_learner_slots(self, slots: Collection[int]) -> None:
+        """Send the log and snapshots to these slots too, while this member leads."""
+        self.state.learner_slots = sorted(slots)
+        if self.core.leader is not None:
+            self.core.leader.update_followers()
+            self.request_step()
+
+    def take_slot(self, slot: int) -> None:
+        """See `RaftCore.take_slot`."""
+        self.core.take_slot(slot)
+        self._advance_tick()
+        self.request_step()
+
+    def get_durable_position(self) -> tuple[int, int]:
+        """Return the term and index of the last durable entry, which order logs as votes do."""
+        log = self.state.log
+        return log.get_term(log.durable_index) or 0, log.durable_index
 
     def begin_stop(self) -> None:
         """Hand over leadership, if any, and campaign only if no other member can win."""
@@ -418,6 +438,7 @@ class RaftMember:
             core.may_campaign
             and has_free_disk
             and self._has_storage
+            and not self.is_leaving
             and not self._snapshots.is_incomplete
             and state.commit_index - self.applied_index <= _MAX_UNAPPLIED_ENTRY_COUNT
         )

@@ -43,6 +43,8 @@ class PeerLinks:
         self._second_router.add_connect_handler(self._handle_second_connect)
 
     def update_links(self, alliance: Alliance) -> None:
+        if self._context.is_learner:
+            return
         epochs = list(map(alliance.get_region_epoch, range(len(alliance.topology.regions))))
         for node in alliance.list_nodes(Role.REPLICA):
             region = node.region_index

@@ -13,7 +13,7 @@ from typing import get_args
 import msgspec
 
 from cerise.concurrency import run_until_first
-from cerise.config.alliance import Node, Role
+from cerise.config.alliance import SUCCESSOR_SLOT, Node, Role
 from cerise.errors import (
     AuthorizationError,
     CeriseError,
@@ -47,6 +47,7 @@ from cerise.reservations.node.metrics import (
     ReplicaCollector,
     describe_replica,
 )
+from cerise.reservations.node.move_service import MoveService
 from cerise.reservations.node.path_probes import PathProbes
 from cerise.reservations.node.peer_links import PeerLinks
 from cerise.reservations.node.recovery_service import RecoveryService, enter_manifest_epoch
@@ -82,7 +83,10 @@ async def run_replica(context: NodeContext) -> None:
     load_store_kernels()
     # A full collection of Numba's object graph would pause the loop for tens of milliseconds.
     gc.freeze()
-    await ReplicaServer(context).serve()
+    move_service = MoveService(context)
+    if not move_service.is_retired:
+        await ReplicaServer(context).serve(move_service)
+    await move_service.wait_while_retired()
 
 
 class ReplicaServer:
@@ -113,10 +117,11 @@ class ReplicaServer:
         files_directory = self._driver.files_directory
         self.files = DirectoryStorage(files_directory, files_directory.with_name("index"))
         member = self._driver.member
-        self._replica = Replica(context.alliance, self._region, member, self, context.node.index)
+        slot = context.alliance.get_node(context.settings.name).index
+        self._replica = Replica(context.alliance, self._region, member, self, slot)
         self._peer_links = PeerLinks(context, self._engine, self._replica, self._create_link)
 
-    async def serve(self) -> None:
+    async def serve(self, move_service: MoveService) -> None:
         context, router = self._context, self._router
         router.add_connect_handler(self._handle_connect)
         router.add_frame_handler(FrameKind.REQUESTS, self._handle_requests)
@@ -140,6 +145,7 @@ class ReplicaServer:
         context.registry.register(SearchCollector(row_reader := self._replica.row_reader))
         wakeup_stage = create_wakeup_stage(self._driver.member.shared)
         self._engine.add_descriptor(row_reader.start_threads(), wakeup_stage)
+        move_service.attach_driver(self._driver)
         recovery_service = RecoveryService(context, self._replica)
         try:
             await run_until_first(
@@ -265,6 +271,8 @@ class ReplicaServer:
     def _handle_connect(self, connection: Connection) -> None:
         if connection.peer.role is Role.REPLICA:
             if connection.peer.region_index != self._region:
+                if connection.peer.index >= SUCCESSOR_SLOT:
+                    raise AuthorizationError(f"{connection.peer} is a learner of another region")
                 self._engine.attach_connection(connection, is_input=True)
                 source = get_peer_source(connection.peer.region_index, connection.peer.index)
                 self._engine.set_source(connection, [STREAM_FRAME_KIND], source)

@@ -1,0 +1,88 @@
+"""A replica's part in `cerise member move`: its progress, and its retirement."""
+
+import msgspec
+
+from cerise.config.alliance import Alliance, load_alliance
+from cerise.raft.driver.driver import RaftDriver
+from cerise.runtime.context import NodeContext
+
+MOVE_STATUS_METHOD = 5
+
+
+class MoveStatus(msgspec.Struct, frozen=True):
+    revision: int
+    is_ready: bool = False
+    is_leader: bool = False
+    applied_index: int = 0
+    # The term and index of the last durable entry. None if this process has not loaded its log.
+    position: tuple[int, int] | None = None
+    # Whether this process has left its group, and its stored manifest keeps the next one out too.
+    is_retired: bool = False
+
+
+class MoveService:
+    """Keeps a retired or replaced replica out of its group, so that a slot has one process."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._driver: RaftDriver | None = None
+        self.is_retired = self._check_retirement(context.alliance)
+        context.add_administrator_handler(MOVE_STATUS_METHOD, self._handle_status)
+        context.set_default_action(self._get_action)
+        context.on_alliance_change(self._update_role)
+
+    def attach_driver(self, driver: RaftDriver) -> None:
+        self._driver = driver
+        self._update_role(self._context.alliance)
+
+    async def wait_while_retired(self) -> None:
+        """Call it once the replica has stopped serving. Its manifest port stays open."""
+        if self.is_retired:
+            context = self._context
+            context.set_readiness(lambda: False)
+            context.set_status(dict)
+            context.set_raft_status(dict)
+            context.logger.warning("replica_retired", action=self._get_action())
+            await context.stop_event.wait()
+
+    def _check_retirement(self, alliance: Alliance) -> bool:
+        context = self._context
+        move = alliance.find_move(context.node.name)
+        return context.key_fingerprint in alliance.revoked_key_fingerprints or (
+            move is not None and move.is_retired and not context.is_learner
+        )
+
+    def _update_role(self, alliance: Alliance) -> None:
+        context, is_retired = self._context, self._check_retirement(alliance)
+        if self.is_retired and not is_retired:
+            context.restart_process()
+        self.is_retired |= is_retired
+        if self._driver is not None:
+            self._driver.member.is_leaving = alliance.find_move(context.node.name) is not None
+            if self.is_retired:
+                self._driver.close()
+
+    def _get_action(self) -> str | None:
+        context = self._context
+        if context.key_fingerprint in context.alliance.revoked_key_fingerprints:
+            return "the manifest revokes this node's key; stop it, and delete its directory"
+        if self.is_retired or context.is_learner:
+            name = context.settings.name
+            return f"{name} is moving; run `cerise member move {name}` to finish that"
+        return None
+
+    async def _handle_status(self, _request: bytes) -> bytes:
+        context = self._context
+        revision = context.alliance.revision
+        is_retired = self.is_retired and load_alliance(context.directory.path).revision == revision
+        status = MoveStatus(revision, is_retired=is_retired)
+        if self._driver is not None:
+            member = self._driver.member
+            status = msgspec.structs.replace(
+                status,
+                is_ready=not self.is_retired and context.is_ready(),
+                is_leader=member.is_leader,
+                applied_index=member.applied_index,
+                position=member.get_durable_position(),
+            )
+        return msgspec.msgpack.encode(status)

@@ -1,0 +1,82 @@
+"""Moves of random members under random faults, which also hit the learner."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from tests.raft.scenario import Scenario, create_random_scenario, run_with_faults
+from tests.simulation.disk import DiskImage
+from tests.simulation.moves import Move
+from tests.simulation.node import SimulatedNode
+
+_FAULT_SECONDS = 3.0
+
+
+def disturb_learner(learner: SimulatedNode, old_disks: list[DiskImage]) -> None:
+    simulation = learner.simulation
+    old_disks.append(learner.copy_disk())
+    disturb, undo = simulation.random.choice(
+        [
+            (learner.crash, learner.start),
+            (lambda: learner.crash(is_power_loss=True), learner.start),
+            (learner.wipe_disk, learner.start),
+            (lambda: learner.restore_old_disk(simulation.random.choice(old_disks)), learner.start),
+            (learner.pause, learner.resume),
+            (lambda: simulation.network.isolate([learner.name]), simulation.network.heal),
+        ]
+    )
+    disturb()
+    simulation.call_later(0.1 * simulation.random.random(), undo)
+
+
+def _move_members(scenario: Scenario, counts: Counter[str]) -> Iterator[None]:
+    """Yield between the steps. Unlike the command, it does not wait for a healthy group."""
+    group, random = scenario.group, scenario.simulation.random
+    end_time = scenario.simulation.now + _FAULT_SECONDS
+    while scenario.simulation.now < end_time:
+        move = Move(group, random.randrange(len(group.nodes)))
+        predecessor, old_disks = move.predecessor, []
+        is_retired = False
+        while scenario.simulation.now < end_time:
+            if random.random() < 0.1:
+                disturb_learner(move.successor, old_disks)
+            yield
+            if not is_retired:
+                is_retired = predecessor.is_running and random.random() < 0.3
+                if is_retired:
+                    move.retire_predecessor()
+                continue
+            # Until its Rejoin the successor's disk is not established, so most others must be.
+            lost_count = sum(
+                node is predecessor or node.has_lost_data or node.is_corrupted
+                for node in group.nodes
+            )
+            if move.is_successor_current() and 2 * lost_count < len(group.nodes):
+                move.hand_over()
+                move.successor.has_lost_data = True
+                counts["moves"] += 1
+                is_retired = False
+                break
+            if random.random() < 0.3:
+                move.reinstate_predecessor()
+                counts["reinstatements"] += 1
+                is_retired = False
+        if is_retired:
+            move.reinstate_predecessor()
+        yield
+
+
+def run_steps(scenario: Scenario, steps: Iterator[None]) -> None:
+    """Advance `steps` at random times until it ends."""
+    if next(steps, True) is None:
+        delay_seconds = scenario.simulation.random.expovariate(1 / 0.02)
+        scenario.simulation.call_later(delay_seconds, run_steps, scenario, steps)
+
+
+def run_move_scenario(seed: int) -> Counter[str]:
+    scenario, faults = create_random_scenario(seed)
+    counts: Counter[str] = Counter()
+    run_steps(scenario, _move_members(scenario, counts))
+    counts += run_with_faults(scenario, faults, _FAULT_SECONDS + 0.5)
+    for learner in scenario.group.learner_by_slot.values():
+        scenario.run_until(lambda node=learner: scenario.has_final_state(node))
+    return counts

@@ -1,0 +1,77 @@
+"""Moves a member to another machine, in the steps of `cerise member move`."""
+
+from cerise.config.alliance import SUCCESSOR_SLOT
+from tests.simulation.disk import DiskImage
+from tests.simulation.node import ConnectionReset, SimulatedNode
+from tests.simulation.simulation import Group
+
+
+def add_learner(group: Group, slot: int) -> SimulatedNode:
+    """Start a learner on an empty disk. Each running member hears of it a little later."""
+    simulation = group.nodes[0].simulation
+    learner = group.learner_by_slot[slot] = SimulatedNode(simulation, group, slot)
+    learner.disk.image = learner.initial_disk = DiskImage()
+    simulation.nodes.append(learner)
+
+    def receive_message(source_name: str, message: object) -> None:
+        # The connections of a learner end when it takes another slot.
+        if learner.slot == slot:
+            learner.receive_message(source_name, message)
+
+    simulation.network.register(learner.name, group.name, receive_message)
+    learner.start()
+    announce_learners(group)
+    return learner
+
+
+def announce_learners(group: Group) -> None:
+    def update_member(node: SimulatedNode) -> None:
+        node.raft.set_learner_slots(group.learner_by_slot.keys() - {node.slot})
+
+    for node in group.nodes:
+        node.call_later(0.02 * node.simulation.random.random(), update_member, node)
+
+
+class Move:
+    """Construction starts the successor as a learner."""
+
+    def __init__(self, group: Group, slot: int) -> None:
+        self._group = group
+        self.predecessor = group.nodes[slot]
+        self.successor = add_learner(group, SUCCESSOR_SLOT)
+        self._final_position = (0, 0)
+
+    def retire_predecessor(self) -> None:
+        """End the running predecessor, which then does not start again."""
+        self._final_position = self.predecessor.raft.get_durable_position()
+        self.predecessor.crash()
+        self.predecessor.is_destroyed = True
+
+    def reinstate_predecessor(self) -> None:
+        self.predecessor.is_destroyed = False
+        self.predecessor.start()
+
+    def is_successor_current(self) -> bool:
+        """Whether the successor has every entry that the retired predecessor may have committed."""
+        successor = self.successor
+        return (
+            successor.is_running and successor.raft.get_durable_position() >= self._final_position
+        )
+
+    def hand_over(self) -> None:
+        group, predecessor, successor = self._group, self.predecessor, self.successor
+        simulation = successor.simulation
+        for node in group.nodes:
+            successor.send(node.name, ConnectionReset())
+        del group.learner_by_slot[successor.slot]
+        simulation.nodes.remove(predecessor)
+        group.nodes[predecessor.slot] = successor
+        successor.slot, successor.name = predecessor.slot, predecessor.name
+        # For the checker, what the predecessor has synced was on the slot's disk.
+        successor.disk.synced_entries |= predecessor.disk.synced_entries
+        simulation.network.register(successor.name, group.name, successor.receive_message)
+        if successor.is_paused:
+            successor.restart()
+        elif successor.is_running:
+            successor.raft.take_slot(successor.slot)
+        announce_learners(group)
