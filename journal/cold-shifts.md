@@ -187,6 +187,9 @@ holds no read of its own. It only asks again when a job has finished, or at a ti
 | Lookups still use a ReadIndex, started by Python once in a tick | Logging them would seal each row again, on every replica |
 | A cached row is reused if no file sealed since its read may have the key | That is the test which every replica applies to a carried row. If it fails while an operation waits, the row is used anyway, since slow reads could otherwise repeat forever |
 
+Two limits were raised by calculation, not by measurement, since the loop now leaves more to the threads. Jobs start once for each entry, so one may take up to 256 rows instead of 64.
+And 2,048 unreleased cancellations allowed about 45,000 a second, so there may be 6,144.
+
 Three first versions failed a test:
 
 - A request got its start time on arrival, and was queued if that preceded its expiry. In a flood every request then started just before it expired, and the tick rejected it first. A site got 5,800 lookups a second

@@ -68,6 +68,21 @@ So a successor needs no warm cache. It has the filters and runs already, since e
 rebuilds the filters of the smallest 4 million rows at once and the others in the background. The two days had 225 million shifts. The real size was not run: it
 has the same files with ten times the rows, and would need about 27,000 reads a second from a disk that no cache helps.
 
+## A real cluster
+`benchmarks/leader_age.py --topology THREE --rate 12000 --sites 2000`, with three regions in a line, all 21 processes on four cores of a busy machine. One run.
+Those cores were saturated at times, so 2% of the decisions were late and leaders changed 34 times. No answer was wrong. The leader with the busiest loop in each minute:
+
+| Minute | 1 | 2 | 3 | 4 | 8 | 9 | 10 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Its loop, cores | 0.25 | 0.26 | 0.26 | 0.23 | 0.27 | 0.26 | 0.26 |
+| Rows a second | 1,360 | 2,290 | 2,440 | 2,970 | 3,030 | 2,580 | 2,600 |
+| µs for a row, in wall time | 10.5 | 12.1 | 13.3 | 15.3 | 16.6 | 16.4 | 15.6 |
+
+In minutes 5 to 7 no leader lasted, and a row took up to 24 µs. A row costs twice what the tight loop showed, presumably because the processor's caches are cold at each entry.
+
+On the same cores, against 0.4.0 in one run each, a month's summary of 6 million shifts took 1.2 s against 1.3, and `--at` 0.9 s against 1.2. Beside 7,900 cold lookups a second, the other operator's p99
+was 71 ms against 188. Curtailing 600,000 shifts took 27 to 32 s against 22, with 2 to 10 elections against none. The old read budget did not help (31 s), and the cause was not traced.
+
 ## Wrong guesses
 - That searching the newest file first would help the common case. Proving that a key is absent is the cost.
 - That ten minutes show the steady state. Merges hold the count of small files level, and the large ones begin only after about 20 minutes.
