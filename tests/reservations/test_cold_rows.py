@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 
 from cerise.native.stages import NO_DATA
-from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
+from cerise.protocol.codes import NO_DIRECTION, Kind, Status
 from cerise.protocol.records import REQUEST_DTYPE
 from cerise.raft.shared import ClockRegisters, SharedArrays, StatusRegisters
 from cerise.reservations.leader.cold import reads
@@ -21,6 +21,7 @@ from cerise.reservations.leader.cold.messages import (
 from cerise.reservations.leader.cold.reader import RowReader
 from cerise.reservations.leader.cold.requests import delay_requests, resume_requests
 from cerise.reservations.leader.cold.rows import ColdRows
+from cerise.reservations.leader.cold.timers import run_cold_timers
 from cerise.reservations.leader.cold.wakeup import create_wakeup_stage
 from cerise.reservations.records import MESSAGE_DTYPE, ROW_DTYPE
 from cerise.reservations.state.state_machine import StateMachine
@@ -82,6 +83,13 @@ class Leader:
 
     def run_job(self, _queue, job, _handle_result):
         self.jobs.append(job)
+
+    def run_tick(self):
+        """Return the requests that the leader would reject."""
+        rejected = np.empty(16384, REQUEST_DTYPE)
+        count, _ = run_cold_timers(self.cold.arrays, self.machine.arrays, self.now, rejected)
+        self.cold.handle_tick()
+        return rejected[:count]
 
     def finish_jobs(self):
         while self.jobs:
@@ -166,7 +174,7 @@ def test_every_message_is_applied_once_with_its_row_and_in_the_order_of_its_shif
         if leader.jobs and generator.random() < 0.8:
             leader.jobs.pop(generator.randrange(len(leader.jobs)))()
         leader.now, leader.read_budget = leader.now + 0.01, generator.choice([0, 0, 20])
-        leader.cold.handle_tick()
+        leader.run_tick()
 
     assert not waiting
     assert overtaking_count > 100
@@ -222,7 +230,7 @@ def test_thread_and_event_loop_share_the_index_pages_that_either_has_read(leader
     cache = leader.reader.reads.searcher.cache
     cache.pages[np.flatnonzero(cache.tags[:, 1]), 0] ^= 1
     assert leader.read_row(2500) is None
-    leader.cold.handle_tick()
+    leader.run_tick()
     assert leader.storage.corrupt_names
 
 
@@ -245,10 +253,10 @@ def test_request_for_an_unreadable_row_is_rejected(leader):
     leader.propose(requests=create_operations(REQUEST_DTYPE, Kind.CANCEL, [7]))
     leader.finish_jobs()
     requests = leader.propose()[2]
-    leader.cold.handle_tick()
+    rejected = leader.run_tick()
 
     assert len(requests) == 0
-    assert [x["reason"].tolist() for x in leader.responses] == [[Reason.OVERLOADED]]
+    assert rejected["id_low"].tolist() == [7]
     assert leader.storage.corrupt_names == {leader.writer.files[0].name}
 
 

@@ -17,7 +17,7 @@ def list_compiled_kernels():
     return {
         (kernel.__name__, index)
         for kernel in gc.get_objects()
-        if isinstance(kernel, Dispatcher)
+        if issubclass(type(kernel), Dispatcher)
         for index in range(len(kernel.signatures))
     }
 

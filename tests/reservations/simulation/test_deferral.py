@@ -14,6 +14,7 @@ from cerise.reservations.leader.cold import messages
 from cerise.reservations.leader.proposal import Proposer
 from cerise.reservations.leader.stages import proposal
 from cerise.reservations.peers import peer_streams
+from cerise.reservations.precompile import load_kernels
 from cerise.reservations.records import MESSAGE_DTYPE
 from cerise.reservations.state.entry_codec import decode_batch, finish_entry
 from cerise.reservations.state.streams import Streams
@@ -40,8 +41,9 @@ def compile_proposal(keeps_order):
     """Return a `begin_proposal` with short chunks, many deferrals and slow reads."""
     order = "_follows_deferred_message(cold, peer, options, message)"
     forced = f"(first_sequence + index) % 4 == 0 or {order if keeps_order else False}"
-    # The row of every third message can be read only once in 0.3 s, and another's once in 0.02 s.
-    slow = "int(header.now * 100 + unit.sequence // 3) % (1, 2, 30)[unit.sequence % 3] == 0"
+    # Each tick scans. The row of every third message can be read only in one scan of 30, and
+    # another's in one of 2.
+    slow = "(extent.scan_number + unit.sequence // 3) % (1, 2, 30)[unit.sequence % 3] == 0"
     add_messages = compile_mutant(
         proposal._add_peer_messages,
         ("max_count - count", str(_CHUNK_MESSAGE_COUNT)),
@@ -55,6 +57,8 @@ def compile_proposal(keeps_order):
 
 def force_deferrals(monkeypatch, *, keeps_order=True):
     """Treat every fourth message as cold and read slowly. Return the counts of covered cases."""
+    # The stage must be compiled before its callee is replaced.
+    load_kernels()
     counts = Counter()
     begin_proposal, reset_stream = compile_proposal(keeps_order), Streams.reset_stream
 

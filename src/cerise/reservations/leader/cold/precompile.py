@@ -28,7 +28,6 @@ def load_cold_kernels(state: State) -> Cold:
     records, words = np.empty(0, REQUEST_DTYPE), np.empty(0, np.int64)
     messages.load_units(cold, 0, np.empty(0, UNIT_DTYPE))
     reads.attach_key_rows(cold, state, np.empty(0, KEY_DTYPE), 0)
-    requests.expire_requests(cold, state, 0.0, records)
     requests.mark_read_only(state, records, np.empty(0, ROW_DTYPE), words, np.empty(0, np.bool_))
     requests.requeue_requests(cold, records, 0.0)
     lookup.close_files(reader.reads.searcher)

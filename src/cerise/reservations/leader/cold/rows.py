@@ -96,7 +96,6 @@ class ColdRows:
         self._header = self.arrays.header[0]
         self._header["read_budget"] = host.get_read_budget()
         self._requests_header = self.arrays.requests.header[0]
-        self._scratch_requests = np.empty(_MAX_WAITING_COUNT, REQUEST_DTYPE)
         self._commands: list[LeaderCommand] = []
         self._is_closed = False
         prefetcher = create_reference(Prefetcher(self.arrays, machine.arrays))
@@ -137,18 +136,12 @@ class ColdRows:
         return ready
 
     def handle_tick(self) -> None:
-        """Reject and answer delayed requests, and repeat the reads that have failed."""
-        cold, header, counts = self.arrays, self._header, self._requests_header
-        header["read_budget"] = self._host.get_read_budget()
+        """Do what `run_cold_timers` leaves to Python: answer reads, and retry commands."""
+        self._header["read_budget"] = self._host.get_read_budget()
         self._reader.report_failed_files()
-        if counts["waiting_count"] or counts["unreleased_count"]:
-            now, rejected = self._host.get_monotonic_seconds(), self._scratch_requests
-            count = requests.expire_requests(cold, self._machine.arrays, now, rejected)
-            self._reject_requests(rejected[:count])
-        if counts["read_only_count"]:
+        if self._requests_header["read_only_count"]:
             self._start_read_index()
-        if counts["waiting_count"] or self._commands or cold.messages.ranges["end_index"].any():
-            header["are_requests_due"], header["due_peer_mask"] = 1, -1
+        if self._commands:
             self._raft.request_proposal()
 
     def close(self) -> None:

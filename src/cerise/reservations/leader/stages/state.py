@@ -18,6 +18,7 @@ from cerise.protocol.codes import SITE_INDEX_BITS
 from cerise.protocol.records import KEY_FIELDS, REQUEST_DTYPE, RESPONSE_DTYPE, Records
 from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, Leadership
 from cerise.raft.shared import SharedArrays
+from cerise.reservations.leader.cold.layout import MAX_WAITING_COUNT, QUEUE_KIND_COUNT
 from cerise.reservations.leader.stages.queues import RecordQueue, create_queue
 from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.statistics import Statistics
@@ -201,7 +202,7 @@ class Queues(NamedTuple):
     # Scratch: by region, the latest arrival of a hold that has expired, and one key.
     max_arrivals_seconds: NDArray[np.float64]
     stalled_keys: Records
-    # Scratch: the requests of the entry that is being proposed, as many others, and one response.
+    # Scratch: the requests of the entry that is being proposed, those to reject, and one response.
     entry_requests: Records
     spare_requests: Records
     rejection: Records
@@ -233,7 +234,9 @@ def _create_queues(inherited_hold_count: int) -> Queues:
         np.zeros(MAX_REGION_COUNT),
         np.zeros(1, KEY_DTYPE),
         create_sparse_array(request_count, REQUEST_DTYPE),
-        create_sparse_array(request_count, REQUEST_DTYPE),
+        create_sparse_array(
+            max(request_count, QUEUE_KIND_COUNT * MAX_WAITING_COUNT), REQUEST_DTYPE
+        ),
         np.zeros(1, RESPONSE_DTYPE),
     )
 

@@ -3,7 +3,6 @@
 import math
 from typing import Any
 
-from cerise.config.topology import MAX_REGION_COUNT
 from cerise.jit import compile_loop_kernel, compile_subroutine, register_functions
 from cerise.native.frames import append_frame
 from cerise.native.stages import NEEDS_PYTHON, OK
@@ -13,11 +12,15 @@ from cerise.raft import shared
 from cerise.reservations.destinations import get_gateway_destination
 from cerise.reservations.host import TICK_SECONDS
 from cerise.reservations.leader.cold.layout import Cold
+from cerise.reservations.leader.cold.timers import needs_python_tick, run_cold_timers
 from cerise.reservations.leader.stages.frames import finish_frame
 from cerise.reservations.leader.stages.proposal import Sources
 from cerise.reservations.leader.stages.queues import count_items
 from cerise.reservations.leader.stages.repeats import release_old_copies
-from cerise.reservations.leader.stages.responses import drop_expired_responses
+from cerise.reservations.leader.stages.responses import (
+    drop_expired_responses,
+    reject_queued_request,
+)
 from cerise.reservations.leader.stages.searches import reject_expired_searches
 from cerise.reservations.leader.stages.slow_requests import record_slow_responses
 from cerise.reservations.leader.stages.state import LeaderState
@@ -68,13 +71,12 @@ def _needs_witness(leader: LeaderState, peers: Peers) -> Any:
 
 
 @compile_subroutine
-def _has_cold_work(cold: Cold) -> Any:
-    """Return whether `ColdRows.handle_tick` has anything to do."""
-    counts = cold.requests.header[0]
-    count = counts.waiting_count + counts.unreleased_count + counts.read_only_count
-    for peer in range(MAX_REGION_COUNT):
-        count += cold.messages.ranges[peer].end_index
-    return count + cold.reads.header[0].failed_file_count > 0
+def _expire_cold_requests(leader: LeaderState, cold: Cold, now: float) -> None:
+    rejected = leader.queues.spare_requests
+    count, is_entry_due = run_cold_timers(cold, leader.machine, now, rejected)
+    for request in rejected[:count]:
+        reject_queued_request(leader, request, now)
+    leader.raft.status.is_proposal_requested |= is_entry_due
 
 
 @compile_loop_kernel
@@ -91,6 +93,7 @@ def run_timers(sources: Sources, _data: Any, now_ns: int) -> int:
     drop_expired_responses(leader, now)
     release_old_copies(leader, now)
     reject_expired_searches(leader, now)
+    _expire_cold_requests(leader, sources.cold, now)
     finish_frame(leader)
     _request_due_entry(leader, now)
     registers.tick_count += 1
@@ -102,7 +105,7 @@ def run_timers(sources: Sources, _data: Any, now_ns: int) -> int:
         or count_items(leader.queues.expired_keys) > 0
         or math.isnan(leader.raft.clock.offset_ms)
         or peers.legacy_frames.used_sizes[0] > 0
-        or _has_cold_work(sources.cold)
+        or needs_python_tick(sources.cold)
         or _needs_witness(leader, peers)
         or detect_rollback(peers)
     )
