@@ -26,7 +26,7 @@ With the other three stages compiled, the 10 ms tick was the leader's largest co
 
 That figure was from a young store. After about 10 s, cancellations of sealed shifts always await some release, and Python ran at 75 of 100 ticks again, only to expire them. With that
 in the kernel too, it runs 21 times a second, since it also checks the storage every 50 ms. Such a tick takes 0.6 ms on average and up to 1.2 ms (three regions, 14 operators, a busy machine), against
-a target of 0.3 ms. The profile is flat but for the hints, a third of it, which are a kernel already. Sending hints and clock readings at different ticks did not lower the maximum.
+a target of 0.3 ms. The profile is flat but for the hints, about a third of it, which are a kernel already. Sending hints and clock readings at different ticks did not lower the maximum.
 
 ## A new leader
 Creating the state of a term took 5.7 to 7.7 ms of CPU time, in the middle of every failover. Most of it was Numba typing tuples of arrays: its fast path
@@ -42,5 +42,5 @@ every minute for 24 minutes, at 1,000 requests a second in two regions.
 | The heap, on every replica | Constant for 22 minutes, then 7 to 36 MiB more in one step | The same, with a step of 37 to 78 MiB | The allocator keeps up to 256 MiB that were freed |
 | The whole process, at minute 7 and at the end | 280; 286 to 325 MiB | 419 to 442; 486 to 530 MiB | |
 
-So nothing leaks. The step comes when 256 snapshots have been taken, as does the first merge of merged files, so I attribute it to that merge. A merge reads a page of 32,768 rows at
-a time, whatever the files' size. The engine's preallocated tables, rings and code raise the baseline by about 150 MiB. No run was longer than 24 minutes.
+So nothing leaks. The step comes soon after the 256th snapshot, as does the first merge of merged files, so I attribute it to that merge. A merge reads a page of 32,768 rows at
+a time, whatever the files' size. The engine's baseline is about 150 MiB higher, which I did not break down. No run was longer than 24 minutes.
