@@ -8,8 +8,8 @@ _TIME_CONSTANT_SECONDS = 0.5
 # Above that one, a leader has its followers measure their stalls as closely as it does.
 _MAX_LEADER_STALL_SHARE = 0.2
 _MAX_SUCCESSOR_STALL_SHARE = 0.08
-# A loop that runs for more of the time is overloaded. Its own load then takes the other cores
-# too, so a successor would wait for a core as well.
+# A process whose threads use more of a core may itself be what its loop waits for. A successor
+# would run the same requests and scans, and wait as well (journal/curtailment-elections.md).
 _MAX_CPU_SHARE = 0.5
 # An overload must be recognized before its stalls add up.
 _CPU_TIME_CONSTANT_SECONDS = 0.1
@@ -21,6 +21,7 @@ _EXCLUSION_SECONDS = 30.0
 class LoopTimes(NamedTuple):
     """Totals of the thread that runs the member, each from an arbitrary start."""
 
+    # Includes the other threads of the process.
     cpu_seconds: float
     # The time in which it had work or a due timer, and did not run.
     withheld_seconds: float

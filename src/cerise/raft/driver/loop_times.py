@@ -22,8 +22,8 @@ class LoopTimer:
             self._descriptor = None
 
     def read_times(self) -> LoopTimes:
-        cpu_seconds = time.thread_time()
-        withheld_seconds = time.monotonic() - self._statistics.idle_ns / 1e9 - cpu_seconds
+        cpu_seconds = time.process_time()
+        withheld_seconds = time.monotonic() - self._statistics.idle_ns / 1e9 - time.thread_time()
         if self._descriptor is None:
             # Any wait may then be due to this process's own load.
             return LoopTimes(cpu_seconds, withheld_seconds, withheld_seconds)
