@@ -2,12 +2,16 @@
 
 import random
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
 from cerise.protocol.codes import Status
 from cerise.protocol.control import SetLimit
 from cerise.reservations.leader import curtailment
+from cerise.reservations.node.line_service import serve_change
+from cerise.reservations.queries.scheduler import QueryScheduler
+from cerise.reservations.store import shift_store
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import create_change
 
@@ -94,3 +98,73 @@ def test_late_request_does_not_revoke_a_finished_shift():
     grid.exchange_messages()
 
     assert (north.get_status(shift), grid.count_open_shifts()) == (Status.ACCEPTED, 0)
+
+
+class StubLeader:
+    """Commits each change at once, and runs background jobs only in `finish_jobs`."""
+
+    def __init__(self, region):
+        self.jobs, self.results, self._region = [], [], region
+        self.queries = QueryScheduler(self)
+        self.commands = SimpleNamespace(
+            submit_change=lambda change, callback: callback(*region.commit(changes=[change]))
+        )
+        self.commit_records = SimpleNamespace(call_after_record=lambda callback: callback(True))
+        self.get_monotonic_seconds = region.get_monotonic_seconds
+
+    def serve_change(self, change):
+        serve_change(self._region.machine, self, change, self.results.append)
+
+    def run_job(self, _queue, job, handle_result):
+        self.jobs.append((job, handle_result))
+
+    def finish_jobs(self):
+        """Return the number of jobs that have run."""
+        job_count = 0
+        while self.jobs:
+            job, handle_result = self.jobs.pop(0)
+            handle_result(job())
+            job_count += 1
+        return job_count
+
+
+def test_lower_limit_copies_each_live_row_once_on_the_event_loop(monkeypatch):
+    monkeypatch.setattr(shift_store, "MAX_CARRIED_ROW_COUNT", 0)
+    grid = ScriptedGrid()
+    _, central, south = grid.regions
+    grid.book_shift(central, south, 100)
+    curtail_line(central, 99)
+    central.take_snapshot()
+    for _ in range(20):
+        grid.book_shift(central, south, 1, start_interval=START_INTERVAL + 20)
+    assert central.machine.store.has_sealed_open_rows
+    select_rows, copied_counts, leader = shift_store.select_rows, [], StubLeader(central)
+
+    def count_copied_rows(*arguments):
+        copied_counts.append(len(rows := select_rows(*arguments)))
+        return rows
+
+    monkeypatch.setattr(shift_store, "select_rows", count_copied_rows)
+
+    leader.serve_change(create_change(SetLimit, limit_kw=0, curtail=True))
+
+    assert copied_counts == [20]
+    leader.finish_jobs()
+    assert [result.shift_count for result in leader.results] == [20]
+
+
+def test_retries_of_a_lower_limit_share_the_running_count():
+    grid = ScriptedGrid()
+    _, central, south = grid.regions
+    for _ in range(3):
+        grid.book_shift(central, south, 100)
+    leader, change = StubLeader(central), create_change(SetLimit, limit_kw=100, curtail=True)
+
+    for _ in range(4):
+        leader.serve_change(change)
+    leader.serve_change(create_change(SetLimit, limit_kw=0, curtail=True))
+
+    assert leader.finish_jobs() == 2
+    assert [result.shift_count for result in leader.results] == [2, 2, 2, 2, 3]
+    leader.serve_change(change)
+    assert leader.finish_jobs() == 1

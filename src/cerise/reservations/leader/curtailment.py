@@ -51,26 +51,27 @@ def create_victim_scan(
     log_time_ms = machine.get_register("log_time_ms")
     window_ms = 1000 * machine.configuration.admission_window_seconds
     oldest_ms = log_time_ms - (HORIZON_INTERVAL_COUNT + 2) * INTERVAL_MS - 2 * window_ms
-
-    open_view = create_current_open_view(machine, selection._replace(include_settled=False))
+    open_view = create_current_open_view(machine, selection._replace(include_settled=False), view)
 
     def find_victims() -> Records:
         pairs, index_by_key = _read_pairs(open_view)
         groups, waiting = [], np.empty(0, VICTIM_DTYPE)
-        for start_ms, rows in _iterate_candidates(view, log_time_ms, max(oldest_ms, 0)):
-            waiting = join_records([waiting, _convert_to_victims(rows, index_by_key)], VICTIM_DTYPE)
+        spans = _iterate_candidates(view, index_by_key, log_time_ms, max(oldest_ms, 0))
+        for start_ms, pages in spans:
+            waiting = join_records([waiting, *pages], VICTIM_DTYPE)
             # A shift with an unread ID arrived within the admission window, and was decided soon.
             bound_ms = start_ms + 2 * window_ms if start_ms > max(oldest_ms, 0) else 0
             is_newer = waiting["rank"] >= bound_ms << TIMESTAMP_COUNTER_BITS
             candidates, waiting = waiting.compress(is_newer), waiting.compress(~is_newer)
             candidates = candidates.take(np.argsort(candidates["rank"], kind="stable")[::-1])
-            groups.append(candidates[select_victims(candidates, pairs, first_interval, excess_kw)])
+            is_victim = select_victims(candidates, pairs, first_interval, excess_kw)
+            groups.append(candidates.compress(is_victim))
             if not np.any(excess_kw > 0):
                 break
-        groups = [
-            x[~exclude_fitting_shifts(x, pairs, first_interval, excess_kw)] for x in groups[::-1]
-        ]
-        return join_records(groups[::-1], VICTIM_DTYPE)
+        for index in reversed(range(len(groups))):
+            is_spared = exclude_fitting_shifts(groups[index], pairs, first_interval, excess_kw)
+            groups[index] = groups[index].compress(~is_spared)
+        return join_records(groups, VICTIM_DTYPE)
 
     return find_victims
 
@@ -82,13 +83,20 @@ def mark_overlapping_shifts(shifts: Records, intervals: ArrayLike) -> NDArray[np
     return np.asarray(np.searchsorted(intervals, starts) < np.searchsorted(intervals, ends))
 
 
-def create_current_open_view(machine: StateMachine, selection: Selection) -> StoreView:
-    """Return the open shifts of `selection`, in which `include_settled` must be False."""
-    view = machine.store.create_open_view(selection)
-    if machine.store.has_sealed_open_rows:
-        # The live table's settled rows supersede their sealed open copies.
-        return replace(machine.store.create_view(selection), catalog=view.catalog)
-    return view
+def create_current_open_view(
+    machine: StateMachine, selection: Selection, full_view: StoreView | None = None
+) -> StoreView:
+    """Return the open shifts of `selection`, in which `include_settled` must be False.
+
+    `full_view`, a current view of the same selection with the settled shifts, saves a copy of the
+    live rows.
+    """
+    store = machine.store
+    if not store.has_sealed_open_rows:
+        return store.create_open_view(selection)
+    # The live table's settled rows supersede their sealed open copies.
+    view = full_view or store.create_view(selection)
+    return replace(view, selection=selection, catalog=store.file_set.open_rows)
 
 
 def _list_keys(rows: Records, prefix: str = "") -> list[_Key]:
@@ -98,8 +106,8 @@ def _list_keys(rows: Records, prefix: str = "") -> list[_Key]:
 
 def _read_pairs(view: StoreView) -> tuple[Records, dict[_Key, int]]:
     """Return the candidates that are paired with each other, side by side, and their indexes."""
-    pages = [rows.compress(rows["paired_id_high"] != 0) for rows in _iterate_holding_rows(view)]
-    rows = join_rows(pages)
+    pages = (rows.compress(rows["paired_id_high"] != 0) for rows in view.iterate_pages())
+    rows = join_rows([rows.compress(_mark_candidates(rows)) for rows in pages])
     row_index_by_key = {key: index for index, key in enumerate(_list_keys(rows))}
     order = []
     for index, paired_key in enumerate(_list_keys(rows, "paired_")):
@@ -123,37 +131,41 @@ def _convert_to_victims(rows: Records, pair_index_by_key: dict[_Key, int]) -> Re
 
 
 def _iterate_candidates(
-    view: StoreView, log_time_ms: int, oldest_ms: int
-) -> Iterator[tuple[int, Records]]:
+    view: StoreView, pair_index_by_key: dict[_Key, int], log_time_ms: int, oldest_ms: int
+) -> Iterator[tuple[int, list[Records]]]:
     """Yield ever earlier times, each with the remaining candidates whose IDs are not older."""
     end_ms, span_ms = MAX_INTEGER, _FIRST_SPAN_MS
     while end_ms > oldest_ms:
         start_ms = max(min(end_ms, log_time_ms) - span_ms, 0)
         selection = view.selection._replace(min_id_time_ms=start_ms, max_id_time_ms=end_ms)
         max_row_count = _MAX_SPAN_ROW_COUNT if span_ms > _FIRST_SPAN_MS else MAX_INTEGER
-        rows = _read_candidates(replace(view, selection=selection), max_row_count)
-        if rows is None:
+        span_view = replace(view, selection=selection)
+        pages = _read_candidates(span_view, pair_index_by_key, max_row_count)
+        if pages is None:
             span_ms //= 2
             continue
-        yield start_ms, rows
+        yield start_ms, pages
         end_ms = start_ms
-        if 4 * len(rows) < _MAX_SPAN_ROW_COUNT:
+        if 4 * sum(map(len, pages)) < _MAX_SPAN_ROW_COUNT:
             span_ms *= 2
 
 
-def _iterate_holding_rows(view: StoreView) -> Iterator[Records]:
-    """Yield the holding shifts that are not being revoked."""
+def _mark_candidates(rows: Records) -> NDArray[np.bool_]:
+    """Return which `rows` hold capacity and are not being revoked."""
+    statuses = np.ascontiguousarray(rows["status"])
+    is_holding = (statuses == Status.PENDING.value) | (statuses == Status.ACCEPTED.value)
+    return np.asarray(is_holding & (rows["flags"] & Flag.CURTAILING.value == 0))
+
+
+def _read_candidates(
+    view: StoreView, pair_index_by_key: dict[_Key, int], max_row_count: int
+) -> list[Records] | None:
+    """Return pages of VICTIM_DTYPE records, or None if there are more than `max_row_count`."""
+    pages, row_count = [], 0
     for rows in view.iterate_pages():
-        is_holding = np.isin(rows["status"], (Status.PENDING, Status.ACCEPTED))
-        yield rows.compress(is_holding & (rows["flags"] & Flag.CURTAILING.value == 0))
-
-
-def _read_candidates(view: StoreView, max_row_count: int) -> Records | None:
-    """Return the holding shifts that are not being revoked, or None if there are too many."""
-    parts, row_count = [], 0
-    for rows in _iterate_holding_rows(view):
-        parts.append(rows)
-        row_count += len(rows)
+        # A victim has a third of a row's bytes, so every further copy follows the conversion.
+        pages.append(_convert_to_victims(rows, pair_index_by_key).compress(_mark_candidates(rows)))
+        row_count += len(pages[-1])
         if row_count > max_row_count:
             return None
-    return join_rows(parts)
+    return pages

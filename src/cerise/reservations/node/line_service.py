@@ -111,15 +111,17 @@ def _commit_change(
         if result is None or result.status != "pending":
             reply(result or UnavailableError(LEADER_CHANGED))
             return
+        if (reply_to_all := leader.queries.share_result(change.change_id, reply)) is None:
+            return
         # The scans read the shifts as of this entry, before the leader revokes more for it.
         excess_kw = machine.lines.compute_excess_kw(change.direction)
         list_victims = _create_victim_listing(machine, change.direction, excess_kw, result)
         selection = Selection(direction=change.direction, include_settled=False)
-        view = create_current_open_view(machine, selection)
+        view = create_current_open_view(machine, selection) if is_repetition else None
 
         def count_shifts() -> control.ChangeResult:
             shift_count = len(list_victims())
-            for rows in view.iterate_pages() if is_repetition else ():
+            for rows in view.iterate_pages() if view else ():
                 flags = rows["flags"] & (Flag.CURTAILING | Flag.ATTESTED).value
                 is_curtailed = (flags == Flag.CURTAILING.value) & (
                     rows["reason"] != Reason.REPLACED
@@ -127,7 +129,8 @@ def _commit_change(
                 shift_count += len(_select_in_excess(rows.compress(is_curtailed), result))
             return replace(result, shift_count=shift_count)
 
-        leader.queries.add_query(Caller((None, change.direction)), lambda: count_shifts, reply)
+        caller = Caller((None, change.direction))
+        leader.queries.add_query(caller, lambda: count_shifts, reply_to_all)
 
     is_repetition = change.change_id in machine.lines.records
     leader.commands.submit_change(change, count_victims)

@@ -47,6 +47,21 @@ class QueryScheduler:
         # Both levels are in the order of service, and hold nothing empty.
         self._queues: dict[object, dict[int | None, deque[_Query]]] = defaultdict(dict)
         self._running_tenants: set[object] = set()
+        self._replies_by_key: dict[str, list[Reply]] = {}
+
+    def share_result(self, key: str, reply: Reply) -> Reply | None:
+        """Return the reply for a new query, or None if `reply` joins an unfinished one of `key`.
+
+        Otherwise a query that outlasts the caller's timeout would start again at each retry.
+        """
+
+        def send_replies(result: Result) -> None:
+            for each in self._replies_by_key.pop(key):
+                each(result)
+
+        replies = self._replies_by_key.setdefault(key, [])
+        replies.append(reply)
+        return send_replies if len(replies) == 1 else None
 
     def add_query(self, caller: Caller, create_job: Callable[[], Job], reply: Reply) -> None:
         """At the caller's turn, run `create_job` on the loop and its result in the background."""
