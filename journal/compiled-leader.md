@@ -44,3 +44,8 @@ every minute for 24 minutes, at 1,000 requests a second in two regions.
 
 So nothing leaks. The step comes soon after the 256th snapshot, as does the first merge of merged files, so I attribute it to that merge. A merge reads a page of 32,768 rows at
 a time, whatever the files' size. The engine's baseline is about 150 MiB higher, which I did not break down. No run was longer than 24 minutes.
+
+## Overload
+The target of 90% of the peak at twice the saturation rate is not confirmed. I could only give six replicas two cores of a busy machine, where they decided about 150,000 requests
+a second in batches. In three bursts to 300,000 or 500,000 they decided 74,000 to 131,000 in time, with 6 to 12 elections and up to 16,500 timeouts, and were timely again about 1 s later. The
+replicas starve each other there, so these runs do not show whether the leader's own overload control is at fault.

@@ -1,5 +1,7 @@
 # A participant's failover
 
+Superseded in part by [how long a shift waits for its votes](vote-timeouts.md).
+
 Superseded in part by [follower-copies.md](follower-copies.md): followers also get overdue messages before any silence.
 
 ## Problem

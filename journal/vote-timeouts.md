@@ -30,6 +30,8 @@ Each row includes those above it, and all have one durable write for each commit
 | Zero-filling a segment for at most 0.2 s | 0, 0, 0 | 11, 483, 4 | 184, 621, 185 |
 | Several writes in flight from the first segment on | 0, 0 | 0, 0 | 133, 129 |
 
+At 3,000 a second and 30 ms, three runs refused nothing. Two had no late decision, and one had 393 and two elections, whose cause I did not trace. At 15 ms one run had a p99 of 97 ms.
+
 I expected the timeout to be the whole problem, and it was the smallest part. With several writes in flight, a vote arrives after 90 ms, in time even for the old rule. The
 rule matters for slower disks: without it, the simulator refuses shifts at 60 ms for each flush. The refusals came from one stall of 1 to 2 s, in which the log waited for its next segment: 64 synchronous writes of zeros. The
 late decisions of the first 4 s came from a limit of one write in flight, which was refreshed only when Python wrote. The simulator has neither segments nor that limit.
