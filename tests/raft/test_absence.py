@@ -10,6 +10,7 @@ import pytest
 from cerise.raft.core import absence, fencing
 from cerise.raft.core.leader import Leader
 from cerise.raft.core.messages import Append, ChunkResponse
+from cerise.raft.driver.administrator_calls import describe_member
 from tests.raft.planted_bugs import SAFETY_VIOLATION, mutate_function
 from tests.raft.scenario import Scenario
 from tests.raft.scripting import finish_scenario
@@ -29,15 +30,30 @@ def start_delayed_download(downtime_seconds):
     return scenario, leader, follower
 
 
-FENCED_XFAIL = pytest.mark.xfail(
-    reason="KR28: the wiped member is fenced", raises=AssertionError, strict=True
-)
+@pytest.mark.parametrize("fault", ["crash", "pause"])
+def test_status_names_the_recovery_if_the_leader_fails_while_a_fenced_member_downloads(fault):
+    scenario, leader, _ = start_delayed_download(1.0)
+    survivors = [node for node in scenario.nodes if node is not leader]
+    committed_entries = list(scenario.group.checker.entries)
+
+    getattr(leader, fault)()
+    scenario.run_for(5.0)
+
+    for node in survivors:
+        assert node.raft.core.leader is None
+        action = describe_member(node.raft, "cerise region recover north")["action"]
+        assert "start the absent members" in action and "`cerise region recover north`" in action
+    scenario.network.heal()
+    leader.start() if fault == "crash" else leader.resume()
+    scenario.commit_payload(b"with the former leader")
+    scenario.run_until(scenario.group.is_converged)
+    assert scenario.group.checker.entries[: len(committed_entries)] == committed_entries
+    assert [describe_member(node.raft)["action"] for node in survivors] == [None, None]
 
 
 @pytest.mark.parametrize("fault", ["crash", "pause"])
-@pytest.mark.parametrize("downtime_seconds", [0.0, pytest.param(1.0, marks=FENCED_XFAIL)])
-def test_group_elects_a_leader_while_a_wiped_member_downloads(fault, downtime_seconds):
-    scenario, leader, follower = start_delayed_download(downtime_seconds)
+def test_group_elects_a_leader_while_a_wiped_member_downloads(fault):
+    scenario, leader, follower = start_delayed_download(0.0)
 
     getattr(leader, fault)()
     scenario.run_for(2.0)

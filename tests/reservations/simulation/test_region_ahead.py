@@ -7,7 +7,7 @@ from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.control import SetLimit
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS
 from tests.reservations.exports import read_export
-from tests.reservations.simulation.clock_scenario import HOUR_MS, set_clocks
+from tests.reservations.simulation.clock_scenario import HOUR_MS, confirm_time, set_clocks
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.test_line_changes import call_leader
 from tests.reservations.simulation.test_wrong_clocks import (
@@ -42,6 +42,17 @@ def test_region_that_is_ahead_rejects_requests_and_limits(grid, kind):
     assert [shift.last_status for shift in shifts] == 2 * [Status.REJECTED]
     assert isinstance(result, UnavailableError) and "ahead" in str(result)
     assert read_export(grid.get_machine(NORTH)) == expected_export
+
+
+def test_region_that_was_ahead_serves_after_its_clocks_are_corrected(grid):
+    set_clocks(grid.groups[NORTH].nodes, 2 * HOUR_MS)
+    grid.simulation.run_for(0.1)
+    assert not confirm_time(grid, NORTH, 2 * HOUR_MS, hears_peers=True)
+    grid.simulation.run_for(0.6)
+
+    correct_clocks(grid)
+
+    book_shift(grid)
 
 
 def test_refusal_by_a_wrong_time_stays_final_after_the_correction(grid):

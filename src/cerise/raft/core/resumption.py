@@ -33,6 +33,13 @@ def has_lost_most_disks(state: MemberState) -> bool:
     return 2 * lost_count >= state.member_count and not is_recovery_under_way
 
 
+def awaits_absent_member(state: MemberState) -> bool:
+    """Whether most members are in contact, but only together with disks that are not filled yet."""
+    established_count = len(_list_incarnation_ids(state, DiskState.ESTABLISHED))
+    lost_count = len(_list_incarnation_ids(state, DiskState.UNVERIFIED))
+    return 2 * established_count <= state.member_count < 2 * (established_count + lost_count)
+
+
 def list_resumable_incarnation_ids(state: MemberState) -> list[int]:
     """Return the incarnation IDs of the members in contact with established disks, if most are."""
     incarnation_ids = _list_incarnation_ids(state, DiskState.ESTABLISHED)

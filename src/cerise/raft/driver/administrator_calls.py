@@ -10,7 +10,7 @@ from cerise.config.units import format_time
 from cerise.errors import AuthorizationError, InputError, UnavailableError
 from cerise.identity.tls import PeerIdentity
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS
-from cerise.raft.core.resumption import attest_members, has_lost_most_disks
+from cerise.raft.core.resumption import attest_members, awaits_absent_member, has_lost_most_disks
 from cerise.raft.member.member import RaftMember
 from cerise.transport import Connection, Router
 
@@ -39,6 +39,10 @@ _ACTION_BY_CLOCK_STATE = {
 _LOST_DISKS_ACTION = (
     "most disks of the group are empty, corrupt or restored, so it cannot elect a leader; put "
     "back the original disks, or run `{recovery_command}`"
+)
+_ABSENT_MEMBER_ACTION = (
+    "the group cannot elect a leader, since a member with an empty or restored disk has not caught "
+    "up; start the absent members or, if their disks are lost, run `{recovery_command}`"
 )
 # The members learn the states of each other's disks from their first pre-votes.
 _LOST_DISKS_DELAY_SECONDS = 2.0
@@ -72,7 +76,10 @@ def describe_member(
         if is_rejoining and status.commit_index < status.durable_index == status.last_index:
             action = _REJOIN_ACTION
     elif member.state.now - member.state.leader_contact_time > _LOST_DISKS_DELAY_SECONDS:
-        action = _LOST_DISKS_ACTION if has_lost_most_disks(member.state) else action
+        if has_lost_most_disks(member.state):
+            action = _LOST_DISKS_ACTION
+        elif awaits_absent_member(member.state):
+            action = _ABSENT_MEMBER_ACTION
     if status.is_disk_stalled:
         action = _STALLED_DISK_ACTION
     return {
