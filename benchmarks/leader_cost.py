@@ -159,6 +159,9 @@ class SimulatedNode:
 
         self._loop.call_later(0, finish_job)
 
+    def flush_frames_now(self):
+        self.flush_frames()
+
     def flush_frames(self):
         for destination, kind, payload in take_frames(self.frames):
             if destination < get_peer_destination(0, 0):

@@ -77,7 +77,9 @@ def _describe_layout(field: Any) -> Any:
     if isinstance(field, _Reference):
         return field._numba_type_
     flags = field.flags
-    return field.dtype, field.ndim, flags.c_contiguous, flags.f_contiguous, flags.writeable
+    # An empty array is contiguous in both orders, and Numba then chooses C.
+    order = "C" if flags.c_contiguous else "F" if flags.f_contiguous else "A"
+    return field.dtype, field.ndim, order, flags.writeable
 
 
 def _get_store_function(reference: _Reference, target: tuple[Any, ...]) -> Any:

@@ -5,6 +5,7 @@ contiguous uint8 view, and up to three int64 follow. Caller and stage are compil
 separately, so neither imports the other, and an edit of one does not recompile the other.
 """
 
+import functools
 import inspect
 from collections.abc import Callable
 from typing import Any, Self, cast
@@ -35,34 +36,44 @@ _CODE_COLUMN, _STATE_COLUMN = range(2)
 _INT64 = ir.IntType(64)
 
 
+@functools.cache
+def _count_integers(kernel: Callable[..., int]) -> int:
+    return len(inspect.signature(kernel).parameters) - 2
+
+
+@functools.cache
+def _compile_kernel(kernel: Callable[..., int], state_type: Any) -> int:
+    """Return the address of the code. A new leader binds its stages while requests wait."""
+    dispatcher = cast(Any, kernel)
+    signature = (state_type, BYTES_TYPE, *[types.int64] * _count_integers(kernel))
+    dispatcher.compile(signature)
+    result = dispatcher.overloads[signature]
+    if types.unliteral(result.signature.return_type) != types.int64:
+        raise TypeError(
+            f"stage {dispatcher.__name__} returns {result.signature.return_type}, not int64"
+        )
+    return int(result.library.get_pointer_to_function(result.fndesc.llvm_func_name))
+
+
 class Stage:
     """A kernel with its state. Construction compiles the kernel, or loads it from the cache."""
 
     def __init__(self, kernel: Callable[..., int], state: Any) -> None:
         self._kernel, self._state = kernel, state
-        self._integer_count = len(inspect.signature(kernel).parameters) - 2
+        self._integer_count = _count_integers(kernel)
         if not 0 <= self._integer_count <= _INTEGER_COUNT:
             raise TypeError(
                 f"stage {kernel.__name__} must take state, data and 0 to {_INTEGER_COUNT} integers"
             )
-        code_address = -1 if numba.config.DISABLE_JIT else self._compile_kernel()
+        code_address = (
+            -1 if numba.config.DISABLE_JIT else _compile_kernel(kernel, numba.typeof(state))
+        )
         self.addresses = code_address, get_reference_address(state)
 
     def __call__(self, data: Any = NO_DATA, *integers: int) -> int:
         """Call the kernel from Python. Missing integers are 0."""
         padded = (*integers, *[0] * _INTEGER_COUNT)
         return self._kernel(self._state, data, *padded[: self._integer_count])
-
-    def _compile_kernel(self) -> int:
-        dispatcher = cast(Any, self._kernel)
-        signature = (numba.typeof(self._state), BYTES_TYPE, *[types.int64] * self._integer_count)
-        dispatcher.compile(signature)
-        result = dispatcher.overloads[signature]
-        if types.unliteral(result.signature.return_type) != types.int64:
-            raise TypeError(
-                f"stage {dispatcher.__name__} returns {result.signature.return_type}, not int64"
-            )
-        return int(result.library.get_pointer_to_function(result.fndesc.llvm_func_name))
 
 
 class StageTable(np.ndarray[Any, Any]):

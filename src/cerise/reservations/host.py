@@ -83,6 +83,9 @@ class ReplicaHost(Protocol):
     def flush_frames(self) -> None:
         """Have the contents of `frames` sent. Python calls it after a kernel."""
 
+    def flush_frames_now(self) -> None:
+        """Send them before the current callback returns, since it will take long."""
+
     def send_to_gateway(self, gateway_index: int, kind: int, payload: Payload) -> None:
         """Send a frame, or drop it if the gateway is not connected."""
 

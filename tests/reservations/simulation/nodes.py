@@ -92,6 +92,9 @@ class SimulatedHost:
             )
             self.send_to_peer(*divmod(source, MAX_SLOT_COUNT), payload, is_spare)
 
+    def flush_frames_now(self):
+        self.flush_frames()
+
     def send_to_gateway(self, gateway_index, kind, payload):
         if kind == FrameKind.ANSWERS:
             self._grid.record_sent_responses(self.replica, view_records(payload, RESPONSE_DTYPE))

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from cerise.native import reference
 from cerise.protocol.codes import Status
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.test_participant_failover import request_around_fault
@@ -29,6 +30,21 @@ def test_stall_of_a_leader_makes_no_decision_late(seed, stall_seconds, has_elect
     assert statuses == {Status.ACCEPTED}
     assert max_seconds < DEADLINE_SECONDS
     grid.check_final_state()
+
+
+def test_takeover_needs_neither_a_larger_ring_nor_type_inference(monkeypatch):
+    grid = SimulatedGrid(0)
+    leader = grid.groups[NORTH].get_leader()
+    follower = next(node for node in grid.groups[NORTH].nodes if node is not leader)
+    ring, machine = follower.raft.state.log.arrays.ring, follower.application.machine
+    monkeypatch.setattr(reference, "_store_functions_by_layout", {})
+    machine.refresh_arrays()
+    monkeypatch.delattr(reference.numba, "typeof")
+
+    machine.set_gateway_count(2)
+    follower.raft.bind_stages(propose=leader.application.leader.path.stages.propose)
+
+    assert follower.raft.state.log.arrays.ring is ring
 
 
 def request_with_slow_writes(seed, sync_seconds, is_leader_silent):

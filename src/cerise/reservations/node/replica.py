@@ -163,6 +163,8 @@ class Replica:
             if self.leader.path.run_timers() == OK:
                 self.leader.path.perform_effects()
             else:
+                # A term's first tick scans the live table, and the other regions await this leader.
+                self.host.flush_frames_now()
                 self.finish_timer()
 
     def finish_timer(self) -> None:

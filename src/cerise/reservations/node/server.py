@@ -179,6 +179,9 @@ class ReplicaServer:
     def get_read_budget(self) -> int:
         return READ_BUDGET
 
+    def flush_frames_now(self) -> None:
+        self._engine.flush_stage()
+
     def schedule_tick(self) -> None:
         if self._tick_timer is not None:
             self._tick_timer.cancel()
