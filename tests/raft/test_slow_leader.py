@@ -1,5 +1,7 @@
 """A leader hands over if its machine is slow, and not if it is busy."""
 
+from functools import partial
+
 import pytest
 
 from cerise.raft.core.timing import RaftOptions
@@ -194,3 +196,29 @@ def test_failover_is_timely_again_soon_after_an_overload() -> None:
     scenario.get_leader().pause()
 
     scenario.run_until(scenario.group.get_leader, timeout_seconds=0.05)
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("startup_seconds", [0.05, 0.2])
+def test_long_startup_of_a_new_leader_causes_no_further_election(seed, startup_seconds) -> None:
+    scenario = create_loaded_scenario(seed)
+    leader = scenario.get_leader()
+
+    def start_application(node, handle_leadership_change) -> None:
+        handle_leadership_change()
+        if node.raft.is_leader:
+            node.pause()
+            scenario.simulation.call_later(startup_seconds, node.resume)
+
+    for node in scenario.nodes:
+        handler = node.application.handle_leadership_change
+        node.application.handle_leadership_change = partial(start_application, node, handler)
+
+    leader.pause()
+    scenario.run_for(0.045)
+    leader.resume()
+    scenario.run_for(1.0)
+
+    assert len(scenario.group.checker.leaders) == 2
+    scenario.get_leader().pause()
+    scenario.run_until(lambda: len(scenario.group.checker.leaders) == 3, timeout_seconds=0.05)

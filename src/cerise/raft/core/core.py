@@ -167,7 +167,9 @@ class RaftCore:
         if self._pending_vote is not None and state.is_hard_state_durable:
             state.outbox.append(self._pending_vote)
             self._pending_vote = None
-            self._restart_election_timer()
+            # If the candidate has won without this vote, its messages have set the timer.
+            if self.leader_slot is None:
+                self._restart_election_timer()
         while self.campaign is not None and (
             election_result := self.campaign.get_election_result()
         ):

@@ -90,6 +90,8 @@ class Leader(LeaderRegisters):
         self._stop_read_sequence = 0
         self.read_deadline = self._resignation_deadline = math.inf
         self._is_transfer_sent = False
+        self.is_application_started = False
+        self.update_extension()
         # While a follower has connections that this leader lacks: when to hand over.
         self._handover_time = math.inf
         # The followers that the application has found to serve better.
@@ -224,6 +226,14 @@ class Leader(LeaderRegisters):
             for progress in self._followers:
                 if not progress.is_voter and self._is_rejoin_overdue(progress):
                     self._confirm_rejoin(progress)
+
+    def update_extension(self) -> None:
+        """Set what the next messages ask the followers to add to their election timeouts."""
+        detector = self._state.detector
+        if self.is_application_started:
+            self.timeout_extension_ms = detector.get_extension_ms(self._state.now)
+        else:
+            self.timeout_extension_ms = detector.get_startup_extension_ms()
 
     def extend_deadlines(self, duration_seconds: float) -> None:
         """Discount a time in which this process did not run and could not receive."""

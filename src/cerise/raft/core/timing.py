@@ -121,6 +121,13 @@ class FailureDetector:
         if delay_seconds >= self._overload_delay_seconds or not self.get_extension_ms(now):
             self._overload_delay_seconds, self._overload_time = delay_seconds, now
 
+    def get_startup_extension_ms(self) -> int:
+        """Return the extension until a new leader's application has started, which blocks its loop.
+
+        If that caused an election, so would every successor's start.
+        """
+        return round(1000 * _MAX_EXTENSION_FACTOR * self._options.election_timeout_seconds)
+
     def get_extension_ms(self, now: float) -> int:
         """On the leader: return what the followers should add to their timeouts.
 

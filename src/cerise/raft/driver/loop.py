@@ -235,7 +235,7 @@ class RaftLoop:
             self._perform_storage_effect(effect)
         if member.take_leadership_change():
             self._application.handle_leadership_change()
-            member.takeover_times_ms = member.core.measure_takeover_ms(self._host.read_clocks()[0])
+            member.finish_leadership_change(self._host.read_clocks()[0])
 
     def _deliver_entry(self) -> None:
         cast(CompiledApplication, self._application).deliver_entry(self.member.get_applied_entry())

@@ -39,6 +39,8 @@ _FENCE_STALL_SHARE = 0.7
 _MIN_OVERLOAD_CPU_SHARE = 0.75
 # The share of `max_retained_bytes` for whose entries the log has slots before it first grows.
 _RESERVED_SLOT_SHARE = 1 / 8
+# An application that has bound one of these will bind `propose` when it leads.
+_COMPILED_STAGES = (PROPOSE_STAGE, APPLY_STAGE)
 
 
 class RaftMember:
@@ -297,7 +299,7 @@ class RaftMember:
         self._cpu_seconds, self._cpu_time = cpu_seconds, now
         if leader is not None and busy_seconds >= _MIN_OVERLOAD_CPU_SHARE * elapsed_seconds:
             detector.record_overload(now, delay_seconds)
-            leader.timeout_extension_ms = detector.get_extension_ms(now)
+            leader.update_extension()
         self._advance_tick()
         self.core.handle_local_stall(delay_seconds)
         if delay_seconds > self.fence_stall_seconds:
@@ -380,6 +382,13 @@ class RaftMember:
         has_changed, self._has_leadership_changed = self._has_leadership_changed, False
         return has_changed
 
+    def finish_leadership_change(self, now: float) -> None:
+        """Call it once the application has handled the change, at the time `now`."""
+        self.takeover_times_ms = self.core.measure_takeover_ms(now)
+        if self.is_leader and (leader := self.core.leader) is not None:
+            leader.is_application_started = True
+            leader.update_extension()
+
     def get_applied_entry(self) -> Entry:
         """Return the entry that the `apply` stage has just applied."""
         (record,) = self.state.log.read_records(self.applied_index, self.applied_index)
@@ -451,7 +460,7 @@ class RaftMember:
         leader.is_stalling = self._slowdown.is_stalling()
         if state.is_slow:
             self._slowdown.exclude_member(now)
-        leader.timeout_extension_ms = state.detector.get_extension_ms(now)
+        leader.update_extension()
         if state.is_stopping:
             leader.check_members()
         # A successor would measure the absent member's silence from its own election.
@@ -478,7 +487,8 @@ class RaftMember:
         """Make the log's arrays so large that they rarely grow, which stalls a step."""
         options, log = self._options, self.state.log
         byte_count = options.max_cached_bytes + options.max_inflight_bytes
-        if is_stage_bound(self.state.arrays.stages, PROPOSE_STAGE):
+        # A follower needs the room too, or it would copy its ring at the moment that it takes over.
+        if any(is_stage_bound(self.state.arrays.stages, each) for each in _COMPILED_STAGES):
             byte_count += 2 * PROPOSAL_RECORD_BYTES
         retained_count = options.max_retained_bytes // ring.RECORD_OVERHEAD_BYTES
         log.reserve_capacity(int(_RESERVED_SLOT_SHARE * retained_count), byte_count)
