@@ -25,6 +25,7 @@ so work from long before a stop hid it. And it ignored every leader above half a
 | --- | --- |
 | A stall is the timer's delay, but at most the loop thread's elapsed time minus its idle time and its CPU time | It needs no clock reading in each step. The engine's idle time now ends when its timer expires |
 | Above half a core, only the wait in the kernel's run queue is ignored | That wait may be the leader's own load. Steal time, a stop and a blocking read are not |
+| Below half a core, that wait counts two thirds, so it takes 30% | Added after 16 busy loops on all four cores moved a leadership: the leader had reached 23% when a follower had 6%. Within seconds the six replicas that were sampled had 31 to 41%. At half, a leader that other processes slow by a third would stay |
 | The threshold is 20% instead of 25% | A third is then reached in 0.55 s instead of 0.9 s (computed) |
 | A leader above 8% tells its followers, which then keep a timer 1 ms ahead | A follower's timer is 5 to 10 ms ahead, so it missed stops of 10 ms, and an equally slow machine looked fast |
 | A successor's log may be at most two heartbeats behind the commit index | The transfer waits for its write. With a 150 ms disk on the only fast machine, the group stopped |

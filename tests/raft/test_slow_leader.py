@@ -107,6 +107,20 @@ def test_slow_leader_hands_over_if_every_disk_is_slow(seed: int) -> None:
     assert scenario.get_leader() is not leader
 
 
+def test_leader_stays_if_it_waits_for_a_core_a_quarter_of_the_time() -> None:
+    scenario = create_busy_scenario(0)
+    leader = scenario.get_leader()
+
+    for _ in range(60):
+        leader.pause()
+        scenario.run_for(0.01)
+        leader.queued_seconds += 0.01
+        leader.resume()
+        scenario.run_for(0.03)
+
+    assert len(scenario.group.checker.leaders) == 1
+
+
 @pytest.mark.parametrize("stop_ms", [6, 10])
 @pytest.mark.parametrize("seed", range(3))
 def test_leader_stays_if_every_machine_has_two_thirds_of_its_speed(seed, stop_ms) -> None:

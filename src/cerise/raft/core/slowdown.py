@@ -8,6 +8,9 @@ _TIME_CONSTANT_SECONDS = 0.5
 # Above that one, a leader has its followers measure their stalls as closely as it does.
 _MAX_LEADER_STALL_SHARE = 0.2
 _MAX_SUCCESSOR_STALL_SHARE = 0.08
+# A scheduler prefers threads that run little. On equally busy machines a leader therefore waits for
+# a core sooner than its followers, and only this share of that wait counts against it.
+_QUEUED_WEIGHT = 2 / 3
 # A process whose threads use more of a core may itself be what its loop waits for. A successor
 # would run the same requests and scans, and wait as well (journal/curtailment-elections.md).
 _MAX_CPU_SHARE = 0.5
@@ -37,6 +40,8 @@ class SlowdownDetector:
 
     def __init__(self) -> None:
         self._stall_share = self._cpu_share = 0.0
+        # The same stalls, without what a successor on an equal machine might have too.
+        self._leader_stall_share = 0.0
         self._sample_time, self._times = -math.inf, LoopTimes(0.0, 0.0, 0.0)
         self._exclusion_end_time = -math.inf
 
@@ -49,12 +54,16 @@ class SlowdownDetector:
         cpu_decay = math.exp(-elapsed_seconds / _CPU_TIME_CONSTANT_SECONDS)
         cpu_share = (times.cpu_seconds - previous.cpu_seconds) / elapsed_seconds
         self._cpu_share = cpu_share + (self._cpu_share - cpu_share) * cpu_decay
-        stall_seconds = times.withheld_seconds - previous.withheld_seconds
-        if self._cpu_share > _MAX_CPU_SHARE:
-            stall_seconds -= times.queued_seconds - previous.queued_seconds
-        stall_seconds = max(min(stall_seconds, delay_seconds), 0.0)
-        self._stall_share *= math.exp(-elapsed_seconds / _TIME_CONSTANT_SECONDS)
-        self._stall_share += stall_seconds / _TIME_CONSTANT_SECONDS
+        withheld_seconds = times.withheld_seconds - previous.withheld_seconds
+        unqueued_seconds = withheld_seconds - (times.queued_seconds - previous.queued_seconds)
+        stall_seconds = max(min(withheld_seconds, delay_seconds), 0.0)
+        stop_seconds = max(min(unqueued_seconds, delay_seconds), 0.0)
+        weight = 0.0 if self._cpu_share > _MAX_CPU_SHARE else _QUEUED_WEIGHT
+        leader_seconds = stop_seconds + weight * (stall_seconds - stop_seconds)
+        decay = math.exp(-elapsed_seconds / _TIME_CONSTANT_SECONDS)
+        self._stall_share = self._stall_share * decay + stall_seconds / _TIME_CONSTANT_SECONDS
+        self._leader_stall_share *= decay
+        self._leader_stall_share += leader_seconds / _TIME_CONSTANT_SECONDS
 
     def exclude_member(self, now: float) -> None:
         """Keep this member from being a degraded leader's successor for a while."""
@@ -64,7 +73,7 @@ class SlowdownDetector:
         return self._stall_share > _MAX_SUCCESSOR_STALL_SHARE
 
     def is_slow_leader(self) -> bool:
-        return self._stall_share > _MAX_LEADER_STALL_SHARE
+        return self._leader_stall_share > _MAX_LEADER_STALL_SHARE
 
     def is_slow_successor(self, now: float) -> bool:
         return now < self._exclusion_end_time or self.is_stalling()
