@@ -77,7 +77,7 @@ Each of these failed a seed although the product was right.
 | Any one disk may be wiped | A founder that is wiped before its first commit needs another recovery |
 
 ## Removed rules
-`test_scenario_fails_without_a_rule` plants each. Purely random faults found neither the held capacity nor the restored witness within 25 seeds, so the scenario aims at both.
+`test_scenario_fails_without_a_rule` plants each. At first it ran the random scenario, with the seeds of this table. Purely random faults found neither the held capacity nor the restored witness within 25 seeds, so the scenario aims at both.
 
 | Removed | First seed | Violation |
 | --- | --- | --- |
@@ -98,6 +98,18 @@ Once limits counted only from the confirmation, 520 seeds found nothing without 
 before both regions were back, so no lost one still ran. The scenario now fills the lines of an interval that no random operation uses, before the losses and again after them.
 
 The first removal of witnesses left the leader asking for one at every tick, which starved each rebuild. Its one "violation" was the checker's mistake about elections.
+
+**Seeds do not survive a change of timing.** Once the request path was compiled, the test searched up to 200 seeds and took 10 minutes, or failed.
+Among seeds 0 to 13, none showed the removal of the exports' protection, the held capacity, the restored witness, the overlap's detection or the cold start, and at most 7 showed any other.
+The removal of witnesses had also become partial, because a kernel now writes the responsive peers into each entry.
+
+| Option | Assessment |
+| --- | --- |
+| New known seeds (considered only) | The next change of timing loses them again |
+| Options that make each situation frequent in the random scenario (considered only) | Still a search, and its other faults can hide the violation behind another one |
+| One script for each situation, with the same clients and checker (`scripts.py`) | Chosen. A script waits for states, not for times. Every seed must pass with the rule, and fail without it |
+
+The random scenario stays for what nobody has thought of. The figures above show that a few dozen of its seeds say little about any one rule.
 
 ## Not covered
 Wrong clocks, retention, added regions, cluster version 5, corrupt files, the event feed, and a rollback that overlaps another region's loss.

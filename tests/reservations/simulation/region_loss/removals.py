@@ -9,6 +9,7 @@ from cerise.reservations.peers.peer_streams import PeerStreams
 from cerise.reservations.recovery import phases
 from cerise.reservations.state.line_replication import LineReplication
 from cerise.reservations.state.state_machine import StateMachine
+from tests.reservations.protection_bugs import plant_missing_witnesses
 from tests.reservations.support import disable_apply_stage
 
 
@@ -57,6 +58,8 @@ def remove_protection_of_exports(monkeypatch):
 
 
 def remove_witnesses(monkeypatch):
+    """No entry names a responsive peer, and the leader asks for no other witness."""
+    plant_missing_witnesses(monkeypatch)
     monkeypatch.setattr(PeerStreams, "get_responsive_peers", lambda *_: b"")
 
 

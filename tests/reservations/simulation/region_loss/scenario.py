@@ -45,7 +45,7 @@ _NODE_FAULT_KINDS = (
 _OPERATIONS_PER_SECOND = 120
 _POLL_SECONDS = 0.02
 # Longer than a frame takes from one region to another.
-_FLIGHT_SECONDS = 0.02
+FLIGHT_SECONDS = 0.02
 PROGRESS_TIMEOUT_SECONDS = 30
 
 
@@ -57,13 +57,13 @@ class _NodeFaults(RandomFaults):
 
 
 class RegionLossScenario:
-    def __init__(self, seed):
+    def __init__(self, seed, lines=None):
         self.simulation = simulation = Simulation(seed)
         self.generator = generator = simulation.random
         # Most runs cross into the next interval, which settles the first.
         simulation.now = INTERVAL_SECONDS - generator.choice([100, 0.7, 1.0, 1.5, 2.5])
         alliance = create_alliance(
-            _TOPOLOGIES[seed % len(_TOPOLOGIES)],
+            lines or _TOPOLOGIES[seed % len(_TOPOLOGIES)],
             LIMIT_KW,
             replica_count=5 if seed % 31 == 30 else 3,
             snapshot_interval_seconds=generator.choice([0.4, 1.5]),
@@ -83,14 +83,15 @@ class RegionLossScenario:
             self.deployment.gateways[region].append(gateway)
         self.workload = Workload(self.deployment, self.record, self.sites, self.control_room)
         self.faults = _NodeFaults(simulation)
-        self.node_faults_per_second = generator.choice([0, 0, 2, 5])
-        for region in self.regions if self.node_faults_per_second else ():
-            self.deployment.fault_log.outages[region].append((0, sys.maxsize))
+        self.node_faults_per_second = 0
         self.backups = defaultdict(list)
 
     def run(self):
         generator = self.generator
-        self._wait_until_serving()
+        self.node_faults_per_second = generator.choice([0, 0, 2, 5])
+        for region in self.regions if self.node_faults_per_second else ():
+            self.deployment.fault_log.outages[region].append((0, sys.maxsize))
+        self.wait_until_serving()
         self.simulation.run_for(0.1)
         self.counts[f"runs_with_{len(self.regions)}_regions"] += 1
         has_overlap = generator.random() < 0.2
@@ -105,13 +106,17 @@ class RegionLossScenario:
                 self._lose_transit_region(*generator.choice(routes))
             else:
                 self._lose_region(region)
-            self._wait_until_serving()
+            self.wait_until_serving()
         if has_overlap:
             self._lose_two_regions()
         self._run_load(0.2)
+        return self.check_run()
+
+    def check_run(self):
+        """End the faults, and check the record. Return counts of what happened."""
         self.checker.check_latencies(self.regions)
         self._stop_faults()
-        if has_overlap:
+        if self.counts["overlapping_losses"]:
             Audit(self).confirm_lines()
         else:
             Audit(self).check_record()
@@ -128,7 +133,7 @@ class RegionLossScenario:
             )
             self.simulation.run_for(_POLL_SECONDS)
 
-    def _wait_until_serving(self):
+    def wait_until_serving(self):
         self.wait_until(lambda: not any(map(self.deployment.get_cause, self.regions)), "serving")
         self.deployment.end_outages()
 
@@ -194,7 +199,7 @@ class RegionLossScenario:
         # The region's last frames are lost.
         for peer in self.regions:
             if peer != region and generator.random() < 0.7:
-                self.deployment.cut_link(region, peer, _FLIGHT_SECONDS)
+                self.deployment.cut_link(region, peer, FLIGHT_SECONDS)
 
     def _prepare_loss(self, region, hidden_peers=()):
         """Return copies of the region's disks. No later frame of it reaches `hidden_peers`."""
@@ -209,7 +214,7 @@ class RegionLossScenario:
             self.deployment.cut_link(*link, PROGRESS_TIMEOUT_SECONDS)
         self._run_load(self.generator.choice([0, 0.05, 0.2]))
         self._run_until_loss(region)
-        self.deployment.heal_links(links, _FLIGHT_SECONDS)
+        self.deployment.heal_links(links, FLIGHT_SECONDS)
         self._count_roles(region)
         return copies
 
@@ -241,9 +246,9 @@ class RegionLossScenario:
         self.deployment.cut_link(region, neighbor, 3)
         self._run_load(0.25)
         self._recover_region(witness)
-        self._wait_until_serving()
+        self.wait_until_serving()
         self.deployment.lose_group(self.deployment.groups[region])
-        self.deployment.heal_links([(region, neighbor)], _FLIGHT_SECONDS)
+        self.deployment.heal_links([(region, neighbor)], FLIGHT_SECONDS)
         self._recover_region(region)
         self.counts["losses_of_a_witness_and_its_source"] += 1
 
@@ -302,7 +307,7 @@ class RegionLossScenario:
         self._start_load(0.6, _OPERATIONS_PER_SECOND / 3)
 
     def _count_derived_acceptances(self, region):
-        self._wait_until_serving()
+        self.wait_until_serving()
         group = self.deployment.groups[region]
         self.counts["leader_changes_in_recovered_groups"] += len(group.checker.leaders) > 1
         accepted = group.get_leader().application.machine.recovery.accepted_shifts
@@ -342,15 +347,19 @@ class RegionLossScenario:
         # The workload cancels nearly every other shift, and a lost one must still be running.
         self.workload.fill_lines(SPARE_INTERVAL)
         self._prepare_loss(first)
-        for index, line in enumerate(self.topology.list_directions()):
-            if line.source in (first, second):
-                self.record.unconfirmed_directions.add(index)
+        self.record_overlap(first, second)
         if self.generator.random() < 0.7:
             self.deployment.lose_group(self.deployment.groups[second])
         for region in first, second:
             self._recover_region(region, keeps_running=self.generator.random() < 0.2)
-        self._wait_until_serving()
+        self.wait_until_serving()
+
+    def record_overlap(self, *regions):
+        """Call before the losses of `regions` overlap."""
         self.counts["overlapping_losses"] += 1
+        for index, line in enumerate(self.topology.list_directions()):
+            if line.source in regions:
+                self.record.unconfirmed_directions.add(index)
 
     def _stop_faults(self):
         self.node_faults_per_second = 0
@@ -359,7 +368,7 @@ class RegionLossScenario:
         self.faults.heal()
         self.deployment.heal_links(itertools.permutations(self.regions, 2))
         self.simulation.run_for(0.1)
-        self._wait_until_serving()
+        self.wait_until_serving()
         for region, gateways in self.deployment.gateways.items():
             for gateway in gateways:
                 gateway.follow_group(self.deployment.groups[region])

@@ -1,15 +1,14 @@
 """Regions that lose their disks under load keep every answer, and need each rule for that."""
 
-import re
 from collections import Counter
 
 import pytest
 
 from tests.reservations import protection_bugs
-from tests.reservations.simulation.region_loss import removals, scenario
+from tests.reservations.simulation.region_loss import removals, scenario, scripts
 
 _SEED_COUNT = 35
-_MAX_SEARCHED_SEED_COUNT = 200
+_SCRIPT_SEED_COUNT = 3
 _EXPECTED_EVENTS = """
     runs_with_2_regions runs_with_3_regions runs_with_4_regions runs_with_5_regions
     recoveries_from_empty_disk recoveries_from_backup recoveries_from_survivor
@@ -31,36 +30,37 @@ def test_no_answer_is_lost_and_no_line_is_overloaded():
     assert [event for event in _EXPECTED_EVENTS.split() if counts[event] == 0] == []
 
 
-def find_violation(seed):
-    try:
-        scenario.run_random_scenario(seed)
-    except AssertionError as error:
-        return str(error)
-    return ""
+_LOST_CHANGE = "applied (setting|change) is lost"
+_RULES = [
+    (removals.remove_line_copies, scripts.lose_applied_limit, _LOST_CHANGE),
+    (removals.remove_line_receipts, scripts.lose_unsent_limit, _LOST_CHANGE),
+    (removals.remove_hold_times, scripts.lose_unsent_acceptance, "not exact|exported row has"),
+    (removals.remove_derived_acceptances, scripts.lose_unsent_acceptance, "an acceptance is lost"),
+    (removals.remove_derived_refusals, scripts.lose_unsent_refusal, "overloaded line"),
+    (protection_bugs.plant_unprotected_responses, scripts.lose_unsent_release, "a release is lost"),
+    (removals.remove_protection_of_exports, scripts.lose_unsent_release, "exported row has"),
+    (protection_bugs.plant_unheld_releases, scripts.lose_transit_release, "without a lower limit"),
+    (removals.remove_witnesses, scripts.lose_witness_and_source, "no answer beside a reachable"),
+    (
+        protection_bugs.plant_unrestored_witnesses,
+        scripts.lose_witness_and_source,
+        "release is lost",
+    ),
+    (removals.remove_overlap_detection, scripts.lose_both_ends, "overloaded line"),
+    (removals.remove_cold_start, scripts.roll_back_transit_region, "overloaded line"),
+]
 
 
-@pytest.mark.parametrize(
-    ("remove_rule", "known_seed", "pattern"),
-    [
-        (removals.remove_line_copies, 1, "overloaded line|applied (setting|change) is lost"),
-        (removals.remove_line_receipts, 7, "overloaded line|applied (setting|change) is lost"),
-        (removals.remove_hold_times, 12, "not exact|settled from after|exported row has changed"),
-        (protection_bugs.plant_unprotected_responses, 5, "(release|refusal) is (lost|reversed)"),
-        (removals.remove_protection_of_exports, 52, "(exported row|settled total) has changed"),
-        (protection_bugs.plant_unheld_releases, 29, "curtailed without a lower limit"),
-        (removals.remove_witnesses, 5, "no answer beside a reachable peer"),
-        (protection_bugs.plant_unrestored_witnesses, 32, "(release|refusal) is (lost|reversed)"),
-        (removals.remove_derived_acceptances, 0, "an acceptance is lost"),
-        (removals.remove_derived_refusals, 5, "exports other rows|reversed|curtailed without"),
-        (removals.remove_overlap_detection, 61, "overloaded line"),
-        (removals.remove_cold_start, 16, "overloaded line|(acceptance|release) is lost"),
-    ],
-)
-def test_scenario_fails_without_a_rule(monkeypatch, remove_rule, known_seed, pattern):
-    """Any change of the product's timing changes what a seed does, so others are tried next."""
+@pytest.mark.parametrize("script", dict.fromkeys(script for _, script, _ in _RULES))
+def test_script_keeps_every_answer(script):
+    for seed in range(_SCRIPT_SEED_COUNT):
+        scripts.run_script(script, seed)
+
+
+@pytest.mark.parametrize(("remove_rule", "script", "pattern"), _RULES)
+def test_scenario_fails_without_a_rule(monkeypatch, remove_rule, script, pattern):
     remove_rule(monkeypatch)
-    monkeypatch.setattr(scenario, "PROGRESS_TIMEOUT_SECONDS", 4)
 
-    seeds = known_seed, *range(_MAX_SEARCHED_SEED_COUNT)
-
-    assert any(re.search(pattern, find_violation(seed)) for seed in seeds)
+    for seed in range(_SCRIPT_SEED_COUNT):
+        with pytest.raises(AssertionError, match=pattern):
+            scripts.run_script(script, seed)

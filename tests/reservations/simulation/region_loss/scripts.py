@@ -1,0 +1,162 @@
+"""Scripted runs, each of which depends on a rule of the recovery whatever its seed.
+
+They have the random scenario's clients and checks. The regions form the chain 0 - 1 - 2.
+"""
+
+import itertools
+
+from cerise.protocol import control
+from cerise.protocol.codes import Kind, Status
+from tests.reservations.simulation.region_loss.deployment import DiskCopy
+from tests.reservations.simulation.region_loss.record import LIMIT
+from tests.reservations.simulation.region_loss.scenario import (
+    FLIGHT_SECONDS,
+    PROGRESS_TIMEOUT_SECONDS,
+    RegionLossScenario,
+)
+from tests.reservations.simulation.region_loss.workload import LIMIT_KW, SPARE_INTERVAL
+from tests.reservations.support import CHAIN
+
+
+def run_script(script, seed):
+    """Raise AssertionError on a violation."""
+    run = RegionLossScenario(seed, CHAIN)
+    run.wait_until_serving()
+    # The checker requires no timely answer within 1 s of an election.
+    run.simulation.run_for(1.2)
+    script(run)
+    run.check_run()
+
+
+def _request_line(run, source, destination, interval=SPARE_INTERVAL):
+    shift = run.sites.create_shift(source, destination, LIMIT_KW, interval)
+    run.sites.submit(shift, repeat_probability=0)
+    return shift
+
+
+def _wait_for_answer(run, shift, status):
+    run.wait_for_clients()
+    assert shift.last_status == status, f"expected {status.name}, got {shift.answers}"
+
+
+def _book_line(run, source, destination, interval=SPARE_INTERVAL):
+    """Return an accepted shift whose decision every participant has."""
+    shift = _request_line(run, source, destination, interval)
+    _wait_for_answer(run, shift, Status.ACCEPTED)
+    run.simulation.run_for(0.1)
+    return shift
+
+
+def _wait_for_hold(run, region, shift):
+    machine = run.deployment.groups[region].get_leader().application.machine
+    run.simulation.run_until(lambda: shift.id_low in machine.store.live_rows["id_low"].tolist())
+
+
+def _drop_frames(run, sender, *receivers):
+    for receiver in receivers:
+        run.deployment.cut_link(sender, receiver, PROGRESS_TIMEOUT_SECONDS)
+
+
+def _read_rows(run, region):
+    run.control_room.read_export(region, control.ScanShifts(), run.record.exports, 0)
+    run.wait_for_clients()
+
+
+def _lose_regions(run, *regions):
+    """Recover `regions` from empty disks. Their frames that are under way stay lost."""
+    deployment = run.deployment
+    for region in regions:
+        deployment.lose_group(deployment.groups[region])
+    deployment.heal_links(itertools.product(regions, run.regions), FLIGHT_SECONDS)
+    for region in regions:
+        deployment.recover_region(region, DiskCopy())
+    run.wait_until_serving()
+
+
+def lose_applied_limit(run):
+    run.control_room.change_setting(0, LIMIT, LIMIT_KW // 2, repeat_probability=0)
+    run.wait_for_clients()
+    _lose_regions(run, 0)
+
+
+def lose_unsent_limit(run):
+    _drop_frames(run, 0, 1, 2)
+    lose_applied_limit(run)
+
+
+def lose_unsent_acceptance(run):
+    shift = _request_line(run, 0, 1)
+    _wait_for_hold(run, 1, shift)
+    _drop_frames(run, 0, 1, 2)
+    _wait_for_answer(run, shift, Status.ACCEPTED)
+    _read_rows(run, 0)
+    _lose_regions(run, 0)
+
+
+def lose_unsent_refusal(run):
+    """The transit region refuses, and only the destination has a hold."""
+    _book_line(run, 1, 2)
+    _drop_frames(run, 1, 0)
+    shift = _request_line(run, 0, 2)
+    _wait_for_hold(run, 2, shift)
+    _drop_frames(run, 0, 2)
+    run.deployment.heal_links([(1, 0)])
+    _wait_for_answer(run, shift, Status.REFUSED)
+    _lose_regions(run, 0)
+
+
+def lose_unsent_release(run):
+    shift = _book_line(run, 0, 1)
+    _drop_frames(run, 0, 1, 2)
+    run.sites.submit(shift, Kind.CANCEL, repeat_probability=0)
+    run.simulation.run_for(0.05)
+    _read_rows(run, 0)
+    _lose_regions(run, 0)
+
+
+def lose_transit_release(run):
+    """The transit region's vote could depend on a release that no peer has."""
+    shift = _book_line(run, 1, 2)
+    _drop_frames(run, 1, 2)
+    run.sites.submit(shift, Kind.CANCEL, repeat_probability=0)
+    next_shift = _request_line(run, 0, 2)
+    run.simulation.run_until(lambda: next_shift.answers)
+    _lose_regions(run, 1)
+
+
+def lose_witness_and_source(run):
+    """Only the witness has a release, before and after its own recovery."""
+    shift = _book_line(run, 0, 1)
+    _drop_frames(run, 0, 1)
+    run.sites.submit(shift, Kind.CANCEL, repeat_probability=0)
+    run.wait_for_clients()
+    _lose_regions(run, 2)
+    _lose_regions(run, 0)
+
+
+def lose_both_ends(run):
+    _book_line(run, 0, 1)
+    run.record_overlap(0, 1)
+    _lose_regions(run, 0, 1)
+
+
+def roll_back_transit_region(run):
+    """The only region that knows of the lost booking cannot reach the old copy."""
+    deployment = run.deployment
+    # The log of the copy then has a booking, so that it is not exempt from the cold start.
+    _book_line(run, 1, 2, SPARE_INTERVAL - 1)
+    copies = [DiskCopy(node) for node in deployment.groups[1].nodes]
+    _drop_frames(run, 1, 0)
+    _book_line(run, 1, 2)
+    _drop_frames(run, 2, 1)
+    deployment.roll_back_region(1, copies)
+    deployment.heal_links([(1, 0)], FLIGHT_SECONDS)
+    run.wait_until(lambda: deployment.get_cause(1) in ("", "cold_start"), "an election")
+    run.simulation.run_for(0.3)
+    _request_line(run, 0, 2)
+    run.wait_for_clients()
+    deployment.heal_links([(2, 1)])
+    run.wait_until(lambda: deployment.get_cause(1) == "rolled_back", "the detection")
+    deployment.lose_group(deployment.groups[1], keeps_running=True)
+    deployment.recover_region(1, DiskCopy())
+    run.wait_until_serving()
