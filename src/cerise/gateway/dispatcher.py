@@ -35,6 +35,9 @@ _EARLY_DEADLINE_SHARE = 0.75
 _FLUSH_INTERVAL_SECONDS_PER_GATEWAY = 0.00025
 _MIN_FLUSH_INTERVAL_SECONDS = 0.0005
 _MAX_FLUSH_INTERVAL_SECONDS = 0.004
+# How long an answer may wait for others to the same site. It is within the deadline's margin.
+_MAX_COALESCING_SECONDS = 0.008
+_COALESCING_DEADLINE_SHARE = 0.04
 # How often Python reads the region's time from the leader's announcements.
 _ANNOUNCEMENT_SECONDS = 0.25
 _WORD = np.dtype(np.uint32)
@@ -178,6 +181,9 @@ def _create_states(region_index: int, deadline_seconds: float) -> Any:
     timeout_seconds = max(deadline_seconds - _DEADLINE_MARGIN_SECONDS, deadline_seconds / 2)
     states["timeout_seconds"] = timeout_seconds
     states["early_seconds"] = min(deadline_seconds * _EARLY_DEADLINE_SHARE, timeout_seconds)
+    states["max_coalescing_seconds"] = min(
+        deadline_seconds * _COALESCING_DEADLINE_SHARE, _MAX_COALESCING_SECONDS
+    )
     timers = derive_failover_timers(round(1000 * deadline_seconds))
     states["receipt_seconds"] = timers.receipt_seconds
     states["budget_seconds"] = MAX_SITE_BURST / admission.SITE_REQUESTS_PER_SECOND

@@ -17,6 +17,8 @@ from cerise.protocol.replica_wire import MAX_REQUESTS_PER_FRAME, FrameKind
 _FULL_BATCH_RATE = 100_000
 # With fewer requests in an interval, the timer costs more than the frames that it saves.
 _MIN_BATCH_SIZE = 3
+# While answers are coalesced, reads are too, for this share of their longest wait.
+_READ_COALESCING_SHARE = 0.25
 _MAX_SEND_COUNT = 0xFFFF
 _REQUEST_SIZE = REQUEST_DTYPE.itemsize
 _MAX_PAYLOAD_SIZE = MAX_REQUESTS_PER_FRAME * _REQUEST_SIZE
@@ -93,12 +95,16 @@ def advance_time(states: Any, frames: FrameQueue, now: float) -> float:
     state = states[0]
     if now >= state.input_pause_end_time:
         state.input_pause_end_time = 0.0
-    is_full = state.queued_count >= state.flush_interval_seconds * _FULL_BATCH_RATE
+    interval_seconds = state.flush_interval_seconds
+    if now < state.coalescing_end_time:
+        coalescing_seconds = _READ_COALESCING_SHARE * state.max_coalescing_seconds
+        interval_seconds = max(interval_seconds, coalescing_seconds)
+    is_full = state.queued_count >= interval_seconds * _FULL_BATCH_RATE
     if state.queued_count and (is_full or not state.input_pause_end_time):
         forward_requests(states, frames)
-        is_busy = state.window.peak_rate * state.flush_interval_seconds >= _MIN_BATCH_SIZE
+        is_busy = state.window.peak_rate * interval_seconds >= _MIN_BATCH_SIZE
         if state.queued_count or (is_busy and not is_full):
-            state.input_pause_end_time = now + state.flush_interval_seconds
+            state.input_pause_end_time = now + interval_seconds
     if now >= state.tick_time:
         handle_tick(states, frames, now)
     return float(min(state.tick_time, state.input_pause_end_time or np.inf))

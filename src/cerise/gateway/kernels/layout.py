@@ -165,6 +165,7 @@ STATE_DTYPE = np.dtype(
         ("timeout_seconds", "<f8"),
         ("budget_seconds", "<f8"),
         ("flush_interval_seconds", "<f8"),
+        ("max_coalescing_seconds", "<f8"),
         ("window", WINDOW_DTYPE),
         # The leader's destination or NO_LEADER, a count of its changes, and its last frame's time.
         ("leader_destination", "<i8"),
@@ -177,6 +178,8 @@ STATE_DTYPE = np.dtype(
         # The admitted requests that wait for the next frame. Sites are not read until the time.
         ("queued_count", "<i8"),
         ("input_pause_end_time", "<f8"),
+        # Until this time, the sites' writes have exceeded their rate, and answers wait.
+        ("coalescing_end_time", "<f8"),
         # When `handle_deadlines` next has work.
         ("tick_time", "<f8"),
         # The leader's revocation records that Python has yet to take. The step returns to Python

@@ -19,6 +19,12 @@ from cerise.gateway.kernels.layout import (
 )
 from cerise.transport.batch.segments import Outcome
 
+# A token bucket of writes to sites. Beyond it, answers wait so that a site's share a write.
+_WRITES_PER_SECOND = 10_000
+_WRITE_BURST_SECONDS = 0.1
+# This leaves the rest of MAX_RESPONSE_COUNT for the answers of one step.
+_MAX_COALESCED_COUNT = 4096
+
 
 @compile_checked_subroutine
 def get_byte(record: Words, offset: int) -> Any:
@@ -82,6 +88,13 @@ def add_frame(state: State, sender_index: int, header: int, payload_word_count: 
     return position + HEADER_WORD_COUNT
 
 
+@compile_checked_subroutine
+def _take_segments(state: State) -> int:
+    segment_count = int(state.segment_count)
+    state.segment_count = state.output_word_count = 0
+    return segment_count
+
+
 @compile_checked_kernel
 def collect_outputs(states: Any) -> int:
     """Give each sender one frame of its pending answers, and return the number of `segments`.
@@ -101,7 +114,22 @@ def collect_outputs(states: Any) -> int:
         sender.output_position += RESPONSE_WORD_COUNT
         for word_index in range(RESPONSE_WORD_COUNT):
             state.output_words[position + np.uint64(word_index)] = response[word_index]
-    segment_count = int(state.segment_count)
     state.response_count = state.answered_sender_count = 0
-    state.segment_count = state.output_word_count = 0
-    return segment_count
+    return _take_segments(state)
+
+
+@compile_checked_kernel
+def collect_due_outputs(states: Any, now: float) -> int:
+    """Like `collect_outputs`, but keep the answers until `coalescing_end_time`.
+
+    A write costs the gateway and the site far more than the answers in it.
+    """
+    state = states[0]
+    if now < state.coalescing_end_time and state.response_count < _MAX_COALESCED_COUNT:
+        return _take_segments(state)
+    start_time = max(state.coalescing_end_time, now - _WRITE_BURST_SECONDS)
+    end_time = start_time + state.answered_sender_count / _WRITES_PER_SECOND
+    # A failover has already taken most of the deadline.
+    max_seconds = 0.0 if now < state.window.failover_end_time else state.max_coalescing_seconds
+    state.coalescing_end_time = min(end_time, now + max_seconds)
+    return collect_outputs(states)

@@ -190,6 +190,8 @@ def _expire_requests(
         if request.send_count and is_early:
             continue
         record_expiry(state, slot)
+        # An answer at its deadline must not wait for others.
+        state.coalescing_end_time = min(state.coalescing_end_time, now)
         if request.has_cancelling_response:
             response_index = add_response(state, sender_index, state.cancelling_responses[slot])
         else:

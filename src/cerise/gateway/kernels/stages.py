@@ -9,7 +9,7 @@ from numba import int64
 from cerise.gateway.kernels.checked import compile_checked_kernel, compile_checked_subroutine
 from cerise.gateway.kernels.forwarding import advance_time
 from cerise.gateway.kernels.layout import NO_LEADER
-from cerise.gateway.kernels.outputs import collect_outputs
+from cerise.gateway.kernels.outputs import collect_due_outputs
 from cerise.gateway.kernels.requests import submit_segments
 from cerise.gateway.kernels.responses import handle_responses
 from cerise.gateway.kernels.window import record_socket_delay
@@ -132,7 +132,7 @@ def _read_sites(gateway: GatewayState, now: float) -> bool:
 
 @compile_checked_kernel
 def run_step(gateway: GatewayState, data: Any) -> int:
-    """Read the sites, forward their requests, and write all pending answers."""
+    """Read the sites, forward their requests, and write the answers that are due."""
     step, step_state = view_record(data, 0, STEP_DTYPE), gateway.step_states[0]
     states, now, is_drained = gateway.dispatcher_states, step.now, True
     state = states[0]
@@ -148,7 +148,9 @@ def run_step(gateway: GatewayState, data: Any) -> int:
             return NEEDS_PYTHON
     step.deadline = min(advance_time(states, gateway.frames, now), state.revocation_time)
     step.is_input_paused = is_drained and state.input_pause_end_time > 0
-    count = collect_outputs(states)
+    count = collect_due_outputs(states, now)
+    if state.response_count:
+        step.deadline = min(step.deadline, state.coalescing_end_time)
     if count and write_streams(
         gateway.stream_tables, gateway.output_segments, gateway.output_words, int64(count)
     ):
