@@ -147,6 +147,17 @@ def test_only_whole_reads_of_decisions_on_open_requests_bypass_the_session(tmp_p
     assert list_tags(sites.direct.take_site_frames(0)) == [[1, 2], [4]]
 
 
+@pytest.mark.parametrize("reason", list(Reason))
+def test_only_a_transient_rejection_needs_the_session(reason):
+    sites = create_sites()
+
+    other_indexes = sites.receive_reads([encode_response(4, Status.REJECTED, reason)], 13.0)
+
+    is_transient = reason in (Reason.OVERLOADED, Reason.NO_LEADER, Reason.REBUILDING)
+    assert other_indexes == ([0] if is_transient else [])
+    assert sites.direct.result_count == (0 if is_transient else 1)
+
+
 @pytest.mark.parametrize("remaining_seconds", [-0.01, 0.03, 0.07])
 @pytest.mark.parametrize("rejected_kind", [Kind.RESERVE, Kind.LOOKUP])
 @pytest.mark.parametrize("kind", list(Kind))

@@ -37,8 +37,8 @@ from cerise.gateway.kernels.layout import (
 )
 from cerise.gateway.kernels.outputs import get_byte
 from cerise.native.libc import declare_function
-from cerise.protocol.codes import Kind, Reason
-from cerise.protocol.outcomes import DECISIONS
+from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.outcomes import DECISIONS, TRANSIENT_REASONS
 from cerise.protocol.wire import REQUEST_RECORD
 from cerise.transport.batch.segments import NO_DESCRIPTOR, NO_OWNER, Outcome
 
@@ -50,6 +50,8 @@ _PLAIN_WORD_COUNT = REQUEST_RECORD.size // 4
 # A row has its lag in this word, which is reserved on the wire. The options follow it.
 _LAG_WORD = _PLAIN_WORD_COUNT
 _IS_DECISION = np.isin(np.arange(256), list(DECISIONS))
+# By reason, whether a session would repeat the only copy of a request after that rejection.
+_IS_TRANSIENT = np.isin(np.arange(256), list(TRANSIENT_REASONS))
 # For a socket, the request for its number of unacknowledged bytes.
 _SIOCOUTQ = termios.TIOCOUTQ
 _control_device = declare_function("ioctl", types.intc(types.intc, types.intp, types.intp))
@@ -226,10 +228,18 @@ def _is_overloaded(words: Any, start: int) -> Any:
 
 
 @compile_checked_subroutine
+def _is_final(words: Any, start: int) -> Any:
+    """Return whether the answer at `start` ends a request that has no other copy."""
+    status = get_byte(words, 4 * start + STATUS_OFFSET)
+    is_transient = _IS_TRANSIENT[get_byte(words, 4 * start + REASON_OFFSET)]
+    return _IS_DECISION[status] or (status == Status.REJECTED.value and not is_transient)
+
+
+@compile_checked_subroutine
 def _is_direct_read(read: Any, tags: Any, site: Any, is_direct: bool) -> bool:
     """Return whether `read` is whole frames of direct receipts, or of answers to open requests.
 
-    The answers must be decisions, or `overloaded` for a careless site.
+    The answers must be final, or `overloaded` for a careless site.
     """
     position = 0
     while position + HEADER_WORD_COUNT <= len(read):
@@ -241,8 +251,8 @@ def _is_direct_read(read: Any, tags: Any, site: Any, is_direct: bool) -> bool:
         if header != RESPONSES_HEADER or size % (4 * RESPONSE_WORD_COUNT) or position > len(read):
             return False
         for index in range(start, position, RESPONSE_WORD_COUNT):
-            tag, status = read[index + TAG_WORD], get_byte(read, 4 * index + STATUS_OFFSET)
-            if not (_IS_DECISION[status] or (site.is_careless and _is_overloaded(read, index))):
+            tag = read[index + TAG_WORD]
+            if not (_is_final(read, index) or (site.is_careless and _is_overloaded(read, index))):
                 return False
             if tag >= len(tags) or tags[tag].send_time == CLOSED:
                 return False
