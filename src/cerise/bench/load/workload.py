@@ -30,7 +30,7 @@ _MAX_DELAY_INTERVALS = 288
 # The share of the sites that are an AsyncClient, and what their one process may send in a second.
 _LIBRARY_SHARE = 0.01
 _MAX_LIBRARY_MESSAGE_RATE = 500
-_MAX_LIBRARY_REQUEST_RATE = 5000
+_MAX_LIBRARY_REQUEST_RATE = 2000
 # The store is filled at this rate, in messages of this size.
 _STORE_RATE = 100_000
 STORE_BATCH_SIZE = 100

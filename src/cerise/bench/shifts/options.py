@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from cerise.bench.affinity import allocate_cores
+from cerise.bench.affinity import MIN_CORE_COUNT, allocate_cores
 from cerise.bench.faults.region_loss import RecoverySource
 from cerise.bench.load.workload import Workload
 from cerise.config.topology import Operator, Topology
@@ -25,6 +25,8 @@ _GATEWAY_MESSAGE_FACTOR = 4
 _REQUESTS_PER_PROCESS_SECOND = 500_000
 _MAX_SITES_PER_PROCESS = 7500
 _MAX_IDLE_GENERATOR_COUNT = 7
+# Servers need about twice the cores of their generators (journal/saturation.md).
+_MAX_GENERATOR_CORE_SHARE = 0.3
 _RESERVED_FILE_COUNT = 200
 # A site has two connections, and a third while it changes gateways.
 _MAX_SOCKETS_PER_SITE = 3
@@ -125,6 +127,8 @@ def count_generators(demand: Demand, options: RunOptions) -> int:
     # Generators that share a core delay each other. One of their cores is the client library's.
     cores = sorted(os.sched_getaffinity(0))
     max_count = len(allocate_cores(cores, len(cores), options.runs_rounds).generators) - 1
+    if len(cores) >= MIN_CORE_COUNT:
+        max_count = min(max_count, int(_MAX_GENERATOR_CORE_SHARE * len(cores)))
     min_count = count_processes(0, 1, math.ceil(connection_count / options.shard_count))
     return max(min(math.ceil(count / options.shard_count), max_count), min_count)
 
