@@ -14,6 +14,7 @@ def test_token_issuer_becomes_an_operator(monkeypatch):
 async def check_role_change(monkeypatch):
     callbacks, is_issuing, run_operator = [], asyncio.Event(), mock.AsyncMock()
     context = mock.Mock(stop_event=asyncio.Event(), on_alliance_change=callbacks.append)
+    context.alliance.nodes = []
     context.node.role, context.alliance.topology.training.enabled = Role.OPERATOR, False
 
     async def run_issuer(_context):
