@@ -1,8 +1,8 @@
-# Learners, and moving a replica
+# Learners: moving a replica, and growing a region
 
 ## Problem
 A replica could only be replaced: its key was revoked, and a new machine then fetched the whole store. For that time the region had two copies and two votes,
-and a leader that failed meanwhile stopped it.
+and a leader that failed meanwhile stopped it. A region's replica count was fixed for good.
 
 ## Decisions
 - **A learner is a slot above the members'.** It is an ordinary follower that stays recovering, so elections, commits and reads needed no new rule. The leader
@@ -36,16 +36,42 @@ Only considered:
 | The old process votes until the successor's `Rejoin` is committed | Two processes in one slot, which is the first execution above |
 | A joint configuration for each move | Slots would change, and with them names, certificates and every table by slot in gateways and other regions |
 
+## Growth
+The counts are admissions of two slots that no process has, so snapshots, truncation and the log's format carry them unchanged. The initial plan had two entries:
+one that admits both learners and starts joint majorities, and one that ends them once every old member has the first. The second stands. The first took three attempts:
+
+| Version | Result |
+| --- | --- |
+| An ordinary admission | Only reasoned. The new members recover once it is committed, which takes three of five without them. One failure just then stops the group |
+| An admission that counts at once, after an empty entry has confirmed the leader, and a rule that counts the new members' votes before they hold it | Safe in 600 seeds, but 4 of them stalled for good. A power loss and one lost disk left two established disks of five, which a group of three would have survived |
+| **A `Rejoin` for each learner first, and then the count** | Chosen. It needs neither special rule. 2,000 seeds without a violation or stall. It departs from "learners are never admitted", but an admission alone counts toward nothing |
+
+That a learner can now be recovered needs one more rule: it claims no fence, since commits do not need it.
+
+- **A recovery may start from a copy that precedes the growth,** or from an empty disk in slot 4. So a forced disk takes the member count from the manifest, and its first entry records it.
+- **The cold-start flag of an entry depends only on the log,** and the count with which it began. Otherwise a replay after a growth could decide differently.
+- **Leases have majorities too,** which the initial plan missed. A revocation on two of three replicas is not on any three of five. The manifest therefore has its own three phases.
+  Each is on all five replicas before the next is signed, and before the last the command copies the revocations to all. This is reasoned, and each rule has a unit test.
+- **A client with an old manifest counts endorsements among the first three.** A gateway collects a majority of those too, while it reaches one.
+- **New replicas are ordinary nodes from the first revision on,** unlike a successor. So joining works unchanged, and gateways and other regions are connected before one can lead.
+
 ## What remains
-The slot has no vote from the retirement until the `Rejoin`. If another replica's disk is wiped in that moment, only one of three is established, and the
+Raft grows from one member to three in the simulator, but no topology has one replica. It must not get one as it is: the founder's disk, rolled back to before the growth, elects itself
+alone. A promoted standby needs a permit that no copy of its disk holds.
+
+In a move, the slot has no vote from the retirement until the `Rejoin`. If another replica's disk is wiped in that moment, only one of three is established, and the
 region needs `cerise region recover`.
 
 ## Evidence
 - **Simulator.** 600 seeds of random faults, which also hit the learner, had 3,526 moves and 9,163 reinstatements, and no violation or stall.
   `tests/raft/test_learners.py` removes four rules in turn, and the checker reports each: a learner that counts, one that campaigns, and the two above.
+  2,000 seeds of a growth had faults at random times and 3,214 pairs at its steps. `tests/raft/test_growth.py` removes five rules in turn. Four lose safety: the old majority in
+  commits, each majority in elections, and the wait for every old member. Without the wait for the learners' recovery the group stalls. No execution was found that needs the exclusion of fences.
 - **Processes.** `cerise bench faults --kind move-and-kill --faults 15`, two regions, 300 requests a second, on 4 cores of a busy machine: no violation.
-  Eleven kills cost at most one late decision. The four of another replica while the slot had no vote stopped the region for 3.1 to 4.8 s, until that replica had restarted.
+  One fault killed nothing, and was then removed. Ten kills cost at most one late decision. The four of another replica while the slot had no vote stopped the region for 3.1 to 4.8 s, until that replica had restarted.
   In three moves without a kill, the slot was without a vote for about 0.2 s, by the logs.
+  Four further moves and two growths at 500 requests a second made no decision late. A move beside ten replicas on those cores made 93 late, in both regions, while the successor was importing.
+  Twelve growths with a kill, which covered all eleven pairs of step and victim, had no violation. Their latencies say nothing: 18 processes shared 4 cores at a load average near 100.
 
 ## Wrong guesses
 - The first runs had a second of late decisions just after a handover. The benchmark deleted the old directory then, which stalled the shared file system.

@@ -14,11 +14,12 @@ from cerise.cluster.membership import (
     begin_moves,
     renew_certificates,
 )
+from cerise.cluster.region_access import RegionAccess
 from cerise.config.alliance import SUCCESSOR_SLOT, Role, read_manifest
 from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.config.topology_file import parse_topology
 from cerise.errors import InputError
-from cerise.reservations.node.move_service import MoveStatus
+from cerise.reservations.node.membership_service import MembershipStatus
 from cerise.runtime.context import NodeContext
 from tests.support.clusters import (
     create_cluster,
@@ -95,14 +96,14 @@ def test_moves_that_cannot_work_are_refused(tmp_path):
 @pytest.mark.parametrize(
     ("old_status", "new_position", "is_handed_over"),
     [
-        (MoveStatus(3, position=(2, 9), is_retired=True), (2, 9), True),
-        (MoveStatus(3, position=(2, 9), is_retired=True), (3, 8), True),
-        (MoveStatus(3, position=(2, 9), is_retired=True), (2, 8), False),
-        (MoveStatus(3, position=(2, 9), is_retired=True), (1, 10), False),
-        (MoveStatus(3, position=(2, 9), is_retired=True), None, False),
-        (MoveStatus(3, position=(2, 9)), (2, 9), False),
-        (MoveStatus(3, is_retired=True), (2, 9), False),
-        (MoveStatus(1, position=(2, 9), is_retired=True), (2, 9), False),
+        (MembershipStatus(3, position=(2, 9), is_retired=True), (2, 9), True),
+        (MembershipStatus(3, position=(2, 9), is_retired=True), (3, 8), True),
+        (MembershipStatus(3, position=(2, 9), is_retired=True), (2, 8), False),
+        (MembershipStatus(3, position=(2, 9), is_retired=True), (1, 10), False),
+        (MembershipStatus(3, position=(2, 9), is_retired=True), None, False),
+        (MembershipStatus(3, position=(2, 9)), (2, 9), False),
+        (MembershipStatus(3, is_retired=True), (2, 9), False),
+        (MembershipStatus(1, position=(2, 9), is_retired=True), (2, 9), False),
     ],
 )
 def test_slot_passes_only_from_a_retired_replica_to_a_current_successor(
@@ -112,16 +113,16 @@ def test_slot_passes_only_from_a_retired_replica_to_a_current_successor(
     directory = ClusterDirectory(cluster.path)
     begin_move(cluster, tmp_path / "new")
     (move,) = cluster.alliance.moves
-    moving._RegionAccess(directory, NAME).set_retired(move, is_retired=True)
+    moving.set_retired(RegionAccess(directory, 0), move, is_retired=True)
     assert cluster.alliance.moves == (replace(move, is_retired=True),)
-    statuses = old_status, MoveStatus(3, position=new_position)
+    statuses = old_status, MembershipStatus(3, position=new_position)
     monkeypatch.setattr(moving, "_FINAL_ENTRIES_TIMEOUT_SECONDS", 0.02)
     with mock.patch.object(
-        moving._RegionAccess,
+        RegionAccess,
         "fetch_statuses",
         lambda _self, nodes: dict(zip(nodes, statuses, strict=True)),
     ):
-        moving._advance_move(moving._RegionAccess(directory, NAME))
+        moving._advance_move(RegionAccess(directory, 0), NAME)
     assert cluster.alliance.moves == (() if is_handed_over else (move,))
 
 
@@ -131,10 +132,10 @@ def test_running_replica_moves_after_a_cancelled_move(tmp_path):
         options = "--cluster", cluster.path
         begin_move(cluster, tmp_path / "cancelled", name=name)
         result = run_cerise("member", "move", name, *options, "--wait", "3s", exit_code=4)
-        assert "the successor to start" in result.stderr
+        assert "successor to start" in result.stderr
         assert cluster.wait_for_leader(0) != name
         # As an interrupted command leaves it.
-        moving._RegionAccess(directory, name).set_retired(*cluster.alliance.moves, is_retired=True)
+        moving.set_retired(RegionAccess(directory, 0), *cluster.alliance.moves, is_retired=True)
         wait_until(lambda: "member move" in (cluster.get_node_status(name).get("action") or ""))
         assert not cluster.get_node_status(name)["ready"]
         assert cluster.fetch_admin_page(name, "/metrics")

@@ -12,8 +12,11 @@ import pytest
 
 from cerise.bench.shifts.checkout import precompile_checkout, use_checkout
 from cerise.cluster.local import LocalCluster
+from cerise.cluster.membership import apply_topology
 from cerise.cluster.roles import RESERVATION_ROLES
 from cerise.config.alliance import Role
+from cerise.config.layout import ClusterDirectory
+from cerise.config.topology_file import parse_topology
 from tests.cluster.test_moves import begin_move
 from tests.compatibility.generate_fixture import SETTINGS
 from tests.compatibility.support import extract_release
@@ -189,11 +192,13 @@ def test_gateway_of_an_earlier_release_is_refused_and_named(release_environment,
                 process.terminate()
 
 
-def test_release_reads_the_manifest_of_a_move(run_release, tmp_path: Path) -> None:
+def test_release_reads_the_manifest_of_a_move_and_a_growth(run_release, tmp_path: Path) -> None:
     cluster = create_cluster(tmp_path / "grid")
-    begin_move(cluster, tmp_path / "new", format_topology())
+    text = format_topology().replace('name = "south"\n', 'name = "south"\nreplica_count = 5\n')
+    apply_topology(ClusterDirectory(cluster.path), parse_topology(text))
+    begin_move(cluster, tmp_path / "new", text)
 
     listing = run_release("member", "list", "--cluster", cluster.path)
 
-    assert listing["revision"] == cluster.alliance.revision == 2
+    assert listing["revision"] == cluster.alliance.revision == 3
     assert len(listing["nodes"]) == len(cluster.alliance.nodes)

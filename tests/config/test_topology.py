@@ -119,7 +119,6 @@ def test_appended_region_and_line_are_an_allowed_change() -> None:
         (EXTRA_REGION + SMALLEST, "region[0] must stay 'north'"),
         (SMALLEST.replace("400", "500"), "use `cerise line set-limit`"),
         (SMALLEST.replace('"north", "south"', '"south", "north"'), "add a new line instead"),
-        (SMALLEST.replace('"south"\n', '"south"\nreplica_count = 5\n'), "slots are fixed"),
         (SMALLEST + "[reservations]\nmax_route_count = 1", "restore max_route_count=3"),
     ],
 )

@@ -102,11 +102,9 @@ def count_recovering_acknowledgements(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 def count_recovering_votes(monkeypatch: pytest.MonkeyPatch) -> None:
-    def tally_votes(
-        votes: Any, slot: int, member_count: int, log: RaftLog, incarnation_ids: Any
-    ) -> Any:
-        election_result = quorum.tally_votes(votes, slot, member_count, log, incarnation_ids)
-        is_majority = 2 * len(votes) > member_count and log.last_index > 0
+    def tally_votes(state: MemberState, votes: Any) -> Any:
+        election_result = quorum.tally_votes(state, votes)
+        is_majority = 2 * len(votes) > state.member_count and state.log.last_index > 0
         return election_result or (quorum.ElectionResult() if is_majority else None)
 
     monkeypatch.setattr(election, "tally_votes", tally_votes)
@@ -215,7 +213,7 @@ def resume_without_operator(monkeypatch: pytest.MonkeyPatch) -> None:
     mutate_function(
         monkeypatch,
         quorum.tally_votes,
-        "incarnation_id in attested_incarnation_ids",
+        "granted_by_slot[slot].incarnation_id in state.attested_incarnation_ids",
         "log.last_index",
     )
 
@@ -224,8 +222,8 @@ def attest_later_incarnations(monkeypatch: pytest.MonkeyPatch) -> None:
     mutate_function(
         monkeypatch,
         quorum.tally_votes,
-        "incarnation_id in attested_incarnation_ids",
-        "attested_incarnation_ids",
+        "granted_by_slot[slot].incarnation_id in state.attested_incarnation_ids",
+        "state.attested_incarnation_ids",
     )
 
 

@@ -6,18 +6,17 @@ from contextlib import nullcontext
 
 import pytest
 
-from cerise.raft.core.clock import LogClock
 from cerise.raft.core.core import RaftCore
-from cerise.raft.core.leader import Leader
 from cerise.raft.core.messages import Append, VoteRequest
 from cerise.raft.core.timing import RaftOptions
-from tests.raft.move_scenario import run_move_scenario
-from tests.raft.planted_bugs import SAFETY_VIOLATION, mutate_function
+from cerise.raft.kernels import commitment
+from tests.raft.membership_scenarios import run_move_scenario
+from tests.raft.planted_bugs import SAFETY_VIOLATION, mutate_function, mutate_kernel
 from tests.raft.scenario import Scenario
 from tests.raft.scripting import finish_scenario, hold_also, permit_campaigns
 from tests.simulation.events import InvariantError
 from tests.simulation.faults import DAY_MS
-from tests.simulation.moves import SUCCESSOR_SLOT, Move, add_learner
+from tests.simulation.membership import SUCCESSOR_SLOT, Move, add_learner
 from tests.simulation.simulation import SIMULATION_OPTIONS
 
 STANDBY_SLOT = 6
@@ -98,12 +97,9 @@ def test_learner_clocks_do_not_count():
 @pytest.mark.parametrize("has_bug", [False, True])
 def test_leader_and_learner_commit_nothing(has_bug, monkeypatch):
     if has_bug:
-        mutate_function(
-            monkeypatch,
-            Leader.handle_response,
-            "is_voter = False",
-            "is_voter = progress.is_learner",
-        )
+        # The learner's acknowledgements count for the slot after the leader's.
+        old, new = "values[slot] = 0", "values[(member.slot + 1) % 3] = values[slot]"
+        mutate_kernel(monkeypatch, commitment.compute_quorum_value, old, new)
     scenario = Scenario()
     leader, *followers = scenario.list_nodes_leader_first()
     with expect_violation(has_bug):
@@ -123,8 +119,6 @@ def test_learner_is_not_elected_in_place_of_an_absent_member(has_bug, monkeypatc
         mutate_function(
             monkeypatch, RaftCore._handle_election_timeout, " and not state.is_learner", ""
         )
-        # A learner's slot has no clock sample.
-        mutate_function(monkeypatch, LogClock.record_wall_time, "[slot]", "[slot % 3]")
     scenario = Scenario()
     leader, first, second = scenario.list_nodes_leader_first()
     learner = start_move(scenario, leader).successor

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 from cerise.native.stages import is_stage_bound
+from cerise.raft.core.messages import OLD_MEMBER_COUNT_SLOT
 from cerise.raft.core.registers import APPLY_STAGE
 from cerise.raft.interface import Application, Entry, Snapshot
 from tests.simulation.events import InvariantError
@@ -27,9 +28,16 @@ class SafetyChecker:
         self.max_time_error_ms = 0
         # The term of the member that first applied the last entry.
         self._commit_term = 0
+        # From the start of a growth until its end is committed.
+        self.old_member_count: int | None = None
+        self._has_seen_growth_end = False
+
+    def begin_growth(self) -> None:
+        self.old_member_count, self._has_seen_growth_end = len(self._nodes), False
 
     def check_leader(self, node: "SimulatedNode") -> None:
         state = node.raft.state
+        self._has_seen_growth_end |= state.log.is_admitted(OLD_MEMBER_COUNT_SLOT, len(self._nodes))
         term = state.hard_state.term
         key = state.hard_state.epoch, term
         if key in self.leaders:
@@ -58,16 +66,33 @@ class SafetyChecker:
                     f"term {entry.term} against {expected.term}"
                 )
             return
-        majority = len(self._nodes) // 2 + 1
         key = entry.log_index, entry.term
-        if sum(key in other.disk.synced_entries for other in self._nodes) < majority:
-            raise InvariantError(f"entry {entry.log_index} is applied before a majority synced it")
+        for members in self._list_configurations(node, entry.log_index):
+            if 2 * sum(key in other.disk.synced_entries for other in members) <= len(members):
+                raise InvariantError(
+                    f"entry {entry.log_index} is applied before a majority synced it"
+                )
         if self.entries and entry.time_ms < self.entries[-1].time_ms:
             raise InvariantError(f"log time decreases at entry {entry.log_index}")
         if entry.time_ms > node.simulation.get_true_time_ms() + self.max_time_error_ms:
             raise InvariantError(f"entry {entry.log_index} is ahead of the true time")
         self.entries.append(entry)
         self._commit_term = max(self._commit_term, node.raft.state.hard_state.term)
+
+    def _list_configurations(
+        self, node: "SimulatedNode", log_index: int
+    ) -> list[Sequence["SimulatedNode"]]:
+        """Return the sets of members of which a majority must have the entry."""
+        if self.old_member_count is None:
+            return [self._nodes]
+        old_members, log = self._nodes[: self.old_member_count], node.raft.state.log
+        member_count, old_count = log.count_members(log_index)
+        if old_count == len(self._nodes):
+            self.old_member_count = None
+        if member_count < len(self._nodes):
+            return [old_members]
+        # A leader stops counting the old members apart once it has appended the growth's end.
+        return [self._nodes] if self._has_seen_growth_end else [self._nodes, old_members]
 
     def discard_entries_after(self, log_index: int) -> None:
         """Accept the loss that a forced recovery announces."""

@@ -56,6 +56,10 @@ class RandomFaults:
         self._kinds += required_kinds
         self._injectors = injectors
 
+    @property
+    def is_healed(self) -> bool:
+        return self._is_healed
+
     def run(self, duration_seconds: float) -> None:
         """Advance the simulation while injecting faults. Some of them last until `heal`."""
         simulation = self._simulation
@@ -64,12 +68,15 @@ class RandomFaults:
         while simulation.now < end_time:
             gap_seconds = self._random.expovariate(1 / self._mean_gap_seconds)
             simulation.run_for(min(gap_seconds, end_time - simulation.now + 1e-6))
-            group = self._random.choice(simulation.groups)
-            node = self._random.choice(group.nodes)
-            self._old_disks.setdefault(node.name, []).append(node.copy_disk())
-            if self._random.random() < 0.5:
-                node = group.get_leader() or node
-            self._inject_fault(self._random.choice(self._kinds), node)
+            self.inject_random_fault()
+
+    def inject_random_fault(self) -> None:
+        group = self._random.choice(self._simulation.groups)
+        node = self._random.choice(group.nodes)
+        self._old_disks.setdefault(node.name, []).append(node.copy_disk())
+        if self._random.random() < 0.5:
+            node = group.get_leader() or node
+        self._inject_fault(self._random.choice(self._kinds), node)
 
     def heal(self) -> None:
         """End every fault and start every node."""
@@ -157,7 +164,7 @@ class RandomFaults:
     def _jump_clock(self, node: SimulatedNode) -> None:
         # The leader remembers a member's last reported time, so always the same slots jump.
         group = node.group
-        jumping_node = group.nodes[node.slot % max(1, len(group.nodes) // 2)]
+        jumping_node = group.nodes[node.slot % max(1, group.member_count // 2)]
         if _is_minority([jumping_node], group):
             jumping_node.clock_offset_ms = self._random.choice([-DAY_MS, -5000, 5000, DAY_MS])
             self._undo_later(setattr, jumping_node, "clock_offset_ms", 0)
@@ -252,4 +259,7 @@ def _vouch_if_true(group: Group) -> None:
 
 
 def _is_minority(nodes: Collection[SimulatedNode], group: Group) -> bool:
-    return 2 * len(nodes) < len(group.nodes)
+    """During a growth, they must also be a minority of the old members."""
+    old_count = group.checker.old_member_count or len(group.nodes)
+    old_nodes = [node for node in nodes if node.slot < old_count]
+    return 2 * len(nodes) < len(group.nodes) and 2 * len(old_nodes) < old_count

@@ -175,7 +175,7 @@ class SimulatedNode:
             self.slot, group.member_count, group.options, self, self.disk, self.disk, random_source
         )
         self.raft = self._raft_loop.member
-        self.raft.set_learner_slots(group.learner_by_slot.keys() - {self.slot})
+        group.configure_member(self)
         self.application = group.create_application(self)
         self._checked_application = CheckedApplication(self, group.checker, self.application)
         self._raft_loop.start(self._checked_application)

@@ -36,9 +36,15 @@ class Group:
         self.options = options
         self.create_application = create_application
         self.nodes = [SimulatedNode(simulation, self, slot) for slot in range(member_count)]
-        self.member_count = member_count
+        self.member_count = self.target_member_count = member_count
         self.learner_by_slot: dict[int, SimulatedNode] = {}
         self.checker = SafetyChecker(self.nodes)
+
+    def configure_member(self, node: SimulatedNode) -> None:
+        """Tell a running node what the manifest would."""
+        slots = {*range(self.member_count, len(self.nodes)), *self.learner_by_slot}
+        node.raft.set_learner_slots(slots - {node.slot})
+        node.raft.set_target_member_count(self.target_member_count)
 
     def get_node(self, slot: int) -> SimulatedNode | None:
         return self.nodes[slot] if slot < len(self.nodes) else self.learner_by_slot.get(slot)

@@ -3,7 +3,7 @@
 import itertools
 import threading
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Self
@@ -28,15 +28,22 @@ class WideAreaNetwork:
     """Routes the traffic between regions through delay proxies, which can also hold it back.
 
     Enter the context before the cluster starts: it rewrites each node's `address_overrides`. With
-    `has_local_proxies`, the links inside a region can fail too.
+    `has_local_proxies`, the links inside a region can fail too. Each of `future_nodes` needs
+    `connect_node` once it exists.
     """
 
     def __init__(
-        self, cluster_directory: Path, round_trip_ms: float, *, has_local_proxies: bool = False
+        self,
+        cluster_directory: Path,
+        round_trip_ms: float,
+        *,
+        has_local_proxies: bool = False,
+        future_nodes: Sequence[Node] = (),
     ) -> None:
         self._cluster = LocalCluster(cluster_directory)
         self._round_trip_ms = round_trip_ms
-        nodes = self._cluster.alliance.nodes
+        nodes = [*self._cluster.alliance.nodes, *future_nodes]
+        self._overrides: dict[str, dict[str, tuple[str, int]]] = {node.name: {} for node in nodes}
         # The proxy's "regions" are only labels of a route's two ends. Here each node has its own.
         self._labels = {node.name: index for index, node in enumerate(nodes)}
         self._blocked: Counter[tuple[int, int]] = Counter()
@@ -53,7 +60,6 @@ class WideAreaNetwork:
                 self._pairs_by_proxy.setdefault(key, []).append((source, target))
 
     def __enter__(self) -> Self:
-        overrides: dict[str, dict[str, tuple[str, int]]] = {name: {} for name in self._labels}
         for (_, is_wide_area, _), pairs in self._pairs_by_proxy.items():
             proxy = self._exit_stack.enter_context(WorkerProcess("cerise.bench.proxy"))
             routes = [
@@ -63,9 +69,9 @@ class WideAreaNetwork:
             self._proxies.append(proxy)
         for proxy, pairs in zip(self._proxies, self._pairs_by_proxy.values(), strict=True):
             for (source, target), port in zip(pairs, proxy.receive_message(list[int]), strict=True):
-                overrides[source.name][target.name] = (LOOPBACK_HOST, port)
-        for name, addresses in overrides.items():
-            self._cluster.set_address_overrides(name, addresses)
+                self._overrides[source.name][target.name] = (LOOPBACK_HOST, port)
+        for node in self._cluster.alliance.nodes:
+            self._cluster.set_address_overrides(node.name, self._overrides[node.name])
         return self
 
     def __exit__(self, *_exception: object) -> None:
@@ -89,6 +95,11 @@ class WideAreaNetwork:
             yield
         finally:
             self._update_proxies(Counter(), labels)
+
+    def connect_node(self, node: Node) -> None:
+        """Route the traffic of a new node, which has not started yet."""
+        self._cluster.set_address_overrides(node.name, self._overrides[node.name])
+        self.update_port(node)
 
     def update_port(self, node: Node) -> None:
         """Lead new connections to the port of a node that has moved."""

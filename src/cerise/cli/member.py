@@ -9,6 +9,7 @@ import click
 import msgspec
 
 from cerise.cli.common import LocalPath, cluster_option, format_option, format_table, print_result
+from cerise.cluster.growing import finish_growths
 from cerise.cluster.joining import compute_fingerprint, create_request, decode_requests
 from cerise.cluster.machine import (
     create_machine_requests,
@@ -55,6 +56,10 @@ def _read_input_file(path: Path) -> bytes:
     if len(content) > MAX_MANIFEST_BYTES:
         raise InputError(f"{path} exceeds {MAX_MANIFEST_BYTES} bytes; pass the right file")
     return content
+
+
+def _report_progress(text: str) -> None:
+    click.echo(text, err=True)
 
 
 def _publish_and_print(
@@ -239,9 +244,18 @@ def install_membership(directory: Path, manifest_path: Path, start: str | None) 
     help="Default: topology.toml in the cluster directory.",
 )
 @click.option("--preview", is_flag=True, help="Only list the changes.")
+@click.option(
+    "--wait", help="Wait this long for a growing region's replicas to run, and then exit with 4."
+)
 @format_option
-def apply_topology_file(cluster_directory: Path, topology_path: Path | None, preview: bool) -> None:
-    """Add regions, lines, operators or gateways, or move nodes, from an edited topology file."""
+def apply_topology_file(
+    cluster_directory: Path, topology_path: Path | None, preview: bool, wait: str | None
+) -> None:
+    """Add regions, lines, operators, gateways or replicas, or change addresses, from a file.
+
+    Repeat it once the new replicas of a region run, to give them their votes.
+    """
+    timeout_seconds = None if wait is None else parse_duration_seconds(wait)
     directory = ClusterDirectory(cluster_directory)
     source_path = topology_path or directory.topology_path
     content = read_topology_file(source_path)
@@ -259,10 +273,11 @@ def apply_topology_file(cluster_directory: Path, topology_path: Path | None, pre
         print_result({"changes": changes}, lambda: "\n".join(changes) or "No changes.")
         return
     synchronize_authority(directory)
-    alliance = apply_topology(directory, topology)
+    apply_topology(directory, topology)
     if not directory.topology_path.exists() or not source_path.samefile(directory.topology_path):
         write_file_atomically(directory.topology_path, content, mode=0o644)
-    _publish_and_print(cluster_directory, alliance, changes)
+    changes += finish_growths(directory, timeout_seconds, _report_progress)
+    _publish_and_print(cluster_directory, load_alliance(cluster_directory), changes)
 
 
 @command.command("move")
@@ -283,9 +298,7 @@ def move_replica(cluster_directory: Path, name: str, cancel: bool, wait: str | N
     if cancel:
         alliance = cancel_move(directory, name)
     else:
-        alliance = finish_move(
-            directory, name, timeout_seconds, lambda text: click.echo(text, err=True)
-        )
+        alliance = finish_move(directory, name, timeout_seconds, _report_progress)
     change = f"{name} is on {alliance.get_node(name).host}; stop its process on any other machine"
     _publish_and_print(cluster_directory, alliance, [change])
 

@@ -25,6 +25,8 @@ from cerise.config.alliance import (
     LOOPBACK_HOST,
     SUCCESSOR_SLOT,
     Alliance,
+    Growth,
+    GrowthPhase,
     Move,
     Node,
     Role,
@@ -79,11 +81,7 @@ def begin_moves(
     """List each request's key as the successor of its replica, at the address in `topology`."""
 
     def add_successors(authority: Authority, alliance: Alliance) -> Alliance:
-        if not has_learners(alliance.active_version):
-            raise InputError(
-                f"a move needs cluster version 6, and {alliance.active_version} is active; run "
-                "`cerise member activate`"
-            )
+        _check_learner_version(alliance, "a move")
         check_topology_change(alliance.topology, topology)
         for request in requests:
             alliance = _add_successor(authority, alliance, request, topology)
@@ -126,6 +124,7 @@ def apply_topology(directory: ClusterDirectory, topology: Topology) -> Alliance:
         check_topology_change(alliance.topology, topology)
         if topology != alliance.topology and alliance.moves:
             raise _create_move_error(alliance.moves[0])
+        growths = (*alliance.growths, *_list_new_growths(alliance, topology))
         old_node_by_name = {node.name: node for node in alliance.nodes}
         nodes = []
         for node in place_nodes(topology, alliance.nodes):
@@ -140,6 +139,7 @@ def apply_topology(directory: ClusterDirectory, topology: Topology) -> Alliance:
         revised = replace(
             alliance,
             topology=topology,
+            growths=growths,
             nodes=tuple(nodes),
             operator_public_keys=alliance.operator_public_keys + (b"",) * new_operator_count,
         )
@@ -280,6 +280,25 @@ def _collect_fingerprints(alliance: Alliance) -> set[str]:
     return {alliance.admin_key_fingerprint, *fingerprints} - {""}
 
 
+def _check_learner_version(alliance: Alliance, change: str) -> None:
+    if not has_learners(alliance.active_version):
+        raise InputError(
+            f"{change} needs cluster version 6, and {alliance.active_version} is active; run "
+            "`cerise member activate`"
+        )
+
+
+def _list_new_growths(alliance: Alliance, topology: Topology) -> list[Growth]:
+    growths = [
+        Growth(index, region.replica_count)
+        for index, region in enumerate(alliance.topology.regions)
+        if topology.regions[index].replica_count > region.replica_count
+    ]
+    if growths:
+        _check_learner_version(alliance, "a higher replica_count")
+    return growths
+
+
 def _create_move_error(move: Move) -> InputError:
     return InputError(
         f"{move.replica_name} is moving; first run `cerise member move {move.replica_name}`, "
@@ -322,6 +341,9 @@ def _add_successor(
     for move in alliance.moves:
         if alliance.get_successor(move).region_index == node.region_index:
             raise _create_move_error(move)
+    growth = alliance.find_growth(node.region_index)
+    if growth is not None and growth.phase is not GrowthPhase.FINISHED:
+        raise InputError(f"the region of {node.name} is growing; first run `cerise member apply`")
     hosts = topology.regions[node.region_index].replica_hosts
     move = Move(node.name, f"{node.name}-successor", hosts[node.index] if hosts else None)
     successor = place_learner(node, move.address, alliance.list_processes())

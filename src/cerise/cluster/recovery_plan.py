@@ -67,7 +67,7 @@ def create_plan(
 ) -> RecoveryPlan:
     """Choose the best copy, or that of the replica `source_name`, or none with `discard_log`."""
     alliance = access.alliance
-    replicas = alliance.list_nodes(Role.REPLICA, region_index)
+    replicas = alliance.list_voters(region_index)
     _check_arguments(alliance, replicas, source_name)
     statuses = access.fetch_statuses(alliance.list_nodes(Role.REPLICA))
     leader = find_leader(alliance, region_index, statuses)

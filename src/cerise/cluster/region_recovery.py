@@ -117,7 +117,7 @@ def wait_until_serving(
     """Start the region's local replicas. Return its leader's status, and the accepted shifts."""
     deadline = time.monotonic() + timeout_seconds
     access = ReplicaAccess(cluster)
-    replicas = access.alliance.list_nodes(Role.REPLICA, region_index)
+    replicas = access.alliance.list_voters(region_index)
     started_nodes = [node for node in replicas if access.get_stopped_directory(node)]
     for node in started_nodes:
         cluster.start_node(node.name, wait=False)
@@ -128,8 +128,7 @@ def wait_until_serving(
             access = ReplicaAccess(cluster)
         alliance = access.alliance
         statuses = access.fetch_statuses(
-            alliance.list_nodes(Role.REPLICA, region_index)
-            + alliance.list_nodes(Role.GATEWAY, region_index)
+            alliance.list_voters(region_index) + alliance.list_nodes(Role.GATEWAY, region_index)
         )
         leader = find_leader(alliance, region_index, statuses)
         # A leader can need the other regions to learn that.
@@ -165,7 +164,7 @@ def _describe_obstacle(
     if leader is None:
         absent_names = [
             node.name
-            for node in alliance.list_nodes(Role.REPLICA, region_index)
+            for node in alliance.list_voters(region_index)
             if statuses.get(node, {}).get("epoch", -1) < alliance.get_region_epoch(region_index)
         ]
         if absent_names:

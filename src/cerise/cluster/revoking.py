@@ -40,11 +40,11 @@ def _list_joined_nodes(alliance: Alliance, role: Role) -> list[Node]:
     return [node for node in alliance.list_nodes(role) if node.key_fingerprint]
 
 
-def _describe_leases(alliance: Alliance) -> tuple[bool, set[tuple[str, str]]]:
+def _describe_leases(alliance: Alliance) -> object:
     """Return what a confirmation assumes of the manifest."""
     nodes = _list_joined_nodes(alliance, Role.REPLICA) + _list_joined_nodes(alliance, Role.GATEWAY)
     keys = {(node.name, node.key_fingerprint) for node in nodes}
-    return requires_gateway_lease(alliance.active_version), keys
+    return requires_gateway_lease(alliance.active_version), keys, alliance.growths
 
 
 class _Holders:

@@ -98,6 +98,22 @@ class Move(msgspec.Struct, frozen=True):
     is_retired: bool = False
 
 
+class GrowthPhase(StrEnum):
+    # The new replicas are learners, and count toward no majority.
+    LEARNING = "learning"
+    # The log admits them, and a majority needs most of the old replicas too.
+    JOINT = "joint"
+    FINISHED = "finished"
+
+
+class Growth(msgspec.Struct, frozen=True):
+    """A region's growth. It stays in the manifest, because the log starts with the old count."""
+
+    region_index: int
+    old_replica_count: int
+    phase: GrowthPhase = GrowthPhase.LEARNING
+
+
 class Alliance(msgspec.Struct, frozen=True):
     """One revision of the manifest."""
 
@@ -129,6 +145,7 @@ class Alliance(msgspec.Struct, frozen=True):
     # Processes that follow a region's log without a vote. Clients and other regions ignore them.
     learners: tuple[Node, ...] = ()
     moves: tuple[Move, ...] = ()
+    growths: tuple[Growth, ...] = ()
 
     def list_nodes(self, role: Role, region_index: int | None = None) -> list[Node]:
         """Return the nodes of `role` by region and index, optionally those of one region."""
@@ -153,6 +170,22 @@ class Alliance(msgspec.Struct, frozen=True):
         """Return the move of which `name` is the replica or the successor."""
         moves = (move for move in self.moves if name in (move.replica_name, move.successor_name))
         return next(moves, None)
+
+    def find_growth(self, region_index: int) -> Growth | None:
+        return next((each for each in self.growths if each.region_index == region_index), None)
+
+    def list_voter_sets(self, region_index: int) -> list[list[Node]]:
+        """Return the sets of a region's replicas in each of which a quorum has a majority."""
+        replicas = self.list_nodes(Role.REPLICA, region_index)
+        growth = self.find_growth(region_index)
+        if growth is None or growth.phase is GrowthPhase.FINISHED:
+            return [replicas]
+        old_replicas = replicas[: growth.old_replica_count]
+        return [old_replicas] if growth.phase is GrowthPhase.LEARNING else [old_replicas, replicas]
+
+    def list_voters(self, region_index: int) -> list[Node]:
+        """Return a region's replicas, without those that a growth has yet to admit."""
+        return self.list_voter_sets(region_index)[-1]
 
     def get_successor(self, move: Move) -> Node:
         return next(node for node in self.learners if node.name == move.successor_name)

@@ -10,7 +10,6 @@ from cerise.errors import InputError
 
 # (table, field) -> why the field is fixed, and what to do instead.
 _CORRECTION_BY_FIXED_FIELD = {
-    ("region", "replica_count"): "a region's Raft slots are fixed; restore the value",
     ("line", "region_indexes"): "restore its regions, and add a new line instead",
     ("line", "limits_kw"): "restore the initial limits, and use `cerise line set-limit`",
     ("operator", "region_index"): "its certificate names the region; set its previous region",
@@ -24,6 +23,12 @@ _ADJUSTABLE_FIELDS_BY_TABLE: dict[str, Collection[str]] = {
 
 def check_topology_change(old: Topology, new: Topology) -> list[str]:
     """Describe how `new` differs from `old`, or raise InputError if a difference is not allowed."""
+    for old_region, region in zip(old.regions, new.regions, strict=False):
+        if region.name == old_region.name and region.replica_count < old_region.replica_count:
+            raise InputError(
+                f"region {region.name!r}: replica_count cannot fall; restore "
+                f"replica_count={old_region.replica_count}"
+            )
     changes = [
         *_check_tables("region", old.regions, new.regions, new),
         *_check_tables("line", old.lines, new.lines, new),

@@ -69,7 +69,7 @@ def requires_gateway_lease(version: int) -> bool:
 
 
 def has_learners(version: int) -> bool:
-    """A manifest may list learners, through which a replica moves to another machine."""
+    """A manifest may list learners, through which a replica moves or a region grows."""
     return version >= 6
 
 

@@ -1,6 +1,7 @@
 """Reads a region through each of its gateways, and combines their reports."""
 
 import asyncio
+import itertools
 from pathlib import Path
 from typing import TypeVar
 
@@ -60,7 +61,7 @@ def _merge_statuses(gateways: list[RegionHealth]) -> list[ReplicaStatus | None]:
     """Return each replica's newest status. A leader of an earlier term is not the leader."""
     statuses = [
         max(filter(None, copies), key=lambda each: (each.term, each.applied_index), default=None)
-        for copies in zip(*(each.replicas for each in gateways), strict=True)
+        for copies in itertools.zip_longest(*(each.replicas for each in gateways))
     ]
     term = max((each.term for each in statuses if each and each.is_leader), default=0)
     return [
@@ -118,7 +119,8 @@ class RegionReader:
         for _, report in results:
             if isinstance(report, AuthorizationError) and not reports:
                 raise report
-        statuses = _merge_statuses(reports) or [None] * len(replicas)
+        # A gateway's manifest may be on the other side of a growth.
+        statuses = (_merge_statuses(reports) + [None] * len(replicas))[: len(replicas)]
         silent_replicas = [node for node in replicas if statuses[node.index] is None]
         probed_states = await asyncio.gather(*map(self._prober.get_state, silent_replicas))
         running_count = len(replicas) - len(silent_replicas) + probed_states.count("up")
@@ -130,7 +132,7 @@ class RegionReader:
             states[node] = (
                 _classify_gateway(report, statuses, running_count > 0) if is_up else state
             )
-        has_majority = 2 * running_count > len(replicas)
+        has_majority = 2 * running_count > len(self.alliance.list_voters(region_index))
         view = RegionView(statuses, has_majority, reports) if reports else None
         # Without a majority, the call would occupy one of the operator's few call slots.
         lines = await self._read_lines(reports, statuses) if has_majority else []

@@ -25,6 +25,8 @@ class KeyProver:
 
     def __init__(self, links: Sequence[Link]) -> None:
         self._links = links
+        # A client counts that many first replicas. One with an old manifest may miss a growth.
+        self.voter_counts = {len(links)}
         self._nonces: dict[SendProof, bytes] = {}
         self._task: asyncio.Task[None] | None = None
 
@@ -47,22 +49,27 @@ class KeyProver:
             await asyncio.sleep(_MIN_INTERVAL_SECONDS)
 
     async def _collect_endorsements(self, nonce_hash: bytes) -> list[Endorsement]:
-        """Return those of the first majority, or none."""
-        majority_count = len(self._links) // 2 + 1
-        links = [link for link in self._links if link.is_connected]
-        if len(links) < majority_count:
-            return []
+        """Return the first that have a majority for each of `voter_counts`, or else for any."""
+        slots = [slot for slot, link in enumerate(self._links) if link.is_connected]
+        counts = [count for count in self.voter_counts if _is_majority(slots, count)]
+        links = [self._links[slot] for slot in slots if slot < max(counts, default=0)]
         tasks = [asyncio.create_task(_fetch_endorsement(link, nonce_hash)) for link in links]
         endorsements: list[Endorsement] = []
+        results = []
         try:
             for result in asyncio.as_completed(tasks):
                 endorsements += await result
-                if len(endorsements) == majority_count:
-                    return endorsements
-            return []
+                slots = [each.replica_index for each in endorsements]
+                if all(results := [_is_majority(slots, count) for count in counts]):
+                    break
+            return endorsements if any(results) else []
         finally:
             for task in tasks:
                 task.cancel()
+
+
+def _is_majority(slots: Sequence[int], voter_count: int) -> bool:
+    return 2 * sum(slot < voter_count for slot in slots) > voter_count
 
 
 async def _fetch_endorsement(link: Link, nonce_hash: bytes) -> list[Endorsement]:

@@ -71,18 +71,12 @@ class ReplicaGroup:
         router.add_frame_handler(FrameKind.SHIFT_CHANGES, self.watchers.handle_changes)
         router.add_connect_handler(self._handle_connect)
         router.add_close_handler(self._handle_close)
-        self._nodes = context.alliance.list_nodes(Role.REPLICA, context.node.region_index)
-        self._links = [
-            Link(
-                *context.get_address(node),
-                get_node_identity(context.alliance, node),
-                lambda: context.tls.peer_client,
-                router,
-            )
-            for node in self._nodes
-        ]
+        self._router = router
+        # By slot.
+        self._links: list[Link] = []
         self.key_prover = KeyProver(self._links)
         self._min_epoch = context.alliance.get_region_epoch(context.node.region_index)
+        self._update_links(context.alliance)
         context.on_alliance_change(self._update_links)
 
     @property
@@ -177,10 +171,22 @@ class ReplicaGroup:
         return None
 
     def _update_links(self, alliance: Alliance) -> None:
-        previous_epoch = self._min_epoch
-        self._min_epoch = alliance.get_region_epoch(self._context.node.region_index)
-        for node, link in zip(self._nodes, self._links, strict=True):
-            link.host, link.port = self._context.get_address(node)
+        context, region_index = self._context, self._context.node.region_index
+        previous_epoch, self._min_epoch = self._min_epoch, alliance.get_region_epoch(region_index)
+        nodes, growth = (
+            alliance.list_nodes(Role.REPLICA, region_index),
+            alliance.find_growth(region_index),
+        )
+        for node in nodes[len(self._links) :]:
+            peer = *context.get_address(node), get_node_identity(alliance, node)
+            self._links.append(Link(*peer, lambda: context.tls.peer_client, self._router))
+        voter_count = len(alliance.list_voters(region_index))
+        self.key_prover.voter_counts = {
+            voter_count,
+            growth.old_replica_count if growth else voter_count,
+        }
+        for node, link in zip(nodes, self._links, strict=True):
+            link.host, link.port = context.get_address(node)
             if self._min_epoch > previous_epoch and link.connection is not None:
                 link.connection.close("the region has a new epoch")
 

@@ -61,13 +61,18 @@ def verify_proof(
     replicas = {
         node.index: node for node in alliance.list_nodes(Role.REPLICA, gateway.region_index)
     }
-    nonce_hash, revisions = hash_nonces(proof.nonces), []
+    nonce_hash, revision_by_index = hash_nonces(proof.nonces), {}
     for index, each in {each.replica_index: each for each in proof.endorsements}.items():
         if index in replicas and 0 <= each.revision < 1 << 64:
             statement = _encode_statement(each.revision, gateway_fingerprint, nonce_hash)
             if _is_signed_by(alliance, replicas[index], each, statement):
-                revisions.append(each.revision)
-    return max(revisions) if nonce in proof.nonces and 2 * len(revisions) > len(replicas) else None
+                revision_by_index[index] = each.revision
+    # During a growth, the gateway may count either the old replicas or all.
+    has_majority = any(
+        2 * sum(node.index in revision_by_index for node in voters) > len(voters)
+        for voters in alliance.list_voter_sets(gateway.region_index)
+    )
+    return max(revision_by_index.values()) if nonce in proof.nonces and has_majority else None
 
 
 def _encode_statement(revision: int, gateway_fingerprint: str, nonce_hash: bytes) -> bytes:

@@ -26,9 +26,11 @@ PullRevocations = Callable[[Node], Awaitable[Update]]
 
 
 def has_majority(alliance: Alliance, region_index: int, names: Collection[str]) -> bool:
-    """Return whether `names` include most of the region's replicas."""
-    replicas = alliance.list_nodes(Role.REPLICA, region_index)
-    return 2 * sum(node.name in names for node in replicas) > len(replicas)
+    """Return whether `names` include most of the region's replicas, and in a growth of the old."""
+    return all(
+        2 * sum(node.name in names for node in replicas) > len(replicas)
+        for replicas in alliance.list_voter_sets(region_index)
+    )
 
 
 class _Puller:
@@ -88,9 +90,11 @@ class GatewayLease:
     def _record_pull(self, replica: Node, reply: Update, start_seconds: float) -> None:
         if reply.has_lease:
             self._pull_times[replica.name] = start_seconds
-            times = sorted(self._list_pull_times().values(), reverse=True)
-            expiry_seconds = times[len(times) // 2] + LEASE_SECONDS
-            context = self._context
+            context, times = self._context, self._list_pull_times()
+            expiry_seconds = LEASE_SECONDS + min(
+                sorted(times[node] for node in replicas)[len(replicas) // 2]
+                for replicas in context.alliance.list_voter_sets(context.node.region_index)
+            )
             context.lease_expiry_seconds = max(context.lease_expiry_seconds, expiry_seconds)
 
     def _start_at_activation(self, alliance: Alliance) -> None:

@@ -24,6 +24,7 @@ _KINDS_WITH_WORKING_GATEWAYS = (
     "one-way-regions",
     "wipe-disk",
     "move-replica",
+    "grow-region",
 )
 _FAILOVER_KINDS = ("pause-machine", "kill-gateway", "pause-gateway", "restart")
 
@@ -134,7 +135,7 @@ class Timeline(Outcomes):
                 yield from report_shifts(
                     "late_during_rejoin", numbers[period][self.is_late[period]]
                 )
-            elif fault.kind == "move-replica":
+            elif fault.kind in ("move-replica", "grow-region"):
                 period = self.select_period(fault.start, end)
                 yield from report_shifts(
                     "late_during_membership_change", numbers[period][self.is_late[period]]

@@ -59,7 +59,6 @@ class FaultActions:
         # The content of each sealed file before `corrupt_disk` first changed it.
         self._original_contents: dict[Path, bytes] = {}
         self._cluster = cluster
-        self._alliance = cluster.alliance
         self.block_links = network.block_links
         self.curtail_all_lines = session.curtail_all_lines
         self._session = session
@@ -67,7 +66,7 @@ class FaultActions:
             cluster, session.observations, session.control_room, session.reader, session.run_call
         )
         self.destroy_region = self._region_loss.destroy_region
-        self.move_replica = MembershipChanges(cluster, network, session.observations).move_replica
+        self.membership = MembershipChanges(cluster, network, session.observations)
 
     def excuse_exit(self, node_name: str, log_tail: str) -> bool:
         """Return whether the node's error names a file that a fault corrupted, once for each."""
@@ -104,9 +103,9 @@ class FaultActions:
     @contextmanager
     def kill_and_audit(self) -> Iterator[None]:
         """Kill every node under load, and note which shifts are on a majority of the disks."""
-        with self.kill_nodes(list(self._alliance.nodes)):
+        with self.kill_nodes(list(self._cluster.alliance.nodes)):
             audit_time = time.monotonic()
-            regions = range(len(self._alliance.topology.regions))
+            regions = range(len(self._cluster.alliance.topology.regions))
             self.disk_audits.append((audit_time, list(map(self._read_majority, regions))))
             yield
 
@@ -261,7 +260,7 @@ class FaultActions:
         return restore_copy
 
     def _read_majority(self, region: int) -> Rows:
-        nodes = self._alliance.list_nodes(Role.REPLICA, region)
+        nodes = self._cluster.alliance.list_nodes(Role.REPLICA, region)
         disks = list(map(self._read_disk, nodes))
         numbers, copy_counts = np.unique(np.concatenate(disks), return_counts=True)
         return numbers[copy_counts > len(nodes) // 2]

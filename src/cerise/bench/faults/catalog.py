@@ -8,7 +8,7 @@ from dataclasses import dataclass, replace
 
 from cerise.bench.faults.actions import FaultActions
 from cerise.bench.faults.hooks import Switch
-from cerise.bench.faults.membership import MOVE_KILLS
+from cerise.bench.faults.membership import GROWTH_KILLS, MOVE_KILLS, list_future_replicas
 from cerise.bench.faults.region_loss import RecoverySource
 from cerise.bench.load.record import REGION_LOSS_KINDS
 from cerise.cluster.local import LocalCluster
@@ -46,7 +46,8 @@ FAULT_KINDS = (
     "disk-and-pause",
 )
 # These run only on request, because each takes up to a minute.
-_MEMBERSHIP_KINDS = ("move-replica", "move-and-kill")
+GROWTH_KINDS = ("grow-region", "grow-and-kill")
+_MEMBERSHIP_KINDS = ("move-replica", "move-and-kill", *GROWTH_KINDS)
 OPTIONAL_KINDS = ("long-outage", *REGION_LOSS_KINDS, *_MEMBERSHIP_KINDS)
 # These start in a healthy cluster, and no other fault starts meanwhile.
 EXCLUSIVE_KINDS = ("second-restart", "disk-and-pause", *REGION_LOSS_KINDS, *_MEMBERSHIP_KINDS)
@@ -80,6 +81,14 @@ class FaultCatalog:
 
     def plan_fault(self, kind: str, generator: random.Random) -> PlannedFault:
         """Choose the target of a fault of `kind`. Leaders are those of this moment."""
+        self._alliance = self._cluster.alliance
+        if kind in GROWTH_KINDS and (new_nodes := list_future_replicas(self._alliance)[:2]):
+            group = self._alliance.list_nodes(Role.REPLICA, new_nodes[0].region_index)
+            kill = generator.choice(GROWTH_KILLS) if kind == "grow-and-kill" else None
+            target = self._alliance.topology.regions[group[0].region_index].name
+            action = self._actions.membership.grow_region(group, kill)
+            claims = _get_names(group + new_nodes)
+            return PlannedFault(group, action, claims, f"{target}: {kill}" if kill else target)
         if kind == "retry-storm":
             nodes = self._alliance.list_nodes(Role.GATEWAY)
             return PlannedFault(nodes, self._actions.repeat_requests(), frozenset([kind]), "sites")
@@ -149,9 +158,11 @@ class FaultCatalog:
             action = actions.destroy_region(group, source)
             return PlannedFault(group, action, _get_names(group), target)
         if kind in _MEMBERSHIP_KINDS:
-            kill = next(self._move_kills) if kind == "move-and-kill" else None
+            kill = next(self._move_kills) if kind.endswith("kill") else None
             target = f"{group[0].name}: {kill}" if kill else group[0].name
-            return PlannedFault(group, actions.move_replica(group, kill), _get_names(group), target)
+            return PlannedFault(
+                group, actions.membership.move_replica(group, kill), _get_names(group), target
+            )
         if kind == "clock-jump-majority":
             nodes = [*group[generator.randint(0, 1) :], gateway]
             action = actions.set_switch(nodes, Switch.CLOCK_OFFSET_SECONDS, _draw_offset(generator))

@@ -33,7 +33,7 @@ class FaultInjector:
         self._cluster = cluster
         self._actions = actions
         self._observations = observations
-        self._names = [node.name for node in cluster.alliance.nodes]
+        self._names = {node.name for node in cluster.alliance.nodes}
         self._running: dict[Future[None], PlannedFault] = {}
         self._is_interrupted = threading.Event()
 
@@ -87,7 +87,8 @@ class FaultInjector:
             for future in [future for future in self._running if future.done()]:
                 future.result()
                 del self._running[future]
-            for name in self._names:
+                self._names.update(node.name for node in self._cluster.alliance.nodes)
+            for name in sorted(self._names):
                 if not any(name in fault.claims for fault in self._running.values()):
                     self._restart_if_exited(name)
             if is_done():

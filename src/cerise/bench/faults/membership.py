@@ -1,19 +1,25 @@
 """Changes a region's replicas under load as docs/operations.md says, and kills a process."""
 
+import json
 import subprocess
 import sys
 import tempfile
 import time
+import tomllib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from cerise.bench.faults.session import RECOVERY_TIMEOUT_SECONDS
 from cerise.bench.load.record import Observations
 from cerise.bench.network import WideAreaNetwork
 from cerise.cluster.local import LocalCluster
-from cerise.config.alliance import MANIFEST_FILE_NAME, Node
+from cerise.cluster.placement import place_nodes
+from cerise.config.alliance import MANIFEST_FILE_NAME, Alliance, GrowthPhase, Node, Role
+from cerise.config.layout import ClusterDirectory
 from cerise.errors import UnavailableError
 
 _POLL_SECONDS = 0.002
@@ -34,7 +40,25 @@ MOVE_KILLS = [
     Kill(step, victim)
     for victim in ("leader", "new", "old", "command", "follower")
     for step in ("retired", "handed over", "started")
+    # The command begins after that step.
+    if (step, victim) != ("started", "command")
 ]
+
+
+GROWTH_KILLS = [
+    Kill(step, victim)
+    for victim in ("leader", "new", "command", "follower")
+    for step in ("started", GrowthPhase.JOINT, "admitted")
+    if (step, victim) != ("started", "command")
+]
+_GROWN_REPLICA_COUNT = 5
+
+
+def list_future_replicas(alliance: Alliance) -> list[Node]:
+    """Return the replicas that the regions lack to five. Their ports are not the final ones."""
+    regions = (replace(x, replica_count=_GROWN_REPLICA_COUNT) for x in alliance.topology.regions)
+    nodes = place_nodes(replace(alliance.topology, regions=tuple(regions)), alliance.nodes)
+    return [node for node in nodes if node not in alliance.nodes]
 
 
 class MembershipChanges:
@@ -79,6 +103,37 @@ class MembershipChanges:
         # Deleting it would stall the file system, which all nodes share here.
         old_directory.path.rename(path.with_name("predecessor"))
         old_directory.path.symlink_to(path)
+
+    @contextmanager
+    def grow_region(self, group: list[Node], kill: Kill | None) -> Iterator[None]:
+        """Add two replicas to `group`, which start when the block ends."""
+        cluster, region_index = self._cluster, group[0].region_index
+        path = ClusterDirectory(cluster.path).topology_path
+        document = tomllib.loads(path.read_text())
+        document["region"][region_index]["replica_count"] = _GROWN_REPLICA_COUNT
+        path.write_text("".join(f"{x} = {_format_toml(value)}\n" for x, value in document.items()))
+        _run_command("apply", "--cluster", cluster.path)
+        new_nodes = cluster.alliance.list_nodes(Role.REPLICA, region_index)[len(group) :]
+        yield
+        for node in new_nodes:
+            self._network.connect_node(node)
+            cluster.start_node(node.name, wait=False)
+
+        def get_step() -> str:
+            growth, status = (
+                cluster.alliance.find_growth(region_index),
+                cluster.get_node_status(new_nodes[0].name),
+            )
+            if growth is not None and growth.phase is not GrowthPhase.LEARNING:
+                is_admitted = (
+                    growth.phase is GrowthPhase.JOINT
+                    and status.get("member_count") == _GROWN_REPLICA_COUNT
+                )
+                return "admitted" if is_admitted else growth.phase
+            return "started" if status.get("has_leader") else "approved"
+
+        victims = {"new": (cluster, new_nodes[1].name)}
+        self._supervise_command(["apply"], get_step, GrowthPhase.FINISHED, group, victims, kill)
 
     def _supervise_command(
         self,
@@ -131,6 +186,14 @@ class MembershipChanges:
             if bool(cluster.get_node_status(node.name).get("leader")) == (role == "leader")
         ]
         return cluster, (names or [nodes[0].name])[0]
+
+
+def _format_toml(value: object) -> str:
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{key} = {_format_toml(x)}" for key, x in value.items()) + "}"
+    if isinstance(value, list):
+        return "[" + ", ".join(map(_format_toml, value)) + "]"
+    return json.dumps(value)
 
 
 def _run_command(*arguments: object) -> None:

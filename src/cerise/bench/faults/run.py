@@ -11,9 +11,10 @@ from pathlib import Path
 from cerise.bench.checker.disks import compute_booking_digest, read_booking_digest
 from cerise.bench.faults.actions import FaultActions
 from cerise.bench.faults.budgets import import_history, list_trainers, record_budget
-from cerise.bench.faults.catalog import FAULT_KINDS
+from cerise.bench.faults.catalog import FAULT_KINDS, GROWTH_KINDS
 from cerise.bench.faults.hooks import use_hooks
 from cerise.bench.faults.injector import FaultInjector
+from cerise.bench.faults.membership import list_future_replicas
 from cerise.bench.faults.session import ClientSession, RunOptions
 from cerise.bench.load.record import Record, save_record
 from cerise.bench.network import WideAreaNetwork
@@ -45,7 +46,10 @@ def run_local_faults(
         cluster = LocalCluster(directory / "cluster", may_fork=False)
         for node in list_trainers(cluster):
             import_history(cluster, node)
-        network = WideAreaNetwork(cluster.path, _ROUND_TRIP_MS, has_local_proxies=True)
+        future_nodes = list_future_replicas(cluster.alliance) if {*kinds} & {*GROWTH_KINDS} else []
+        network = WideAreaNetwork(
+            cluster.path, _ROUND_TRIP_MS, has_local_proxies=True, future_nodes=future_nodes
+        )
         stack.enter_context(network)
         stack.enter_context(cluster).start()
         session = ClientSession(stack, cluster.path, options)

@@ -33,17 +33,17 @@ def _count_committed_rejoins(
 ) -> ElectionResult | None:
     """A log with a voter's committed Rejoin has every entry that the voter may have forgotten."""
     log = state.log
-    incarnation_ids = tuple(
-        vote.incarnation_id
+    incarnation_id_by_slot = {
+        vote.slot: vote.incarnation_id
         for vote in granted_by_slot.values()
         if log.is_admitted(vote.slot, vote.incarnation_id)
         and (
             not vote.is_recovering
             or log.admission_by_slot[vote.slot].log_index <= state.commit_index
         )
-    )
-    if 2 * len(incarnation_ids) > state.member_count:
-        return ElectionResult(awaited_incarnation_ids=incarnation_ids)
+    }
+    if state.is_quorum(incarnation_id_by_slot):
+        return ElectionResult(awaited_incarnation_ids=tuple(incarnation_id_by_slot.values()))
     return None
 
 

@@ -20,6 +20,7 @@ from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
 from cerise.raft import shared
+from cerise.raft.core.registers import SLOT_COUNT
 from cerise.raft.shared import ClockRegisters, WallSample
 
 ClockState = Literal["synchronized", "provisional", "unknown", "ahead"]
@@ -107,7 +108,7 @@ class LogClock(ClockRegisters):
     """One member's copy. An offset is a Unix time in ms minus the monotonic time `now`."""
 
     def __init__(self, member_count: int, now: float) -> None:
-        self._member_count = member_count
+        self.member_count = member_count
         self._start_time = now
         # Set by an application that calls `confirm_by_readings`.
         self.has_peer_groups = False
@@ -116,7 +117,7 @@ class LogClock(ClockRegisters):
         self.offset_ms = self.saved_offset_ms = self.disagreement_offset_ms = math.nan
         self.stale_input_end_time = -math.inf
         # One for each slot.
-        self.wall_samples = (WallSample * member_count)()
+        self.wall_samples = (WallSample * SLOT_COUNT)()
         self._discard_samples()
         self._time_service = TimeServiceStatus()
         self._own_wall_offset_ms = 0.0
@@ -244,7 +245,7 @@ class LogClock(ClockRegisters):
                 agreeing_count = sum(_agrees(each, majority_ms) for each in offsets_ms)
                 if (
                     1000 * now + majority_ms >= log_time_ms - MAX_TIME_ERROR_MS
-                    or 2 * agreeing_count > self._member_count
+                    or 2 * agreeing_count > self.member_count
                 ):
                     self._step_clock(majority_ms)
             elif _agrees(majority_ms, self.offset_ms):
@@ -277,7 +278,7 @@ class LogClock(ClockRegisters):
         The first is the highest that a majority has reached.
         """
         offsets_ms = sorted(sample.offset_ms for sample in self._list_live_samples(now))
-        majority_count = self._member_count // 2 + 1
+        majority_count = self.member_count // 2 + 1
         if len(offsets_ms) < majority_count:
             return []
         return [offsets_ms.pop(-majority_count), *offsets_ms]

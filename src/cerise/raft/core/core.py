@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from cerise.errors import StorageError
 from cerise.raft.core import election
 from cerise.raft.core.election import Campaign
-from cerise.raft.core.fencing import FENCING_MEMBER_COUNT
+from cerise.raft.core.fencing import uses_fences
 from cerise.raft.core.follower import Follower
 from cerise.raft.core.leader import Leader
 from cerise.raft.core.log import HardState
@@ -65,6 +65,7 @@ class RaftCore:
         self._attempt_count = 0
         # Whether this process has seen the current term begin.
         self._has_entered_term = False
+        state.handle_member_count = self.update_followers
         self._restart_election_timer()
 
     @property
@@ -217,7 +218,7 @@ class RaftCore:
         if self.leader is not None:
             return self.leader.is_fence_pending
         state, follower = self.state, self.follower
-        if state.member_count != FENCING_MEMBER_COUNT or state.is_learner:
+        if not uses_fences(state):
             return False
         options = state.options
         if follower is None or self.leader_slot is None:
@@ -250,6 +251,11 @@ class RaftCore:
         jitter = _RETRY_JITTER if self._attempt_count else _FIRST_ATTEMPT_JITTER
         timeout_seconds = state.detector.get_timeout_seconds()
         state.timeout_seconds = timeout_seconds * (1 + jitter * state.random_source.random())
+
+    def update_followers(self) -> None:
+        """Call it after a change of the members or the learners."""
+        if self.leader is not None:
+            self.leader.update_followers()
 
     def take_slot(self, slot: int) -> None:
         """Turn this learner into a new incarnation of the member `slot`, which then rejoins.

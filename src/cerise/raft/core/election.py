@@ -125,7 +125,7 @@ class Campaign:
         Every running process then remembers the term, and as in any election most disks have it.
         """
         votes = self._in_memory_vote_by_slot | self.granted_by_slot
-        if len(votes) == self._state.member_count < 2 * len(self.granted_by_slot):
+        if len(votes) == self._state.member_count and self._state.is_quorum(self.granted_by_slot):
             return votes
         return self.granted_by_slot
 
@@ -134,10 +134,6 @@ class Campaign:
         # The requests leave before the candidate's own vote is durable; the win must wait for it.
         if not self.is_pre_vote and not state.is_hard_state_durable:
             return None
-        return tally_votes(
-            self.get_votes(),
-            state.slot,
-            state.member_count,
-            state.log,
-            state.attested_incarnation_ids,
-        ) or tally_votes_during_absence(state, self.granted_by_slot)
+        return tally_votes(state, self.get_votes()) or tally_votes_during_absence(
+            state, self.granted_by_slot
+        )

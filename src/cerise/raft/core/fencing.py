@@ -10,9 +10,14 @@ from cerise.raft.core.messages import FENCED_INCARNATION_ID
 from cerise.raft.core.state import MemberState
 
 # With five members, a majority does not need any particular one of the other four.
-FENCING_MEMBER_COUNT = 3
+_FENCING_MEMBER_COUNT = 3
 # A follower hears nothing of a former leader's return, so an old reset proves nothing.
 _RESET_LIFETIME_SECONDS = 5.0
+
+
+def uses_fences(state: MemberState) -> bool:
+    counts = state.member_count, state.old_member_count
+    return counts == (_FENCING_MEMBER_COUNT, _FENCING_MEMBER_COUNT) and not state.is_learner
 
 
 def find_fenced_slot(state: MemberState) -> int | None:
@@ -23,6 +28,9 @@ def find_fenced_slot(state: MemberState) -> int | None:
         return None
     # The leader may have ended the fence without this member (`absence.py`).
     if state.has_announced_stop:
+        return None
+    # Commits do not need a learner, although a growth may have ended its recovery.
+    if state.is_learner:
         return None
     for slot in state.peer_slots:
         if is_fence_committed(state, slot):

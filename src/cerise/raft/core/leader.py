@@ -11,10 +11,12 @@ from typing import Any, Self
 from cerise.native.buffers import copy_to_array
 from cerise.native.stages import NO_DATA
 from cerise.raft.core import fencing
+from cerise.raft.core.growth import Growth
 from cerise.raft.core.health import Health, count_faults, is_healthier
 from cerise.raft.core.log import take_records
 from cerise.raft.core.messages import (
     FENCED_INCARNATION_ID,
+    MEMBER_COUNT_SLOT,
     AppendResponse,
     Record,
     TimeoutNow,
@@ -65,6 +67,7 @@ class Leader(LeaderRegisters):
         self.first_index = state.log.last_index + 1
         self.progress_by_slot: dict[int, Progress] = {}
         self.update_followers()
+        self._growth = Growth(state, lambda *admission: self.append_entry(b"", (admission,)))
         for vote in votes.values():
             # A voter is often a few entries behind, and a probe would cost two round trips.
             is_cached = state.log.first_cached_index <= vote.last_index < self.first_index
@@ -96,16 +99,18 @@ class Leader(LeaderRegisters):
         self._handover_time = math.inf
         # The followers that the application has found to serve better.
         self._preferred_slots: set[int] = set()
-        self.append_entry(
-            b"",
-            election_result.admitted_incarnation_ids,
-            bool(election_result.admitted_incarnation_ids),
-        )
+        admissions = election_result.admitted_incarnation_ids
+        is_unanimous = bool(admissions)
+        logged_count, _ = state.log.count_members(state.log.last_index)
+        if state.member_count > max(logged_count, state.founding_member_count):
+            # A forced disk has taken the count from the manifest.
+            admissions += ((MEMBER_COUNT_SLOT, state.member_count),)
+        self.append_entry(b"", admissions, is_unanimous)
 
     def update_followers(self) -> None:
         """Serve the current members and learners."""
         state, previous = self._state, self.progress_by_slot
-        slots = [*state.peer_slots, *state.learner_slots]
+        slots = state.peer_slots + [x for x in state.learner_slots if x >= state.member_count]
         self.progress_by_slot = {}
         for slot in range(SLOT_COUNT):
             if slot in slots:
@@ -193,19 +198,17 @@ class Leader(LeaderRegisters):
         state = self._state
         if state.now > self._resignation_deadline:
             return False
-        contact_times = sorted(
-            (
-                p.contact_time
-                for p in self._followers
-                if p.is_voter or p.incarnation_id in self._initial_incarnation_ids
-            ),
-            reverse=True,
-        )
-        required_count = state.member_count // 2
-        if required_count == 0:
-            return True
-        if len(contact_times) >= required_count:
-            self._quorum_time = max(self._quorum_time, contact_times[required_count - 1])
+        contacts = [(state.now, state.slot)] + [
+            (p.contact_time, p.slot)
+            for p in self._followers
+            if p.is_voter or p.incarnation_id in self._initial_incarnation_ids
+        ]
+        slots = []
+        for contact_time, slot in sorted(contacts, reverse=True):
+            slots.append(slot)
+            if state.is_quorum(slots):
+                self._quorum_time = max(self._quorum_time, contact_time)
+                break
         return state.now - self._quorum_time < self._get_quorum_timeout_seconds()
 
     def has_only_healthy_followers(self) -> bool:
@@ -218,14 +221,16 @@ class Leader(LeaderRegisters):
         )
 
     def check_members(self) -> None:
-        """Compare the members' clocks and fence an absent member. Call it at each timer."""
+        """Compare the members' clocks, fence an absent member, and grow. Call it at each timer."""
         if self._state.now >= self._clock_check_time:
             self._check_clock()
-        if self._state.member_count == fencing.FENCING_MEMBER_COUNT:
+        if fencing.uses_fences(self._state):
             self._fence_absent_member()
             for progress in self._followers:
                 if not progress.is_voter and self._is_rejoin_overdue(progress):
                     self._confirm_rejoin(progress)
+        if not self.is_resigning:
+            self._growth.advance(self.progress_by_slot, self.has_only_healthy_followers())
 
     def update_extension(self) -> None:
         """Set what the next messages ask the followers to add to their election timeouts."""
@@ -241,7 +246,7 @@ class Leader(LeaderRegisters):
 
     def begin_stop(self) -> None:
         """At any member's planned stop: ask for responses, which show whether a fence is due."""
-        if self._state.member_count == fencing.FENCING_MEMBER_COUNT:
+        if fencing.uses_fences(self._state):
             self.is_fence_pending = True
             self.request_confirmation()
             self._stop_read_sequence = self.read_sequence

@@ -9,7 +9,15 @@ import msgspec
 import numpy as np
 
 from cerise.raft.core import ring
-from cerise.raft.core.messages import FENCED_INCARNATION_ID, Count, DiskState, LogPosition, Record
+from cerise.raft.core.messages import (
+    FENCED_INCARNATION_ID,
+    MEMBER_COUNT_SLOT,
+    OLD_MEMBER_COUNT_SLOT,
+    Count,
+    DiskState,
+    LogPosition,
+    Record,
+)
 from cerise.raft.core.records import decode_records, encode_records
 from cerise.raft.core.ring import (
     MAX_PENDING_WRITE_COUNT,
@@ -84,6 +92,8 @@ class RaftLog(LogCursors):
         )
         # Called after `arrays` has been replaced by larger ones.
         self.handle_growth: Callable[[], None] = lambda: None
+        # Called after the admissions may have changed.
+        self.handle_admissions: Callable[[], None] = lambda: None
         self.reset(LogPosition())
 
     def reset(self, base: LogPosition) -> None:
@@ -171,6 +181,13 @@ class RaftLog(LogCursors):
         """Whether `incarnation_id` is the latest that the log lists for `slot`."""
         admission = self.admission_by_slot.get(slot)
         return admission is not None and admission.incarnation_id == incarnation_id
+
+    def count_members(self, log_index: int) -> tuple[int, int]:
+        """Return the member count and the old one at `log_index`. Each is 0 before a growth."""
+        incarnation_ids = dict(self.get_position(log_index).incarnation_ids)
+        return incarnation_ids.get(MEMBER_COUNT_SLOT, 0), incarnation_ids.get(
+            OLD_MEMBER_COUNT_SLOT, 0
+        )
 
     def reserve_capacity(self, entry_count: int, ring_bytes: int) -> None:
         """Grow until `entry_count` more entries have slots, and the ring has `ring_bytes`."""
@@ -304,3 +321,4 @@ class RaftLog(LogCursors):
         self.superseded_incarnation_ids = {admission.incarnation_id for admission in admissions} - {
             admission.incarnation_id for admission in self.admission_by_slot.values()
         }
+        self.handle_admissions()

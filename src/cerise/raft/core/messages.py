@@ -13,6 +13,8 @@ CHUNK_BYTES = 256 << 10
 # No incarnation draws this incarnation ID, so a slot for which the log admits it counts toward
 # nothing.
 FENCED_INCARNATION_ID = 0
+# No process has these slots. In place of an ID, their admissions have a count (`growth.py`).
+MEMBER_COUNT_SLOT, OLD_MEMBER_COUNT_SLOT = 8, 9
 FILE_NAME_PATTERN = r"\A[A-Za-z0-9_][A-Za-z0-9._-]{0,199}\Z"
 DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 

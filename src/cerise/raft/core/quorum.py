@@ -1,10 +1,10 @@
 """The rules by which a candidate wins."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 
-from cerise.raft.core.log import RaftLog
 from cerise.raft.core.messages import DiskState, VoteResponse
+from cerise.raft.core.state import MemberState
 
 
 @dataclass(frozen=True)
@@ -17,21 +17,18 @@ class ElectionResult:
 
 
 def tally_votes(
-    granted_by_slot: Mapping[int, VoteResponse],
-    candidate_slot: int,
-    member_count: int,
-    log: RaftLog,
-    attested_incarnation_ids: Collection[int],
+    state: MemberState, granted_by_slot: Mapping[int, VoteResponse]
 ) -> ElectionResult | None:
     """Decide an election or a pre-vote. `granted_by_slot` includes the candidate's own vote."""
-    votes = granted_by_slot.values()
+    votes, log = granted_by_slot.values(), state.log
+    candidate_slot, member_count = state.slot, state.member_count
     recovered_slots = [
         vote.slot
         for vote in votes
         if not vote.is_recovering and log.is_admitted(vote.slot, vote.incarnation_id)
     ]
     # Plain Raft, among the members that cannot have forgotten an entry or a vote.
-    if candidate_slot in recovered_slots and 2 * len(recovered_slots) > member_count:
+    if candidate_slot in recovered_slots and state.is_quorum(recovered_slots):
         return ElectionResult()
     # The other rules count recovering voters. No majority exists to commit their Rejoin, so the
     # winner's first entry admits them. A voter beside a fence holds every committed entry.
@@ -43,26 +40,22 @@ def tally_votes(
         return ElectionResult(incarnation_ids) if has_won else None
     # An established disk may be an old copy, but at most a minority is. So the candidate has every
     # committed entry if all members vote for it, or a majority that is attested not to be old.
-    established_incarnation_ids = [
-        vote.incarnation_id for vote in votes if vote.disk_state is DiskState.ESTABLISHED
-    ]
+    established_slots = [vote.slot for vote in votes if vote.disk_state is DiskState.ESTABLISHED]
     if len(votes) < member_count:
-        established_incarnation_ids = [
-            incarnation_id
-            for incarnation_id in established_incarnation_ids
-            if incarnation_id in attested_incarnation_ids
+        established_slots = [
+            slot
+            for slot in established_slots
+            if granted_by_slot[slot].incarnation_id in state.attested_incarnation_ids
         ]
     elif any(vote.disk_state is DiskState.FORCED for vote in votes):
         # A forced recovery has given up the entries that only the lost disks held.
         return ElectionResult(incarnation_ids)
     elif log.last_index == 0:
         # Every member has granted its vote to an empty log, so every log is empty.
-        established_incarnation_ids += [
-            vote.incarnation_id for vote in votes if vote.disk_state is DiskState.NEW
-        ]
-    if 2 * len(established_incarnation_ids) <= member_count:
+        established_slots += [vote.slot for vote in votes if vote.disk_state is DiskState.NEW]
+    if not state.is_quorum(established_slots):
         return None
-    if 2 * len(recovered_slots) <= member_count:
+    if not state.is_quorum(recovered_slots):
         return ElectionResult(incarnation_ids)
     # That majority proves the log complete. Admitting it again would mark a cold start.
     return ElectionResult(

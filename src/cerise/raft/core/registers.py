@@ -38,6 +38,8 @@ class OptionRegisters(Registers):
 class MemberRegisters(StatusRegisters):
     slot: int
     member_count: int
+    # Lower than `member_count` during a growth, when a quorum also needs most of these slots.
+    old_member_count: int
     incarnation_id: int
     is_recovering: bool
     # Whether the commit index has risen since the recovery.
@@ -146,8 +148,9 @@ class ProgressRegisters(Registers):
     incarnation_id: int
     # Whether this incarnation has finished recovery and the log admits its incarnation ID.
     is_voter: bool
-    # It gets the log, and is never admitted, fenced or counted.
+    # It gets the log, and is never fenced or counted. Only a growth admits it.
     is_learner: bool
+    is_recovering: bool
     is_eligible: bool
     is_stopping: bool
     is_slow: bool

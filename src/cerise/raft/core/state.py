@@ -3,7 +3,7 @@
 import ctypes
 import math
 import random
-from collections.abc import Sequence
+from collections.abc import Callable, Collection, Sequence
 
 from msgspec.structs import replace
 
@@ -37,8 +37,13 @@ class MemberState(MemberRegisters):
         random_source: random.Random,
         now: float,
     ) -> None:
-        self.slot, self.member_count, self.now = slot, member_count, now
-        # The learners that this member serves while it leads.
+        self.slot, self.now = slot, now
+        # The log decides the two counts. It starts from the first, and grows toward the second.
+        self.member_count = self.old_member_count = member_count
+        self.founding_member_count = self.target_member_count = member_count
+        # Called after one of the two has changed.
+        self.handle_member_count: Callable[[], None] = lambda: None
+        # This member serves those of them that are no members as learners, while it leads.
         self.learner_slots: Sequence[int] = ()
         self.random_source = random_source
         self.detector = FailureDetector(options)
@@ -100,17 +105,35 @@ class MemberState(MemberRegisters):
             self.submitted_revision = self.durable_revision = self.hard_state_revision
         self.log, self.commit_index = log, log.base_index
         log.handle_growth = self._update_log_arrays
+        log.handle_admissions = self.update_member_count
         self._update_log_arrays()
+        self.update_member_count()
 
     @property
     def is_learner(self) -> bool:
-        """A learner follows the leader, but stays recovering and takes no part in elections."""
+        """A learner follows the leader, but counts toward nothing and never campaigns."""
         return self.slot >= self.member_count
 
     @property
     def peer_slots(self) -> list[int]:
         """The other members, without learners."""
         return [slot for slot in range(self.member_count) if slot != self.slot]
+
+    def update_member_count(self) -> None:
+        counts = self.log.count_members(self.log.last_index)
+        member_count, old_count = (max(self.founding_member_count, each) for each in counts)
+        # A recovery may start from a log that precedes a growth, on the disk of a later member.
+        if self.hard_state.disk_state is DiskState.FORCED:
+            member_count = max(member_count, self.target_member_count)
+        if (member_count, old_count) != (self.member_count, self.old_member_count):
+            self.member_count, self.old_member_count = member_count, old_count
+            self.clock.member_count = member_count
+            self.handle_member_count()
+
+    def is_quorum(self, slots: Collection[int]) -> bool:
+        """Whether the members in `slots` are a majority, during a growth also of the old ones."""
+        old_count = sum(slot < self.old_member_count for slot in slots)
+        return 2 * len(slots) > self.member_count and 2 * old_count > self.old_member_count
 
     @property
     def options(self) -> RaftOptions:
@@ -197,6 +220,7 @@ class MemberState(MemberRegisters):
         """End the disk's authority at the new epoch's first commit."""
         if self.has_committed and self.hard_state.disk_state is DiskState.FORCED:
             self.hard_state = replace(self.hard_state, disk_state=DiskState.ESTABLISHED)
+            self.update_member_count()
 
     def _view_arrays(self) -> RaftArrays:
         views: RaftArrays = view_for_kernels(self.arrays._replace(log=self._log_reference))

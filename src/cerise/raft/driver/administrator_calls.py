@@ -84,6 +84,7 @@ def describe_member(
         action = _STALLED_DISK_ACTION
     return {
         "has_leader": status.leader_slot is not None,
+        "member_count": member.state.member_count,
         "epoch": status.epoch,
         "clock": status.clock_state,
         "clock_error_seconds": status.clock_error_seconds,

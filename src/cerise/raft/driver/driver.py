@@ -73,7 +73,7 @@ def _log_deletion_error(get_result: Callable[[], None]) -> None:
 class RaftDriver:
     """Implements `Host`. Construct it in the running loop, which loads the storage.
 
-    `peers` has one item for each member, including this one unless it is a learner. `router`
+    `peers` has one item for each founding member, and `update_peers` adds the rest. `router`
     belongs to the node's listener. Two members share one connection, so that TCP's acknowledgements
     travel with Raft's. The lower slot opens it and marks it as Raft's with an empty frame.
 
@@ -176,7 +176,7 @@ class RaftDriver:
             self.member.take_slot(own_slot)
         peers = {slot: peer for slot, peer in peer_by_slot.items() if slot != own_slot}
         self._set_peers(peers)
-        self.member.set_learner_slots([slot for slot in peers if slot >= state.member_count])
+        self.member.set_learner_slots([x for x in peers if x >= state.founding_member_count])
 
     async def run_until(self, stop_event: asyncio.Event) -> None:
         """Serve until `stop_event`, hand over leadership and close. Raise the member's failure."""

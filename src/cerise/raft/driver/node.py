@@ -2,7 +2,7 @@
 
 from cerise.config.alliance import Alliance, Node, Role
 from cerise.config.recovery_command import format_recovery_command
-from cerise.identity.tls import get_node_identity
+from cerise.identity.tls import PeerIdentity, get_node_identity
 from cerise.raft.core.timing import WIDE_AREA_OPTIONS, RaftOptions
 from cerise.raft.driver.administrator_calls import describe_member, serve_administrator_calls
 from cerise.raft.driver.driver import RaftDriver, RaftPeer, initialize_storage
@@ -19,11 +19,14 @@ def create_driver(
 ) -> RaftDriver:
     """Load this node's log and register Raft's frame handlers on its listener's `router`."""
     settings = context.alliance.topology.raft
+    region_index = context.node.region_index
     if context.node.role is Role.AGGREGATOR:
         nodes = context.alliance.list_nodes(Role.AGGREGATOR)
         options = WIDE_AREA_OPTIONS
     else:
-        nodes = context.alliance.list_nodes(Role.REPLICA, context.node.region_index)
+        growth = context.alliance.find_growth(region_index)
+        nodes = context.alliance.list_nodes(Role.REPLICA, region_index)
+        nodes = nodes[: growth.old_replica_count] if growth else nodes
         options = RaftOptions(
             # A frame has a parity block, and on average most of another block is unused.
             entry_padding_bytes=6 << 10,
@@ -32,6 +35,7 @@ def create_driver(
         )
     nodes.sort(key=lambda node: node.index)
     name_by_slot: dict[int, str] = {}
+    identities: set[PeerIdentity] = set()
 
     def create_peer(node: Node) -> RaftPeer:
         name_by_slot[node.index] = node.name
@@ -54,9 +58,13 @@ def create_driver(
     )
 
     def update_peers(alliance: Alliance) -> None:
-        is_replica = context.node.role is Role.REPLICA
-        learners = alliance.list_learners(context.node.region_index) if is_replica else []
-        peers = {node.index: create_peer(node) for node in (*nodes, *learners)}
+        members, learners = nodes, []
+        if context.node.role is Role.REPLICA:
+            members = alliance.list_nodes(Role.REPLICA, region_index)
+            learners = alliance.list_learners(region_index)
+            driver.member.set_target_member_count(len(alliance.list_voters(region_index)))
+        identities.update(get_node_identity(alliance, node) for node in members)
+        peers = {node.index: create_peer(node) for node in (*members, *learners)}
         driver.update_peers(context.node.index, peers)
 
     def get_raft_status() -> dict[str, object]:
@@ -73,6 +81,5 @@ def create_driver(
     context.registry.register(RaftCollector(driver.raft_loop))
     context.registry.register(EngineCollector(driver.engine))
     context.set_raft_status(get_raft_status)
-    identities = [get_node_identity(context.alliance, node) for node in nodes]
     serve_administrator_calls(router, driver.member, identities)
     return driver

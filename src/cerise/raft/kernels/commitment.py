@@ -6,19 +6,21 @@ from cerise.raft.core.registers import MemberRegisters, RaftArrays
 def compute_quorum_value(raft: RaftArrays, own_value: int) -> int:
     """Return the highest value that a majority of the members has reached.
 
-    The caller stores each follower's value in `raft.quorum_values`. Only voters count.
+    The caller stores each follower's value in `raft.quorum_values`. Only voters count. During a
+    growth, most of the old members must have reached it too.
     """
-    values = raft.quorum_values
-    values[raft.member.slot] = own_value
+    member, values = raft.member, raft.quorum_values
+    values[member.slot] = own_value
     for slot in raft.follower_slots:
         if not raft.progress[slot].is_voter:
             values[slot] = 0
     quorum_value = 0
-    for candidate in values:
-        reached_count = 0
-        for value in values:
-            reached_count += value >= candidate
-        if 2 * reached_count > raft.member.member_count:
+    for candidate in values[: member.member_count]:
+        reached_count = old_count = 0
+        for slot in range(member.member_count):
+            reached_count += values[slot] >= candidate
+            old_count += values[slot] >= candidate and slot < member.old_member_count
+        if 2 * reached_count > member.member_count and 2 * old_count > member.old_member_count:
             quorum_value = max(quorum_value, candidate)
     return quorum_value
 

@@ -44,6 +44,7 @@ def record_response(raft: RaftArrays, progress: ProgressRegisters, message: Appe
     if progress.is_catching_up or not (progress.is_delayed or progress.next_index > last_index):
         raft.leader.next_send_time = 0.0
     progress.contact_time = now
+    progress.is_recovering = message.is_recovering
     progress.is_eligible = message.is_eligible
     progress.is_slow = message.is_slow
     if not progress.is_learner:

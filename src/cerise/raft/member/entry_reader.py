@@ -30,7 +30,6 @@ class EntryReader:
 
         From the ring it returns those up to `last_index`, which must be committed.
         """
-        state = self._state
         read_result, self._read_result = self._read_result, None
         if read_result is not None and read_result[0] == first_index:
             records = read_result[1]
@@ -42,8 +41,7 @@ class EntryReader:
             return []
         entries = []
         for record in records:
-            # Fewer are admitted if a fence, or an administrator, vouches for the log.
-            is_cold = record.is_unanimous and len(record.incarnation_ids) == state.member_count
+            is_cold = record.is_unanimous and self._admits_every_member(first_index, record)
             entries.append(Entry(first_index, record.term, record.time_ms, record.payload, is_cold))
             first_index += 1
         return entries
@@ -62,6 +60,11 @@ class EntryReader:
                     window_bytes,
                     partial(self._send_records, leader, progress),
                 )
+
+    def _admits_every_member(self, log_index: int, record: Record) -> bool:
+        """Fewer are admitted if a fence, or an administrator, vouches for the log."""
+        member_count = max(self._state.founding_member_count, self._log.count_members(log_index)[0])
+        return dict(record.incarnation_ids).keys() >= set(range(member_count))
 
     def _start_read(
         self,

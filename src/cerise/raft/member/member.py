@@ -129,14 +129,17 @@ class RaftMember:
 
     @property
     def is_ready(self) -> bool:
-        """Whether this member has rejoined and has a leader, so that another one may restart."""
+        """Whether this member has rejoined and has a leader, so that another one may restart.
+
+        A learner needs only a leader.
+        """
         state, leader = self.state, self.core.leader
         # Before its first commit, a restarted leader cannot know that a fence is committed.
         if leader is not None and state.commit_index < leader.first_index:
             return False
         if state.now < self._earliest_ready_time:
             return False
-        return self.leader_slot is not None and not state.is_recovering
+        return self.leader_slot is not None and (state.is_learner or not state.is_recovering)
 
     @property
     def epoch(self) -> int:
@@ -225,8 +228,13 @@ class RaftMember:
         """Send the log and snapshots to these slots too, while this member leads."""
         self.state.learner_slots = sorted(slots)
         if self.core.leader is not None:
-            self.core.leader.update_followers()
+            self.core.update_followers()
             self.request_step()
+
+    def set_target_member_count(self, member_count: int) -> None:
+        """While this member leads, admit the learners below that slot once they have caught up."""
+        self.state.target_member_count = member_count
+        self.state.update_member_count()
 
     def take_slot(self, slot: int) -> None:
         """See `RaftCore.take_slot`."""

@@ -164,7 +164,9 @@ class PathComparison:
             Probe(host, targets),
             {},
         )
-        for slot in replica.raft.state.peer_slots:
+        # After a growth, the log may have members that an old manifest lacks.
+        replica_count = replica.alliance.topology.regions[replica.machine.region].replica_count
+        for slot in replica.raft.state.peer_slots[: replica_count - 1]:
             handle_result = partial(self._record_result, comparison, slot)
             host.request_probe(slot, msgspec.msgpack.encode(targets), handle_result)
         self._next_comparison_seconds = math.inf

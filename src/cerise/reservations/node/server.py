@@ -43,11 +43,11 @@ from cerise.reservations.leader.cold.wakeup import create_wakeup_stage
 from cerise.reservations.node.allocator import retain_freed_memory
 from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.endorsements import serve_endorsements
+from cerise.reservations.node.membership_service import MembershipService
 from cerise.reservations.node.metrics import (
     ReplicaCollector,
     describe_replica,
 )
-from cerise.reservations.node.move_service import MoveService
 from cerise.reservations.node.path_probes import PathProbes
 from cerise.reservations.node.peer_links import PeerLinks
 from cerise.reservations.node.recovery_service import RecoveryService, enter_manifest_epoch
@@ -83,10 +83,10 @@ async def run_replica(context: NodeContext) -> None:
     load_store_kernels()
     # A full collection of Numba's object graph would pause the loop for tens of milliseconds.
     gc.freeze()
-    move_service = MoveService(context)
-    if not move_service.is_retired:
-        await ReplicaServer(context).serve(move_service)
-    await move_service.wait_while_retired()
+    membership_service = MembershipService(context)
+    if not membership_service.is_retired:
+        await ReplicaServer(context).serve(membership_service)
+    await membership_service.wait_while_retired()
 
 
 class ReplicaServer:
@@ -121,7 +121,7 @@ class ReplicaServer:
         self._replica = Replica(context.alliance, self._region, member, self, slot)
         self._peer_links = PeerLinks(context, self._engine, self._replica, self._create_link)
 
-    async def serve(self, move_service: MoveService) -> None:
+    async def serve(self, membership_service: MembershipService) -> None:
         context, router = self._context, self._router
         router.add_connect_handler(self._handle_connect)
         router.add_frame_handler(FrameKind.REQUESTS, self._handle_requests)
@@ -145,7 +145,7 @@ class ReplicaServer:
         context.registry.register(SearchCollector(row_reader := self._replica.row_reader))
         wakeup_stage = create_wakeup_stage(self._driver.member.shared)
         self._engine.add_descriptor(row_reader.start_threads(), wakeup_stage)
-        move_service.attach_driver(self._driver)
+        membership_service.attach_driver(self._driver)
         recovery_service = RecoveryService(context, self._replica)
         try:
             await run_until_first(

@@ -6,7 +6,7 @@ from functools import cached_property
 
 import numpy as np
 
-from cerise.config.alliance import Alliance
+from cerise.config.alliance import Alliance, GrowthPhase
 from cerise.config.cluster_version import (
     FIRST_CLUSTER_VERSION,
     MAX_CLUSTER_VERSION,
@@ -95,6 +95,7 @@ class PeerStreams:
         control.failover_timeout_seconds = _FAILOVER_TIMEOUT_FACTOR * control.timeout_seconds
         for peer in range(control.region_count):
             self._arrays.inboxes["min_epoch"][peer] = alliance.get_region_epoch(peer)
+            self._arrays.channels["replica_count"][peer] = self._count_voters(peer)
         if control.is_leading:
             self._open_channels()
 
@@ -230,15 +231,21 @@ class PeerStreams:
         }
         return {peer: time for peer, time in complete_seconds_by_peer.items() if time < seconds}
 
+    def _count_voters(self, peer: int) -> int:
+        growth = self._alliance.find_growth(peer)
+        if growth is not None and growth.phase is GrowthPhase.LEARNING:
+            return growth.old_replica_count
+        return self._alliance.topology.regions[peer].replica_count
+
     def _open_channels(self) -> None:
         """Have a channel to each region that both the log and the manifest know, for its epochs."""
         streams, now = self._machine.streams, self._host.get_monotonic_seconds()
         self._epochs = streams.epochs
-        for peer, region in enumerate(self._alliance.topology.regions[: len(self._epochs)]):
+        for peer in range(min(len(self._alliance.topology.regions), len(self._epochs))):
             epochs = self._arrays.channels[["peer_epoch", "own_epoch"]].item(peer)
             is_open = peer in self.channel_peers and epochs == streams.get_epochs(peer)
             if peer != self._machine.region and not is_open:
-                reset_channel(self._arrays, peer, region.replica_count, now)
+                reset_channel(self._arrays, peer, self._count_voters(peer), now)
                 self.control.channel_mask |= 1 << peer
                 self.channel_peers = sorted({*self.channel_peers, peer})
                 self._compare_spilled_hash(peer)

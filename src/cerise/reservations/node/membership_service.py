@@ -1,33 +1,35 @@
-"""A replica's part in `cerise member move`: its progress, and its retirement."""
+"""A replica's part in a move or a growth: its progress, and its retirement."""
 
 import msgspec
 
-from cerise.config.alliance import Alliance, load_alliance
+from cerise.config.alliance import Alliance, GrowthPhase, load_alliance
 from cerise.raft.driver.driver import RaftDriver
 from cerise.runtime.context import NodeContext
 
-MOVE_STATUS_METHOD = 5
+MEMBERSHIP_STATUS_METHOD = 5
 
 
-class MoveStatus(msgspec.Struct, frozen=True):
+class MembershipStatus(msgspec.Struct, frozen=True):
     revision: int
     is_ready: bool = False
     is_leader: bool = False
     applied_index: int = 0
+    # The member count once the end of a growth is committed, and 0 before.
+    grown_member_count: int = 0
     # The term and index of the last durable entry. None if this process has not loaded its log.
     position: tuple[int, int] | None = None
     # Whether this process has left its group, and its stored manifest keeps the next one out too.
     is_retired: bool = False
 
 
-class MoveService:
+class MembershipService:
     """Keeps a retired or replaced replica out of its group, so that a slot has one process."""
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._driver: RaftDriver | None = None
         self.is_retired = self._check_retirement(context.alliance)
-        context.add_administrator_handler(MOVE_STATUS_METHOD, self._handle_status)
+        context.add_administrator_handler(MEMBERSHIP_STATUS_METHOD, self._handle_status)
         context.set_default_action(self._get_action)
         context.on_alliance_change(self._update_role)
 
@@ -69,13 +71,17 @@ class MoveService:
         if self.is_retired or context.is_learner:
             name = context.settings.name
             return f"{name} is moving; run `cerise member move {name}` to finish that"
+        growth = context.alliance.find_growth(context.node.region_index)
+        is_new = growth is not None and context.node.index >= growth.old_replica_count
+        if growth is not None and is_new and growth.phase is not GrowthPhase.FINISHED:
+            return "the region is growing; run `cerise member apply` to finish that"
         return None
 
     async def _handle_status(self, _request: bytes) -> bytes:
         context = self._context
         revision = context.alliance.revision
         is_retired = self.is_retired and load_alliance(context.directory.path).revision == revision
-        status = MoveStatus(revision, is_retired=is_retired)
+        status = MembershipStatus(revision, is_retired=is_retired)
         if self._driver is not None:
             member = self._driver.member
             status = msgspec.structs.replace(
@@ -83,6 +89,7 @@ class MoveService:
                 is_ready=not self.is_retired and context.is_ready(),
                 is_leader=member.is_leader,
                 applied_index=member.applied_index,
+                grown_member_count=member.state.log.count_members(member.state.commit_index)[1],
                 position=member.get_durable_position(),
             )
         return msgspec.msgpack.encode(status)

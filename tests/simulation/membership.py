@@ -1,4 +1,4 @@
-"""Moves a member to another machine, in the steps of `cerise member move`."""
+"""Moves a member to another machine and grows a group, in the steps of `cerise member`."""
 
 from cerise.config.alliance import SUCCESSOR_SLOT
 from tests.simulation.disk import DiskImage
@@ -25,11 +25,23 @@ def add_learner(group: Group, slot: int) -> SimulatedNode:
 
 
 def announce_learners(group: Group) -> None:
-    def update_member(node: SimulatedNode) -> None:
-        node.raft.set_learner_slots(group.learner_by_slot.keys() - {node.slot})
-
     for node in group.nodes:
-        node.call_later(0.02 * node.simulation.random.random(), update_member, node)
+        node.call_later(0.02 * node.simulation.random.random(), group.configure_member, node)
+
+
+def add_future_members(group: Group) -> list[SimulatedNode]:
+    """Start the two learners of a growth. They count among `group.nodes` at once."""
+    group.checker.begin_growth()
+    for _ in range(2):
+        slot = len(group.nodes)
+        add_learner(group, slot)
+        group.nodes.append(group.learner_by_slot.pop(slot))
+    return group.nodes[-2:]
+
+
+def begin_growth(group: Group) -> None:
+    group.target_member_count = len(group.nodes)
+    announce_learners(group)
 
 
 class Move:

@@ -1,11 +1,11 @@
-"""Moves of random members under random faults, which also hit the learner."""
+"""Moves and growths under random faults, which also hit the learners."""
 
 from collections import Counter
 from collections.abc import Iterator
 
 from tests.raft.scenario import Scenario, create_random_scenario, run_with_faults
 from tests.simulation.disk import DiskImage
-from tests.simulation.moves import Move
+from tests.simulation.membership import Move, add_future_members, begin_growth
 from tests.simulation.node import SimulatedNode
 
 _FAULT_SECONDS = 3.0
@@ -79,4 +79,31 @@ def run_move_scenario(seed: int) -> Counter[str]:
     counts += run_with_faults(scenario, faults, _FAULT_SECONDS + 0.5)
     for learner in scenario.group.learner_by_slot.values():
         scenario.run_until(lambda node=learner: scenario.has_final_state(node))
+    return counts
+
+
+def run_growth_scenario(seed: int) -> Counter[str]:
+    """Grow from three members to five at a random time."""
+    scenario, faults = create_random_scenario(seed, member_count=3)
+    simulation, counts = scenario.simulation, Counter[str]()
+    add_future_members(scenario.group)
+    scenario.run_for(0.1)
+    simulation.call_later(simulation.random.random(), begin_growth, scenario.group)
+
+    def inject_at_each_step(states: set[tuple[int, int]]) -> None:
+        """The steps take milliseconds, so faults at random times would rarely meet them."""
+        leader = scenario.group.get_leader()
+        if leader is not None and not faults.is_healed:
+            state = leader.raft.state
+            if (state.member_count, state.old_member_count) not in states:
+                states.add((state.member_count, state.old_member_count))
+                counts["faults_at_a_step"] += 1
+                faults.inject_random_fault()
+                faults.inject_random_fault()
+        if not faults.is_healed:
+            simulation.call_later(0.0005, inject_at_each_step, states)
+
+    inject_at_each_step({(3, 3)})
+    counts += run_with_faults(scenario, faults, _FAULT_SECONDS)
+    scenario.run_until(lambda: scenario.group.checker.old_member_count is None)
     return counts
