@@ -10,6 +10,8 @@ Which faults of a leader's machine harm decisions, now that its loop is compiled
 | Stopped for 20 ms in 30 | Handover | Handover after 0.27 s |
 | Stopped for 10 ms in 30 | It stayed. At this load that adds 8 ms. Near saturation, on separate machines, 68% were late (a figure from the initial plan) | Handover after 0.63 s |
 | 20% of its packets to other regions lost | It stayed: 1,978 late, 2,026 timeouts | Handover after 1.1 s: none late, no timeout |
+| 20% of its packets from other regions lost | Not run | Handover after 1.0 s: none late, 2 timeouts |
+| 20% lost by all three members | Not run | No handover: 2,966 late, 2,453 timeouts |
 | Everything to one region lost | Handover after 4.4 s: 1,486 late, 6,500 refused | Handover after 0.56 s: 194 late, 737 refused |
 
 The benchmark's delay proxies end TCP, so a lost packet costs 24 ms there and no congestion window shrinks. Through them, 20% loss seemed almost harmless (no decision late). The figures above

@@ -33,3 +33,10 @@ Each term committed its first entry, which resets the [backoff](fixed-election-t
 | **A new leader asks for the longest timeout extension until its application has started** | Chosen. A leader that fails in those milliseconds is replaced after 256 ms instead of 32 |
 
 That alone failed: a deposed leader that resumed wrote its vote after the winner's first message, and then restarted its timer without the extension.
+
+## Result
+In the simulator, starts of 35 and 50 ms now cause one election, and no decision takes over 173 ms. They still refuse 18 and 71 of 23,040 shifts, because other regions hear nothing from the winner
+until its first frame, and take it for cut off. That fits the run with 59 timeouts and none late, but that run was not traced.
+
+On real processes at 3,000 requests a second, a replica's first takeover took 4.7 to 10.0 ms in six cases, on a busy machine. The runs were not alternated with the old version, and the rated load was not run.
+Two runs of `--fault repeated-stalls` had no late decision and no timeout (the slowest took 131 ms), and one late decision and 27 timeouts. Other work shared the cores in the second, which was not traced.
