@@ -4,7 +4,7 @@ Cluster version 6 removes the fourth commit of an acceptance, and adds [protecte
 [gateway leases](gateway-leases.md). The initial plan measured 2 ms for the fourth commit, so we expected acceptances to get that much faster. **That guess was wrong.**
 
 All runs are `cerise bench shifts` for 20 s at 25,000 requests a second, on a new store and a 32-core virtual machine, alternating with release 0.4.0.
-[The manual](../docs/performance/README.md#the-cost-of-committed-answers) has the second series. Its medians:
+The second series had five runs each, with a p99 of 74.4, 67.0, 62.8, 63.7 and 64.9 ms for 0.4.0, against 67.1, 66.6, 69.0, 67.9 and 65.2. Its medians:
 
 | | 0.4.0 | 4b16133 |
 | --- | --- | --- |
