@@ -62,7 +62,7 @@ and was lost before the transit region had it. The transit region reported the s
 Until that report, the successor has the same input as in a run without a cancellation, where the load still runs over a lowered limit. My first idea was to withhold curtailments until the rebuild ends.
 It was only considered: a rebuild waits for every region, so one unreachable region would keep every curtailed load running. Waiting only for the route's regions has the same fault, and misses a witness.
 The push asks a site to stop a load that it has already stopped, and the gateways drop it when the cancellation returns. So the product stays, and
-`test_rebuild_pushes_a_curtailment_before_every_region_has_reported` runs both executions. The checker allows it only for a pushed curtailment, during the source's recovery, after the site sent its cancellation.
+`test_rebuild_pushes_a_curtailment_before_every_region_has_reported` runs both executions. The checker allows it only for a pushed curtailment, during the source's recovery, after the site sent its cancellation to a lost group.
 
 ## What the checker got wrong
 Each of these failed a seed although the product was right.

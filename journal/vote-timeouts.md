@@ -37,7 +37,8 @@ rule matters for slower disks: without it, the simulator refuses shifts at 60 ms
 late decisions of the first 4 s came from a limit of one write in flight, which was refreshed only when Python wrote. The simulator has neither segments nor that limit.
 
 ## Limits
-- **A stalled transit region refuses shifts.** For its first 200 ms, a region whose replicas all stall cannot be told from a partitioned one: neither sends anything. A partition must be
+- **A stalled transit region refuses shifts.** For its first 200 ms, a stall of all its replicas that ends cannot be told from one that lasts. TCP's acknowledgements can tell
+  stalled processes from a partition, but not whether they will resume. A lasting stall, like a partition, must be
   refused within the deadline, and the refusal must start about 40 ms before it. So a longer stall is refused too. That is safe, since every hold is released, and the site may ask again at once.
 - **With 15 ms for each flush, a partition can make one refusal slightly late** (204 ms in the simulator): that of a shift whose vote was on its way. Detecting silence takes three heartbeats.
 - Only the source's commit time is measured. By calculation, shifts through a single region whose commits take over about 60 ms can be refused.

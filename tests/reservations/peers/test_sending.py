@@ -2,11 +2,13 @@
 
 import pytest
 
+from cerise.native.buffers import copy_to_array
 from cerise.native.stages import NEEDS_PYTHON, OK
 from cerise.reservations.destinations import get_peer_destination
 from cerise.reservations.peers.chunks import take_chunk
-from cerise.reservations.peers.frame import HEADER_SIZE, MESSAGE_SIZE
+from cerise.reservations.peers.frame import HEADER_SIZE, MESSAGE_SIZE, get_header
 from cerise.reservations.state import streams
+from cerise.reservations.state.batch import FORMAT_VERSION, Batch
 from tests.reservations.peers.support import SPARE, Endpoint, create_frame
 from tests.reservations.scripted import ALL_ROUTES, ScriptedGrid
 from tests.reservations.support import CENTRAL, NORTH, change_fields
@@ -236,3 +238,20 @@ def test_long_frame_is_packed_and_arrives_unchanged(grid):
     assert take_chunk(receiver.peers.arrays, NORTH, 4096, False) == 100
     assert receiver.peers.arrays.messages[:100].tobytes() == expected.tobytes()
     assert len(payload) < 0.6 * expected.nbytes
+
+
+def test_receipt_in_a_frame_ends_before_a_deferred_message(grid):
+    north, central, _ = grid.regions
+    request = change_fields(grid.create_request(NORTH, 1), route_mask=ALL_ROUTES)
+    central.commit([request])
+    chunk = central.create_chunk(north)
+    deferrals = {CENTRAL: [chunk.end_sequence - 1]}
+    batch = Batch(FORMAT_VERSION, 0, None, 0, [chunk], [], [], b"", deferred_sequences=deferrals)
+    north.machine.apply_batch(batch, grid.time_ms)
+    leader = create_leader(grid)
+
+    leader.run_tick(0.1)
+
+    headers = [get_header(copy_to_array(payload)) for _, payload in leader.take_payloads()]
+    positions = {(int(each.received_sequence), int(each.applied_sequence)) for each in headers}
+    assert positions == {(chunk.end_sequence, chunk.end_sequence - 1)}

@@ -88,6 +88,10 @@ def test_new_leader_with_a_long_backlog_refuses_nothing():
     assert sum(check_backlog(SOUTH, seed) for seed in range(310)) >= 300
 
 
+def test_new_leader_with_overlapping_slow_syncs_refuses_nothing():
+    assert sum(check_backlog(SOUTH, seed, max_write_count=32) for seed in range(40)) > 0
+
+
 def test_participant_without_a_majority_is_refused_in_time():
     grid = SimulatedGrid(0)
     leader = grid.groups[SOUTH].get_leader()

@@ -6,7 +6,7 @@ Besides that record it knows only when each fault was injected. A loss may undo:
 - a refusal that no peer stores, which may be decided again if its site repeats the request;
 - a revocation that was neither acknowledged nor exported.
 
-A rebuild may push the curtailment of a shift that its site had cancelled before.
+A rebuild may push the curtailment of a shift that its site had cancelled at a lost group.
 
 Reads of a group that is already lost may be outdated, but what they show must hold.
 """
@@ -147,6 +147,7 @@ class Checker:
                 earlier.sent_seconds == 0
                 and earlier.reason == Reason.CURTAILED
                 and self._faults.is_recovering(shift.source, earlier.received_seconds)
+                and any(map(self._faults.is_lost, shift.cancelling_groups - {earlier.group}))
             )
             if later.status in CANCELLATIONS and is_uninformed:
                 is_kept &= earlier.received_seconds < shift.cancellation_seconds

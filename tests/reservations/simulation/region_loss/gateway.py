@@ -66,6 +66,8 @@ class Gateway:
         if self._leader is not None:
             if request["kind"] == Kind.RESERVE:
                 shift.reserving_groups.add(self.group)
+            elif request["kind"] == Kind.CANCEL:
+                shift.cancelling_groups.add(self.group)
             self._endpoint.send(self._leader.name, ("requests", self._index, request.tobytes()))
 
     def _repeat_request(self, tag):

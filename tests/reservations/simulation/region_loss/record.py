@@ -42,6 +42,7 @@ class RecordedShift(SiteShift):
     answers: list = field(default_factory=list)
     # The groups to which a RESERVE was sent. More than one may have decided it.
     reserving_groups: set = field(default_factory=set)
+    cancelling_groups: set = field(default_factory=set)
     cancellation_seconds: float = math.inf
 
     @property
