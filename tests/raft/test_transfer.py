@@ -5,6 +5,7 @@ import pytest
 from cerise.raft.core.messages import CHUNK_BYTES, ChunkResponse, encode_message
 from cerise.raft.core.timing import RaftOptions
 from cerise.raft.member import snapshot_manager
+from cerise.raft.member.effects import LogRead
 from tests.raft.scenario import Scenario
 
 
@@ -260,3 +261,16 @@ def test_download_follows_the_later_snapshot_of_a_former_leader(monkeypatch):
 
     assert f"large{source.slot}" in wiped.files
     assert wiped.raft.snapshot_index > offered_index
+
+
+def test_leader_reads_no_entry_that_a_compaction_has_just_dropped() -> None:
+    """The log store may have retired its segment, and would stop the member with a StorageError."""
+    member = create_idle_scenario().get_leader().raft
+    progress = next(iter(member.core.leader.progress_by_slot.values()))
+    # A step takes its storage effects before it sends, which is where a snapshot is offered.
+    progress.next_index = member.state.log.base_index
+    assert progress.next_index > 0
+
+    effects = member.take_storage_effects()
+
+    assert [each for each in effects if isinstance(each, LogRead)] == []

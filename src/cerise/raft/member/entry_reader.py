@@ -50,7 +50,7 @@ class EntryReader:
         """Start a read for each follower whose next entry is only on disk."""
         for progress in leader.progress_by_slot.values():
             if (
-                progress.next_index < self._log.first_cached_index
+                self._log.base_index < progress.next_index < self._log.first_cached_index
                 and progress.slot not in self._busy_slots
                 and (window_bytes := get_window_bytes(self._state.arrays, progress))
             ):
