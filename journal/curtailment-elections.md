@@ -11,7 +11,7 @@ A hook recorded each Python call of the loop with its CPU time, its time in the 
 ## Causes
 | Cause | Evidence | Change |
 | --- | --- | --- |
-| **A leader took its own scans for a slow machine** | Takeovers during scans followed a silence under 1 ms. The [detector](degraded-leader.md) ignores the wait for a core above half a core of load, but counted only the loop's thread. One leader's loop had used 6.7 s and its process 27.4 s. Release 0.4.0 counted the process | It counts the process again. Stops and steal time count as before |
+| **A leader took its own scans for a slow machine** | Some takeovers during scans followed a silence under 1 ms, so they were handovers; their reason was not logged, and is inferred. The [detector](degraded-leader.md) ignores the wait for a core above half a core of load, but counted only the loop's thread. One leader's loop had used 6.7 s and its process 27.4 s. Release 0.4.0 counted the process | It counts the process again. Stops and steal time count as before |
 | **Each retry of the change started another count** | The answer has the number of victims, which takes a scan. With 3 million shifts, that outlasted the gateway's 4 s. Seven scans ran in a minute, and the caller never got an answer. Neither did it from 0.4.0 | A retry joins the running count. The same call was then answered after 4.8 s (one run) |
 | **The change copied the live rows three times in one step** | The longest step had 47 ms of CPU time, 38 of them in one copy, with 7 page faults (probably of huge pages) | One copy; two for a repetition after the count |
 | The scan filtered and joined whole rows | 2.7 s of CPU time for 3 million shifts, under the profiler | It first converts each page to victims, a third of the bytes: 2.1 s, with identical commands |
