@@ -15,6 +15,11 @@ Found by a review of the journal and documents (a model). Clients before 0.3.0 r
   | 200; 12% | 100% | Not run |
   | 200; 20% | 0.9% | 100% |
   | 1,000; 12% | 0% | 100% |
+  | 200; 40% | Not run | 5% |
+  | 200; 60% | Not run | 2% |
+
+  So the result depends on that share, which was not measured. Clients that obey their pauses get 100% up to a share of 60%, and 0% at 100%.
+  They get 90% in the first model, which therefore stays as a test of its own.
 
 - **Limit.** If the region, and not the gateway, is the bottleneck, old clients' repeats still compete with new requests until their timeouts.
   Admitting requests with recent IDs first was only considered.

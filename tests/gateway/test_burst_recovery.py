@@ -114,3 +114,34 @@ def test_most_decisions_are_timely_a_second_after_a_burst():
 
 def test_most_decisions_are_timely_a_second_after_a_burst_of_old_clients():
     assert measure_timely_share(obeys_pauses=False) > 0.5
+
+
+def test_most_decisions_are_timely_after_a_burst_if_no_requests_share_a_read():
+    """Every request costs a whole read, in the order of sending. The sites obey their pauses."""
+    harness, decision_times, timely_tags = Harness(), [], set()
+    times = [second + index / rate for second, rate in enumerate(RATES) for index in range(rate)]
+    pause_periods = [[] for _ in range(SITE_COUNT)]
+
+    def receive_response(site_index, response):
+        tag, _, status, *_ = RESPONSE_STATUS_FIELDS.unpack(response)
+        if status != Status.ACCEPTED:
+            pause_seconds = PAUSE_FIELD.unpack_from(response, PAUSE_OFFSET)[0] / 1000
+            pause_periods[site_index].append((harness.now, harness.now + pause_seconds))
+        elif harness.now - times[tag] < 0.2:
+            timely_tags.add(tag)
+
+    senders = [Sender(SITE_KEY + x, partial(receive_response, x)) for x in range(SITE_COUNT)]
+    for tag, send_time in enumerate(times):
+        if any(start <= send_time < end for start, end in pause_periods[tag % SITE_COUNT]):
+            continue
+        harness.now = max(harness.now + REQUEST_SECONDS, send_time)
+        record_socket_delay(harness.dispatcher.window, harness.now - send_time, harness.now)
+        harness.submit_requests(range(tag, tag + 1), sender=senders[tag % SITE_COUNT])
+        if len(harness.sent) > len(decision_times):
+            decision_times.append(harness.now + DECISION_SECONDS)
+        while decision_times and decision_times[0] <= harness.now:
+            del decision_times[0]
+            harness.send_responses(harness.sent.pop(0), Status.ACCEPTED)
+
+    measured_tags = {tag for tag, time in enumerate(times) if time >= RECOVERY_TIME}
+    assert len(measured_tags & timely_tags) > len(measured_tags) / 2
