@@ -79,7 +79,11 @@ async def test_wiped_or_damaged_member_is_rebuilt(group: RealGroup, _: Path) -> 
         lambda: shutil.rmtree(path),
         lambda: flip_bit(next((path / "files").glob("raft-data-*")), 1),
         lambda: next((path / "files").glob("part-*")).write_bytes(b"short"),
-        lambda: flip_bit(list_segment_paths(path / "log")[0], HEADER_BYTES + 30),
+        # The parity block would repair one of these.
+        lambda: [
+            flip_bit(list_segment_paths(path / "log")[0], block_count * HEADER_BYTES + 30)
+            for block_count in (1, 2)
+        ],
     ):
         await group.members[1].kill()
         corruption()
@@ -88,7 +92,8 @@ async def test_wiped_or_damaged_member_is_rebuilt(group: RealGroup, _: Path) -> 
         await group.wait_converged()
         await group.commit_payloads(3)
         await group.wait_converged()
-    await wait_until_true(lambda: not (path / "damaged").exists())
+        # Otherwise the next start would be unverified without any corruption.
+        await wait_until_true(lambda: not (path / "damaged").exists())
     assert len(list((path / "files").glob("part-*"))) == 2
 
 
