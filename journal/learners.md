@@ -72,6 +72,8 @@ region needs `cerise region recover`.
   In three moves without a kill, the slot was without a vote for about 0.2 s, by the logs.
   Four further moves and two growths at 500 requests a second made no decision late. A move beside ten replicas on those cores made 93 late, in both regions, while the successor was importing.
   Twelve growths with a kill, which covered all eleven pairs of step and victim, had no violation. Their latencies say nothing: 18 processes shared 4 cores at a load average near 100.
+  On the final code, 14 moves with a kill had no violation, nor had 12 faults that mixed moves and growths with lost disks, destroyed regions and kills of everything.
+  Besides the four stops, four of those 14 had gaps of 0.6 to 1.9 s, which the first run did not. The machine was busy, and they were not traced.
 
 ## Wrong guesses
 - The first runs had a second of late decisions just after a handover. The benchmark deleted the old directory then, which stalled the shared file system.
