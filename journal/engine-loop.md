@@ -76,7 +76,7 @@ six regions at 25,000 requests a second for 15 s, in alternating runs (`cerise b
 `experiments/python_costs/run.py`, after each of these runs, found 0.04 cores of Python on the busiest leader and 0.015 on a follower, in
 about 110 and 60 returns a second, nearly all for timers and periodic checks. The leader's longest iteration in 4 s was 18.2, 4.8 and 3.6 ms.
 
-**The p99 fell much less than the median, and is not explained.** Over those six runs it rose strictly with the steal time: 49 ms at 0.01
+**The p99 fell much less than the median** (superseded by [acceptance-tail.md](acceptance-tail.md), which has the cause). Over those six runs it rose strictly with the steal time: 49 ms at 0.01
 cores, 57 at 0.05, 60 at 0.06, 66 at 0.21, 67 at 0.29 and 93 at 0.64. An acceptance crosses about ten processes, so a stall of any one
 core can reach it. The 12 ms above the median at 0.01 cores may be the disk that 18 logs share. `experiments/tail_causes.py` relates the
 slow acceptances to both; it has run only on a busy machine.

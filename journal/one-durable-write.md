@@ -65,7 +65,7 @@ Before, it took the frame and the marker, at any time. What is stronger: one cor
 
 ## Costs
 
-- An entry takes at least 8 KiB of disk and of write traffic. Segments therefore grow fourfold, not twofold, until they have 16 MiB.
+- An entry takes at least 8 KiB of disk and of write traffic. Segments therefore grew fourfold, not twofold, until they had 16 MiB (superseded by [acceptance-tail.md](acceptance-tail.md), which also explains the p99).
   The log that is kept for an absent member counts 6 KiB more for each entry, so its 1 GiB lasts about two minutes at 1,000 entries a second (computed).
 - The checksum is a weighted sum of each block's CRC. With one CRC, finding the corrupt block of a 16 MiB frame would take 4,096 passes over it.
 - The frame's offset seeds the CRCs. Otherwise the parity block of a small frame would be a valid frame itself, and a repair could take the next frame's header for a missing one.

@@ -21,7 +21,7 @@ from cerise.raft.storage.segments import Segment
 # Segments start small and grow, so that an idle or short-lived member takes little space.
 MIN_SEGMENT_BYTES = 1 << 20
 MAX_SEGMENT_BYTES = 16 << 20
-_GROWTH_FACTOR = 4
+_GROWTH_FACTOR = 2
 MAX_SPARE_COUNT = 32
 # Above this mean frame size, zero-filling would double the disk traffic and could not keep up.
 _LARGE_FRAME_BYTES = 32 << 10
@@ -46,7 +46,10 @@ class OpenSegment(NamedTuple):
 
 
 class SegmentSupply:
-    """Calls `handle_progress` whenever `take_segment` may have a new result."""
+    """Calls `handle_progress` whenever `take_segment` may have a new result.
+
+    The background thread calls `get_used_share`, as `segments.create_segment` describes.
+    """
 
     def __init__(
         self,
@@ -54,11 +57,13 @@ class SegmentSupply:
         scheduler: Scheduler,
         uses_parity: Callable[[], bool],
         handle_progress: Callable[[], None],
+        get_used_share: Callable[[], float],
     ) -> None:
         self._log_directory = log_directory
         self._scheduler = scheduler
         self._uses_parity = uses_parity
         self._handle_progress = handle_progress
+        self._get_used_share = get_used_share
         self.next_sequence = 1
         self.mean_frame_bytes = 0
         # Valid once a segment has been taken.
@@ -130,7 +135,7 @@ class SegmentSupply:
             allocate_end_marker(self._log_directory)
             self.marker_descriptor = self._open_for_writing(self._log_directory / END_MARKER_NAME)
         segment = segments.create_segment(
-            self._log_directory, sequence, size, not is_sparse, version
+            self._log_directory, sequence, size, not is_sparse, version, self._get_used_share
         )
         return OpenSegment(segment, self._open_for_writing(segment.path))
 

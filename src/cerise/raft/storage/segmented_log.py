@@ -71,7 +71,11 @@ class SegmentedLog:
         self._queue = queue
         self._scheduler = scheduler
         self._supply = SegmentSupply(
-            directory.log_directory, scheduler, uses_parity, self._submit_backlog
+            directory.log_directory,
+            scheduler,
+            uses_parity,
+            self._submit_backlog,
+            self._get_used_share,
         )
         load_kernels(queue)
         self._writer = _create_writer(queue)
@@ -193,6 +197,16 @@ class SegmentedLog:
         self._writer.marker.block_index = marker.block_index
         self._supply.next_sequence = max(self._supply.next_sequence, end.sequence + 1)
         return loss
+
+    def _get_used_share(self) -> float:
+        """Return how full the current segment is, or 1 if a write may await the next one."""
+        segment = self._writer.segment
+        if segment.size == 0 or (self._backlog and not self._has_pending_frames()):
+            return 1.0
+        return segment.offset / segment.size
+
+    def _has_pending_frames(self) -> bool:
+        return self._writer.counts.confirmed < self._writer.counts.submitted
 
     def _index_current_segment(self) -> list[IndexedSegment]:
         if self._current is None:

@@ -2,7 +2,7 @@
 
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -36,7 +36,12 @@ SEGMENT_SUFFIX = ".log"
 SPARE_SUFFIX = ".spare"
 # Small synchronous steps keep a group commit from queueing behind a whole segment of zeros.
 _ZERO_FILL_STEP_BYTES = 256 << 10
-# On a disk with slow flushes, the log would otherwise be full before its next segment is ready.
+# A fill at the disk's full speed delays the log's writes (journal/acceptance-tail.md).
+_ZERO_FILL_PAUSE_SECONDS = 0.01
+# The fill is paced to end before this share of the current segment is used.
+_TARGET_USED_SHARE = 0.625
+# A fill that exceeds both limits ends early, or the log would be full before its next segment.
+_MAX_USED_SHARE = 0.75
 _MAX_ZERO_FILL_SECONDS = 0.2
 
 _logger = structlog.get_logger(__name__)
@@ -72,10 +77,12 @@ def create_segment(
     size: int,
     is_zero_filled: bool = True,
     version: int = PACKED_VERSION,
+    get_used_share: Callable[[], float] = lambda: 1.0,
 ) -> Segment:
     """Create a durable empty segment of at least `size` bytes, from a spare file if there is one.
 
     Its blocks are allocated. If they are also zero-filled, a later sync has no metadata to commit.
+    `get_used_share` returns how full the preceding segment is, and 1 if a write awaits this one.
     """
     path = log_directory / f"{sequence:016d}{SEGMENT_SUFFIX}"
     spare_path = next(log_directory.glob(f"*{SPARE_SUFFIX}"), path.with_suffix(SPARE_SUFFIX))
@@ -84,9 +91,9 @@ def create_segment(
         prefer_overwrites(descriptor)
         size = round_up_to_block(size)
         existing_size = os.fstat(descriptor).st_size // BLOCK_BYTES * BLOCK_BYTES
-        filled_size = (
-            _fill_zeros(descriptor, existing_size, size) if is_zero_filled else existing_size
-        )
+        filled_size = existing_size
+        if is_zero_filled:
+            filled_size = _fill_zeros(descriptor, existing_size, size, get_used_share)
         if filled_size < size:
             os.posix_fallocate(descriptor, 0, size)
             os.fsync(descriptor)
@@ -101,11 +108,15 @@ def create_segment(
     return Segment(path, header)
 
 
-def _fill_zeros(descriptor: int, offset: int, size: int) -> int:
-    """Write zeros from `offset` up to `size`, or until the time is up. Return where they end."""
+def _fill_zeros(
+    descriptor: int, offset: int, size: int, get_used_share: Callable[[], float]
+) -> int:
+    """Write zeros from `offset` up to `size`, or until the log needs them. Return their end."""
     zeros = memoryview(bytes(_ZERO_FILL_STEP_BYTES))
     deadline = time.monotonic() + _MAX_ZERO_FILL_SECONDS
-    while offset < size and time.monotonic() < deadline:
+    while offset < size and (get_used_share() < _MAX_USED_SHARE or time.monotonic() < deadline):
+        if get_used_share() < _TARGET_USED_SHARE * offset / size:
+            time.sleep(_ZERO_FILL_PAUSE_SECONDS)
         write_fully(descriptor, zeros[: size - offset], offset)
         offset += len(zeros)
     return offset
