@@ -40,6 +40,10 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Losing regions in the simulator](region-loss-simulation.md)
 - [Settling the overlap of a shift and its replacement](replacement-overlap.md)
 - [An independent check of region losses](region-loss-check.md)
+- [Copies of the streams for a peer's followers](follower-copies.md)
+- [One table of shift transitions](shift-transitions.md)
+- [A spare connection for the first lost packet](spare-connection.md)
+- [How long a shift waits for its votes](vote-timeouts.md)
 
 ## The request path's speed
 
@@ -57,6 +61,18 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A leader whose host withholds its cores](starved-leader.md)
 - [TLS between nodes](transport.md)
 - [What the lossless recovery costs the request path](cost-of-lossless-recovery.md)
+- [The tail of the acceptance latency](acceptance-tail.md)
+- [Participants that apply an ending without a search](blind-endings.md)
+- [Applying an entry without Python](compiled-apply.md)
+- [The leader's stages](compiled-leader.md)
+- [Compiling the streams between regions](compiled-streams.md)
+- [The engine's loop](engine-loop.md)
+- [The first measurement of the whole engine](engine-measurements.md)
+- [Kernels that call each other through pointers](engine-stages.md)
+- [Merging the copies of a request](merged-repeats.md)
+- [An index for the search of old shifts](row-search.md)
+- [What limits the throughput of one machine](saturation.md)
+- [What a takeover costs](takeover-cost.md)
 
 ## Gateways and clients
 
@@ -69,6 +85,9 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Overload](overload.md)
 - [A rolling restart without late answers](rolling-restart.md)
 - [Gateway leases](gateway-leases.md)
+- [The gateway in the engine](gateway-engine.md)
+- [Repeats at the gateway](gateway-repeats.md)
+- [A gateway proves its key](key-proofs.md)
 
 ## Replication
 
@@ -85,6 +104,12 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Transferring a large snapshot](snapshot-transfer.md)
 - [A read that fails at a start](failed-reads.md)
 - [Further sources of time for a region](time-sources.md)
+- [Elections during a curtailment](curtailment-elections.md)
+- [A degraded machine stops leading](degraded-leader.md)
+- [A fixed election timeout](fixed-election-timeout.md)
+- [Learners: moving a replica, and growing a region](learners.md)
+- [One durable write for each commit](one-durable-write.md)
+- [Raft's steady state in kernels](raft-kernels.md)
 
 ## Training and privacy
 
@@ -145,6 +170,8 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [What the dashboard calls healthy](dashboard-health.md)
 - [Recovering a region with one command](region-recovery-command.md)
 - [Retiring cluster version 4](retiring-version-4.md)
+- [Backups that leave the machine](backup-archives.md)
+- [The first compilation](compile-time.md)
 
 ## Bugs
 
@@ -577,3 +604,4 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A site under 8 days old used a degraded model unchecked](bug-young-site-uses-degraded-model.md)
 - [Zero readings gave a renumbered meter a second budget](bug-zero-readings-grant-second-budget.md)
 - [A token's `nbf` claim was ignored](bug-token-start-is-ignored.md)
+- [A leader read an entry that it had just compacted](bug-leader-reads-compacted-entry.md)

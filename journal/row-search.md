@@ -1,4 +1,4 @@
-# A search that does not depend on the number of files
+# An index for the search of old shifts
 
 ## The problem
 Default traffic cancels and replaces shifts of every age, so the busiest leader searches its sealed files about 5,300 times a second.
