@@ -18,6 +18,7 @@ from tests.support.clusters import (
     run_cerise,
     run_cerise_json,
     run_cluster,
+    wait_until,
 )
 
 TOPOLOGY = format_topology(TWO_REGIONS)
@@ -144,5 +145,10 @@ def test_region_and_line_are_added_while_the_alliance_runs(cluster: LocalCluster
     with create_client(cluster.path) as client:
         assert request_shift(client, "north", "east").route == ("north-south", "south-east")
         assert request_shift(client, "east", "north").status == "accepted"
-        assert request_shift(client, "south", "east", power_kw=400_000).reason == "capacity"
+
+        def request_final_reasons():
+            # South answers `contended` until it has the outcome of the first shift.
+            return {request_shift(client, "south", "east", power_kw=400_000).reason} - {"contended"}
+
+        assert wait_until(request_final_reasons, 5) == {"capacity"}
     assert list_pids(cluster)[:8] == pids

@@ -32,7 +32,10 @@ async def test_frames_to_a_leader_are_sent_twice_while_packets_are_lost(tmp_path
     engine = Engine(DESTINATION_COUNT, failures.append)
     listener = Listener(LOOPBACK_HOST, target.port, lambda: target_tls.peer_server, router)
     context = SimpleNamespace(
-        node=source, alliance=alliance, get_address=lambda node: (LOOPBACK_HOST, node.port)
+        node=source,
+        alliance=alliance,
+        is_learner=False,
+        get_address=lambda node: (LOOPBACK_HOST, node.port),
     )
     replica = SimpleNamespace(
         leader=True, get_peer_leader_slot=lambda _: 0, handle_peer_connected=lambda *_: None
