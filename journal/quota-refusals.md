@@ -36,8 +36,7 @@ Tests after a cancellation or a raised quota found three faults in the first ver
 With these, random bookings, cancellations and quotas without hints still gave `quota` to 7 of 1,045 requests that fitted, from the votes of earlier requests.
 So an acceptance forgets them too, which left 0 of 1,050. The cost is one more `contended` for each request whose exclusion the hints omit.
 
-What remains: an allowance that grows between two retries, or within 60 s of abandoned ones, or since the last hint, can be missed. Distrusting old votes was only considered,
-because slow retries would then never end.
+That still missed an allowance that grew between two retries, or within 60 s of abandoned ones. The last section has the correction.
 
 ## One choice excluded and another full
 
@@ -49,3 +48,18 @@ that only a quota excluded, so `capacity` still means that every choice is full.
 
 Only considered: refusing on hints (a source subtracts its own holds from them, so they show full lines that are not), and ignoring `capacity` votes while a hint
 shows room (retries would not end while hints are missing).
+
+## Abandoned retries
+
+A site got `contended` for one route and gave up. That route became free and the other full, and for 60 s its next request got `capacity`. The source cannot tell a
+new request from a slow retry, so forgetting votes at the end of the retries was the wrong remedy: the cause is a final answer that relies on old evidence.
+
+| Option | Result |
+| --- | --- |
+| A short lifetime for every vote | Only considered. Slow retries would repeat their first choice for ever |
+| Each hint deletes its line's votes | Only considered. The same, with a hint every 100 ms |
+| Never answer `capacity` or `quota` from remembered votes | Only considered. That is the endless `contended` above |
+| **Before a final answer, forget each vote over 250 ms old that the line's hint contradicts** | Built. Old votes still steer the choice |
+
+A hint's free capacity is exact, so retries of any speed end on full lines. The cost: if two of a request's choices are excluded by shares that the hints omit,
+and its retries are over 250 ms apart, it keeps getting `contended`. That answer promises nothing false. A line freed in the last 250 ms can still be missed.

@@ -317,3 +317,68 @@ def test_entry_of_version_5_replays_a_capacity_vote_to_contended(monkeypatch):
     fill_line(grid, CENTRAL, SOUTH, [0, 1])
 
     assert retry_shift(grid, max_delay_intervals=1) == CONTENDED
+
+
+def obstruct_line(grid, line, reason):
+    """Make `line` refuse site 1 for `reason`, and return a function that reverts that."""
+    owner, importer = grid.regions[line[0]], grid.regions[line[1]]
+    shifts = [
+        grid.book_shift(owner, importer, SHARE_KW, start_interval=DISTANT_INTERVAL, site_key=key)
+        for key in (range(2, 6) if reason == CAPACITY else [1])
+    ]
+    return lambda: grid.decide(owner, shifts[0], Kind.CANCEL)
+
+
+@pytest.mark.parametrize("is_second_hinted", [False, True])
+@pytest.mark.parametrize("second_reason", [CAPACITY, QUOTA])
+@pytest.mark.parametrize("first_reason", [CAPACITY, QUOTA])
+def test_vote_of_abandoned_retries_does_not_hide_a_freed_route(
+    first_reason, second_reason, is_second_hinted
+):
+    grid = ScriptedGrid(lines=SQUARE, sharing=SharingSettings(site_percent=25))
+    options = {"max_delay_intervals": 0, "min_power_kw": 10}
+    free_first_route = obstruct_line(grid, ROUTE_LINES[0][1], first_reason)
+    assert request_shift(grid, **options) == CONTENDED
+
+    free_first_route()
+    grid.log_hints(grid.regions[NORTH])
+    obstruct_line(grid, ROUTE_LINES[1][1], second_reason)
+    if is_second_hinted:
+        grid.log_hints(grid.regions[NORTH])
+    grid.time_ms += 250
+
+    assert retry_shift(grid, **options) == 0
+
+
+@pytest.mark.parametrize("second_reason", [CAPACITY, QUOTA])
+@pytest.mark.parametrize("first_reason", [CAPACITY, QUOTA])
+def test_slow_retries_end_if_the_hints_confirm_their_votes(first_reason, second_reason):
+    grid = ScriptedGrid(lines=SQUARE, sharing=SharingSettings(site_percent=25))
+    obstruct_line(grid, ROUTE_LINES[0][1], first_reason)
+    obstruct_line(grid, ROUTE_LINES[1][1], second_reason)
+    outcomes = []
+    while len(outcomes) < 3 and outcomes[-1:] in ([], [CONTENDED]):
+        grid.time_ms += 10_000
+        grid.log_hints(grid.regions[NORTH])
+        outcomes.append(request_shift(grid, max_delay_intervals=0, min_power_kw=10))
+
+    assert outcomes[-1] == (QUOTA if QUOTA in (first_reason, second_reason) else CAPACITY)
+
+
+def test_outdated_vote_does_not_hide_a_start_whose_first_line_is_only_held():
+    grid = create_unhinted_grid([])
+    north, central, south = grid.regions
+    fill_line(grid, NORTH, CENTRAL)
+    start, site_keys = DISTANT_INTERVAL + 1, range(2, 6)
+    window = {"start_interval": start}
+    rivals = [grid.book_shift(central, south, SHARE_KW, site_key=k, **window) for k in site_keys]
+    assert request_shift(grid, max_delay_intervals=1) == CONTENDED
+    grid.decide(central, rivals[0], Kind.CANCEL)
+    grid.log_hints(north)
+    grid.time_ms += 250
+    north.commit([grid.create_request(CENTRAL, SHARE_KW, start, site_key=k) for k in site_keys])
+
+    request = create_request(grid, max_delay_intervals=1)
+    north.commit([request])
+
+    assert north.get_last_response(request)["reason"] == Reason.CONTENDED

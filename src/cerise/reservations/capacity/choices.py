@@ -17,7 +17,10 @@ from cerise.reservations.capacity.quota_refusals import (
     ALL_VOTES,
     CAPACITY_VOTES,
     NO_VOTES,
+    REASONS,
+    forget_outdated_line_refusals,
     forget_route_refusals,
+    has_line_refusal,
     has_unrefused_start,
 )
 from cerise.reservations.capacity.windows import (
@@ -130,6 +133,8 @@ def choose_grant(state: State, shift: Record, replaced_index: int) -> tuple[int,
     last_search = _Search.NOT_FULL.value if tries_every_route else _Search.SHORTEST.value
     for search in range(_Search.SHORTEST.value, last_search + 1):
         if choice.power_kw == 0:
+            if search == _Search.NOT_FULL:
+                forget_outdated_refusals(state, shift, replaced_index)
             choice = _search_choices(state, windows, search)
     if choice.power_kw == 0:
         unbooked = _search_choices(state, windows, _Search.UNBOOKED.value)
@@ -193,6 +198,29 @@ def forget_refusals(state: State, shift: Record) -> None:
     for rank in range(_count_destinations(state, shift)):
         for route in state.routing.routes[shift.destinations[rank]]:
             forget_route_refusals(state, shift, route)
+
+
+@compile_cold_subroutine
+def forget_outdated_refusals(state: State, shift: Record, replaced_index: int) -> bool:
+    """Forget the votes on a flexible shift that later hints contradict. Return if any was."""
+    start_count = shift.latest_start_interval + 1 - shift.earliest_start_interval
+    windows, has_forgotten = Windows(shift, replaced_index, start_count), False
+    start_kw = state.routing.search.route_kw[:start_count]
+    for rank in range(_count_destinations(state, shift)):
+        for route in state.routing.routes[shift.destinations[rank]]:
+            for hop in range(1, count_hops(route)):
+                for reason in REASONS:
+                    if not has_line_refusal(state, shift, route[hop], reason):
+                        continue
+                    is_quota = reason == Reason.QUOTA
+                    measure = Measure.AVAILABLE.value if is_quota else Measure.UNBOOKED.value
+                    clear_cache(state)
+                    lines, required_kw = route[hop : hop + 1], shift.min_power_kw + 0
+                    if find_route_power(state, windows, lines, measure, required_kw) > 0:
+                        has_forgotten |= forget_outdated_line_refusals(
+                            state, shift, route[hop], reason, start_kw
+                        )
+    return has_forgotten
 
 
 @compile_subroutine

@@ -186,9 +186,14 @@ def _add_usage(
 
 
 @compile_subroutine
-def load_paired_shift(state: State, shift: Record) -> Record:
+def load_paired_index(state: State, shift: Record) -> Any:
     key = Key(shift.paired_id_high, shift.paired_id_low, shift.site_key)
-    return state.table.rows[load_row(state, key, np.int64(shift.source))]
+    return load_row(state, key, np.int64(shift.source))
+
+
+@compile_subroutine
+def load_paired_shift(state: State, shift: Record) -> Record:
+    return state.table.rows[load_paired_index(state, shift)]
 
 
 @compile_cold_subroutine

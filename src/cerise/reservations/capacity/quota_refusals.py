@@ -4,6 +4,9 @@ Hints omit some allowances, and never refuse a request. So a `quota` or `capacit
 excluded starts around the refused one, and the source avoids them when the site repeats the
 request. An acceptance or a final refusal ends the retries and forgets the votes.
 
+A site may abandon its retries, so a vote can outlive its cause. A final refusal therefore relies
+only on votes that are recent, or that the line's hint confirms.
+
 A `vote_mask` has the bit `1 << reason` for each reason whose votes apply.
 """
 
@@ -20,11 +23,13 @@ from cerise.reservations.table.memory import Record, fill_slice, find_maximum, m
 from cerise.reservations.table.shifts import count_hops
 from cerise.reservations.table.source_times import convert_to_offset
 
-_REASONS = (Reason.CAPACITY.value, Reason.QUOTA.value)
+REASONS = (Reason.CAPACITY.value, Reason.QUOTA.value)
 NO_VOTES = 0
 CAPACITY_VOTES = 1 << Reason.CAPACITY.value
 ALL_VOTES = CAPACITY_VOTES | 1 << Reason.QUOTA.value
 _LIFETIME_MS = 60_000
+# By this age, a later hint has arrived.
+_RECENT_MS = 250
 # A vote has the number of earlier starts above these bits, and that of later starts in them.
 _COUNT_BITS = 16
 
@@ -76,9 +81,13 @@ def _find_bucket(state: State, shift: Record, direction: Any, reason: Any) -> tu
 
 
 @compile_subroutine
+def _get_age_ms(state: State, refusal: Record) -> Any:
+    return state.registers[0].log_time_ms - (refusal.timestamp >> TIMESTAMP_COUNTER_BITS)
+
+
+@compile_subroutine
 def _is_current(state: State, refusal: Record, key: Any) -> Any:
-    age_ms = state.registers[0].log_time_ms - (refusal.timestamp >> TIMESTAMP_COUNTER_BITS)
-    return refusal.key == key and age_ms < _LIFETIME_MS
+    return refusal.key == key and _get_age_ms(state, refusal) < _LIFETIME_MS
 
 
 @compile_subroutine
@@ -107,7 +116,10 @@ def record_refusal(state: State, shift: Record, reason: int, excluded_starts: An
             known = max(refusal.start_interval, earliest), min(refusal.end_interval, latest + 1)
             if known[0] == start and known[1] == end:
                 offset = convert_to_offset(shift, refusal.timestamp)
-                return bool(offset >= shift.acceptance_offset_ms)
+                is_new = bool(offset >= shift.acceptance_offset_ms)
+                if not is_new:
+                    refusal.timestamp = state.registers[0].timestamp
+                return is_new
             if known[0] <= shift.start_interval < known[1]:
                 # The allowance or the capacity has changed since this vote.
                 refusal.timestamp = 0
@@ -129,11 +141,35 @@ def record_refusal(state: State, shift: Record, reason: int, excluded_starts: An
 @compile_subroutine
 def forget_route_refusals(state: State, shift: Record, route: Any) -> None:
     for hop in range(1, count_hops(route)):
-        for reason in _REASONS:
+        for reason in REASONS:
             key, bucket = _find_bucket(state, shift, route[hop], reason)
             for refusal in bucket:
                 if _is_applicable(state, refusal, key, shift):
                     refusal.timestamp = 0
+
+
+@compile_subroutine
+def forget_outdated_line_refusals(
+    state: State, shift: Record, direction: Any, reason: Any, start_kw: Any
+) -> bool:
+    """Forget each older vote with a start that fits the hinted `start_kw`. Return if any had."""
+    key, bucket = _find_bucket(state, shift, direction, reason)
+    first, has_forgotten = np.int64(shift.earliest_start_interval), False
+    for refusal in bucket:
+        if _is_applicable(state, refusal, key, shift) and _get_age_ms(state, refusal) >= _RECENT_MS:
+            start, end = refusal.start_interval - first, refusal.end_interval - first
+            if find_maximum(start_kw[max(start, 0) : end]) >= shift.min_power_kw:
+                refusal.timestamp, has_forgotten = 0, True
+    return has_forgotten
+
+
+@compile_subroutine
+def has_line_refusal(state: State, shift: Record, direction: Any, reason: Any) -> bool:
+    key, bucket = _find_bucket(state, shift, direction, reason)
+    has_refusal = False
+    for refusal in bucket:
+        has_refusal |= _is_applicable(state, refusal, key, shift)
+    return has_refusal
 
 
 @compile_subroutine
@@ -142,7 +178,7 @@ def clear_refused_starts(
 ) -> None:
     """Zero the elements of `start_kw`, indexed from the earliest start, that `route` refused."""
     first = np.int64(shift.earliest_start_interval)
-    for reason in _REASONS:
+    for reason in REASONS:
         for hop in range(1, count_hops(route) if vote_mask >> reason & 1 else 0):
             key, bucket = _find_bucket(state, shift, route[hop], reason)
             for refusal in bucket:

@@ -33,7 +33,7 @@ class Measure(IntEnum):
 
     # Bookings, holds, closures, shares and quotas. For a remote line, its hint.
     AVAILABLE = 0
-    # Confirmed bookings alone. Only for an owned line.
+    # Confirmed bookings alone. For a remote line, the free capacity in its hint.
     UNBOOKED = 1
 
 
@@ -115,7 +115,7 @@ def _compute_line_windows(state: State, windows: Windows, direction: int, measur
         source_kw, target_kw, width = target_kw, source_kw, 2 * width
     count = windows.start_count + duration - 1
     if state.ledger.owned_indexes[direction] < 0:
-        _read_hint(state, windows, direction, source_kw[:count])
+        _read_hint(state, windows, direction, measure, source_kw[:count])
     elif not _read_ledger(state, windows, direction, measure, source_kw[:count]):
         search.max_kw[measure, direction] = 0
         return
@@ -158,9 +158,13 @@ def _read_ledger(
 
 
 @compile_subroutine
-def _read_hint(state: State, windows: Windows, direction: int, free_capacity_kw: Any) -> None:
+def _read_hint(
+    state: State, windows: Windows, direction: int, measure: int, free_capacity_kw: Any
+) -> None:
     operator_index = get_operator_index(windows.shift)
     free_kw, allowed_kw = get_hint_rows(state.routing.hints, direction, operator_index)
+    if measure == Measure.UNBOOKED:
+        allowed_kw = free_kw
     first_interval = np.int64(windows.shift.earliest_start_interval)
     position = first_interval & RING_MASK
     _merge_rows(
@@ -168,6 +172,8 @@ def _read_hint(state: State, windows: Windows, direction: int, free_capacity_kw:
     )
     _merge_rows(free_capacity_kw[RING_LENGTH - position :], free_kw, allowed_kw)
     for range_index in find_site_ranges(state.routing.hints, direction, windows.shift):
+        if measure == Measure.UNBOOKED:
+            break
         site_range = state.routing.hints.site_ranges[direction, range_index]
         end_index = min(site_range.end_interval - first_interval, len(free_capacity_kw))
         for index in range(max(site_range.start_interval - first_interval, 0), end_index):

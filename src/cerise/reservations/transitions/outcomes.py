@@ -15,11 +15,17 @@ from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.reservations.capacity.backoff import record_collision, record_success
 from cerise.reservations.capacity.choices import (
+    forget_outdated_refusals,
     forget_refusals,
     has_other_choice,
     has_unrefused_choice,
 )
-from cerise.reservations.capacity.ledger import load_paired_shift, set_booking, set_status
+from cerise.reservations.capacity.ledger import (
+    load_paired_index,
+    load_paired_shift,
+    set_booking,
+    set_status,
+)
 from cerise.reservations.capacity.quota_refusals import ALL_VOTES, CAPACITY_VOTES, record_refusal
 from cerise.reservations.table.layout import Key, State
 from cerise.reservations.table.memory import Record
@@ -192,6 +198,10 @@ def note_no_vote(state: State, shift: Record, vote: Record) -> int:
     # CAPACITY is the answer only if no choice merely lacks a quota.
     vote_mask = ALL_VOTES if reason == Reason.QUOTA else CAPACITY_VOTES
     if is_new and has_unrefused_choice(state, shift, vote_mask):
+        return Reason.CONTENDED.value
+    replaced_index = load_paired_index(state, shift) if is_paired(shift) else -1
+    has_forgotten = forget_outdated_refusals(state, shift, replaced_index)
+    if has_forgotten and has_unrefused_choice(state, shift, vote_mask):
         return Reason.CONTENDED.value
     forget_refusals(state, shift)
     return int(reason)
