@@ -147,6 +147,7 @@ def remove_protected_outcomes(state: State) -> None:
             if _is_applied(state, outcome) and not is_blocked:
                 add_unprotected_usage(state, outcome, -1)
                 header.release_count -= outcome.is_release
+                header.swept_timestamp = max(header.swept_timestamp, outcome.previous_timestamp)
                 outcome.status = 0
             elif outcome.overlap_end_interval != 0:
                 queue.blocking_sweeps[site_index] = header.sweep_count

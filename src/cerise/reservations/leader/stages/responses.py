@@ -23,9 +23,10 @@ from cerise.reservations.table.index import initialize_shift
 from cerise.reservations.table.layout import State
 from cerise.reservations.table.memory import Record, copy_prefix
 from cerise.reservations.table.shifts import get_id_time_ms, is_unacknowledged
-from cerise.reservations.transitions.protection import has_unprotected_release
+from cerise.reservations.transitions.protection import find_outcome, has_unprotected_release
 
 _RESPONSE_SIZE = RESPONSE_DTYPE.itemsize
+_SENT_TIMESTAMP = -1
 
 
 @compile_loop_kernel
@@ -81,6 +82,9 @@ def _dispatch_responses(
             if count_free_items(withheld) > 0:
                 item = push_item(withheld)
                 copy_prefix(item, response)
+                queue = leader.machine.queue
+                outcome = queue.outcomes[find_outcome(queue, response)]
+                item.outcome_timestamp = outcome.previous_timestamp
                 item.expiry_seconds = now + leader.registers.max_answer_seconds
         elif is_logged and may_be_lost(leader, response):
             continue
@@ -129,19 +133,23 @@ def send_recorded_results(leader: LeaderState) -> None:
 @compile_subroutine
 def send_protected_responses(leader: LeaderState) -> None:
     """Send the withheld responses whose outcomes the last entry has protected."""
-    sweep_count = leader.machine.queue.header[0].sweep_count
-    if sweep_count == leader.registers.sweep_count:
+    header = leader.machine.queue.header[0]
+    if header.sweep_count == leader.registers.sweep_count:
         return
-    leader.registers.sweep_count = sweep_count
-    responses, kept_count = view_items(leader.queues.withheld), 0
+    leader.registers.sweep_count = header.sweep_count
+    responses, end_index = view_items(leader.queues.withheld), 0
     for index, response in enumerate(responses):
-        if not shows_unprotected_release(leader.machine, response):
+        is_swept = response.outcome_timestamp <= header.swept_timestamp
+        if is_swept and not shows_unprotected_release(leader.machine, response):
             send_response(leader, response)
-            continue
-        if kept_count < index:
-            copy_prefix(responses[kept_count], response)
-        kept_count += 1
-    truncate_items(leader.queues.withheld, kept_count)
+            response.outcome_timestamp, end_index = _SENT_TIMESTAMP, index + 1
+    # The earlier responses are usually protected first, so few of the others move.
+    first_index = end_index
+    for index in range(end_index - 1, -1, -1):
+        if responses[index].outcome_timestamp != _SENT_TIMESTAMP:
+            first_index -= 1
+            copy_prefix(responses[first_index], responses[index])
+    pop_items(leader.queues.withheld, first_index)
 
 
 @compile_subroutine

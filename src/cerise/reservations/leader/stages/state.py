@@ -43,7 +43,10 @@ _QUEUED_REQUEST_DTYPE = np.dtype([*REQUEST_DTYPE.descr, ("arrival_seconds", "<f8
 _SEARCH_DTYPE = np.dtype([*REQUEST_DTYPE.descr, ("expiry_seconds", "<f8"), ("work_ns", "<i8")])
 # An entry with requests. `arrival_seconds` is that of its oldest new one.
 _PROPOSAL_DTYPE = np.dtype([("arrival_seconds", "<f8"), ("closing_seconds", "<f8")])
-_WITHHELD_DTYPE = np.dtype([*RESPONSE_DTYPE.descr, ("expiry_seconds", "<f8")])
+# `outcome_timestamp` is the `previous_timestamp` of the release that the response shows.
+_WITHHELD_DTYPE = np.dtype(
+    [*RESPONSE_DTYPE.descr, ("expiry_seconds", "<f8"), ("outcome_timestamp", "<i8")]
+)
 _DELAYED_DTYPE = np.dtype(
     [*RESPONSE_DTYPE.descr, ("required_index", "<i8"), ("is_revocation", "?")]
 )
