@@ -18,7 +18,7 @@ from cerise.reservations.store.kernels.zones import (
 )
 from cerise.reservations.store.sealed_file import SealedFile
 from cerise.reservations.store.search_index import SearchIndex
-from cerise.reservations.table.layout import SEGMENT_DTYPE
+from cerise.reservations.table.layout import FILTER_DTYPE
 from cerise.reservations.table.scanning import Selection
 
 
@@ -68,7 +68,6 @@ def _describe_filter(file: SealedFile, fingerprints: NDArray[np.uint32]) -> tupl
     return (
         *bounds,
         info.file_id,
-        0,
         fingerprints.ctypes.data,
         len(fingerprints),
         info.sealed_timestamp,
@@ -94,9 +93,8 @@ class FileSet:
         )
         # Key filters of the recent files, which new IDs may fall into.
         self.filters = filters or {}
-        self.filter_segments = np.array(
-            list(starmap(_describe_filter, self.filters.items())), SEGMENT_DTYPE
-        )
+        records = np.array(list(starmap(_describe_filter, self.filters.items())), FILTER_DTYPE)
+        self.filter_records = records[np.argsort(-records["max_id_time_ms"])]
         # The totals of earlier intervals lack shifts that were deleted before totals were kept.
         self.first_total_interval = first_total_interval
         self.rows = Catalog(self.list_files(*get_args(RowCategory)))

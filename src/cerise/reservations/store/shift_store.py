@@ -22,7 +22,7 @@ from cerise.reservations.store.table_pool import TablePool
 from cerise.reservations.store.totals import TableRecords, TotalsView
 from cerise.reservations.store.view import StoreView, select_rows, widen_selection
 from cerise.reservations.table import index as kernels
-from cerise.reservations.table.layout import SEGMENT_DTYPE, Table
+from cerise.reservations.table.layout import FROZEN_TABLE_DTYPE, Table
 from cerise.reservations.table.scanning import ANY, Selection
 
 # A new table takes over the undecided shifts and this many other open ones. The rest are sealed.
@@ -48,9 +48,14 @@ class FrozenTable(NamedTuple):
     # Whether the next table holds every open shift of the region.
     has_carried_all: bool
 
-    def describe_segment(self, is_sealed: bool) -> tuple[int, ...]:
+    def describe_table(self, is_sealed: bool) -> tuple[int, ...]:
         header, rows, slots = self.table.header[0], self.table.rows, self.table.slots
-        addresses = (rows.ctypes.data, slots.ctypes.data, len(slots))
+        addresses = (
+            rows.ctypes.data,
+            slots.ctypes.data,
+            len(slots),
+            self.table.id_times.ctypes.data,
+        )
         return (
             *header[["min_id_time_ms", "max_id_time_ms", "hash_seed"]].item(),
             *addresses,
@@ -82,7 +87,7 @@ class ShiftStore:
         self._callback = _Callback(lambda *arguments: store._handle_kernel_call(*arguments))
         self._start_table(2 * len(open_rows) + 1, file_set.sealed_timestamp)
         kernels.insert_rows(self.table, open_rows, np.arange(len(open_rows)))
-        self._index_segments()
+        self._index_stored_rows()
 
     @property
     def live_rows(self) -> Records:
@@ -122,7 +127,7 @@ class ShiftStore:
         self.pool.record_usage(len(rows), len(table.rows) - spare_row_count)
         self._start_table(2 * (count + spare_row_count), timestamp)
         kernels.insert_rows(self.table, rows, indexes[:count][::-1].copy())
-        self._index_segments()
+        self._index_stored_rows()
         return frozen
 
     def replace_oldest_frozen_table(self, file_set: FileSet) -> None:
@@ -135,7 +140,7 @@ class ShiftStore:
         while len(tables) > 1 and tables[1].records.after_timestamp <= kept_timestamp:
             self.pool.retire_table(tables.popleft().table)
         self.file_set = file_set
-        self._index_segments()
+        self._index_stored_rows()
         if self.handle_new_files is not None:
             self.handle_new_files(file_set)
 
@@ -253,11 +258,19 @@ class ShiftStore:
         self._superseded_acceptances = bytearray()
         self._site_keys, self._site_key_count = np.empty(len(self.table.rows), np.uint32), 0
 
-    def _index_segments(self) -> None:
+    def _index_stored_rows(self) -> None:
         file_set = self.file_set
-        descriptors = [table.describe_segment(is_sealed=False) for table in self._frozen_tables]
-        descriptors += [table.describe_segment(is_sealed=True) for table in self._sealed_tables]
-        segments = np.concatenate([np.array(descriptors, SEGMENT_DTYPE), file_set.filter_segments])
-        self.table.header["max_unfiltered_id_time_ms"] = file_set.max_unfiltered_id_time_ms
-        self.table.header["max_unfiltered_timestamp"] = file_set.max_unfiltered_timestamp
-        self.table = self.table._replace(segments=segments[np.argsort(-segments["max_id_time_ms"])])
+        descriptors = [table.describe_table(is_sealed=False) for table in self._frozen_tables]
+        descriptors += [table.describe_table(is_sealed=True) for table in self._sealed_tables]
+        tables, filters = np.array(descriptors, FROZEN_TABLE_DTYPE), file_set.filter_records
+        header = self.table.header[0]
+        header["max_unfiltered_id_time_ms"] = file_set.max_unfiltered_id_time_ms
+        header["max_unfiltered_timestamp"] = file_set.max_unfiltered_timestamp
+        id_times_ms = np.append(tables["max_id_time_ms"], filters["max_id_time_ms"])
+        header["max_stored_id_time_ms"] = id_times_ms.max(
+            initial=file_set.max_unfiltered_id_time_ms
+        )
+        header["max_sealed_timestamp"] = filters["sealed_timestamp"].max(
+            initial=file_set.max_unfiltered_timestamp
+        )
+        self.table = self.table._replace(frozen_tables=tables, filters=filters)

@@ -13,7 +13,14 @@ from functools import partial
 import numpy as np
 
 from cerise.reservations.records import ROW_DTYPE
-from cerise.reservations.table.layout import SEGMENT_DTYPE, SLOT_DTYPE, TABLE_HEADER_DTYPE, Table
+from cerise.reservations.table.layout import (
+    FILTER_DTYPE,
+    FROZEN_TABLE_DTYPE,
+    ID_TIME_WORD_COUNT,
+    SLOT_DTYPE,
+    TABLE_HEADER_DTYPE,
+    Table,
+)
 from cerise.reservations.table.scanning import MAX_INTEGER
 
 # A table is never rehashed. A full one is frozen, and the pool then prepares larger ones.
@@ -31,12 +38,14 @@ _MAX_RETIRED_COUNT = 2
 
 
 def create_table(capacity: int) -> Table:
-    """Return an empty table of `capacity` rows, without segments or files."""
+    """Return an empty table of `capacity` rows, without frozen tables or files."""
     # A secret seed keeps a client from choosing IDs that collide.
     seed = int.from_bytes(os.urandom(8)) >> 1
-    header = np.array([(0, seed, MAX_INTEGER, -1, -1, -1, 0)], TABLE_HEADER_DTYPE)
+    header = np.array([(0, seed, MAX_INTEGER, -1, -1, -1, -1, -1, 0)], TABLE_HEADER_DTYPE)
     slots = np.zeros(2 << (capacity - 1).bit_length(), SLOT_DTYPE)
-    return Table(header, np.empty(capacity, ROW_DTYPE), slots, np.empty(0, SEGMENT_DTYPE))
+    id_times = np.zeros(ID_TIME_WORD_COUNT, np.uint32)
+    stored = np.empty(0, FROZEN_TABLE_DTYPE), np.empty(0, FILTER_DTYPE)
+    return Table(header, np.empty(capacity, ROW_DTYPE), slots, id_times, *stored)
 
 
 def _create_resident_table(row_count: int, retired_tables: list[Table]) -> Table:

@@ -14,7 +14,7 @@ from cerise.jit import (
 )
 from cerise.protocol.codes import NO_DIRECTION, Status
 from cerise.protocol.records import BOOKING_FIELDS, KEY_FIELDS, Records
-from cerise.reservations.table.layout import Key, State, Table
+from cerise.reservations.table.layout import ID_TIME_WORD_COUNT, Key, State, Table
 from cerise.reservations.table.memory import (
     Record,
     call_address,
@@ -104,19 +104,39 @@ def hash_key(seed: Any, key: Record) -> Any:
 @compile_subroutine
 def may_be_stored(table: Table, key: Record) -> Any:
     """Return False if the key's ID is later than every ID of the frozen tables and the files."""
-    id_time_ms = get_id_time_ms(key)
-    return id_time_ms <= table.header[0].max_unfiltered_id_time_ms or (
-        len(table.segments) > 0 and id_time_ms <= table.segments[0].max_id_time_ms
-    )
+    return get_id_time_ms(key) <= table.header[0].max_stored_id_time_ms
 
 
 @compile_subroutine
-def count_later_segments(table: Table, key: Record) -> int:
-    """Return how many of the leading segments have an ID as late as the key's."""
-    count, id_time_ms = 0, get_id_time_ms(key)
-    while count < len(table.segments) and id_time_ms <= table.segments[count].max_id_time_ms:
-        count += 1
-    return count
+def count_later_filters(table: Table, key: Record) -> int:
+    """Return how many of the leading filters have an ID as late as the key's."""
+    low, high = 0, len(table.filters)
+    while low < high:
+        middle = (low + high) >> 1
+        if get_id_time_ms(key) <= table.filters[middle].max_id_time_ms:
+            low = middle + 1
+        else:
+            high = middle
+    return low
+
+
+@compile_subroutine
+def _locate_id_time(key: Record) -> tuple[Any, Any]:
+    """Return the index and the bit of the key's word in `Table.id_times`."""
+    return get_id_time_ms(key) >> 5 & ID_TIME_WORD_COUNT - 1, 1 << (get_id_time_ms(key) & 31)
+
+
+@compile_subroutine
+def may_have_key(frozen: Record, key: Record) -> Any:
+    """Return False if no ID of a frozen table is from the key's millisecond.
+
+    Every table has some old shifts, so its range of times excludes few keys.
+    """
+    word_index, bit = _locate_id_time(key)
+    return (
+        frozen.min_id_time_ms <= get_id_time_ms(key) <= frozen.max_id_time_ms
+        and load_uint32(frozen.id_times_address + 4 * word_index) & bit != 0
+    )
 
 
 @compile_subroutine
@@ -186,6 +206,8 @@ def allocate_row(table: Table, key: Record, source: Any) -> Any:
         header.row_count += 1
         header.min_id_time_ms = min(header.min_id_time_ms, get_id_time_ms(key))
         header.max_id_time_ms = max(header.max_id_time_ms, get_id_time_ms(key))
+        word_index, bit = _locate_id_time(key)
+        table.id_times[word_index] |= bit
         slot.row_number = header.row_count
         slot.fingerprint = hash_key(header.hash_seed, key) >> np.uint64(32)
         later_index = header.row_count + _PREFETCH_DISTANCE
@@ -243,17 +265,13 @@ def may_be_in_file(table: Table, key: Record, min_timestamp: int) -> bool:
         and min_timestamp <= header.max_unfiltered_timestamp
     ):
         return True
+    if min_timestamp > header.max_sealed_timestamp:
+        return False
     # The file in which a shift was first sealed is among the earliest that can have it.
-    for segment_index in range(count_later_segments(table, key) - 1, -1, -1):
-        segment = table.segments[segment_index]
-        is_candidate = (
-            id_time_ms >= segment.min_id_time_ms and segment.sealed_timestamp >= min_timestamp
-        )
-        if (
-            is_candidate
-            and segment.rows_address == 0
-            and is_in_filter(segment.slots_address, segment.slot_count, segment.hash_seed, key)
-        ):
+    for filter_index in range(count_later_filters(table, key) - 1, -1, -1):
+        each = table.filters[filter_index]
+        is_candidate = id_time_ms >= each.min_id_time_ms and each.sealed_timestamp >= min_timestamp
+        if is_candidate and is_in_filter(each.slots_address, each.slot_count, each.hash_seed, key):
             return True
     return False
 
@@ -261,25 +279,21 @@ def may_be_in_file(table: Table, key: Record, min_timestamp: int) -> bool:
 @compile_subroutine
 def find_frozen_row(table: Table, key: Record, source: Any, include_sealed: bool) -> Any:
     """Return the address of the newest frozen row, or 0, for a key that has no live row."""
-    address, id_time_ms = 0, get_id_time_ms(key)
-    for segment in table.segments:
-        if id_time_ms > segment.max_id_time_ms:
-            break
-        if id_time_ms < segment.min_id_time_ms or segment.rows_address == 0:
-            continue
-        if include_sealed or segment.sealed_timestamp == 0:
+    address = 0
+    for frozen in table.frozen_tables:
+        if (include_sealed or not frozen.is_sealed) and may_have_key(frozen, key):
             slot = _probe(
                 table,
-                segment.rows_address,
-                segment.slots_address,
-                segment.slot_count,
-                segment.hash_seed,
+                frozen.rows_address,
+                frozen.slots_address,
+                frozen.slot_count,
+                frozen.hash_seed,
                 key,
                 source,
             )
             if slot.row_number == 0:
                 continue
-            row = get_record_at(table.rows, segment.rows_address, np.int64(slot.row_number) - 1)
+            row = get_record_at(table.rows, frozen.rows_address, np.int64(slot.row_number) - 1)
             # An undecided row was carried into the next table.
             if row.status != Status.PENDING and (
                 address == 0 or is_newer(row, get_record_at(table.rows, address, 0))

@@ -146,13 +146,15 @@ TABLE_HEADER_DTYPE = np.dtype(
         # The latest ID and `sealed_timestamp` of the files that have no key filter, or -1.
         ("max_unfiltered_id_time_ms", "<i8"),
         ("max_unfiltered_timestamp", "<i8"),
+        # The latest ID of all frozen tables and files, and `sealed_timestamp` of all files, or -1.
+        ("max_stored_id_time_ms", "<i8"),
+        ("max_sealed_timestamp", "<i8"),
         # A C function that takes a `table.StoreCall` and its argument.
         ("callback_address", "<i8"),
     ]
 )
 
-# A frozen table or, if `rows_address` is 0, the key filter of a recent file.
-SEGMENT_DTYPE = np.dtype(
+FROZEN_TABLE_DTYPE = np.dtype(
     [
         ("min_id_time_ms", "<i8"),
         ("max_id_time_ms", "<i8"),
@@ -160,10 +162,23 @@ SEGMENT_DTYPE = np.dtype(
         ("rows_address", "<i8"),
         ("slots_address", "<i8"),
         ("slot_count", "<i8"),
-        # That of the file. For a table, 1 once its rows are also in files, and 0 before.
+        ("id_times_address", "<i8"),
+        # 1 once its rows are also in files.
+        ("is_sealed", "<i8"),
+    ]
+)
+# The key filter of a recent file.
+FILTER_DTYPE = np.dtype(
+    [
+        ("min_id_time_ms", "<i8"),
+        ("max_id_time_ms", "<i8"),
+        ("hash_seed", "<i8"),
+        ("slots_address", "<i8"),
+        ("slot_count", "<i8"),
         ("sealed_timestamp", "<i8"),
     ]
 )
+ID_TIME_WORD_COUNT = 2048
 
 # A hash slot. `row_number` is the row's index plus 1, or 0 in an empty slot.
 SLOT_DTYPE = np.dtype([("row_number", "<u4"), ("fingerprint", "<u4")])
@@ -208,6 +223,8 @@ QUEUE_HEADER_DTYPE = np.dtype(
         ("is_sweep_due", "<i8"),
         ("sweep_count", "<i8"),
         ("hash_seed", "<i8"),
+        # The latest `previous_timestamp` that a sweep has removed. It is not replicated.
+        ("swept_timestamp", "<i8"),
     ]
 )
 
@@ -230,12 +247,16 @@ class Key(NamedTuple):
 
 
 class Table(NamedTuple):
-    """The live rows with their hash index, and the segments by descending `max_id_time_ms`."""
+    """The live rows with their hash index, and what finds the other rows without the disk."""
 
     header: Records
     rows: Records
     slots: Records
-    segments: Records
+    # A bit for each millisecond, modulo their number, that the ID of a live row has.
+    id_times: NDArray[np.uint32]
+    frozen_tables: Records
+    # By descending `max_id_time_ms`.
+    filters: Records
 
 
 class CapacityLedger(NamedTuple):

@@ -13,14 +13,14 @@ from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.records import Records
 from cerise.reservations.table.index import (
     compute_home_index,
-    count_later_segments,
+    count_later_filters,
     hash_key,
     may_be_stored,
+    may_have_key,
     prefetch_filter,
 )
 from cerise.reservations.table.layout import Table
 from cerise.reservations.table.memory import Record, get_record_at, prefetch, prefetch_record
-from cerise.reservations.table.shifts import get_id_time_ms
 
 BLOCK_SIZE = 8
 _PREFETCHED_PROBE_COUNT = 4
@@ -68,11 +68,11 @@ def prefetch_slots(table: Table, key: Record) -> None:
     """Prefetch the key's slot in each table in memory that may have it."""
     slots_address = np.int64(table.slots.ctypes.data)
     _prefetch_slot(table, slots_address, len(table.slots), table.header[0].hash_seed, key)
-    for segment in table.segments:
-        if get_id_time_ms(key) > segment.max_id_time_ms:
-            break
-        if segment.rows_address != 0:
-            _prefetch_slot(table, segment.slots_address, segment.slot_count, segment.hash_seed, key)
+    if not may_be_stored(table, key):
+        return
+    for frozen in table.frozen_tables:
+        if may_have_key(frozen, key):
+            _prefetch_slot(table, frozen.slots_address, frozen.slot_count, frozen.hash_seed, key)
 
 
 @compile_subroutine
@@ -85,17 +85,17 @@ def prefetch_rows(table: Table, key: Record) -> Any:
     seed = table.header[0].hash_seed
     if _prefetch_row(table, rows_address, slots_address, len(table.slots), seed, key):
         return True
+    if not may_be_stored(table, key):
+        return False
     has_row = False
-    for segment in table.segments:
-        if get_id_time_ms(key) > segment.max_id_time_ms:
-            break
-        if segment.rows_address != 0:
+    for frozen in table.frozen_tables:
+        if may_have_key(frozen, key):
             has_row |= _prefetch_row(
                 table,
-                segment.rows_address,
-                segment.slots_address,
-                segment.slot_count,
-                segment.hash_seed,
+                frozen.rows_address,
+                frozen.slots_address,
+                frozen.slot_count,
+                frozen.hash_seed,
                 key,
             )
     return has_row
@@ -127,11 +127,9 @@ def _prefetch_stored_block(table: Table, keys: Records, key_index: int) -> None:
         key = keys[index]
         if may_be_stored(table, key) and not prefetch_rows(table, key):
             # `may_be_in_file` usually ends at one of the two earliest files.
-            count = count_later_segments(table, key)
-            for segment in table.segments[max(count - 2, 0) : count]:
-                if segment.rows_address == 0:
-                    address, slot_count = segment.slots_address, segment.slot_count
-                    prefetch_filter(address, slot_count, segment.hash_seed, key)
+            count = count_later_filters(table, key)
+            for each in table.filters[max(count - 2, 0) : count]:
+                prefetch_filter(each.slots_address, each.slot_count, each.hash_seed, key)
 
 
 @compile_subroutine
