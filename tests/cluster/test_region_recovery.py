@@ -6,6 +6,9 @@ from collections.abc import Iterator
 import pytest
 
 from cerise.cluster.local import LocalCluster
+from cerise.cluster.region_recovery import start_recovery
+from cerise.cluster.replica_access import ReplicaAccess
+from cerise.reservations.node.recovery_service import FreezeCopy, VerifyCopy
 from tests.cluster.shifts import TWO_REGIONS, create_client, request_shift_after_outage
 from tests.cluster.test_lost_limits import export_shifts, run_line_command
 from tests.raft.storage import flip_bit
@@ -218,3 +221,26 @@ def test_invalid_arguments_are_refused(cluster, arguments, expected_text):
     result = run_cerise("region", "recover", *arguments, "--cluster", cluster.path, exit_code=2)
 
     assert expected_text in result.stderr
+
+
+def test_replica_that_starts_between_two_calls_is_awaited(cluster, client, monkeypatch):
+    check_history = add_history(cluster, client, 310)
+    cluster.kill_node(*NORTH_REPLICAS)
+    destroy_disks(cluster, NORTH_REPLICAS[1:])
+    call_replica, call_types = ReplicaAccess.call_replica, {VerifyCopy, FreezeCopy}
+
+    def start_and_call_replica(access, node, call, result_type):
+        if type(call) in call_types:
+            call_types.remove(type(call))
+            cluster.kill_node(node.name)
+            # Its directory is then in use, and its manifest port is not open yet.
+            cluster.start_node(node.name, wait=False)
+        return call_replica(access, node, call, result_type)
+
+    monkeypatch.setattr(ReplicaAccess, "call_replica", start_and_call_replica)
+
+    plan = start_recovery(cluster, 0, None, False, print)
+
+    assert (plan.step, plan.founder, call_types) == ("recover", NORTH_REPLICAS[0], set())
+    assert recover_region(cluster.path)["step"] == "continue"
+    check_history()

@@ -27,6 +27,7 @@ def test_source_transit_and_destination_lose_nothing(find_violations, tmp_path):
     def run_scenario(scenario):
         for region_index, source in (*enumerate(RecoverySource), (1, None)):
             destroy_region(scenario, region_index, source)
+            assert scenario.observations.recovery_failures == []
         assert len(scenario.cluster.alliance.recoveries) == 4
         assert all(scenario.observations.exports)
         assert any(each.recovered_values for each in scenario.observations.line_updates)

@@ -97,7 +97,11 @@ def create_plan(
     for index, candidate in enumerate(candidates):
         if candidate.copy.problem is None and source_name in (None, candidate.node):
             node = alliance.get_node(candidate.node)
-            copy = access.call_replica(node, VerifyCopy(candidate.copy.name), LogCopy)
+            try:
+                copy = access.call_replica(node, VerifyCopy(candidate.copy.name), LogCopy)
+            except UnavailableError:
+                names = [*unreachable_names, node.name]
+                return replace(plan, founder=node.name, unreachable_names=names)
             if copy.problem is None:
                 return replace(plan, founder=node.name, source=copy)
             candidates[index] = Candidate(node.name, replace(candidate.copy, problem=copy.problem))

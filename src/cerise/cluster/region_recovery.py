@@ -42,29 +42,21 @@ def start_recovery(
     directory = ClusterDirectory(cluster.path)
     synchronize_authority(directory)
     access = ReplicaAccess(cluster)
-    plan = _wait_for_plan(access, region_index, source_name, discard_log, report_progress)
-    if plan.step == "recover":
-        _sign_recovery(access, directory, region_index, plan)
-    publish_directory(cluster.path).check_stored("repeat the command once a node is reachable")
-    return plan
-
-
-def _wait_for_plan(
-    access: ReplicaAccess,
-    region_index: int,
-    source_name: str | None,
-    discard_log: bool,
-    report_progress: ProgressReporter,
-) -> RecoveryPlan:
-    """Return a plan for which every replica that may have a better copy has answered."""
     deadline = time.monotonic() + _REPLICA_TIMEOUT_SECONDS
     while True:
         plan = create_plan(access, region_index, source_name, discard_log)
         is_choice_made = source_name is not None or discard_log
         has_founder = plan.founder not in (None, *plan.unreachable_names)
-        if plan.step != "recover" or not plan.unreachable_names or (is_choice_made and has_founder):
-            return plan
-        names = ", ".join(plan.unreachable_names)
+        awaited_names = plan.unreachable_names
+        if plan.step != "recover":
+            break
+        # Unless the source is given, any replica may have a better copy.
+        if not awaited_names or (is_choice_made and has_founder):
+            if (frozen := _freeze_source(access, plan)) is not None:
+                _sign_recovery(access, directory, region_index, plan, frozen)
+                break
+            awaited_names = [str(plan.founder)]
+        names = ", ".join(awaited_names)
         if time.monotonic() > deadline:
             raise UnavailableError(
                 f"nothing was changed, because {names} did not answer on the manifest port; the "
@@ -73,18 +65,32 @@ def _wait_for_plan(
             )
         report_progress(f"Waiting for {names} to answer.")
         time.sleep(10 * _POLL_SECONDS)
+    publish_directory(cluster.path).check_stored("repeat the command once a node is reachable")
+    return plan
 
 
-def _sign_recovery(
-    access: ReplicaAccess, directory: ClusterDirectory, region_index: int, plan: RecoveryPlan
-) -> None:
-    """Freeze the copy of `plan` on its founder, and sign the revision that starts from it."""
+def _freeze_source(access: ReplicaAccess, plan: RecoveryPlan) -> FrozenCopy | None:
+    """Freeze the copy of `plan`. Return None if its founder does not answer, as while it starts."""
     assert plan.founder is not None
     founder = access.alliance.get_node(plan.founder)
     call = FreezeCopy(plan.source.name if plan.source else None)
-    frozen = access.call_replica(founder, call, FrozenCopy)
+    try:
+        frozen = access.call_replica(founder, call, FrozenCopy)
+    except UnavailableError:
+        return None
     if frozen.copy.problem or (plan.source and frozen.copy.epoch != plan.source.epoch):
         raise StorageError(f"the log of {founder.name} has changed meanwhile; repeat the command")
+    return frozen
+
+
+def _sign_recovery(
+    access: ReplicaAccess,
+    directory: ClusterDirectory,
+    region_index: int,
+    plan: RecoveryPlan,
+    frozen: FrozenCopy,
+) -> None:
+    """Sign the revision that starts from `frozen`."""
 
     def add_recovery(_authority: Authority, alliance: Alliance) -> Alliance:
         if alliance.list_recoveries(region_index) != access.alliance.list_recoveries(region_index):

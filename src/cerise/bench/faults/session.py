@@ -73,14 +73,30 @@ def _plan_load(
     ]
 
 
+@contextmanager
+def _run_loop_thread() -> Iterator[asyncio.AbstractEventLoop]:
+    """Yield a running loop. Its tasks are cancelled when the block ends, which closes clients."""
+    loop, stop_event = asyncio.new_event_loop(), asyncio.Event()
+
+    def run_loop() -> None:
+        with asyncio.Runner(loop_factory=lambda: loop) as runner:
+            runner.run(stop_event.wait())
+
+    thread = threading.Thread(target=run_loop, daemon=True)
+    thread.start()
+    try:
+        yield loop
+    finally:
+        loop.call_soon_threadsafe(stop_event.set)
+        thread.join()
+
+
 class ClientSession:
     """Starts the load on a running cluster. Its processes and thread end with `stack`."""
 
     def __init__(self, stack: ExitStack, cluster_directory: Path, options: RunOptions) -> None:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="cerise-load-")))
-        self._loop = asyncio.new_event_loop()
-        threading.Thread(target=self._loop.run_forever, daemon=True).start()
-        stack.callback(self._loop.call_soon_threadsafe, self._loop.stop)
+        self._loop = stack.enter_context(_run_loop_thread())
         self._window = locate_window(options.window_index)
         lines = read_line_state(cluster_directory, self._window)
         if np.any(lines.booked_kw) or np.any(lines.held_kw):
