@@ -21,6 +21,7 @@ import structlog
 MODULE_BY_SCENARIO = {
     "raft": "tests.raft.scenario",
     "fencing": "tests.raft.fencing_scenario",
+    "fencing-five": "tests.raft.fencing_scenario",
     "liveness": "tests.raft.liveness_scenario",
     "reservations-liveness": "tests.reservations.simulation.liveness_scenario",
     "reservations": "tests.reservations.simulation.scenario",
@@ -32,6 +33,7 @@ MODULE_BY_SCENARIO = {
     "operators": "tests.rounds.simulation.scenario",
 }
 OPTIONS_BY_SCENARIO = {
+    "fencing-five": {"member_count": 5},
     "flexible": {"is_flexible": True},
     "lost-votes": {"has_early_responses": False},
 }

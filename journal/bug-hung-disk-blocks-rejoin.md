@@ -10,4 +10,4 @@ KR24, found by a review of the journal and documents (a model). Fixed, first for
 - **Found while testing.** In 2 of 2,639 simulated restarts no leader was elected: a hung member refuses every candidate if it alone has an unwritten entry. It now compares only its durable or committed entries, and none of 2,991 failed. Another 879 runs with random faults beside hung disks had 2,666 such elections and no violation.
 - **Limit.** The candidate and the hung member both need this release. Release 0.3.0 reads the vote as a refusal, so it needs no activation.
 - **Tests.** `tests/raft/test_fencing.py::test_member_rejoins_beside_a_hung_disk`, and `tests/raft/test_absence.py::test_group_elects_a_leader_after_its_restart_beside_a_hung_disk` with the three tests after it.
-- **Given up: a hung disk beside a fenced member.** The region stops while that disk hangs. Ending the fence without the third member's write was tried as a mutation, and loses a committed entry in `run_third_member_misses_the_end_of_a_fence`. Expected failure: `tests/raft/test_open_bugs.py::test_fenced_member_rejoins_beside_a_hung_disk`.
+- **A hung disk beside a fenced member** was given up here, and [fixed later](second-restart.md#a-hung-disk-beside-a-fence).

@@ -12,4 +12,4 @@ This is the rest of KR25, and a safe wait by design. A member that crashes withi
 
 - **Why.** The two running members have the same state if the third is only cut off, has committed entries with the crashed one, and the latter's disk is an old copy. Electing a leader would lose those entries.
 - **Not changed.** An earlier fence only moves the stop, because a fenced member cannot replace one that fails ([reasons](second-restart.md)).
-- **Tests.** `tests/raft/test_planned_stop.py::test_member_that_crashes_beside_an_unfenced_paused_one_rejoins_when_that_resumes`. `tests/raft/test_open_bugs.py::test_member_rejoins_after_a_crash_beside_a_recently_silent_one` is an expected failure.
+- **Tests.** `tests/raft/test_planned_stop.py::test_member_that_crashes_beside_an_unfenced_paused_one_rejoins_when_that_resumes`. `tests/raft/test_absence.py::test_status_names_the_resumption_after_a_crash_beside_a_recently_silent_member` has the command.

@@ -47,3 +47,33 @@ answers.
 A review by another model found that a member cut off just after the command kept its vouching, and passed it on
 minutes later, when the absent member was running again. A member with an entry of a later term now ignores it,
 and it expires after 10 s.
+
+## Five members
+With two of five down, a restart of a third stopped the group until `cerise node resume`. One fence proves nothing there, but two do: every commit
+then needs all three others. So the proof now takes `member_count // 2` committed fences, and the election rule is unchanged.
+
+| Option | Outcome |
+| --- | --- |
+| Fence both in one entry (considered) | If the second to die is the leader, its successor no longer knows that the first has ended, and waits 30 s |
+| **Fence each member whose process ends, and silent ones only once a bare majority is left** | Chosen. One silent member of five costs nothing, so it keeps its vote |
+| Require two voters that name the fences, so that two of three can end them (considered) | A fenced member could then replace a crashed one without a command. It needs a second kind of vote, and a failed election would use up the proof |
+
+`tests/raft/test_fencing_of_five.py` has an execution that loses an entry without each of these rules:
+
+| Rule | Execution without it |
+| --- | --- |
+| One fence of five proves nothing | Three others commit without the voter, and two of them lose their disks |
+| The election that replaces a stopped member also fences it | The winner commits with that member and the readmitted one, while the third voter still relies on the fences |
+| Beside a fence, a resumption needs the vote of every attested member | One that missed the election goes on relying on the fences |
+
+My first version missed two processes that end together, one of them the leader. Followers exchange no Raft messages, so the successor took the other's reset for
+a timeout. The connection's keepalives now decide that. `--scenario fencing-five` passed 1,500 seeds, with 636 elections that needed a fence or an administrator.
+
+## A hung disk beside a fence
+I had expected this to need a new message, since the leader cannot tell whether the hung member has the `Rejoin` in memory. But a member's reliance on a fence
+is itself only in memory, and a vote already reports it. So a leader whose `Rejoin` is overdue steps down, a member with a stalled disk names no fence in its
+[in-memory vote](bug-hung-disk-blocks-rejoin.md), and the existing unanimous election admits the fenced member.
+
+## A planned stop without a leader
+A stopping member never campaigned. If the other one ran only 20 ms between stalls of 150 ms, it never reached its own timeout, and the stop gave up after 1 s.
+Waiting longer (considered) would delay every stop of a whole group. The stopping member now campaigns after 0.2 s without a leader, and leads until the fence.

@@ -165,7 +165,7 @@ def rely_on_uncommitted_fence(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 def rely_on_fence_after_restart(monkeypatch: pytest.MonkeyPatch) -> None:
-    mutate_function(monkeypatch, fencing.find_fenced_slot, "state.is_recovering or ", "")
+    mutate_function(monkeypatch, fencing.find_fenced_slots, "state.is_recovering or ", "")
 
 
 def keep_fence_until_rejoin_commits(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -178,16 +178,16 @@ def keep_fence_until_rejoin_commits(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 def end_fence_by_election(monkeypatch: pytest.MonkeyPatch) -> None:
-    new = "{vote.fenced_slot for vote in votes if len(votes) < member_count}"
-    mutate_function(monkeypatch, quorum.tally_votes, "{vote.fenced_slot for vote in votes}", new)
+    old = "for slot in vote.fenced_slots"
+    mutate_function(monkeypatch, quorum.tally_votes, old, f"{old} if len(votes) < member_count")
 
 
 def rely_on_fence_after_unfenced_vote(monkeypatch: pytest.MonkeyPatch) -> None:
-    mutate_function(monkeypatch, fencing.find_fenced_slot, "state.unfenced_vote_term", "0")
+    mutate_function(monkeypatch, fencing.find_fenced_slots, "state.unfenced_vote_term", "0")
 
 
 def keep_counting_fenced_member(monkeypatch: pytest.MonkeyPatch) -> None:
-    mutate_function(monkeypatch, Leader._fence_absent_member, "absent.is_voter = False", "pass")
+    mutate_function(monkeypatch, Leader._advance_fence, "absent.is_voter = False", "pass")
 
 
 def admit_recovered_member(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -250,16 +250,16 @@ def adopt_attestation_after_later_leader(monkeypatch: pytest.MonkeyPatch) -> Non
 def fence_without_commit(monkeypatch: pytest.MonkeyPatch) -> None:
     old = "if due_fence is None or due_fence[0] != absent.slot:"
     new = "due_fence = absent.slot, 0\n    if False:"
-    mutate_function(monkeypatch, Leader._fence_absent_member, old, new)
+    mutate_function(monkeypatch, Leader._advance_fence, old, new)
 
 
 def fence_after_disk_fault(monkeypatch: pytest.MonkeyPatch) -> None:
     """Restore the rule of release 0.2.0: fence at once beside any member that is unfit to lead."""
-    old = "if not self.is_fence_pending or"
+    old = "for absent in unfenced:"
     new = (
-        "if self.is_fence_pending and not (state.is_eligible and present.is_eligible):\n"
-        "        due_fence = absent.slot, 0\n"
-        "    elif not self.is_fence_pending or"
+        "if is_bare_majority and not all(each.is_eligible for each in (state, *present)):\n"
+        "        return self._advance_fence(unfenced[0], (unfenced[0].slot, 0))\n"
+        f"    {old}"
     )
     mutate_function(monkeypatch, Leader._fence_absent_member, old, new)
 

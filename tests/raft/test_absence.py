@@ -3,6 +3,7 @@
 Each trap runs twice: the real rules must survive it, and a named weakening must be caught.
 """
 
+import dataclasses
 from functools import partial
 
 import pytest
@@ -10,6 +11,7 @@ import pytest
 from cerise.raft.core import absence, fencing
 from cerise.raft.core.leader import Leader
 from cerise.raft.core.messages import Append, ChunkResponse
+from cerise.raft.core.resumption import attest_members
 from cerise.raft.driver.administrator_calls import describe_member
 from tests.raft.planted_bugs import SAFETY_VIOLATION, mutate_function
 from tests.raft.scenario import Scenario
@@ -17,6 +19,7 @@ from tests.raft.scripting import finish_scenario
 from tests.raft.test_fencing import commit_then_wipe, isolate_only, start_group, wait_for_fence
 from tests.raft.test_transfer import create_idle_scenario
 from tests.simulation.events import InvariantError
+from tests.simulation.simulation import SIMULATION_OPTIONS
 
 
 def start_delayed_download(downtime_seconds):
@@ -191,6 +194,46 @@ def test_group_commits_after_each_restart_beside_a_hung_disk():
     finish_scenario(scenario)
 
 
+@pytest.mark.parametrize("hung_index", [0, 1])
+@pytest.mark.parametrize("is_window_full", [False, True])
+def test_fenced_member_rejoins_beside_a_hung_disk(hung_index, is_window_full):
+    options = dataclasses.replace(SIMULATION_OPTIONS, max_inflight_bytes=20_000)
+    scenario = Scenario(options=options)
+    *running, fenced = scenario.list_nodes_leader_first()
+    fenced.crash()
+    wait_for_fence(scenario, running[1], fenced)
+    running[hung_index].is_disk_stalled = True
+    running[0].application.propose(bytes(30_000 if is_window_full else 1))
+    scenario.run_for(0.01)
+
+    fenced.start()
+    scenario.run_for(10.0)
+
+    assert fenced.raft.is_ready
+    scenario.commit_payload(b"without the hung disk")
+    running[hung_index].is_disk_stalled = False
+    finish_scenario(scenario)
+
+
+def test_status_names_the_resumption_after_a_crash_beside_a_recently_silent_member():
+    scenario = Scenario()
+    survivor, crashed, silent = scenario.list_nodes_leader_first()
+    silent.pause()
+    scenario.commit_payload(b"kept")
+    scenario.run_for(5.0)
+    crashed.restart()
+    scenario.run_for(3.0)
+    for node in (survivor, crashed):
+        assert "`cerise node resume NODE`" in describe_member(node.raft)["action"]
+
+    silent.crash()
+    attest_members(survivor.raft.state)
+
+    scenario.commit_payload(b"resumed")
+    assert crashed.raft.is_ready
+    finish_scenario(scenario)
+
+
 def test_group_elects_a_leader_after_its_restart_beside_a_hung_disk() -> None:
     scenario = Scenario()
     leader, _, hung = scenario.list_nodes_leader_first()
@@ -328,7 +371,7 @@ TRAPS = [
     ),
     (
         run_stopping_member_outlives_the_fence,
-        (fencing.find_fenced_slot, "state.has_announced_stop", "False"),
+        (fencing.find_fenced_slots, "state.has_announced_stop", "False"),
     ),
     (
         run_deposed_leader_appends_a_rejoin,
@@ -340,7 +383,7 @@ TRAPS = [
     ),
     (
         run_third_member_misses_the_end_of_a_fence,
-        (Leader._is_rejoin_overdue, "fencing.may_rely_on_fence(state, slot)", "False"),
+        (Leader._bypass_hung_disk, "fencing.may_rely_on_fence(state, progress.slot)", "False"),
     ),
 ]
 

@@ -12,9 +12,11 @@ import uvloop
 
 from cerise.files import write_file_atomically
 from cerise.raft.storage import io_ring
+from cerise.raft.storage.clock_offset import CLOCK_OFFSET_NAME
 from cerise.raft.storage.segmented_log import SegmentedLog
 from cerise.reservations.store.directory import DirectoryStorage
 from tests.raft.real_group import RealGroup
+from tests.support.event_loop import wait_until_true
 
 _SYSCALL_CACHESTAT = 451
 
@@ -51,6 +53,7 @@ def run_group(path):
             await group.commit_payloads(3)
             await (await group.get_leader()).save_snapshot()
             await group.wait_converged()
+            await wait_until_true(lambda: any(path.rglob(CLOCK_OFFSET_NAME)))
         finally:
             await group.kill_members()
         return group.paths

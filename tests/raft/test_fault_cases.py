@@ -140,9 +140,10 @@ def test_leader_with_unusable_disk_hands_over_without_stopping_commits(fault: st
 
 
 def test_status_names_an_action_when_a_member_restarts_beside_a_hung_disk() -> None:
-    scenario = Scenario()
-    leader, hung, restarted = scenario.list_nodes_leader_first()
-    # The end of a fence must be committed, unlike another Rejoin.
+    scenario = Scenario(member_count=5)
+    leader, hung, restarted, dead, _ = scenario.list_nodes_leader_first()
+    # Only if every member runs can an election admit the restarted one without a commit.
+    dead.crash()
     restarted.crash()
     scenario.run_for(1)
     hung.is_disk_stalled = True
@@ -153,6 +154,7 @@ def test_status_names_an_action_when_a_member_restarts_beside_a_hung_disk() -> N
     assert "repair its disk" in describe_member(hung.raft)["action"]
     assert "cerise_raft_is_disk_stalled" in describe_member(restarted.raft)["action"]
     hung.is_disk_stalled = False
+    dead.start()
     scenario.check_progress()
     assert [describe_member(x.raft)["action"] for x in (leader, hung, restarted)] == [None] * 3
 

@@ -8,7 +8,7 @@ import dataclasses
 import pytest
 
 from cerise.errors import UnavailableError
-from cerise.raft.core.fencing import find_fenced_slot
+from cerise.raft.core.fencing import find_fenced_slots
 from cerise.raft.core.messages import (
     FENCED_INCARNATION_ID,
     Append,
@@ -36,7 +36,7 @@ def has_fence(node, fenced):
 
 
 def wait_for_fence(scenario, node, fenced):
-    scenario.run_until(lambda: find_fenced_slot(node.raft.state) == fenced.slot)
+    scenario.run_until(lambda: find_fenced_slots(node.raft.state) == [fenced.slot])
 
 
 def compact_logs(scenario):

@@ -198,7 +198,7 @@ def test_fences_and_growth_exclude_each_other():
     scenario.run_for(0.5)
     assert get_counts(leader) == (3, 3)
     learner.raft.state.is_recovering = False
-    assert fencing.find_fenced_slot(learner.raft.state) is None
+    assert fencing.find_fenced_slots(learner.raft.state) == []
     second.start()
     scenario.run_until(lambda: get_counts(leader) == (3, 5))
     second.crash()

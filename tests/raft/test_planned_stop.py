@@ -67,12 +67,7 @@ def test_append_from_before_the_stop_does_not_replace_the_fence_of_its_leader(se
     check_restart(scenario, stopping, other, paused)
 
 
-LATE_ELECTION = pytest.mark.xfail(
-    reason="without a leader, a stop waits only 1 s", raises=AssertionError, strict=True
-)
-
-
-@pytest.mark.parametrize("stall_seconds", [0.035, pytest.param(0.15, marks=LATE_ELECTION)])
+@pytest.mark.parametrize("stall_seconds", [0.035, 0.15])
 def test_stop_awaits_the_fence_of_a_paused_leader_across_stalled_elections(stall_seconds):
     scenario = Scenario()
     paused, stopping, other = scenario.list_nodes_leader_first()

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from cerise.raft.core.messages import DiskState, VoteResponse
+from cerise.raft.core.messages import FENCED_INCARNATION_ID, DiskState, VoteResponse
 from cerise.raft.core.quorum import ElectionResult
 from cerise.raft.core.state import MemberState
 
@@ -50,16 +50,24 @@ def _count_committed_rejoins(
 def _end_fence(
     state: MemberState, granted_by_slot: Mapping[int, VoteResponse]
 ) -> ElectionResult | None:
-    """Readmit the fenced member if the only other one that could rely on the fence has stopped."""
-    fenced_slot, stopping_member = granted_by_slot[state.slot].fenced_slot, state.stopping_member
-    if fenced_slot is None or fenced_slot not in granted_by_slot or stopping_member is None:
+    """Readmit a fenced member in place of one that has stopped, and relies on no fence."""
+    fenced_slots, stopping_member = granted_by_slot[state.slot].fenced_slots, state.stopping_member
+    if stopping_member is None or not state.log.is_admitted(*stopping_member):
         return None
-    if not state.log.is_admitted(*stopping_member):
-        return None
+    votes = [vote for vote in granted_by_slot.values() if vote.slot not in fenced_slots]
     # Until the fenced member has caught up, neither it nor the fence lets the stopped one rejoin.
-    fenced_vote = granted_by_slot[fenced_slot]
-    needs_snapshot = fenced_vote.last_index < state.log.base.log_index
-    if needs_snapshot or fenced_vote.disk_state is not DiskState.ESTABLISHED:
+    replacements = [
+        vote
+        for vote in granted_by_slot.values()
+        if vote.slot in fenced_slots
+        and vote.last_index >= state.log.base.log_index
+        and vote.disk_state is DiskState.ESTABLISHED
+    ]
+    incarnation_id_by_slot = {vote.slot: vote.incarnation_id for vote in votes + replacements[:1]}
+    if not (replacements and state.is_quorum(incarnation_id_by_slot)):
         return None
-    votes = granted_by_slot.values()
-    return ElectionResult(tuple(sorted((vote.slot, vote.incarnation_id) for vote in votes)))
+    # Of five, another voter relies on the fences until it has the first entry. So commits must
+    # still need that voter.
+    if len(fenced_slots) > 1:
+        incarnation_id_by_slot[stopping_member[0]] = FENCED_INCARNATION_ID
+    return ElectionResult(tuple(sorted(incarnation_id_by_slot.items())))

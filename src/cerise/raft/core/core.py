@@ -136,9 +136,9 @@ class RaftCore:
         # A snapshot has only committed entries, so its chunks are valid in any term.
         return is_current or type(message) is ChunkResponse
 
-    def handle_disconnect(self, slot: int) -> None:
-        """React to a reset connection, which usually means that the peer's process has ended."""
-        self.state.contact_by_slot[slot].record_disconnect(self.state.now)
+    def handle_disconnect(self, slot: int, idle_seconds: float) -> None:
+        """React to a closed connection. Unless it was idle, its peer has usually ended."""
+        self.state.contact_by_slot[slot].record_disconnect(self.state.now, idle_seconds)
         if self.leader is not None:
             self.leader.handle_disconnect(slot)
         elif slot == self.leader_slot:
@@ -276,11 +276,23 @@ class RaftCore:
         state = self.state
         expire_attestation(state)
         # Another attempt cannot succeed before the previous vote is on disk.
-        if self.may_campaign and state.is_hard_state_durable and not state.is_learner:
+        may_campaign = self.may_campaign or self._is_stop_overdue()
+        if may_campaign and state.is_hard_state_durable and not state.is_learner:
             self._start_campaign(is_pre_vote=True, incarnation_id_by_slot={})
         else:
             self.leader_slot = None
             self._restart_election_timer()
+
+    def _is_stop_overdue(self) -> bool:
+        """Whether this stopping member must lead until the fence, since no other has won."""
+        state = self.state
+        wait_seconds = state.now - max(state.stop_time, state.leader_contact_time)
+        return (
+            state.is_stopping
+            and not state.is_disk_stalled
+            and wait_seconds > state.options.get_absence_seconds()
+            and self.is_stop_pending()
+        )
 
     def _adopt_epoch(self, epoch: int) -> bool:
         state = self.state

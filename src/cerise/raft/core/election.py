@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from cerise.raft.core.absence import tally_votes_during_absence
-from cerise.raft.core.fencing import find_fenced_slot
+from cerise.raft.core.fencing import find_fenced_slots
 from cerise.raft.core.messages import VoteRequest, VoteResponse
 from cerise.raft.core.quorum import ElectionResult, tally_votes
 from cerise.raft.core.state import MemberState
@@ -12,10 +12,11 @@ from cerise.raft.core.state import MemberState
 def create_vote_response(
     state: MemberState, is_pre_vote: bool, is_granted: bool, candidate_incarnation_id: int
 ) -> VoteResponse:
-    # An administrator may resume the group with the fenced member.
-    fenced_slot = None if state.attested_incarnation_ids else find_fenced_slot(state)
+    # An administrator may resume the group with a fenced member, and one must replace a hung disk.
+    is_fence_waived = state.attested_incarnation_ids or state.is_disk_stalled
+    fenced_slots = [] if is_fence_waived else find_fenced_slots(state)
     # The winner may end the fence by an entry that never reaches this member.
-    if fenced_slot is None and not is_pre_vote:
+    if not fenced_slots and not is_pre_vote:
         state.unfenced_vote_term = state.hard_state.term
     return VoteResponse(
         *state.get_header(),
@@ -26,9 +27,10 @@ def create_vote_response(
         state.hard_state.disk_state,
         state.wall_time_ms,
         state.clock.get_time_ms(state.now),
-        fenced_slot,
+        fenced_slots[0] if fenced_slots else None,
         state.log.last_index,
         saved_time_ms=state.clock.get_saved_time_ms(state.now),
+        second_fenced_slot=fenced_slots[1] if len(fenced_slots) > 1 else None,
     )
 
 

@@ -1,41 +1,38 @@
-"""Fences an absent member of a group of three, so that either of the other two can restart.
+"""Fences the absent members of a group, so that any one of the others can restart.
 
-A fence is an entry that admits `FENCED_INCARNATION_ID` for a slot. Once it is committed, every
-commit needs both other members, including the commit that readmits the slot. So either of them,
-unless it has restarted, holds every committed entry, and its vote alone proves a candidate's log
-complete.
+A fence is an entry that admits `FENCED_INCARNATION_ID` for a slot. Once those of one member of
+three, or of two of five, are committed, every commit needs all other members, including the commit
+that readmits a slot. So each of them, unless it has restarted, holds every committed entry, and its
+vote alone proves a candidate's log complete.
 """
 
 from cerise.raft.core.messages import FENCED_INCARNATION_ID
 from cerise.raft.core.state import MemberState
 
-# With five members, a majority does not need any particular one of the other four.
-_FENCING_MEMBER_COUNT = 3
 # A follower hears nothing of a former leader's return, so an old reset proves nothing.
 _RESET_LIFETIME_SECONDS = 5.0
 
 
 def uses_fences(state: MemberState) -> bool:
-    counts = state.member_count, state.old_member_count
-    return counts == (_FENCING_MEMBER_COUNT, _FENCING_MEMBER_COUNT) and not state.is_learner
+    member_counts = (3, 5) if state.is_version_6_active else (3,)
+    return state.old_member_count == state.member_count in member_counts and not state.is_learner
 
 
-def find_fenced_slot(state: MemberState) -> int | None:
-    """Return the fenced slot if its fence proves that this member has every committed entry."""
+def find_fenced_slots(state: MemberState) -> list[int]:
+    """Return the fenced slots if their fences prove that this member has every committed entry."""
     log = state.log
-    # A winner of the member's last vote may have readmitted the slot without the member's log.
+    # A winner of the member's last vote may have readmitted a slot without the member's log.
     if state.is_recovering or log.last_term < state.unfenced_vote_term:
-        return None
+        return []
     # The leader may have ended the fence without this member (`absence.py`).
     if state.has_announced_stop:
-        return None
+        return []
     # Commits do not need a learner, although a growth may have ended its recovery.
     if state.is_learner:
-        return None
-    for slot in state.peer_slots:
-        if is_fence_committed(state, slot):
-            return slot
-    return None
+        return []
+    slots = [slot for slot in state.peer_slots if is_fence_committed(state, slot)]
+    # With one of five fenced, a majority does not need any particular one of the other four.
+    return slots if len(slots) == state.member_count // 2 else []
 
 
 def is_fence_committed(state: MemberState, slot: int) -> bool:
@@ -54,17 +51,20 @@ def may_rely_on_fence(state: MemberState, slot: int) -> bool:
     )
 
 
-def is_fence_due(
-    state: MemberState, slot: int, silence_seconds: float, is_stop_planned: bool
-) -> bool:
-    """Whether to fence an absent member, which then cannot replace another until its Rejoin."""
-    peer, options = state.contact_by_slot[slot], state.options
-    # A process that has ended returns recovering, so its fence costs no availability.
-    if peer.contact_time <= peer.reset_time > state.now - _RESET_LIFETIME_SECONDS:
-        return True
-    # Without a fence, a stopping member could not rejoin until the silent one returns. A shorter
-    # silence is probably a stall, after which that member must replace the stopped one.
-    if is_stop_planned and silence_seconds >= options.fence_before_stop_seconds:
-        return True
-    # A machine that loses power resets no connection.
-    return silence_seconds >= options.fence_after_silence_seconds
+def has_process_ended(state: MemberState, slot: int) -> bool:
+    """Such a member returns recovering, so its fence costs no availability."""
+    peer = state.contact_by_slot[slot]
+    return peer.contact_time <= peer.reset_time > state.now - _RESET_LIFETIME_SECONDS
+
+
+def get_max_silence_seconds(state: MemberState, is_stop_planned: bool) -> float:
+    """Return when to fence a silent member, which then cannot replace another until its Rejoin.
+
+    A machine that loses power resets no connection. Without a fence, a stopping member could not
+    rejoin until the silent one returns. But a short silence is probably a stall, after which that
+    member must replace the stopped one.
+    """
+    options = state.options
+    if is_stop_planned:
+        return min(options.fence_before_stop_seconds, options.fence_after_silence_seconds)
+    return options.fence_after_silence_seconds

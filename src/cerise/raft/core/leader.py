@@ -228,7 +228,7 @@ class Leader(LeaderRegisters):
             self._fence_absent_member()
             for progress in self._followers:
                 if not progress.is_voter and self._is_rejoin_overdue(progress):
-                    self._confirm_rejoin(progress)
+                    self._bypass_hung_disk(progress)
         if not self.is_resigning:
             self._growth.advance(self.progress_by_slot, self.has_only_healthy_followers())
 
@@ -410,16 +410,16 @@ class Leader(LeaderRegisters):
             state.report_superseded_incarnation_id(message.slot, message.incarnation_id)
         else:
             # A member that holds its fence can no longer recover by an earlier Rejoin. The fence
-            # also stays while the third member depends on it, or will not stay to commit its end.
+            # also stays while another member depends on it, or will not stay to commit its end.
             fence_index = state.log.fence_index_by_slot.get(message.slot)
+            slots = [p.slot for p in self._followers if p.is_voter and not p.is_stopping]
             if fence_index is None or (
-                message.match_index >= fence_index
-                and any(p.is_voter and not p.is_stopping for p in self._followers)
+                message.match_index >= fence_index and state.is_quorum([state.slot, *slots])
             ):
                 self.append_entry(b"", ((message.slot, message.incarnation_id),))
 
     def _is_rejoin_overdue(self, progress: Progress) -> bool:
-        """Whether the follower holds its Rejoin, and the third member does not write it."""
+        """Whether the follower holds its Rejoin, and no majority of the others writes it."""
         state, log, slot = self._state, self._state.log, progress.slot
         if not (progress.incarnation_id and log.is_admitted(slot, progress.incarnation_id)):
             return False
@@ -428,8 +428,15 @@ class Leader(LeaderRegisters):
             not admission.is_unanimous
             and state.commit_index < admission.log_index <= progress.match_index
             and state.now - progress.incarnation_time > state.options.disk_stall_seconds
-            and not fencing.may_rely_on_fence(state, slot)
         )
+
+    def _bypass_hung_disk(self, progress: Progress) -> None:
+        state = self._state
+        if state.member_count == 3 and not fencing.may_rely_on_fence(state, progress.slot):
+            self._confirm_rejoin(progress)
+        elif all(sending.is_live(state.arrays, each) for each in self._followers):
+            # A unanimous election admits the follower, since a hung member votes in memory.
+            self._resignation_deadline = -math.inf
 
     def _confirm_rejoin(self, progress: Progress) -> None:
         """Admit the follower once the third member has confirmed this term, which needs no write.
@@ -444,40 +451,57 @@ class Leader(LeaderRegisters):
             self.append_entry(b"", ((progress.slot, progress.incarnation_id),), is_unanimous=True)
 
     def _fence_absent_member(self) -> None:
-        state = self._state
+        state, spare_count = self._state, self._state.member_count // 2
         due_fence, self._due_fence = self._due_fence, None
-        absent, present = self._followers
-        if absent.contact_time > present.contact_time:
-            absent, present = present, absent
-        absence_time = state.now - self._get_fence_absence_seconds()
-        if state.log.is_admitted(absent.slot, FENCED_INCARNATION_ID):
-            self.is_fence_pending = not fencing.is_fence_committed(state, absent.slot)
-            return
-        if absent.contact_time >= absence_time:
-            # Its silence may just have begun, so a single planned stop awaits a response of each
-            # follower. The time of arrival does not show that one was sent after the stop.
-            self.is_fence_pending = not (state.is_stopping and present.is_stopping) and (
-                min(absent.read_sequence, present.read_sequence) < self._stop_read_sequence
+        followers = sorted(self._followers, key=lambda progress: progress.contact_time)
+        # Commits need `present` and this leader, once the others are fenced.
+        others, present = followers[:spare_count], followers[spare_count:]
+        unfenced = [p for p in others if not state.log.is_admitted(p.slot, FENCED_INCARNATION_ID)]
+        if not unfenced:
+            self.is_fence_pending = not all(
+                fencing.is_fence_committed(state, p.slot) for p in others
             )
             return
+        absence_time = state.now - self._get_fence_absence_seconds()
         # A new leader does not know before the first response whether a follower is a voter.
-        self.is_fence_pending = present.is_voter or present.incarnation_id == 0
-        # After a stall of this process, both followers seem silent until their responses are read.
-        if present.contact_time <= absence_time:
+        has_voters = all(p.is_voter or p.incarnation_id == 0 for p in present)
+        if is_bare_majority := unfenced[-1].contact_time < absence_time:
+            self.is_fence_pending = has_voters
+        else:
+            self.is_fence_pending = self._awaits_stop_responses(present)
+        # After a stall of this process, all followers seem silent until their responses are read.
+        if not has_voters or present[0].contact_time <= absence_time:
             return
-        if not self.is_fence_pending or not fencing.is_fence_due(
-            state,
-            absent.slot,
-            state.now - absent.contact_time,
-            state.is_stopping or present.is_stopping,
-        ):
-            return
-        # A fence that cannot commit would only disable the absent member. An empty entry first
-        # shows that this leader is not deposed, and that both remaining disks complete writes.
+        is_stop_planned = state.is_stopping or any(p.is_stopping for p in present)
+        silence_time = state.now - fencing.get_max_silence_seconds(state, is_stop_planned)
+        for absent in unfenced:
+            is_silent = is_bare_majority and absent.contact_time <= silence_time
+            if absent.contact_time < absence_time and (
+                is_silent or fencing.has_process_ended(state, absent.slot)
+            ):
+                self._advance_fence(absent, due_fence)
+                return
+
+    def _awaits_stop_responses(self, present: Sequence[Progress]) -> bool:
+        """A silence may just have begun, so a single planned stop awaits more than a majority.
+
+        The time of arrival does not show that a response was sent after the stop.
+        """
+        state = self._state
+        if state.is_stopping and any(progress.is_stopping for progress in present):
+            return False
+        response_count = sum(p.read_sequence >= self._stop_read_sequence for p in self._followers)
+        return response_count <= state.member_count // 2
+
+    def _advance_fence(self, absent: Progress, due_fence: tuple[int, int] | None) -> None:
+        """A fence that cannot commit would only disable the absent member.
+
+        An empty entry first shows that this leader is not deposed, and that most disks write.
+        """
         if due_fence is None or due_fence[0] != absent.slot:
             self.append_entry(b"")
-            self._due_fence = absent.slot, state.log.last_index
-        elif state.commit_index < due_fence[1]:
+            self._due_fence = absent.slot, self._state.log.last_index
+        elif self._state.commit_index < due_fence[1]:
             self._due_fence = due_fence
         else:
             absent.is_voter = False

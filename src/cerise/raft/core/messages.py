@@ -123,6 +123,12 @@ class VoteResponse(BaseMessage, tag=2, frozen=True):
     is_granted_in_memory: bool = False
     # `LogClock.get_saved_time_ms`.
     saved_time_ms: Count = 0
+    # In a group of five, the proof needs the fence of this slot too.
+    second_fenced_slot: Count | None = None
+
+    @property
+    def fenced_slots(self) -> set[int]:
+        return {slot for slot in (self.fenced_slot, self.second_fenced_slot) if slot is not None}
 
 
 class Append(BaseMessage, tag=3, frozen=True):

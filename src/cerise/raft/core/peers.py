@@ -15,6 +15,6 @@ class PeerContact(ContactRegisters):
     # From the peer's last answer to a vote request.
     disk_state = DiskState.UNVERIFIED
 
-    def record_disconnect(self, now: float) -> None:
-        if now - self.contact_time < _MAX_SILENCE_BEFORE_RESET_SECONDS:
+    def record_disconnect(self, now: float, idle_seconds: float) -> None:
+        if idle_seconds < _MAX_SILENCE_BEFORE_RESET_SECONDS:
             self.reset_time = now

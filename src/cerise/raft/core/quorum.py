@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from cerise.raft.core.fencing import may_rely_on_fence
 from cerise.raft.core.messages import DiskState, VoteResponse
 from cerise.raft.core.state import MemberState
 
@@ -33,15 +34,17 @@ def tally_votes(
     # The other rules count recovering voters. No majority exists to commit their Rejoin, so the
     # winner's first entry admits them. A voter beside a fence holds every committed entry.
     incarnation_ids = tuple(sorted((vote.slot, vote.incarnation_id) for vote in votes))
-    if fenced_slots := {vote.fenced_slot for vote in votes} - {None}:
+    if fenced_slots := {slot for vote in votes for slot in vote.fenced_slots}:
         # The voter relies on the fence until its own log ends it, so no election may.
         incarnation_ids = tuple(item for item in incarnation_ids if item[0] not in fenced_slots)
-        has_won = len(incarnation_ids) == member_count - 1 and candidate_slot not in fenced_slots
+        has_won = state.is_quorum(dict(incarnation_ids)) and candidate_slot not in fenced_slots
         return ElectionResult(incarnation_ids) if has_won else None
     # An established disk may be an old copy, but at most a minority is. So the candidate has every
     # committed entry if all members vote for it, or a majority that is attested not to be old.
     established_slots = [vote.slot for vote in votes if vote.disk_state is DiskState.ESTABLISHED]
     if len(votes) < member_count:
+        if _may_bypass_fence(state, granted_by_slot):
+            return None
         established_slots = [
             slot
             for slot in established_slots
@@ -61,4 +64,12 @@ def tally_votes(
     return ElectionResult(
         tuple(item for item in incarnation_ids if item[0] not in recovered_slots),
         tuple(granted_by_slot[slot].incarnation_id for slot in recovered_slots),
+    )
+
+
+def _may_bypass_fence(state: MemberState, granted_by_slot: Mapping[int, VoteResponse]) -> bool:
+    """Whether an attested member has not voted, and so may go on relying on a fence."""
+    voter_ids = {vote.incarnation_id for vote in granted_by_slot.values()}
+    return not voter_ids.issuperset(state.attested_incarnation_ids) and any(
+        may_rely_on_fence(state, slot) for slot in range(state.member_count)
     )

@@ -87,6 +87,8 @@ class MemberState(MemberRegisters):
         self.attested_term = 0
         self.attestation_time = 0.0
         self.is_eligible = True
+        # Before that, a member of five may not know of fences.
+        self.is_version_6_active = True
         self.is_disk_stalled = False
         self.stop_time = -math.inf
         self.dependencies: Sequence[Dependency] = ()

@@ -50,7 +50,7 @@ class RaftOptions:
     # Whether a leader whose machine is slow hands over. The aggregators run at a low priority and
     # have no deadline that needs it.
     replaces_slow_leader: bool = True
-    # A member of a group of three is fenced after this long a silence, unless its process ends.
+    # A member is fenced after this long a silence, unless its process ends.
     fence_after_silence_seconds: float = 30.0
     # The same before another member's planned stop.
     fence_before_stop_seconds: float = 1.0

@@ -170,6 +170,7 @@ class RaftDriver:
     def update_peers(self, own_slot: int, peer_by_slot: Mapping[int, RaftPeer]) -> None:
         """Adopt the members' addresses and the learners. A learner may get a member's slot."""
         state = self.member.state
+        state.is_version_6_active = self._is_version_6_active()
         if own_slot != state.slot:
             # No message for the learner's slot may reach the member.
             self._set_peers({})
@@ -375,4 +376,4 @@ class RaftDriver:
             del self._connections[slot]
             self.engine.set_destination(slot, None)
             if self._is_started:
-                self._run_guarded(self.raft_loop.handle_disconnect, slot)
+                self._run_guarded(self.raft_loop.handle_disconnect, slot, connection.idle_seconds)

@@ -141,9 +141,10 @@ class RaftLoop:
         if not self._step.is_scheduled:
             self._run_phases(step.CLOCK)
 
-    def handle_disconnect(self, slot: int) -> None:
+    def handle_disconnect(self, slot: int, idle_seconds: float = 0.0) -> None:
+        """`idle_seconds` is the time for which the connection had not even had a keepalive."""
         self._read_clocks()
-        self.member.handle_disconnect(slot)
+        self.member.handle_disconnect(slot, idle_seconds)
 
     def is_ready(self) -> bool:
         """Like `RaftMember.is_ready`, also if this is the first call after a stall."""

@@ -287,8 +287,8 @@ class RaftMember:
         if self.core.handle_message(message) and isinstance(message, SNAPSHOT_MESSAGE_TYPES):
             self._snapshots.handle_message(message)
 
-    def handle_disconnect(self, slot: int) -> None:
-        self.core.handle_disconnect(slot)
+    def handle_disconnect(self, slot: int, idle_seconds: float) -> None:
+        self.core.handle_disconnect(slot, idle_seconds)
         self._advance_tick()
         self.request_step()
 
