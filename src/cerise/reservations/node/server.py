@@ -77,12 +77,13 @@ _FETCH_TIMEOUT_SECONDS = 10.0
 async def run_replica(context: NodeContext) -> None:
     """Serve one slot of a region's reservation log until the node is stopped."""
     enter_manifest_epoch(context)
-    retain_freed_memory()
     sys.setswitchinterval(_GIL_SWITCH_SECONDS)
     load_kernels()
     load_store_kernels()
     # A full collection of Numba's object graph would pause the loop for tens of milliseconds.
     gc.freeze()
+    # After the loading, whose empty tables are now frozen and would keep the prefaulted memory.
+    retain_freed_memory()
     membership_service = MembershipService(context)
     if not membership_service.is_retired:
         await ReplicaServer(context).serve(membership_service)
