@@ -122,10 +122,10 @@ def read_events(
             last_timestamp = min(last_timestamp, first_timestamp - 1)
         if first_timestamp > last_timestamp:
             break
-        read, page_count = reader.read_rows(file, index, selection, min(limit, _MAX_AHEAD_COUNT))
+        ahead_count = min(limit, _MAX_AHEAD_COUNT)
+        row_count, page_count = reader.append_rows(parts, file, index, selection, ahead_count)
         page_budget -= page_count if first_timestamp > after_timestamp else 0
-        parts += read
-        unmerged_count += sum(map(len, read))
+        unmerged_count += row_count
         if unmerged_count > limit:
             merge_events()
             selection = selection._replace(last_timestamp=last_timestamp)

@@ -54,10 +54,13 @@ def _encode_group(table_rows: Records, order: Words, region: int, category: Cate
 
 
 def encode_indexed_rows(
-    rows: Records, order: Words, region: int, category: Category
+    rows: Records, order: Words, region: int, category: Category, are_old: bool = False
 ) -> Iterator[Group]:
-    """Yield the groups of `rows[order]`, which are in key order."""
-    group_row_count = GROUP_ROW_COUNTS[category]
+    """Yield the groups of `rows[order]`, which are in key order.
+
+    Rows that `are_old` overlap those of other files, like an `overlay` file's.
+    """
+    group_row_count = GROUP_ROW_COUNTS["overlay" if are_old else category]
     for start in range(0, len(order), group_row_count):
         yield _encode_group(rows, order[start : start + group_row_count], region, category)
 
@@ -67,9 +70,11 @@ def encode_rows(blocks: Iterable[Records], region: int, category: Category) -> I
     rows = np.empty(0, ROW_DTYPE)
     for block in blocks:
         rows = join_records([rows, block], ROW_DTYPE) if len(rows) > 0 else block
+        # Like the copy below, this frees megabytes before the next block is read.
+        del block
         end = len(rows) - len(rows) % GROUP_ROW_COUNTS[category]
         yield from encode_indexed_rows(rows, np.arange(end), region, category)
-        rows = rows[end:]
+        rows = join_records([rows[end:]], ROW_DTYPE) if end > 0 else rows
     yield from encode_indexed_rows(rows, np.arange(len(rows)), region, category)
 
 

@@ -69,9 +69,10 @@ def seal_table(
     records = table.records
     with FileWriter(storage) as writer:
         for category, order in split_rows(records.rows, times.recent_floor_ms, table.carried_index):
-            groups = chain.from_iterable(
-                encode_indexed_rows(records.rows, part, region, category)
-                for part in _separate_old_rows(records, order)
+            old_order, new_order = _separate_old_rows(records, order)
+            groups = chain(
+                encode_indexed_rows(records.rows, old_order, region, category, are_old=True),
+                encode_indexed_rows(records.rows, new_order, region, category),
             )
             if file := writer.write_file(category, groups, times.timestamp):
                 filters[file] = create_filter(file, [(records.rows, order)])

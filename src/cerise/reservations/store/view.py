@@ -72,17 +72,26 @@ class GroupReader:
     def __init__(self) -> None:
         self._is_read: dict[SealedFile, NDArray[np.bool_]] = {}
 
-    def read_rows(
-        self, file: SealedFile, index: int, selection: Selection, ahead_count: int
-    ) -> tuple[list[Records], int]:
-        """Return the group's rows unless it was read, about `ahead_count` more, and the pages."""
+    def append_rows(
+        self,
+        parts: list[Records],
+        file: SealedFile,
+        index: int,
+        selection: Selection,
+        ahead_count: int,
+    ) -> tuple[int, int]:
+        """Add the group's rows to `parts` unless it was read, and about `ahead_count` more.
+
+        Return the numbers of rows and of pages.
+        """
         if (is_read := self._is_read.get(file)) is None:
             is_read = self._is_read[file] = np.zeros(file.info.group_count, np.bool_)
         if is_read[index]:
-            return [], 0
+            return 0, 0
         marks = is_read[index : None if ahead_count > 0 else index + 1]
         rows, page_count = file.scan_groups(index, marks, selection, ahead_count)
-        return [rows], page_count
+        parts.append(rows)
+        return len(rows), page_count
 
 
 @dataclass(frozen=True)
@@ -132,7 +141,7 @@ class StoreView:
 
     def iterate_pages(self) -> Iterator[Records]:
         """Yield all shifts."""
-        return (rows for rows, _ in self._iterate_ranges(MIN_KEY))
+        return map(itemgetter(0), self._iterate_ranges(MIN_KEY))
 
     def _iterate_ranges(self, start_key: Key) -> Iterator[tuple[Records, Key | None]]:
         """Yield the shifts of consecutive key ranges, each with the start of the next range."""
@@ -143,34 +152,35 @@ class StoreView:
         row_budget, page_budget = _PAGE_ROW_COUNT, MAX_READ_PAGE_COUNT
         for fields, file, index in self.catalog.iterate_groups(stored, itemgetter("first_key")):
             if (first_key := tuple(fields)) > start_key and min(row_budget, page_budget) <= 0:
-                rows, later_rows = self._merge_range(parts, stored, start_key, first_key)
-                yield rows, first_key
-                start_key, parts = first_key, [later_rows]
-                row_budget, page_budget = max(_PAGE_ROW_COUNT, len(later_rows)), MAX_READ_PAGE_COUNT
+                yield self._take_range(parts, stored, start_key, first_key), first_key
+                start_key = first_key
+                row_budget, page_budget = max(_PAGE_ROW_COUNT, len(parts[0])), MAX_READ_PAGE_COUNT
             if tuple(file.groups["last_key"][index].tolist()) >= start_key:
                 is_dense = file.info.category in ("accepted", "refused")
-                read, page_count = reader.read_rows(
-                    file, index, stored, is_dense * _PAGE_ROW_COUNT // 4
-                )
-                parts += read
+                ahead_count = is_dense * _PAGE_ROW_COUNT // 4
+                row_count, page_count = reader.append_rows(parts, file, index, stored, ahead_count)
                 # Groups that earlier ranges have read in part must not use up this one's budget.
                 if first_key >= start_key:
-                    row_budget, page_budget = (
-                        row_budget - sum(map(len, read)),
-                        page_budget - page_count,
-                    )
-        yield self._merge_range(parts, stored, start_key, None)[0], None
+                    row_budget, page_budget = row_budget - row_count, page_budget - page_count
+        yield self._take_range(parts, stored, start_key, None), None
 
-    def _merge_range(
+    def _take_range(
         self, parts: list[Records], stored: Selection, start_key: Key, end_key: Key | None
-    ) -> tuple[Records, Records]:
-        """Return the range's selected shifts from `parts` and the tables, and the later rows."""
+    ) -> Records:
+        """Return the range's selected shifts from `parts` and the tables.
+
+        Only the later rows stay in `parts`. A replica's heap never shrinks below a merge's peak, so
+        each copy of the rows is freed as soon as the next exists.
+        """
         stored = stored._replace(min_id_time_ms=max(stored.min_id_time_ms, start_key[0] >> 16))
         if end_key is not None:
             end_time_ms = min(stored.max_id_time_ms, (end_key[0] >> 16) + 1)
             stored = stored._replace(max_id_time_ms=end_time_ms)
-        rows = sort_current_rows(join_records([self.select_table_rows(stored), *parts], ROW_DTYPE))
+        rows = join_records([self.select_table_rows(stored), *parts], ROW_DTYPE)
+        parts.clear()
+        rows = sort_current_rows(rows)
         start = bisect.bisect_left(rows, start_key, key=get_key)
         end = len(rows) if end_key is None else bisect.bisect_left(rows, end_key, key=get_key)
         count = scanning.copy_selected_rows(rows[start:end], self.selection, rows[start:])
-        return rows[start : start + count], rows[end:]
+        parts.append(join_records([rows[end:]], ROW_DTYPE))
+        return rows[start : start + count]
