@@ -1,5 +1,6 @@
 """A search finds a shift's newest copy, and reads no more pages when there are more files."""
 
+import tracemalloc
 from unittest.mock import patch
 
 import numpy as np
@@ -13,6 +14,7 @@ from cerise.reservations.store.directory import DirectoryStorage
 from cerise.reservations.store.file_set import FileSet
 from cerise.reservations.store.indexing import Indexer, restore_indexes
 from cerise.reservations.store.kernels import lookup
+from cerise.reservations.store.kernels.groups import MAX_GROUP_ROW_COUNT
 from cerise.reservations.store.kernels.page_cache import NO_SHARED_PAGES, WAIT_ON_MISS
 from cerise.reservations.store.kernels.pages import PAGE_SIZE
 from cerise.reservations.store.retention import StoreTimes
@@ -35,6 +37,8 @@ class Store:
         self.storage = DirectoryStorage(directory, directory / "index")
         self.writer, self.indexer = FileWriter(self.storage), Indexer(directory / "index")
         self.generator = np.random.default_rng(0)
+        # The difference between the timestamps of consecutive files.
+        self.file_span = 0
         self.rows = rows = np.zeros(SHIFT_COUNT, ROW_DTYPE)
         # The IDs span more than the 31 bits of time that a location has.
         rows["id_high"] = START_MS + (np.arange(SHIFT_COUNT) // 4 << 20) << 16
@@ -44,7 +48,8 @@ class Store:
         self.write_file("accepted", rows)
 
     def write_file(self, category, rows):
-        self.writer.write_file(category, encode_rows([rows], 0, category), TIMES.timestamp)
+        timestamp = TIMES.timestamp + len(self.writer.files) * self.file_span
+        self.writer.write_file(category, encode_rows([rows], 0, category), timestamp)
 
     def add_overlays(self, count):
         for _ in range(count):
@@ -118,6 +123,38 @@ def test_search_of_final_files_reads_one_page_for_each_run(store):
     for _ in range(3):
         store.update_indexes()
     assert len(store.list_runs()) == 3
+
+
+@pytest.mark.usefixtures("final_overlays")
+@pytest.mark.parametrize(
+    ("file_minutes", "expected_file_counts"), [(2, [384]), (30, [128, 128, 128])]
+)
+def test_runs_grow_until_they_span_the_horizon(store, file_minutes, expected_file_counts):
+    store.file_span = file_minutes * 60_000 << TIMESTAMP_COUNTER_BITS
+
+    for _ in range(3):
+        store.add_overlays(128)
+
+    store.measure_search()
+    runs = {file.location_run for file in store.writer.files[1:]}
+    assert [len(run.file_ids) for run in runs] == expected_file_counts
+
+
+def test_merge_keeps_few_copies_of_its_rows(store):
+    rows = np.zeros(MAX_GROUP_ROW_COUNT * 3 // 4, ROW_DTYPE)
+    rows["status"], rows["route"] = Status.ACCEPTED, NO_DIRECTION
+    for index in range(6):
+        rows["id_high"] = np.arange(index * len(rows), (index + 1) * len(rows))
+        store.write_file("accepted", rows)
+    files = store.writer.files[1:]
+
+    tracemalloc.start()
+    compaction.merge_files(store.writer, files, FileSet(files), 0)
+    _, peak_bytes = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+
+    assert store.writer.files[-1].info.record_count == 6 * len(rows)
+    assert peak_bytes < 7 * MAX_GROUP_ROW_COUNT * ROW_DTYPE.itemsize
 
 
 def test_search_ends_at_the_newest_copy(store):

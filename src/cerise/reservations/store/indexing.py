@@ -7,10 +7,12 @@ final `overlay` files are in runs of locations. journal/row-search.md has the me
 
 import contextlib
 from collections.abc import Sequence
+from itertools import pairwise
 from pathlib import Path
 
 import structlog
 
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, TIMESTAMP_COUNTER_BITS
 from cerise.reservations.store import locations
 from cerise.reservations.store.compaction import is_final
 from cerise.reservations.store.kernels.locations import MAX_RUN_FILE_COUNT
@@ -22,9 +24,13 @@ from cerise.reservations.store.sealed_file import SealedFile, UnreadableFileErro
 # One call reads about this many rows for filters, in half a second, and this many for runs.
 _MAX_FILTERED_ROW_COUNT = 2**22
 _MAX_LOCATED_ROW_COUNT = 2**25
-# Two runs are merged if both have a count of files in one of these ranges. So all but two have at
-# least 128 files, which is 2 days of the busiest region at the rated load.
-MERGED_FILE_COUNTS = [range(1, 8), range(8, MAX_RUN_FILE_COUNT // 2)]
+# Two runs are merged if both have a count of files in one of these ranges, and neither is final.
+_MERGED_FILE_COUNTS = [range(*x) for x in pairwise((1, 8, 128, 2048, MAX_RUN_FILE_COUNT // 2))]
+# A run is final once it has this many files, which is 2 days of the busiest region at the rated
+# load, and spans the horizon. A shift changes only within the horizon, so at any load its ID is in
+# the range of at most two final runs, and of one other for each range of counts.
+_MIN_FINAL_FILE_COUNT = 128
+_HORIZON_SPAN = HORIZON_INTERVAL_COUNT * INTERVAL_MS << TIMESTAMP_COUNTER_BITS
 
 _logger = structlog.get_logger(__name__)
 
@@ -119,10 +125,21 @@ def _add_runs(directory: Path, files: Sequence[SealedFile]) -> None:
             _merge_runs(directory, files)
 
 
+def _is_run_final(run: LocationRun, files: Sequence[SealedFile]) -> bool:
+    """A run that has lost files to the retention is final too, and soon deleted."""
+    if len(run.file_ids) < _MIN_FINAL_FILE_COUNT:
+        return False
+    timestamps = [file.info.sealed_timestamp for file in files if file.location_run is run]
+    has_expired_files = len(timestamps) < len(run.file_ids)
+    return has_expired_files or max(timestamps) - min(timestamps) >= _HORIZON_SPAN
+
+
 def _merge_runs(directory: Path, files: Sequence[SealedFile]) -> None:
-    for file_counts in MERGED_FILE_COUNTS:
+    for file_counts in _MERGED_FILE_COUNTS:
         runs = [
-            item for item in _group_by_run(files).items() if len(item[0].file_ids) in file_counts
+            (run, file_ids)
+            for run, file_ids in _group_by_run(files).items()
+            if len(run.file_ids) in file_counts and not _is_run_final(run, files)
         ]
         if len(runs) >= 2:
             _assign_run(files, locations.merge_runs(directory, runs[:2]))

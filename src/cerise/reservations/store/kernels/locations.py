@@ -26,7 +26,7 @@ from cerise.reservations.table.memory import Record
 from cerise.reservations.table.shifts import get_id_time_ms
 
 ORDINAL_MASK = 0xFFFF
-MAX_RUN_FILE_COUNT = 256
+MAX_RUN_FILE_COUNT = ORDINAL_MASK + 1
 LOCATION_COLUMNS = create_columns(
     np.dtype([("ordinal", "<u2"), ("digest", "<u2"), ("time_ms", "<u4")]), {}
 )
