@@ -38,6 +38,8 @@ _MAX_FLUSH_INTERVAL_SECONDS = 0.004
 # How long an answer may wait for others to the same site. It is within the deadline's margin.
 _MAX_COALESCING_SECONDS = 0.008
 _COALESCING_DEADLINE_SHARE = 0.04
+# If that saves too few writes, it may wait for the site's next answers until this share.
+_DEFERRAL_DEADLINE_SHARE = 0.5
 # How often Python reads the region's time from the leader's announcements.
 _ANNOUNCEMENT_SECONDS = 0.25
 _WORD = np.dtype(np.uint32)
@@ -184,6 +186,7 @@ def _create_states(region_index: int, deadline_seconds: float) -> Any:
     states["max_coalescing_seconds"] = min(
         deadline_seconds * _COALESCING_DEADLINE_SHARE, _MAX_COALESCING_SECONDS
     )
+    states["max_deferral_age_seconds"] = deadline_seconds * _DEFERRAL_DEADLINE_SHARE
     timers = derive_failover_timers(round(1000 * deadline_seconds))
     states["receipt_seconds"] = timers.receipt_seconds
     states["budget_seconds"] = MAX_SITE_BURST / admission.SITE_REQUESTS_PER_SECOND

@@ -117,6 +117,8 @@ SENDER_DTYPE = np.dtype(
     [
         # When the sender last got an answer or a receipt, or had no open request.
         ("quiet_start_time", "<f8"),
+        # When a busy gateway must write its pending answers, although it has other open requests.
+        ("write_deadline", "<f8"),
         ("pause_start_time", "<f8"),
         ("pause_end_time", "<f8"),
         # When it was last rejected for ignoring its pause, and its reads were suspended.
@@ -139,6 +141,8 @@ SENDER_DTYPE = np.dtype(
         ("pause_priority", "i1"),
         ("has_receipts", "?"),
         ("can_suspend", "?"),
+        # Whether it has had an answer since the outputs were last collected.
+        ("has_new_response", "?"),
         # Whether the index is in `slow_senders`. This outlives the sender.
         ("is_listed", "?"),
     ],
@@ -166,6 +170,8 @@ STATE_DTYPE = np.dtype(
         ("budget_seconds", "<f8"),
         ("flush_interval_seconds", "<f8"),
         ("max_coalescing_seconds", "<f8"),
+        # No answer waits for later ones beyond this age of its request.
+        ("max_deferral_age_seconds", "<f8"),
         ("window", WINDOW_DTYPE),
         # The leader's destination or NO_LEADER, a count of its changes, and its last frame's time.
         ("leader_destination", "<i8"),
@@ -193,6 +199,7 @@ STATE_DTYPE = np.dtype(
         # The outputs that `collect_outputs` has yet to return.
         ("response_count", "<i8"),
         ("answered_sender_count", "<i8"),
+        ("newly_answered_sender_count", "<i8"),
         ("segment_count", "<i8"),
         ("output_word_count", "<i8"),
         # The results of the ANSWERS frame in progress.

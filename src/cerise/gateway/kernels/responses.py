@@ -130,7 +130,10 @@ def _handle_response(state: State, response: Words, now: float) -> None:
         )
     ):
         sender_index = int64(request.sender_index)
-        response_index = add_response(state, sender_index, response)
+        # After `overloaded` a site sends less, so that answer does not wait.
+        deadline = request.arrival_time + state.max_deferral_age_seconds
+        deadline = -math.inf if reason == Reason.OVERLOADED.value else deadline
+        response_index = add_response(state, sender_index, response, deadline)
         if reason == Reason.OVERLOADED.value and now < state.shedding_end_time:
             # The leader names no pause, and without one a client repeats until its timeout.
             # The request was admitted, so like an urgent one it has not ignored any pause.
@@ -193,7 +196,8 @@ def _expire_requests(
         # An answer at its deadline must not wait for others.
         state.coalescing_end_time = min(state.coalescing_end_time, now)
         if request.has_cancelling_response:
-            response_index = add_response(state, sender_index, state.cancelling_responses[slot])
+            response = state.cancelling_responses[slot]
+            response_index = add_response(state, sender_index, response, -math.inf)
         else:
             status = Status.UNKNOWN.value if request.send_count else Status.REJECTED.value
             reason = Reason.NONE.value if request.send_count else Reason.NO_LEADER.value
