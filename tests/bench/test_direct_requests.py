@@ -108,6 +108,19 @@ def test_request_that_was_handed_over_is_no_longer_open():
     assert sites.list_expired_sites(18.0) == [1]
 
 
+def test_revocations_are_passed_on_and_the_answers_beside_them_taken():
+    received = []
+    sites = Sites(receive_revocations=lambda *arguments: received.append(arguments))
+    sites.send_message(0, 10.0, [Kind.RESERVE] * 2)
+    record = bytes(range(64))
+    revocations = encode_frame(SiteFrame.REVOCATIONS, record)
+    reads = [encode_response(0, Status.ACCEPTED) + revocations, 2 * revocations, revocations[:-4]]
+
+    assert sites.receive_reads(reads, 10.1) == [1, 2]
+    assert received == [(FIRST_DESCRIPTOR, record, 10.1)]
+    assert list_tags(sites.direct.take_site_frames(0)) == [[1]]
+
+
 def test_receipts_defer_the_handover_until_silence_or_the_maximum_age():
     sites = create_sites(silence_seconds=0.08)
 

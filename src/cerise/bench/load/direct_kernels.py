@@ -39,7 +39,7 @@ from cerise.gateway.kernels.outputs import get_byte
 from cerise.native.libc import declare_function
 from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.outcomes import DECISIONS, TRANSIENT_REASONS
-from cerise.protocol.wire import REQUEST_RECORD
+from cerise.protocol.wire import PROTOCOL_VERSION, REQUEST_RECORD, SiteFrame
 from cerise.transport.batch.segments import NO_DESCRIPTOR, NO_OWNER, Outcome
 
 # Below every session's `attempt_seconds`, after which a request is overdue despite receipts.
@@ -49,6 +49,7 @@ _MIN_BACKOFF_SECONDS, _BACKOFF_FACTOR, _MAX_BACKOFF_SECONDS = 0.01, 4.0, 0.5
 _PLAIN_WORD_COUNT = REQUEST_RECORD.size // 4
 # A row has its lag in this word, which is reserved on the wire. The options follow it.
 _LAG_WORD = _PLAIN_WORD_COUNT
+_REVOCATIONS_HEADER = PROTOCOL_VERSION << 16 | SiteFrame.REVOCATIONS
 _IS_DECISION = np.isin(np.arange(256), list(DECISIONS))
 # By reason, whether a session would repeat the only copy of a request after that rejection.
 _IS_TRANSIENT = np.isin(np.arange(256), list(TRANSIENT_REASONS))
@@ -239,16 +240,21 @@ def _is_final(words: Any, start: int) -> Any:
 def _is_direct_read(read: Any, tags: Any, site: Any, is_direct: bool) -> bool:
     """Return whether `read` is whole frames of direct receipts, or of answers to open requests.
 
-    The answers must be final, or `overloaded` for a careless site.
+    The answers must be final, or `overloaded` for a careless site. One frame may be REVOCATIONS.
     """
-    position = 0
+    position, has_revocations = 0, False
     while position + HEADER_WORD_COUNT <= len(read):
         size, header = int64(read[position]), read[position + 1]
         start = position + HEADER_WORD_COUNT
         position = start + size // 4
         if header == RECEIPT_HEADER and not size and is_direct:
             continue
-        if header != RESPONSES_HEADER or size % (4 * RESPONSE_WORD_COUNT) or position > len(read):
+        if size % (4 * RESPONSE_WORD_COUNT) or position > len(read):
+            return False
+        if header == _REVOCATIONS_HEADER and not has_revocations:
+            has_revocations = True
+            continue
+        if header != RESPONSES_HEADER:
             return False
         for index in range(start, position, RESPONSE_WORD_COUNT):
             tag = read[index + TAG_WORD]
@@ -312,14 +318,14 @@ def repeat_rejected(
 @compile_checked_kernel
 def take_responses(
     states: Any, sites: Any, rows: Any, tags: Any, segments: Any, words: Any, count: int, now: float
-) -> tuple[int, int, int]:
+) -> tuple[int, int, int, int]:
     """Consume each read that needs no session, and move the other segments to the front.
 
-    A segment's owner is a site index. Return the numbers of other segments, result words and
-    failure words.
+    A segment's owner is a site index. Return the numbers of other segments, result words,
+    failure words and `revocations`.
     """
     state, other_count = states[0], 0
-    state.result_word_count = state.failure_word_count = 0
+    state.result_word_count = state.failure_word_count = state.revocation_count = 0
     for segment_index in range(count):
         segment = segments[segment_index]
         owner = int64(segment.owner)
@@ -335,12 +341,19 @@ def take_responses(
             segments[other_count] = segment
             other_count += 1
             continue
-        sites[owner].receive_time, position = now, 0
+        position = 0
         while position < len(read):
-            start = position + HEADER_WORD_COUNT
+            header, start = read[position + 1], position + HEADER_WORD_COUNT
             position = start + int64(read[position]) // 4
-            _take_frame(state, owner, rows, tags, read[start:position], now)
-    return other_count, state.result_word_count, state.failure_word_count
+            if header == _REVOCATIONS_HEADER:
+                payload = state.revocations[state.revocation_count]
+                payload.descriptor, payload.offset = segment.descriptor, segment.offset // 4 + start
+                payload.size = position - start
+                state.revocation_count += 1
+            else:
+                sites[owner].receive_time = now
+                _take_frame(state, owner, rows, tags, read[start:position], now)
+    return other_count, state.result_word_count, state.failure_word_count, state.revocation_count
 
 
 @compile_checked_kernel

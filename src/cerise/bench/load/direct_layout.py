@@ -66,7 +66,10 @@ STATE_DTYPE = np.dtype(
         ("other_count", "<i8"),
         ("result_word_count", "<i8"),
         ("failure_word_count", "<i8"),
+        ("revocation_count", "<i8"),
         ("segments", SEGMENT_DTYPE, (MAX_START_COUNT,)),
+        # The payloads of REVOCATIONS frames, as parts of the reads. These count in words.
+        ("revocations", SEGMENT_DTYPE, (MAX_READ_COUNT,)),
         ("others", QUEUED_DTYPE, (MAX_START_COUNT,)),
         ("output_words", "<u4", (_MAX_OUTPUT_WORD_COUNT,)),
         # Answers that end their request, and rejections that a repeat follows.

@@ -38,13 +38,16 @@ class DirectRequests:
         log: ExchangeLog,
         careless_flags: Sequence[bool],
         read_unacknowledged_seconds: Callable[[int], float] = lambda _: 0.0,
+        receive_revocations: Callable[[int, bytes, float], None] = lambda *_: None,
     ) -> None:
         """`careless_flags` has one element for each site.
 
         `read_unacknowledged_seconds` takes a site's index, and asks its direct connection.
+        `receive_revocations` takes a descriptor, the payload of a REVOCATIONS frame and the time.
         """
         self._log = log
         self._read_unacknowledged_seconds = read_unacknowledged_seconds
+        self._receive_revocations = receive_revocations
         # The number of requests that have ended without a session.
         self.result_count = 0
         # A session must know of a request by the time that its connection can count as silent.
@@ -66,6 +69,7 @@ class DirectRequests:
         self._output, self._results, self._failures = (
             states[name][0].data for name in ("output_words", "result_words", "failure_words")
         )
+        self._revocations = states["revocations"][0]
         self._deferred_counts = states["deferred_count"].data
         self._deferred_times = states["deferred"]["due_time"][0].data
         self._sent, self._check_times = states["messages"][0], states["check_times"][0].data
@@ -129,13 +133,17 @@ class DirectRequests:
 
     def take_responses(self, segments: Any, words: Any, count: int, now: float) -> int:
         """Consume and log the reads that need no session. Return the number of the others."""
-        other_count, result_word_count, failure_word_count = kernels.take_responses(
+        counts = kernels.take_responses(
             self._states, self._sites, self._log.requests, self._tags, segments, words, count, now
         )
+        other_count, result_word_count, failure_word_count, revocation_count = counts
         if failure_word_count:
             self._log.append_responses(self._failures[:failure_word_count], now, _GATEWAY)
         if result_word_count:
             self._log_results(result_word_count, now, _GATEWAY | _RESULT)
+        if revocation_count:
+            for descriptor, _, start, size, _, _ in self._revocations[:revocation_count].tolist():
+                self._receive_revocations(descriptor, words[start : start + size].tobytes(), now)
         return other_count
 
     def repeat_rejected(self, site_index: int, responses: bytes, now: float) -> bytes:

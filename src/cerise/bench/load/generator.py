@@ -203,11 +203,11 @@ class Generator:
             self.status.unresolved_count += len(chunk[0])
         return chunk
 
-    def log_acknowledgements(self, connection_key: int, shift_ids: list[bytes]) -> Rows:
-        """Record that a site has stopped the load of these shifts, and return the requests."""
+    def log_acknowledgements(self, connection_keys: int | Rows, shift_ids: list[bytes]) -> Rows:
+        """Record that sites have stopped the load of these shifts, and return the requests."""
         padding = bytes(REQUEST_DTYPE.itemsize - 16)
         rows = np.frombuffer(bytearray(padding.join([*shift_ids, b""])), REQUEST_DTYPE)
-        rows["site_key"], rows["source"] = divmod(connection_key, 256)
+        rows["site_key"], rows["source"] = divmod(connection_keys, 256)
         rows["kind"], rows["action"] = Kind.ACKNOWLEDGE_REVOCATION, Action.ACKNOWLEDGE
         rows["time"] = time.monotonic()
         self.log.append_requests(rows)

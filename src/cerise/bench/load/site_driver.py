@@ -8,9 +8,10 @@ from functools import partial
 from typing import cast
 
 from cerise.bench.load.direct_requests import DirectRequests
-from cerise.bench.load.exchange_log import PUSHED, RESPONSE_SIZE, create_response
+from cerise.bench.load.exchange_log import RESPONSE_SIZE, create_response
 from cerise.bench.load.generator import Generator, GeneratorPlan
 from cerise.bench.load.record import NO_GATEWAY, Origin
+from cerise.bench.load.revoked_shifts import RevokedShifts
 from cerise.bench.load.sockets import SocketLoop, TlsSocket
 from cerise.client.async_client import DEFAULT_TIMEOUT_SECONDS
 from cerise.client.link import Link, SentFrame
@@ -22,7 +23,6 @@ from cerise.protocol.frames import SiteFrameParser
 from cerise.protocol.outcomes import DECISIONS, is_final
 from cerise.protocol.wire import (
     FRAME_HEADER,
-    MAX_RECORDS_PER_FRAME,
     RESPONSE_STATUS_FIELDS,
     RESPONSE_STATUS_OFFSET,
     RESPONSE_TAG_WORD,
@@ -34,8 +34,7 @@ from cerise.transport.batch.segments import NO_DESCRIPTOR, NO_OWNER
 
 _RESUBMIT_SECONDS = 0.2
 _RESPONSES = SiteFrame.ANSWERS.value
-# On a healthy link, the session takes only the arrival time of these frames.
-_PASSIVE_KINDS = SiteFrame.RECEIPT.value, SiteFrame.REVOCATIONS.value
+_RECEIPT, _REVOCATIONS = SiteFrame.RECEIPT.value, SiteFrame.REVOCATIONS.value
 _GATEWAY, _RESULT = Origin.GATEWAY.value, Origin.RESULT.value
 _HEADER_SIZE = FRAME_HEADER.size
 
@@ -49,15 +48,18 @@ class SiteGroup(Generator):
         self.random = random.Random()
         regions = range(len(self.alliance.topology.regions))
         self.gateways = [self.alliance.list_nodes(Role.GATEWAY, region) for region in regions]
-        self.revoked_ids: set[bytes] = set()
         self.uncertain_tags: set[int] = set()
         self.careless_flags = [
             key >> 8 + SITE_INDEX_BITS < plan.careless_operator_count for key in self.tokens
         ]
         self.direct_requests = DirectRequests(
-            self.log, self.careless_flags, self._read_unacknowledged_seconds
+            self.log,
+            self.careless_flags,
+            self._read_unacknowledged_seconds,
+            self._receive_revocations,
         )
         self.loop = SocketLoop(self.direct_requests.take_responses)
+        self.revoked_shifts = RevokedShifts(self, self.loop, self.direct_requests)
         # The connection of `SiteSession.get_direct_link`.
         self.direct_sockets: list[TlsSocket | None] = [None] * len(self.tokens)
         self.receive_times = self.direct_requests.receive_times
@@ -68,6 +70,9 @@ class SiteGroup(Generator):
     def _read_unacknowledged_seconds(self, site_index: int) -> float:
         socket = self.direct_sockets[site_index]
         return 0.0 if socket is None else socket.read_unacknowledged_seconds()
+
+    def _receive_revocations(self, descriptor: int, payload: bytes, now: float) -> None:
+        cast(_RecordedSocket, self.loop.sockets[descriptor]).receive_revocations(payload, now)
 
 
 class _RecordedSocket(TlsSocket):
@@ -93,12 +98,20 @@ class _RecordedSocket(TlsSocket):
         for kind, payload in self._parser.parse_frames(data):
             if kind == _RESPONSES and not len(payload) % RESPONSE_SIZE:
                 self._handle_responses(payload, now)
-            elif kind in _PASSIVE_KINDS and group.direct_sockets[self._site_index] is self:
+            elif kind == _REVOCATIONS:
+                self.receive_revocations(payload, now)
+            elif kind == _RECEIPT and group.direct_sockets[self._site_index] is self:
                 group.receive_times[self._site_index] = now
-                self._site.handle_frame(self._link, kind, payload)
             else:
                 self._site.receive_frame(self._link, kind, payload, now)
         self.set_owner(NO_OWNER if self._parser.partial_frame else self._site_index)
+
+    def receive_revocations(self, payload: bytes, now: float) -> None:
+        """Take a REVOCATIONS frame, of which a session would use only the arrival time."""
+        group, self._link.receive_time = self._group, now
+        if group.direct_sockets[self._site_index] is self:
+            group.receive_times[self._site_index] = now
+        group.revoked_shifts.receive_revocations(self._site_index, payload, now)
 
     def on_error(self, error: Exception) -> None:
         failure = UnavailableError(f"{self._link.gateway.name}: {error}")
@@ -122,7 +135,6 @@ class SiteDriver:
         # The ANSWERS frame that the session is processing, which it usually delivers unchanged.
         self.last_responses, self.last_log_index = b"", 0
         self._group = group
-        self._connection_key = connection_key
         self._direct_link: Link | None = None
         self.session = SiteSession(
             self,
@@ -221,33 +233,9 @@ class SiteDriver:
         status = Status.UNKNOWN if is_uncertain else Status.REJECTED
         self.deliver_responses(create_response(request, status=status, reason=NO_GATEWAY))
 
-    def handle_frame(self, _link: Link, kind: int, payload: bytes) -> None:
-        group, now = self._group, time.monotonic()
+    def handle_frame(self, _link: Link, kind: int, _payload: bytes) -> None:
         if kind == SiteFrame.WELCOME:
-            self.call_at(now, lambda now: group.handle_welcome(self, now))
-        elif kind == SiteFrame.REVOCATIONS:
-            marker = group.start.marker.to_bytes(4, "little")
-            responses = [
-                response for response in _split_responses(payload) if response[12:16] == marker
-            ]
-            group.log.append_responses(b"".join(responses), now, PUSHED)
-            if shift_ids := {response[:16] for response in responses} - group.revoked_ids:
-                group.revoked_ids |= shift_ids
-                stop_time = now + group.max_stop_seconds * group.random.random()
-                group.loop.call_at(stop_time, partial(self._acknowledge_shifts, list(shift_ids)))
-
-    def _acknowledge_shifts(self, shift_ids: list[bytes], now: float) -> None:
-        group = self._group
-        if group.must_delay_stop(self._connection_key):
-            retry = partial(self._acknowledge_shifts, shift_ids)
-            group.loop.call_at(now + _RESUBMIT_SECONDS, retry)
-            return
-        first_tag = int(group.log_acknowledgements(self._connection_key, shift_ids)["tag"][0])
-        group.status.unresolved_count += len(shift_ids)
-        tags = range(first_tag, first_tag + len(shift_ids))
-        for offset in range(0, len(tags), MAX_RECORDS_PER_FRAME):
-            message_tags = tags[offset : offset + MAX_RECORDS_PER_FRAME]
-            group.direct_requests.add_message(self.index, message_tags, now)
+            self.call_at(time.monotonic(), partial(self._group.handle_welcome, self))
 
     def _resubmit_unless_final(self, response: bytes) -> bool:
         """Return whether `response` is final."""
