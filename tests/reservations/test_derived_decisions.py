@@ -420,7 +420,9 @@ def test_rebuild_ends_only_once_every_peer_has_its_decisions():
     resend_records(grid, excluded=[south])
     for _ in range(2):
         north.send_to(south)
+    south.send_to(north)
     south.run_bulk_work()
+    north.run_bulk_work()
     south.send_to(north)
 
     for participant in (central, south):

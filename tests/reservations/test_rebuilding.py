@@ -247,7 +247,9 @@ def test_lost_vote_is_not_counted(grid):
     grid.exchange_messages(excluded=[south])
     force_recovery(central, snapshot)
 
-    central.send_to(north)
+    # The first chunk resets the stream, and the second requests the resend.
+    for _ in range(2):
+        central.send_to(north)
     north.run_bulk_work()
     grid.exchange_messages(excluded=[central])
     resend_records(grid)

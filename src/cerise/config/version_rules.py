@@ -23,6 +23,11 @@ def accepts_at_hold_time(version: int) -> bool:
     return version >= 6
 
 
+def resends_incrementally(version: int) -> bool:
+    """Streams carry watermarks, and a resend omits the rows that have not changed since."""
+    return version >= 6
+
+
 def protects_outcomes(version: int) -> bool:
     """An outcome that the votes do not determine is answered once a peer has applied it."""
     return version >= 6

@@ -84,6 +84,9 @@ class Kind(IntEnum):
     LINE_CHANGED = 68
     # From version 6, to any region: a fragment of line settings or of their receipt.
     LINE_FRAGMENT = 69
+    # From version 6, to any region: see `reservations/recovery/watermarks.py`.
+    WATERMARK = 70
+    RESEND_REQUEST = 71
 
 
 class Status(IntEnum):

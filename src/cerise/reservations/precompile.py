@@ -38,6 +38,7 @@ from cerise.reservations.records import (
     ROW_DTYPE,
     VICTIM_DTYPE,
 )
+from cerise.reservations.recovery import watermarks
 from cerise.reservations.recovery.decisions import decide_shifts_in_doubt
 from cerise.reservations.recovery.markers import send_change_markers, send_final_markers
 from cerise.reservations.recovery.rebuilding import (
@@ -120,6 +121,10 @@ def _load_entry_kernels() -> None:
     receive_chunk(machine.arrays, 0, create_chunk_record(chunk), NO_DATA)
     entries.apply_received_messages(machine.applier, 0, NO_DATA, no_sequences)
     entries.sweep_outcomes(machine.arrays)
+    watermarks.send_due_watermarks(machine.arrays)
+    for kernel in (watermarks.end_watermarks, watermarks.request_resend):
+        # The machine has no peer.
+        kernel.compile((typeof(machine.arrays), int64))  # type: ignore[attr-defined]
 
 
 def _load_query_kernels() -> None:

@@ -39,6 +39,7 @@ from cerise.reservations.entry.reader import (
     view_sequences,
 )
 from cerise.reservations.records import MESSAGE_DTYPE, ROW_DTYPE
+from cerise.reservations.recovery.watermarks import send_due_watermarks
 from cerise.reservations.table.clock import advance_log_time
 from cerise.reservations.table.deferral import defer_messages, take_units
 from cerise.reservations.table.layout import State
@@ -248,6 +249,7 @@ def _apply_section(applier: Applier, entry: Bytes, offset: int) -> None:
 def _apply_unpacked_entry(applier: Applier, entry: Bytes, time_ms: int) -> None:
     state, header = applier.state, get_entry_header(entry)
     advance_log_time(state.registers, state.routing.settings, time_ms)
+    send_due_watermarks(state)
     set_peers(state, header.unreachable_mask, view_bytes(header.responsive_peers))
     for kind in range(SECTION_KIND_COUNT):
         if kind == SectionKind.REQUESTS:

@@ -35,8 +35,10 @@ from cerise.reservations.recovery.rebuilding import (
     apply_refusal_report,
     apply_report,
     import_total,
+    report_untimed_release,
     revoke_refused_shift,
 )
+from cerise.reservations.recovery.watermarks import apply_resend_request, apply_watermark
 from cerise.reservations.table.clock import compute_first_unfinished_interval
 from cerise.reservations.table.index import find_live_row, insert_row, load_row
 from cerise.reservations.table.layout import State
@@ -162,6 +164,10 @@ def _apply_recovery_message(state: State, peer: int, message: Record, kind: int)
         import_total(state, peer, message)
     elif kind == Kind.RESEND_FINISHED or kind == Kind.REPORTS_FINISHED:
         apply_marker(state, peer, message)
+    elif kind == Kind.WATERMARK:
+        apply_watermark(state, peer, message)
+    elif kind == Kind.RESEND_REQUEST:
+        apply_resend_request(state, peer, message)
 
 
 @compile_subroutine
@@ -301,6 +307,8 @@ def _apply_source_record(state: State, source: int, message: Record) -> None:
         follow_inheritance(state, shift, outcome_flags)
         if is_adopted and was_refused:
             revoke_refused_shift(state, source, shift)
+        if message.kind == Kind.RESTORE and outcome.termination_offset_ms != 0:
+            report_untimed_release(state, source, shift)
     if message.kind == Kind.RELEASE:
         send_message(state, source, message, Kind.RELEASED.value, Reason.NONE.value)
 

@@ -60,7 +60,8 @@ def find_shortages(state: State, operation_count: int) -> int:
     outboxes, queue, shortages = state.outboxes, state.queue, 0
     for peer, stream in enumerate(outboxes.streams):
         first_sequence = max(stream.acknowledged_sequence, outboxes.spilled_sequences[peer])
-        if stream.next_sequence - first_sequence + operation_count > outboxes.messages.shape[1]:
+        # One more is for the watermark that may follow these messages.
+        if stream.next_sequence - first_sequence + operation_count >= outboxes.messages.shape[1]:
             shortages |= Shortage.OUTBOXES.value
         waiting_count = outboxes.deferred_ranges[peer].waiting_count
         if waiting_count + operation_count // OPERATIONS_PER_RECORD > outboxes.deferred.shape[1]:

@@ -16,6 +16,7 @@ from cerise.protocol.records import (
     view_bytes,
 )
 from cerise.reservations.host import ReplicaHost
+from cerise.reservations.leader.changed_rows import create_page_reader, create_totals_check
 from cerise.reservations.leader.curtailment import create_victim_scan
 from cerise.reservations.leader.declarations import create_attestation_scans
 from cerise.reservations.records import (
@@ -25,6 +26,7 @@ from cerise.reservations.records import (
     TOTAL_MESSAGE_DTYPE,
     WITNESSED_ROW_DTYPE,
 )
+from cerise.reservations.recovery.watermarks import AWAITED_TIMESTAMP
 from cerise.reservations.state.batch import LeaderCommand
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.sealed_file import MIN_KEY, Key, run_file_job
@@ -186,33 +188,43 @@ class BackgroundScans:
             known_epochs, key = self._resend_positions.get(peer) or self._get_logged_position(peer)
             if known_epochs != epochs:
                 key = MIN_KEY
-            if resending_mask >> peer & 1 and key is not None:
+            timestamp = self._get_resend_timestamp(peer)
+            if resending_mask >> peer & 1 and key is not None and timestamp is not None:
                 if isinstance(key, int):
-                    self._resend_totals(peer, epochs, key)
+                    self._resend_totals(peer, epochs, key, timestamp)
                 else:
-                    self._resend_page(peer, epochs, key)
+                    self._resend_page(peer, epochs, key, timestamp)
                 return True
         return False
+
+    def _get_resend_timestamp(self, peer: int) -> int | None:
+        """Return the timestamp up to which `peer` has the rows, or None until it has told."""
+        timestamp: int = self._machine.registers["resend_timestamps"].item(peer)
+        if timestamp != AWAITED_TIMESTAMP:
+            return timestamp
+        # A peer whose stream restarted in cluster version 5 sends no request.
+        return 0 if self._machine.streams.get_positions(peer)[2] > 0 else None
 
     def _get_logged_position(self, peer: int) -> tuple[tuple[int, int] | None, Key | None]:
         """Return the epochs and the page of the last resend to `peer` by an earlier leader."""
         command = self._machine.last_resends.get(peer)
         return (command.epochs, command.page_key) if command else (None, None)
 
-    def _resend_page(self, peer: int, epochs: tuple[int, int], start_key: Key) -> None:
+    def _resend_page(
+        self, peer: int, epochs: tuple[int, int], start_key: Key, timestamp: int
+    ) -> None:
         machine = self._machine
         # Only a region that has had a forced recovery can lack its own refusals.
         status_mask = ANY if epochs[0] > 0 else ~REFUSED_MASK
-        view = machine.store.create_view(
-            machine.select_retained()._replace(status_mask=status_mask)
-        )
+        selection = machine.select_retained()._replace(status_mask=status_mask)
+        read_page = create_page_reader(machine, selection, timestamp)
         region = machine.region
         directions = [
             index for index, item in enumerate(machine.configuration.directions) if item[1] == peer
         ]
 
         def scan() -> list[LeaderCommand]:
-            rows, next_key = view.read_page(start_key)
+            rows, next_key = read_page(start_key)
             self._resend_positions[peer] = (epochs, next_key or 0)
             is_own = (rows["status"] != Status.REFUSED) | _mark_protected_refusals(rows)
             is_own &= rows["source"] == region
@@ -228,8 +240,12 @@ class BackgroundScans:
 
         self._start_scan(scan)
 
-    def _resend_totals(self, peer: int, epochs: tuple[int, int], start_interval: int) -> None:
+    def _resend_totals(
+        self, peer: int, epochs: tuple[int, int], start_interval: int, timestamp: int
+    ) -> None:
         machine = self._machine
+        needs_totals = create_totals_check(machine, timestamp if start_interval == 0 else 0)
+        final_commands = create_commands(Kind.FINISH_RESEND, peer, np.zeros(1, KEY_DTYPE), epochs)
         # Only a region that has had a forced recovery can lack totals.
         lost_end_interval = machine.get_register("current_interval") if epochs[0] > 0 else 0
         # Any participant can lack a termination, and forget its shift before this resend arrives.
@@ -244,6 +260,9 @@ class BackgroundScans:
         ]
 
         def scan() -> list[LeaderCommand]:
+            if not needs_totals():
+                self._resend_positions[peer] = (epochs, None)
+                return final_commands
             totals, next_interval = next(view.iterate_ranges())
             self._resend_positions[peer] = (epochs, next_interval)
             is_sent = (totals["interval"] < lost_end_interval) | (totals["source"] == region)
@@ -256,10 +275,6 @@ class BackgroundScans:
                 LeaderCommand(int(Kind.RESEND_TOTALS), peer, view_bytes(part), epochs)
                 for part in parts
             ]
-            if next_interval is None:
-                commands += create_commands(
-                    Kind.FINISH_RESEND, peer, np.zeros(1, KEY_DTYPE), epochs
-                )
-            return commands
+            return commands + final_commands if next_interval is None else commands
 
         self._start_scan(scan)

@@ -29,6 +29,7 @@ from cerise.config.version_rules import (
     confirms_cold_start,
     detects_rollbacks,
     reports_before_finishing,
+    resends_incrementally,
     takes_epochs_from_manifest,
 )
 from cerise.protocol.codes import Kind, Status
@@ -39,6 +40,7 @@ from cerise.reservations.recovery.decisions import decide_shifts_in_doubt, sort_
 from cerise.reservations.recovery.losses import close_loss, open_loss
 from cerise.reservations.recovery.markers import send_final_markers
 from cerise.reservations.recovery.rebuilding import put_holds_in_doubt
+from cerise.reservations.recovery.watermarks import end_watermarks, request_resend
 from cerise.reservations.store.shift_store import ShiftStore
 from cerise.reservations.store.view import sort_current_rows
 from cerise.reservations.table.layout import State
@@ -190,7 +192,7 @@ class Recovery:
         if known_region_count < len(streams.epochs):
             self._add_peers(range(known_region_count, len(streams.epochs)))
         if has_new_epoch:
-            self.start_rebuild(epoch, previous["current_interval"].item(), epochs)
+            self.start_rebuild(epoch, previous, epochs)
         for peer, peer_epoch in enumerate(epochs):
             if peer != machine.region:
                 self.adopt_epoch(peer, peer_epoch)
@@ -245,7 +247,7 @@ class Recovery:
         if self._machine.get_register("unfinished_mask") != 0:
             send_final_markers(self._machine.arrays)
 
-    def start_rebuild(self, epoch: int, previous_interval: int, epochs: Sequence[int]) -> None:
+    def start_rebuild(self, epoch: int, previous: Records, epochs: Sequence[int]) -> None:
         machine, streams = self._machine, self._machine.streams
         registers, region = machine.registers, machine.region
         if takes_epochs_from_manifest(machine.entry_version):
@@ -253,9 +255,10 @@ class Recovery:
             is_in_manifest = len(epochs) > 0 and epochs[region] == epoch
             registers["is_rebuild_exact"] = is_prefix and is_in_manifest
             registers["was_halted"] = region in streams.halted_regions
+            self._record_origin(previous["timestamp"].item())
         streams.set_epoch(region, epoch)
         streams.set_halted(region, False)
-        open_loss(registers, previous_interval)
+        open_loss(registers, previous["current_interval"].item())
         if registers["rebuilding_mask"] == 0:
             self.accepted_shifts = self.accepted_shifts[:0]
         machine.line_replication.start_rebuild()
@@ -267,10 +270,24 @@ class Recovery:
         if takes_epochs_from_manifest(machine.entry_version) and not registers["is_rebuild_exact"]:
             self._mark_incomplete()
 
+    def _record_origin(self, timestamp: int) -> None:
+        """Record where the copy ends. Watermarks hold only for a prefix of the lost log."""
+        machine, registers = self._machine, self._machine.registers
+        if registers["was_halted"] or not registers["is_rebuild_exact"]:
+            for name in ("origin_timestamp", "watermarks", "received_watermarks"):
+                registers[name] = 0
+        elif registers["rebuilding_mask"] == 0:
+            # An unfinished rebuild has sent no watermark, so the peers have those of its origin.
+            registers["origin_epoch"] = machine.streams.get_own_epoch()
+            registers["origin_timestamp"] = timestamp
+
     def restart_stream(self, peer: int) -> None:
         """Drop the stream's messages, and have the leader resend this region's records."""
         machine, bit = self._machine, 1 << peer
+        end_watermarks(machine.arrays, peer)
         machine.streams.reset_stream(peer)
+        if resends_incrementally(machine.entry_version):
+            request_resend(machine.arrays, peer)
         machine.line_replication.restart_stream(peer)
         void_sequences(machine.arrays, peer)
         machine.registers["resending_mask"] |= bit

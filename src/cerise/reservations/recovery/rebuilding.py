@@ -235,6 +235,18 @@ def resend_as_participant(state: State, source: int, key: Record) -> None:
         _report_refusal(state, source, state.table.rows[row_index])
 
 
+@compile_cold_subroutine
+def report_untimed_release(state: State, source: int, shift: Record) -> None:
+    """Report the acknowledgement of a shift that the recovered `source` has resent without it.
+
+    After an attestation of every line it has no timestamp, so an incremental resend omits it.
+    """
+    registers = state.registers[0]
+    is_omitted = registers.unreported_mask >> source & 1 and registers.resend_timestamps[source] > 0
+    if is_omitted and shift.status == Status.REVOKED and not is_holding(shift):
+        resend_as_participant(state, source, shift)
+
+
 @compile_subroutine
 def _lacks_decision(state: State, shift: Record) -> Any:
     """Return whether a participant has a timed hold, and at most a broadcast termination."""

@@ -17,6 +17,7 @@ from cerise.config.version_rules import (
     accepts_at_hold_time,
     answers_after_commit,
     detects_rollbacks,
+    resends_incrementally,
     stores_line_changes_at_peers,
     tracks_site_shares,
 )
@@ -69,6 +70,7 @@ from cerise.reservations.records import (
     MESSAGE_DTYPE,
     ROW_DTYPE,
 )
+from cerise.reservations.recovery import watermarks
 from cerise.reservations.recovery.markers import send_change_markers
 from cerise.reservations.recovery.phases import Recovery
 from cerise.reservations.recovery.rebuilding import send_messages
@@ -369,6 +371,7 @@ class StateMachine:
         self._apply_header(batch, time_ms)
         self._operation_count = operation_count
         self._reserve_capacity(operation_count)
+        watermarks.send_due_watermarks(self.arrays)
         load_hints(self.routing.hints, batch.hints, batch.format_version)
         if rows := batch.stored_rows[READ_TIMESTAMP_SIZE:]:
             read_timestamp = int.from_bytes(batch.stored_rows[:READ_TIMESTAMP_SIZE], "little")
@@ -407,6 +410,8 @@ class StateMachine:
                 self.line_replication.resend_settings()
         if accepts_at_hold_time(batch.format_version):
             self._set_register("max_vote_delay_ms", self.configuration.max_vote_delay_ms)
+        if resends_incrementally(batch.format_version):
+            self._set_register("watermark_interval_ms", watermarks.WATERMARK_INTERVAL_MS)
         if inherits_holds:
             inherit_holds(self.arrays)
         self.advance_time(time_ms)

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
+from cerise.config.topology import MAX_REGION_COUNT
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT
 from cerise.protocol.records import BOOKING_FIELDS, Records
 from cerise.reservations.records import MESSAGE_DTYPE
@@ -85,6 +86,20 @@ REGISTERS_DTYPE = np.dtype(
         ("was_halted", "<i8"),
         # One bit for each peer whose stream restarted while this region's records were incomplete.
         ("incomplete_mask", "<i8"),
+        # The following are those of `recovery/watermarks.py`.
+        ("watermark_interval_ms", "<i8"),
+        ("next_watermark_ms", "<i8"),
+        # The end of the copy from which the latest rebuild started, or 0 if that is not exact.
+        ("origin_epoch", "<i8"),
+        ("origin_timestamp", "<i8"),
+        # By peer: the (epoch, timestamp) of its newest watermark that follows no deferred message.
+        ("watermarks", "<i8", (MAX_REGION_COUNT, 2)),
+        # A later one, with the end sequence of its chunk. That is 0 if there is none.
+        ("received_watermarks", "<i8", (MAX_REGION_COUNT, 3)),
+        # The sequence after the last watermark that it was sent.
+        ("watermarked_sequences", "<i8", (MAX_REGION_COUNT,)),
+        # It is resent the rows with a later timestamp, and the open ones.
+        ("resend_timestamps", "<i8", (MAX_REGION_COUNT,)),
     ]
 )
 VERSION_5_REGISTER_COUNT = REGISTERS_DTYPE.fields["max_vote_delay_ms"][1] // 8  # type: ignore[index]

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from cerise.config.topology import Operator
 from cerise.protocol.codes import INTERVAL_SECONDS, Kind, Reason, Status
+from cerise.reservations.recovery import watermarks
 from cerise.reservations.state import outcome_queue, streams
 from cerise.reservations.store import table_pool
 from tests.reservations.simulation.grid import START_INTERVAL
@@ -310,7 +311,9 @@ class RegionLossScenario:
         self.wait_until_serving()
         group = self.deployment.groups[region]
         self.counts["leader_changes_in_recovered_groups"] += len(group.checker.leaders) > 1
-        accepted = group.get_leader().application.machine.recovery.accepted_shifts
+        machine = group.get_leader().application.machine
+        self.counts["incremental_resends"] += int(sum(machine.registers["resend_timestamps"] > 0))
+        accepted = machine.recovery.accepted_shifts
         for shift in map(self.record.shifts.get, accepted["id_low"].tolist()):
             answer = shift.find_answer(Status.ACCEPTED)
             is_answered = answer is not None and answer.group is not group
@@ -379,6 +382,8 @@ def run_random_scenario(seed):
     """Raise AssertionError on a violation, and otherwise return counts of what happened."""
     with (
         patch.object(table_pool, "MIN_TABLE_CAPACITY", 8),
+        # A run lasts a few seconds.
+        patch.object(watermarks, "WATERMARK_INTERVAL_MS", (5, 20, 60, 200)[seed % 4]),
         patch.object(streams, "MIN_OUTBOX_CAPACITY", 4),
         patch.object(outcome_queue, "MIN_QUEUE_CAPACITY", 4),
         shrink_store((100, 2, 0)[seed % 3]) if seed % 8 == 7 else contextlib.nullcontext(),

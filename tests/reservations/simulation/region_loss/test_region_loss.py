@@ -20,7 +20,7 @@ _EXPECTED_EVENTS = """
     replacements partial_grants cancelled_shifts revoked_shifts lost_refusals restored_timeouts
     refusals_capacity refusals_line_closed refusals_quota exported_rows settled_totals
     applied_SetLimit applied_SetClosed applied_SetQuota applied_AttestStopped
-    applied_AcknowledgeSite applied_ConfirmLimits checked_declarations
+    applied_AcknowledgeSite applied_ConfirmLimits checked_declarations incremental_resends
 """
 
 
