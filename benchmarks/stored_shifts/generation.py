@@ -52,7 +52,7 @@ class _Slice(NamedTuple):
     sample_count_per_step: int
 
 
-def _create_requests(generator: np.random.Generator, time_ms: int, span_ms: int) -> Records:
+def create_requests(generator: np.random.Generator, time_ms: int, span_ms: int) -> Records:
     """Most shifts start within 90 minutes, and the others at any time within the horizon."""
     count = SHIFTS_PER_SNAPSHOT
 
@@ -100,7 +100,7 @@ def _get_directory(cluster: LocalCluster, region_index: int) -> Path:
     return cluster.path / f"generated-{region_index}"
 
 
-def _seal_region(region: ScriptedRegion) -> Snapshot:
+def seal_region(region: ScriptedRegion) -> Snapshot:
     """Take a snapshot, and delete the files that it no longer names."""
     previous_names, snapshot = region.snapshot.file_names, region.take_snapshot()
     for name in set(previous_names).difference(snapshot.file_names):
@@ -124,7 +124,7 @@ def _generate_slice(plan: _Slice) -> tuple[list[Snapshot], Records]:
         is_due = generator.random(len(cancellations)) * remaining_ms < step_ms
         parts, cancellations = [cancellations.compress(is_due)], cancellations.compress(~is_due)
         if step_index < len(times_ms):
-            parts.append(requests := _create_requests(generator, time_ms, step_ms))
+            parts.append(requests := create_requests(generator, time_ms, step_ms))
             count = cancelled_count + plan.sample_count_per_step
             requests = requests.take(generator.permutation(len(requests))[:count])
             requests["kind"][:cancelled_count] = Kind.CANCEL
@@ -135,11 +135,11 @@ def _generate_slice(plan: _Slice) -> tuple[list[Snapshot], Records]:
             north.send_to(south)
             south.send_to(north)
         for region in (north, south):
-            _seal_region(region)
+            seal_region(region)
     grid.exchange_messages()
     if north.machine.get_register("accepted_count") != len(times_ms) * SHIFTS_PER_SNAPSHOT:
         raise RuntimeError("some generated shifts were not accepted")
-    return list(map(_seal_region, grid.regions)), join_records(samples, REQUEST_DTYPE)
+    return list(map(seal_region, grid.regions)), join_records(samples, REQUEST_DTYPE)
 
 
 def _join_slices(region: ScriptedRegion, snapshots: list[Snapshot]) -> None:
