@@ -107,6 +107,17 @@ def test_later_limit_of_zero_is_listed_beside_the_bookings(cluster, page):
     assert "200 of 800 MW, 25%" in text and "0 of 0" not in text
 
 
+def test_exceeded_cap_is_not_shown_as_a_curtailment(cluster, page):
+    start = compute_hour(44)
+    book_shift(cluster, "north", "central", 300, start)
+    cap = ["--on-excess", "cap", "--start", start.isoformat(), "--duration", "1h", "--limit"]
+
+    change_line(cluster, "set-limit", "north-central", "north", *cap, "50MW")
+
+    wait_for_figure(page, "north → central", "300 of 50 MW, over its cap")
+    change_line(cluster, "set-limit", "north-central", "north", *cap, "800MW")
+
+
 def test_lower_limit_is_in_the_caption_with_its_time(cluster, page):
     start = compute_hour(25)
     options = ["--limit", "100MW", "--start", start.isoformat()]

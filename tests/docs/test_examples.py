@@ -26,6 +26,7 @@ EXPECTED_OUTPUT_BY_PAGES = {
         "status  accepted",
         "status  cancelled",
         "accepted ",
+        "275.5 MW  applied",
         '"status":"accepted"',
         '"status":"cancelled"',
     ],

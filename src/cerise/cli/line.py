@@ -1,14 +1,13 @@
 """`cerise line`."""
 
 import asyncio
-import getpass
 import math
 import sys
 import time
 from collections.abc import Callable
 from datetime import datetime
 from functools import partial
-from typing import Any
+from typing import Any, get_args
 
 import click
 import msgspec
@@ -24,6 +23,14 @@ from cerise.cli.client_options import (
     window_options,
 )
 from cerise.cli.common import format_table, print_result
+from cerise.cli.line_options import (
+    READ_ROLES,
+    audit_options,
+    format_result,
+    format_shifts,
+    source_option,
+)
+from cerise.cli.line_schedules import load_limits, show_schedule
 from cerise.client import (
     AsyncClient,
     ClosureChange,
@@ -33,10 +40,11 @@ from cerise.client import (
     SiteAcknowledgement,
     SiteAttestation,
 )
+from cerise.client.line_changes import POLL_SECONDS, repeat_change
 from cerise.config.units import format_power, parse_power_kw
 from cerise.errors import CeriseError, InputError, UnavailableError
 from cerise.identity.principal import TokenRole
-from cerise.protocol.changes import LineChange
+from cerise.protocol.changes import LineChange, OnExcess
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.lines import (
     LineChangeEntry,
@@ -47,14 +55,6 @@ from cerise.protocol.lines import (
     select_directions,
 )
 
-_READ_ROLES = (TokenRole.OPERATOR, TokenRole.SITE, TokenRole.VIEWER)
-_MAX_PRINTED_EXCESS_COUNT = 12
-_POLL_SECONDS = 0.25
-
-_source_option = click.option(
-    "--from", "source", help="Only the direction that leaves this region. Default: both."
-)
-
 
 @click.group("line")
 def command() -> None:
@@ -62,6 +62,10 @@ def command() -> None:
 
     Exit codes: 0 applied or pending, 2 invalid, 3 refused, 4 unavailable, 5 unauthorized.
     """
+
+
+command.add_command(load_limits)
+command.add_command(show_schedule)
 
 
 def _parse_range(
@@ -110,6 +114,12 @@ def _format_listing(listing: LineListing) -> str:
     return "\n".join([format_table(header, rows), *hints])
 
 
+def _format_action(entry: LineChangeEntry) -> str:
+    if entry.step_count is not None:
+        return f"load {entry.step_count} steps"
+    return "cap" if entry.cap else entry.action
+
+
 def _format_subject(entry: LineChangeEntry) -> str | None:
     return entry.operator if entry.site_index is None else f"{entry.operator}/{entry.site_index}"
 
@@ -119,7 +129,12 @@ def _format_status(status: LineStatus) -> str:
         (
             format_moment(each.start),
             *map(format_power, (each.limit_kw, each.booked_kw, each.held_kw, each.free_kw)),
-            _format_state(unconfirmed=status.unconfirmed, closed=each.closed, pending=each.pending),
+            _format_state(
+                unconfirmed=status.unconfirmed,
+                closed=each.closed,
+                pending=each.pending,
+                capped=each.capped,
+            ),
         )
         for each in status.intervals
     ]
@@ -138,7 +153,10 @@ def _format_status(status: LineStatus) -> str:
             (
                 format_moment(each.time),
                 " ".join(
-                    filter(None, [each.action, _format_subject(each), "(pending)" * each.pending])
+                    filter(
+                        None,
+                        [_format_action(each), _format_subject(each), "(pending)" * each.pending],
+                    )
                 ),
                 None if each.power_kw is None else format_power(each.power_kw),
                 format_moment(each.start),
@@ -161,7 +179,7 @@ def _fetch_statuses(
     """Return the status of `direction`, or nothing if its region does not know it yet."""
     owned = access.topology.get_direction(direction)
     region = access.topology.regions[owned.source].name
-    token = access.find_token(TokenRole.CONTROL, *_READ_ROLES, owner_index=owned.owner_index)
+    token = access.find_token(TokenRole.CONTROL, *READ_ROLES, owner_index=owned.owner_index)
     listing = access.run_client(
         token, lambda client: client.list_lines(start, interval_count, region)
     )
@@ -181,7 +199,7 @@ def list_lines(
 ) -> None:
     """Show the limit and load of every line direction, by default for one hour from now."""
     line_range = _parse_range(start, end, duration)
-    token = access.find_token(*_READ_ROLES)
+    token = access.find_token(*READ_ROLES)
     listing = access.run_client(token, lambda client: client.list_lines(*line_range, source))
     _print_listing(listing, lambda: _format_listing(listing))
 
@@ -196,7 +214,7 @@ def _print_listing(listing: LineListing, format_text: Callable[[], str]) -> None
 @command.command("show")
 @access_options
 @click.argument("line")
-@_source_option
+@source_option
 @window_options
 def show_line(
     access: ClusterAccess,
@@ -223,87 +241,7 @@ def show_line(
 
 
 def _change_options(function: Callable[..., None]) -> Callable[..., None]:
-    return _audit_options(click.argument("line")(function))
-
-
-def _audit_options(function: Callable[..., None]) -> Callable[..., None]:
-    for decorator in (
-        click.option("--preview", is_flag=True, help="Show the result without changing anything."),
-        click.option("--reason", default="", help="Why, for the audit trail."),
-        click.option("--actor", default=_get_user_name, help="Who. Default: the login name."),
-        access_options,
-    ):
-        function = decorator(function)
-    return function
-
-
-def _get_user_name() -> str:
-    try:
-        return getpass.getuser()
-    except (KeyError, OSError):
-        return ""
-
-
-def _format_result(result: LineChangeResult) -> str:
-    explanations = {
-        "applied": "",
-        "pending": ": the newest shifts are revoked, and the limit is in force once their sites "
-        "acknowledge or the owner attests; see `cerise line show`",
-        "refused": ": more is already reserved; raise the limit or pass --curtail",
-    }
-    if not result.excess:
-        explanations["pending"] = (
-            ": this region has the change, but too few other regions have confirmed it, so the "
-            "loss of its disks could undo it; repeat the command until it is applied, and check "
-            "the connections and clocks with `cerise cluster status`"
-        )
-    verb = "would be " if result.preview and result.status != "refused" else ""
-    lines = [
-        f"{result.line} from {result.source} to {result.destination}: "
-        f"{verb}{result.status}{explanations[result.status]}",
-        *(
-            f"  {format_moment(each.start)}  {format_power(each.reserved_kw)} reserved"
-            for each in result.excess[:_MAX_PRINTED_EXCESS_COUNT]
-        ),
-    ]
-    if (omitted_count := len(result.excess) - _MAX_PRINTED_EXCESS_COUNT) > 0:
-        lines.append(f"  and {omitted_count} more intervals")
-    if result.shift_count > 0 and not result.preview:
-        lines.append(f"Shifts that are being revoked: {result.shift_count}")
-    if result.shifts:
-        lines += [f"Shifts that would be revoked: {result.shift_count}", _format_shifts(result)]
-    return "\n".join(lines)
-
-
-def _format_shifts(result: LineChangeResult) -> str:
-    rows = [
-        (
-            each.id,
-            f"{each.operator}/{each.site_index}",
-            each.source,
-            each.destination,
-            format_power(each.power_kw),
-            format_moment(each.start),
-            format_moment(each.end),
-        )
-        for each in result.shifts
-    ]
-    return format_table(("ID", "SITE", "FROM", "TO", "POWER", "START", "END"), rows)
-
-
-async def _repeat_change(
-    client: AsyncClient, first_result: LineChangeResult, change: LineChange
-) -> LineChangeResult:
-    """Repeat `change` within the client's timeout, while it awaits only other regions."""
-    deadline_seconds, result = time.monotonic() + client.timeout_seconds, first_result
-    while (
-        result.status == "pending"
-        and not (result.excess or result.shifts)
-        and time.monotonic() < deadline_seconds
-    ):
-        await asyncio.sleep(_POLL_SECONDS)
-        result = await client.change_line(result.line, result.source, change)
-    return msgspec.structs.replace(result, shift_count=first_result.shift_count)
+    return audit_options(click.argument("line")(function))
 
 
 def _apply_change(access: ClusterAccess, line: str, source: str | None, change: LineChange) -> None:
@@ -314,7 +252,7 @@ def _apply_change(access: ClusterAccess, line: str, source: str | None, change: 
         owner_index = access.topology.get_direction(direction).owner_index
         return access.find_token(TokenRole.CONTROL, owner_index=owner_index)
 
-    def change_direction(direction: int, **fields: bool) -> LineChangeResult:
+    def change_direction(direction: int, **fields: Any) -> LineChangeResult:
         line_name, region, _ = get_direction_names(access.topology, direction)
         variant = msgspec.structs.replace(change, **fields)
         return access.run_client(
@@ -323,39 +261,44 @@ def _apply_change(access: ClusterAccess, line: str, source: str | None, change: 
 
     # Two directions are two logs. Previewing both first makes a half-applied change rare.
     results = []
-    curtails = isinstance(change, LimitChange) and change.curtail
+    curtails = isinstance(change, LimitChange) and (change.curtail or change.on_excess == "curtail")
     if change.preview or (len(directions) > 1 and not curtails):
         results = [change_direction(direction, preview=True) for direction in directions]
     elif len(directions) > 1:
         for direction in directions:
             # This only checks for errors, so the owner need not look for the shifts to revoke.
-            change_direction(direction, preview=True, curtail=False)
+            change_direction(direction, preview=True, curtail=False, on_excess=None)
     if not change.preview and all(result.status != "refused" for result in results):
         results = []
         try:
             for direction in directions:
                 results.append(change_direction(direction, preview=False))
             for index, direction in enumerate(directions):
-                repeat = partial(_repeat_change, first_result=results[index], change=change)
+                repeat = partial(repeat_change, first_result=results[index], change=change)
                 results[index] = access.run_client(find_token(direction), repeat)
         except CeriseError:
             for result in results:
-                print(_format_result(result), file=sys.stderr)
+                print(format_result(result), file=sys.stderr)
             raise
     statuses = {result.status for result in results}
     status = next(each for each in ("refused", "pending", "applied") if each in statuses)
     document = {"status": status, "directions": results}
-    print_result(document, lambda: "\n".join(map(_format_result, results)))
+    print_result(document, lambda: "\n".join(map(format_result, results)))
     if status == "refused":
         sys.exit(REFUSED_EXIT_CODE)
 
 
 @command.command("set-limit")
 @_change_options
-@_source_option
+@source_option
 @click.option("--limit", required=True, help="Power with a unit, such as 250MW.")
 @window_options
-@click.option("--curtail", is_flag=True, help="Revoke the newest shifts that no longer fit.")
+@click.option(
+    "--on-excess",
+    type=click.Choice(get_args(OnExcess)),
+    help="Where more is reserved: keep those shifts, revoke the newest, or (default) refuse.",
+)
+@click.option("--curtail", is_flag=True, help="The same as --on-excess curtail.")
 def set_limit(
     access: ClusterAccess,
     line: str,
@@ -375,7 +318,7 @@ def set_limit(
 def _add_closure_command(name: str, description: str, *, closed: bool) -> None:
     @command.command(name, help=description)
     @_change_options
-    @_source_option
+    @source_option
     @window_options
     def change_closure(
         access: ClusterAccess,
@@ -396,7 +339,7 @@ _add_closure_command("open", "Accept new shifts on a closed LINE again.", closed
 
 @command.command("set-quota")
 @_change_options
-@_source_option
+@source_option
 @click.option("--for", "subject", required=True, help="The operator that the quota applies to.")
 @click.option("--quota", required=True, help="Power with a unit, or none to remove the quota.")
 def set_quota(
@@ -486,12 +429,12 @@ async def _acknowledge_routes(
                     "repeat the command once the regions are connected",
                 )
                 break
-            await asyncio.sleep(_POLL_SECONDS)
+            await asyncio.sleep(POLL_SECONDS)
     return results, errors
 
 
 @command.command("acknowledge")
-@_audit_options
+@audit_options
 @click.option("--site", "site_index", type=int, required=True, help="The index of the site.")
 def acknowledge_for_site(access: ClusterAccess, **fields: Any) -> None:
     """Acknowledge every revocation of a site that cannot do so itself, as its operator.
@@ -524,7 +467,7 @@ def acknowledge_for_site(access: ClusterAccess, **fields: Any) -> None:
 async def _attest_direction(
     client: AsyncClient, line: str, source: str, change: SiteAttestation
 ) -> LineChangeResult:
-    return await _repeat_change(client, await client.change_line(line, source, change), change)
+    return await repeat_change(client, await client.change_line(line, source, change), change)
 
 
 @command.command("attest")
@@ -557,6 +500,6 @@ def attest_for_site(
         text = (
             f"{line} from {source} to {result.destination}: pending, because these shifts may have "
             f"been revoked after the attestation; once they have stopped, repeat the command\n"
-            + _format_shifts(result)
+            + format_shifts(result)
         )
     print_result({"status": result.status, "directions": [result]}, lambda: text)

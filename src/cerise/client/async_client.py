@@ -12,6 +12,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 import msgspec
 
 from cerise.client.channel import RegionChannel, refresh_manifest, refresh_manifest_blocking
+from cerise.client.line_changes import ScheduleLoader, read_schedules
 from cerise.client.manifest import ManifestTracker
 from cerise.client.revocations import (
     RevocationCallback,
@@ -24,7 +25,7 @@ from cerise.config.alliance import Alliance, Role
 from cerise.errors import AuthorizationError, InputError, UnavailableError, UnknownNameError
 from cerise.identity.principal import TokenRole, read_unverified_principal
 from cerise.protocol import control, events, lines
-from cerise.protocol.changes import LineChange, convert_to_interval, encode_change
+from cerise.protocol.changes import LineChange, OnExcess, convert_to_interval, encode_change
 from cerise.protocol.codes import Kind
 from cerise.protocol.health import RegionHealth
 from cerise.protocol.shifts import (
@@ -331,6 +332,55 @@ class AsyncClient:
                 f"the change may or may not have been applied: {error}"
             ) from None
         return lines.describe_result(topology, call, result)
+
+    @_repeat_for_new_names
+    async def load_limits(
+        self,
+        path: Path | str,
+        *,
+        on_excess: OnExcess = "cap",
+        preview: bool = False,
+        reason: str = "",
+        actor: str = "",
+        timezone: str | None = None,
+        date_order: str | None = None,
+        decimal: str | None = None,
+        line: str | None = None,
+    ) -> lines.LoadResult:
+        """Set the limits in a CSV table or an A61 document, with their owner's control token.
+
+        The parameters are the options of `cerise line load`.
+        """
+        topology = self.alliance.topology
+        fields: dict[str, Any] = {"preview": preview, "reason": reason, "actor": actor}
+        fields |= {"timezone": timezone, "date_order": date_order, "decimal": decimal, "line": line}
+        schedules = await asyncio.to_thread(
+            read_schedules, Path(path), topology, on_excess=on_excess, **fields
+        )
+        return await ScheduleLoader(topology, schedules, lambda _: self).load_schedules()
+
+    @_repeat_for_new_names
+    async def read_schedule(
+        self, line: str, source: str, start: datetime | None = None, end: datetime | None = None
+    ) -> lines.LineSchedule:
+        """Return the limits of `line` from `source`, by default from now on."""
+        topology = self.alliance.topology
+        direction = lines.find_direction(topology, line, source)
+        channel = self._get_channel(topology.get_direction(direction).source)
+        call = control.ReadSchedule(
+            direction=direction,
+            start_interval=convert_to_interval("start", start, round_up=False),
+            end_interval=convert_to_interval("end", end, round_up=True),
+        )
+        steps: list[control.ScheduleStep] = []
+        while True:
+            page = await channel.call(call, control.SchedulePage, self.timeout_seconds)
+            steps += page.steps
+            if page.next_interval is None:
+                return lines.describe_schedule(
+                    topology, direction, control.SchedulePage(steps, None)
+                )
+            call = msgspec.structs.replace(call, start_interval=page.next_interval)
 
     @_repeat_for_new_names
     @_repeat_for_new_regions

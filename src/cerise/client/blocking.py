@@ -222,6 +222,8 @@ class Client:
     acknowledge_revocation = _create_blocking_method(AsyncClient.acknowledge_revocation)
     list_lines = _create_blocking_method(AsyncClient.list_lines)
     change_line = _create_blocking_method(AsyncClient.change_line)
+    load_limits = _create_blocking_method(AsyncClient.load_limits)
+    read_schedule = _create_blocking_method(AsyncClient.read_schedule)
     read_events = _create_blocking_method(AsyncClient.read_events)
     get_health = _create_blocking_method(AsyncClient.get_health)
 

@@ -29,6 +29,8 @@ class Region(msgspec.Struct, frozen=True):
     gateway_count: int = 1
     replica_hosts: tuple[str, ...] = ()
     gateway_hosts: tuple[str, ...] = ()
+    # The Energy Identification Codes by which ENTSO-E's documents name the region.
+    area_codes: tuple[str, ...] = ()
 
 
 class Line(msgspec.Struct, frozen=True):

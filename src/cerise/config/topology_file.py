@@ -47,6 +47,7 @@ class _RegionTable(_Table):
     gateway_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_GATEWAY_COUNT)] | None = None
     replica_hosts: Annotated[tuple[str, ...], msgspec.Meta(max_length=5)] = ()
     gateway_hosts: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_GATEWAY_COUNT)] = ()
+    area_codes: Annotated[tuple[str, ...], msgspec.Meta(max_length=16)] = ()
 
 
 class _LineTable(_Table):
@@ -170,6 +171,7 @@ def parse_topology(text: str, current: Topology | None = None) -> Topology:
         sharing=file.sharing,
     )
     _check_every_region_has_line(topology)
+    _check_area_codes(topology)
     return topology
 
 
@@ -258,7 +260,27 @@ def _build_region(name: str, table: _RegionTable) -> Region:
             )
         for address in hosts:
             _check_host(field, address)
-    return Region(name, replica_count, gateway_count, table.replica_hosts, table.gateway_hosts)
+    area_codes = tuple(code.strip().upper() for code in table.area_codes)
+    for code in area_codes:
+        if re.fullmatch(r"[A-Z0-9-]{16}", code) is None:
+            raise InputError(
+                f"region {name!r}: area_codes has {code[:32]!r}; use Energy Identification Codes "
+                "of 16 characters, such as 10YFR-RTE------C"
+            )
+    return Region(
+        name, replica_count, gateway_count, table.replica_hosts, table.gateway_hosts, area_codes
+    )
+
+
+def _check_area_codes(topology: Topology) -> None:
+    names_by_code: dict[str, str] = {}
+    for region in topology.regions:
+        for code in region.area_codes:
+            if names_by_code.setdefault(code, region.name) != region.name:
+                raise InputError(
+                    f"region {region.name!r}: area_codes has {code}, like region "
+                    f"{names_by_code[code]!r}; remove one of them"
+                )
 
 
 def _build_operators(

@@ -51,6 +51,8 @@ class Period(msgspec.Struct, frozen=True):
     reserved_kw: int
     free_kw: int
     closed: bool
+    # More than the limit is reserved, and those shifts stay.
+    capped: bool
 
 
 class DirectionView(msgspec.Struct, frozen=True):
@@ -106,7 +108,13 @@ def _describe_direction(status: LineStatus) -> DirectionView:
     periods = []
     for values, group in itertools.groupby(
         status.intervals,
-        lambda each: (each.limit_kw, each.booked_kw + each.held_kw, each.free_kw, each.closed),
+        lambda each: (
+            each.limit_kw,
+            each.booked_kw + each.held_kw,
+            each.free_kw,
+            each.closed,
+            each.capped,
+        ),
     ):
         intervals = list(group)
         start_ms = 1000 * int(intervals[0].start.timestamp())

@@ -15,6 +15,7 @@ from cerise.protocol.control import (
     Change,
     ChangeRecord,
     DirectionReport,
+    SetLimit,
     SetQuota,
     ShiftFilter,
 )
@@ -102,7 +103,10 @@ def restrict_filter(
 
 
 def _redact_record(record: ChangeRecord) -> ChangeRecord:
-    return replace(record, change=replace(record.change, change_id="", actor="", reason=""))
+    change = replace(record.change, change_id="", actor="", reason="")
+    if isinstance(change, SetLimit) and change.schedule is not None:
+        change = replace(change, schedule=replace(change.schedule, document="", revision=0))
+    return replace(record, change=change)
 
 
 def may_see_sites(principal: Principal) -> bool:

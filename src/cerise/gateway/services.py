@@ -16,7 +16,15 @@ from cerise.gateway.replicas import ReplicaGroup
 from cerise.gateway.revocations import RevocationRegistry
 from cerise.identity.principal import Principal, TokenRole
 from cerise.identity.tokens import TokenTimeError, TokenVerifier
-from cerise.protocol.control import Change, ControlCall, GetStatus, LineReport, ListLines, SetLimit
+from cerise.protocol.control import (
+    Change,
+    ControlCall,
+    GetStatus,
+    LimitSetting,
+    LineReport,
+    ListLines,
+    ReadSchedule,
+)
 from cerise.protocol.health import RegionHealth
 from cerise.protocol.shifts import ShiftCodec
 from cerise.runtime.context import NodeContext
@@ -142,13 +150,13 @@ class GatewayServices:
                 for direction in report.directions
             ]
             return msgspec.msgpack.encode(msgspec.structs.replace(report, directions=directions))
-        if isinstance(call, SetLimit) and call.caller_time_ms == 0:
+        if isinstance(call, LimitSetting) and call.caller_time_ms == 0:
             call = msgspec.structs.replace(call, caller_time_ms=time.time_ns() // 1_000_000)
         if isinstance(call, Change):
             call = authorization.authorize_change(principal, topology, call)
             region_count = max(call.region_count, len(topology.regions))
             call = msgspec.structs.replace(call, region_count=region_count)
-        else:
+        elif not isinstance(call, ReadSchedule):
             shift_filter = authorization.restrict_filter(principal, topology, call.filter)
             call = msgspec.structs.replace(call, filter=shift_filter)
         return await self.replicas.call_leader(call)

@@ -3,11 +3,13 @@
 import time
 import uuid
 from datetime import datetime
-from typing import Annotated, Any
+from itertools import pairwise
+from typing import Annotated, Any, Literal, get_args
 
 import msgspec
 
 from cerise.config.topology import Topology
+from cerise.config.units import format_time
 from cerise.errors import InputError
 from cerise.protocol import control
 from cerise.protocol.codes import INTERVAL_SECONDS, MAX_POWER_KW, SITE_INDEX_BITS
@@ -16,7 +18,11 @@ from cerise.protocol.shifts import MAX_INTERVAL, get_unix_seconds
 MAX_ACTOR_LENGTH = 128
 MAX_REASON_LENGTH = 500
 MAX_CHANGE_ID_LENGTH = 64
-_MAX_EPOCH = 2**32 - 1
+MAX_DOCUMENT_LENGTH = 128
+MAX_REVISION = _MAX_EPOCH = 2**32 - 1
+
+# What a limit does where more is reserved: keep those shifts, revoke some, or change nothing.
+OnExcess = Literal["cap", "curtail", "refuse"]
 
 _PowerKw = Annotated[int, msgspec.Meta(ge=0, le=MAX_POWER_KW)]
 _SiteIndex = Annotated[int, msgspec.Meta(ge=0, lt=1 << SITE_INDEX_BITS)]
@@ -37,13 +43,37 @@ class _Change(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
 class LimitChange(_Change, frozen=True, kw_only=True, tag_field="action", tag="set-limit"):
     """Set the limit from `start` (default: now) until `end` (default: for ever).
 
-    Without `curtail`, a limit below what is reserved is refused.
+    A limit below what is reserved is refused, unless `on_excess` is `cap` or `curtail`.
+    `curtail=True` means the latter.
     """
 
     limit_kw: _PowerKw
     start: _Time | None = None
     end: _Time | None = None
     curtail: bool = False
+    on_excess: OnExcess | None = None
+
+
+class LimitStep(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False):
+    """The limit from `start` until `end`, which are multiples of 5 minutes."""
+
+    start: _Time
+    end: _Time
+    limit_kw: _PowerKw
+
+
+class ScheduleChange(_Change, frozen=True, kw_only=True, tag_field="action", tag="set-schedule"):
+    """Set all of the limits in `steps`, or none. Other intervals keep theirs.
+
+    It is invalid after a higher `revision` of the same `document`.
+    """
+
+    steps: Annotated[
+        list[LimitStep], msgspec.Meta(min_length=1, max_length=control.MAX_SCHEDULE_STEP_COUNT)
+    ]
+    on_excess: OnExcess = "cap"
+    document: Annotated[str, msgspec.Meta(max_length=MAX_DOCUMENT_LENGTH)] = ""
+    revision: Annotated[int, msgspec.Meta(ge=0, le=MAX_REVISION)] = 0
 
 
 class ClosureChange(_Change, frozen=True, kw_only=True, tag_field="action", tag="set-closed"):
@@ -94,6 +124,7 @@ class SiteAttestation(_Change, frozen=True, kw_only=True, tag_field="action", ta
 
 LineChange = (
     LimitChange
+    | ScheduleChange
     | ClosureChange
     | QuotaChange
     | LimitConfirmation
@@ -106,8 +137,50 @@ def convert_to_interval(name: str, moment: datetime | None, *, round_up: bool) -
     """Return the interval boundary at or beside the parameter `name`."""
     if moment is None:
         return None
-    quotient, remainder = divmod(get_unix_seconds(name, moment), INTERVAL_SECONDS)
+    return round_to_interval(get_unix_seconds(name, moment), round_up=round_up)
+
+
+def round_to_interval(unix_seconds: float, *, round_up: bool) -> int:
+    quotient, remainder = divmod(unix_seconds, INTERVAL_SECONDS)
     return min(max(int(quotient) + (round_up and remainder > 0), 0), MAX_INTERVAL)
+
+
+def _encode_steps(steps: list[LimitStep]) -> tuple[tuple[int, int, int], ...]:
+    if not 1 <= len(steps) <= control.MAX_SCHEDULE_STEP_COUNT:
+        raise InputError(
+            f"the schedule has {len(steps)} steps; use 1 to {control.MAX_SCHEDULE_STEP_COUNT}"
+        )
+    rows = []
+    for step in steps:
+        start, start_offset = divmod(get_unix_seconds("start", step.start), INTERVAL_SECONDS)
+        end, end_offset = divmod(get_unix_seconds("end", step.end), INTERVAL_SECONDS)
+        if start_offset or end_offset or not 0 <= start < end <= MAX_INTERVAL:
+            raise InputError(
+                f"the step from {step.start} to {step.end} is invalid; use multiples of 5 minutes, "
+                "and an end after the start"
+            )
+        rows.append((int(start), int(end), step.limit_kw))
+    rows.sort()
+    for earlier, later in pairwise(rows):
+        if later[0] < earlier[1]:
+            raise InputError(
+                f"two steps overlap at {format_time(later[0] * INTERVAL_SECONDS)}; remove one"
+            )
+    return tuple(rows)
+
+
+def _encode_excess_rule(change: LimitChange | ScheduleChange) -> dict[str, Any]:
+    curtails = isinstance(change, LimitChange) and change.curtail
+    rule = change.on_excess or ("curtail" if curtails else "refuse")
+    if rule not in get_args(OnExcess):
+        raise InputError(f"on_excess={rule!r} is unknown; use cap, curtail or refuse")
+    if curtails and rule != "curtail":
+        raise InputError(f"curtail contradicts on_excess={rule}; omit one of them")
+    return {
+        "curtail": rule == "curtail",
+        "cap": rule == "cap",
+        "caller_time_ms": time.time_ns() // 1_000_000,
+    }
 
 
 def encode_change(topology: Topology, direction: int, change: LineChange) -> control.LineChange:
@@ -131,6 +204,9 @@ def encode_change(topology: Topology, direction: int, change: LineChange) -> con
     if isinstance(change, QuotaChange):
         operator_index = topology.get_operator_index(change.operator)
         return control.SetQuota(**fields, operator_index=operator_index, quota_kw=change.quota_kw)
+    if isinstance(change, ScheduleChange):
+        fields |= _encode_excess_rule(change) | {"steps": _encode_steps(change.steps)}
+        return control.SetSchedule(**fields, document=change.document, revision=change.revision)
     fields["start_interval"] = convert_to_interval("start", change.start, round_up=False)
     fields["end_interval"] = convert_to_interval("end", change.end, round_up=True)
     if change.start and change.end and change.end.timestamp() <= change.start.timestamp():
@@ -142,5 +218,4 @@ def encode_change(topology: Topology, direction: int, change: LineChange) -> con
         fields["has_partial_end"] = get_unix_seconds("end", change.end) % INTERVAL_SECONDS > 0
     if isinstance(change, ClosureChange):
         return control.SetClosed(**fields, closed=change.closed)
-    fields["caller_time_ms"] = time.time_ns() // 1_000_000
-    return control.SetLimit(**fields, limit_kw=change.limit_kw, curtail=change.curtail)
+    return control.SetLimit(**fields, **_encode_excess_rule(change), limit_kw=change.limit_kw)

@@ -5,7 +5,7 @@ ranges are half-open. A region answers only for the line directions that it owns
 """
 
 import struct
-from typing import Literal, NamedTuple
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
@@ -14,6 +14,10 @@ MAX_PAGE_ROW_COUNT = 50_000
 SCAN_CURSOR = struct.Struct(">QQIB")
 KW_MS_PER_MWH = 1000 * 3_600_000
 NOT_RELEASED_MS = 2**62
+# A month of quarter hours. It bounds the time for which one entry occupies a replica.
+MAX_SCHEDULE_STEP_COUNT = 3000
+
+_Uint32 = Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
 
 
 class Call(msgspec.Struct, frozen=True, tag=True, kw_only=True):
@@ -41,6 +45,15 @@ class _RangeChange(Change, frozen=True, kw_only=True):
     has_partial_end: bool = False
 
 
+class ScheduleSummary(msgspec.Struct, frozen=True, array_like=True):
+    """What the audit trail keeps of a SetSchedule, besides its range and its lowest limit."""
+
+    step_count: int
+    digest: bytes
+    document: str
+    revision: int
+
+
 class SetLimit(_RangeChange, frozen=True, kw_only=True):
     """Set the limit from `start_interval` (default: now) to `end_interval` (default: for ever)."""
 
@@ -50,6 +63,34 @@ class SetLimit(_RangeChange, frozen=True, kw_only=True):
     curtail: bool = False
     # The caller's "now" in Unix time, or 0 for that of the gateway. It does not enter the log.
     caller_time_ms: int = 0
+    # Keep the shifts that exceed the limit, instead of refusing the change.
+    cap: bool = False
+    # Only in the record of a SetSchedule.
+    schedule: ScheduleSummary | None = None
+
+
+class SetSchedule(Change, frozen=True, kw_only=True):
+    """Set the limits of many ranges in one log entry. The other fields are those of SetLimit."""
+
+    # (start_interval, end_interval, limit_kw), sorted and disjoint.
+    steps: Annotated[
+        tuple[tuple[_Uint32, _Uint32, _Uint32], ...],
+        msgspec.Meta(min_length=1, max_length=MAX_SCHEDULE_STEP_COUNT),
+    ]
+    curtail: bool = False
+    cap: bool = False
+    caller_time_ms: int = 0
+    # A schedule is invalid after a higher `revision` of the same non-empty `document`.
+    document: str = ""
+    revision: _Uint32 = 0
+
+    @property
+    def start_interval(self) -> int:
+        return self.steps[0][0]
+
+    @property
+    def end_interval(self) -> int:
+        return self.steps[-1][1]
 
 
 class SetClosed(_RangeChange, frozen=True, kw_only=True):
@@ -94,7 +135,8 @@ class AttestStopped(Change, frozen=True, kw_only=True):
     site_index: int | None
 
 
-LineChange = SetLimit | SetClosed | SetQuota | ConfirmLimits | AcknowledgeSite | AttestStopped
+LimitSetting = SetLimit | SetSchedule
+LineChange = LimitSetting | SetClosed | SetQuota | ConfirmLimits | AcknowledgeSite | AttestStopped
 
 
 class Excess(msgspec.Struct, frozen=True):
@@ -130,6 +172,8 @@ class ChangeResult(msgspec.Struct, frozen=True):
     # How many shifts this call revokes, or its acknowledgement or attestation covers.
     shift_count: int = 0
     victims: tuple[Victim, ...] = ()
+    # For a committed cap, whether enough other regions store it.
+    stored: bool | None = None
 
 
 class ChangeRecord(msgspec.Struct, frozen=True):
@@ -174,6 +218,8 @@ class DirectionReport(msgspec.Struct, frozen=True):
     acknowledgements: list[ChangeRecord] = []
     # Apart from both, in which release 0.2.0 refuses an AttestStopped.
     attestations: list[ChangeRecord] = []
+    # The intervals that exceed a cap, and in which nothing is being revoked.
+    capped_intervals: list[int] = []
 
 
 class LineReport(msgspec.Struct, frozen=True):
@@ -185,6 +231,32 @@ class LineReport(msgspec.Struct, frozen=True):
     # The log time of the call, whereas `log_time_ms` is that of the last entry. None if the
     # region's time is `unknown` or `ahead`.
     current_time_ms: int | None = None
+
+
+class ReadSchedule(Call, frozen=True, kw_only=True):
+    """Read a direction's limits, by default from now on. Returns SchedulePage."""
+
+    direction: int
+    start_interval: _Uint32 | None = None
+    end_interval: _Uint32 | None = None
+
+
+class ScheduleStep(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A range with one limit. `timestamp` is that of its change, or 0 for the initial limit."""
+
+    start_interval: int
+    end_interval: int | None
+    limit_kw: int
+    cap: bool
+    pending: bool
+    timestamp: int
+
+
+class SchedulePage(msgspec.Struct, frozen=True):
+    """Consecutive steps. Unless `next_interval` is None, the next page starts there."""
+
+    steps: list[ScheduleStep]
+    next_interval: int | None
 
 
 class ShiftFilter(msgspec.Struct, frozen=True):
@@ -353,4 +425,13 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     has_leader: bool = True
 
 
-ControlCall = LineChange | ListLines | ScanShifts | ListShifts | ReadEvents | ReadTotals | GetStatus
+ControlCall = (
+    LineChange
+    | ListLines
+    | ReadSchedule
+    | ScanShifts
+    | ListShifts
+    | ReadEvents
+    | ReadTotals
+    | GetStatus
+)

@@ -17,7 +17,7 @@ class LineInterval(msgspec.Struct, frozen=True, gc=False):
     """One 5-minute interval of one direction.
 
     `held_kw` belongs to undecided shifts and to revoked ones that are not acknowledged. The limit
-    is `pending` while booked and held power exceed it.
+    is `pending` while booked and held power exceed it, and also `capped` if those shifts stay.
     """
 
     start: AwareTime
@@ -27,10 +27,14 @@ class LineInterval(msgspec.Struct, frozen=True, gc=False):
     free_kw: int
     closed: bool
     pending: bool
+    capped: bool = False
 
 
 class LineChangeEntry(msgspec.Struct, frozen=True, kw_only=True):
-    """A change in the audit trail. Only the line's owner sees `actor` and `reason`."""
+    """A change in the audit trail. Only the line's owner sees `actor` and `reason`.
+
+    A schedule is a `set-limit` with a `step_count`, and its lowest limit.
+    """
 
     time: AwareTime
     action: Literal["set-limit", "close", "open", "set-quota", "confirm", "acknowledge", "attest"]
@@ -42,6 +46,8 @@ class LineChangeEntry(msgspec.Struct, frozen=True, kw_only=True):
     start: AwareTime | None = None
     end: AwareTime | None = None
     site_index: int | None = None
+    cap: bool = False
+    step_count: int | None = None
 
 
 class LineStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -72,6 +78,30 @@ class LineListing(msgspec.Struct, frozen=True):
     unavailable_regions: dict[str, str] = {}
 
 
+class ScheduledLimit(msgspec.Struct, frozen=True, gc=False):
+    """A range with one limit. It is `pending` until the load fits and other regions store it."""
+
+    start: AwareTime
+    # None means for ever.
+    end: AwareTime | None
+    limit_kw: int
+    cap: bool
+    pending: bool
+    # None for the initial limit.
+    changed_at: AwareTime | None
+
+
+class LineSchedule(msgspec.Struct, frozen=True):
+    """The consecutive limits of one direction in a period."""
+
+    line: str
+    source: str
+    destination: str
+    steps: list[ScheduledLimit]
+    # Over HTTP, the `start` of the next page, if there is one.
+    next_start: AwareTime | None = None
+
+
 class ExcessInterval(msgspec.Struct, frozen=True):
     """An interval in which more than the new limit is reserved."""
 
@@ -93,7 +123,7 @@ class CurtailedShift(msgspec.Struct, frozen=True, gc=False):
 
 
 class LineChangeResult(msgspec.Struct, frozen=True):
-    """`pending` means that shifts are being revoked, and `refused` that curtailment is needed.
+    """`pending` means that the load does not fit yet, and `refused` that nothing has changed.
 
     A change that is `pending` without `excess` is committed, but too few other regions store it,
     or its first interval has not begun for them or the caller. Repeat it until it is `applied`.
@@ -110,6 +140,27 @@ class LineChangeResult(msgspec.Struct, frozen=True):
     # In a preview, the newest 10,000 of those that would be revoked. In a pending attestation,
     # the revoked shifts that only one with a new `change_id` can cover.
     shifts: list[CurtailedShift] = []
+    # Whether the change is a cap, which revokes nothing.
+    cap: bool = False
+    # For a cap, whether enough other regions store it. Repeat the change while it is false.
+    stored: bool | None = None
+
+    @property
+    def awaits_regions(self) -> bool:
+        """Whether a repetition can complete the change without any site's action."""
+        awaits_sites = bool(self.excess or self.shifts)
+        return self.status == "pending" and (self.stored is False or not awaits_sites)
+
+
+class LoadResult(msgspec.Struct, frozen=True):
+    """The result of each direction of a file, and the least complete of their statuses.
+
+    A region in `unavailable_regions` may lack the schedules that `directions` omits.
+    """
+
+    status: Literal["applied", "pending", "refused"]
+    directions: list[LineChangeResult]
+    unavailable_regions: dict[str, str]
 
 
 def get_timestamp_time(timestamp: int) -> datetime:
@@ -174,9 +225,35 @@ def describe_result(
     ]
     names = get_direction_names(topology, change.direction)
     shifts = [_describe_victim(topology, victim) for victim in result.victims]
+    cap = isinstance(change, control.LimitSetting) and change.cap
     return LineChangeResult(
-        *names, result.status, change.preview, excess, result.shift_count, shifts
+        *names,
+        result.status,
+        change.preview,
+        excess,
+        result.shift_count,
+        shifts,
+        cap,
+        result.stored,
     )
+
+
+def describe_schedule(
+    topology: Topology, direction: int, page: control.SchedulePage
+) -> LineSchedule:
+    steps = [
+        ScheduledLimit(
+            get_interval_start(step.start_interval),
+            None if step.end_interval is None else get_interval_start(step.end_interval),
+            step.limit_kw,
+            step.cap,
+            step.pending,
+            get_timestamp_time(step.timestamp) if step.timestamp else None,
+        )
+        for step in page.steps
+    ]
+    next_start = None if page.next_interval is None else get_interval_start(page.next_interval)
+    return LineSchedule(*get_direction_names(topology, direction), steps, next_start)
 
 
 def _describe_victim(topology: Topology, victim: control.Victim) -> CurtailedShift:
@@ -199,6 +276,7 @@ def _describe_direction(
     topology: Topology, report: control.DirectionReport, start_interval: int
 ) -> LineStatus:
     columns = zip(report.limit_kw, report.booked_kw, report.held_kw, report.closed, strict=True)
+    capped_intervals = set(report.capped_intervals)
     intervals = [
         LineInterval(
             get_interval_start(interval),
@@ -208,6 +286,7 @@ def _describe_direction(
             0 if closed or report.unconfirmed else max(limit_kw - booked_kw - held_kw, 0),
             closed,
             booked_kw + held_kw > limit_kw,
+            interval in capped_intervals,
         )
         for interval, (limit_kw, booked_kw, held_kw, closed) in enumerate(columns, start_interval)
     ]
@@ -266,7 +345,13 @@ def _describe_change(topology: Topology, record: control.ChangeRecord) -> LineCh
         for interval in (change.start_interval, change.end_interval)
     )
     if isinstance(change, control.SetLimit):
-        entry = msgspec.structs.replace(entry, action="set-limit", power_kw=change.limit_kw)
-    else:
+        entry = msgspec.structs.replace(
+            entry,
+            action="set-limit",
+            power_kw=change.limit_kw,
+            cap=change.cap,
+            step_count=change.schedule.step_count if change.schedule else None,
+        )
+    elif isinstance(change, control.SetClosed):
         entry = msgspec.structs.replace(entry, action="close" if change.closed else "open")
     return msgspec.structs.replace(entry, start=start, end=end)

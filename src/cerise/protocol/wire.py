@@ -44,7 +44,7 @@ MANIFEST_REQUEST = struct.Struct("<Q")
 
 MAX_HELLO_BYTES = 4096
 NONCE_SIZE = 16
-MAX_CALL_BYTES = 16_384
+MAX_CALL_BYTES = 65_536
 MAX_RECORDS_PER_FRAME = 4096
 # CALL, PING and MANIFEST frames that a client may send without waiting for a reply.
 MAX_PIPELINED_FRAME_COUNT = 32

@@ -8,7 +8,8 @@ import click
 import pytest
 
 from cerise.cli import line
-from cerise.cli.line import _format_result
+from cerise.cli.line_options import format_result
+from cerise.client import line_changes
 from cerise.errors import UnavailableError
 from cerise.protocol.changes import ClosureChange, encode_change
 from cerise.protocol.codes import Status
@@ -47,7 +48,7 @@ def test_change_is_pending_until_another_region_has_it(change_type, fields):
         result = call_leader(grid, change)
         assert result == ChangeResult("pending")
     assert change.change_id in grid.get_machine(CENTRAL).lines.records
-    text = _format_result(describe_result(grid.alliance.topology, change, result))
+    text = format_result(describe_result(grid.alliance.topology, change, result))
     assert "too few other regions have confirmed it" in text
     assert get_line_status(grid).pending
 
@@ -188,7 +189,7 @@ def test_command_repeats_a_change_until_it_is_applied(monkeypatch):
         results.append(describe_result(topology, call, call_leader(grid, call)))
         return results[-1]
 
-    monkeypatch.setattr(line, "_POLL_SECONDS", 0)
+    monkeypatch.setattr(line_changes, "POLL_SECONDS", 0)
     grid, results = SimulatedGrid(0), []
     topology, client = (
         grid.alliance.topology,

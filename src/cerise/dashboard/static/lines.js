@@ -45,7 +45,7 @@ function listNotes(line) {
     .map((period) => ["bad", `closed ${formatPeriod(period, line)}`]);
   return [closures, limits.length > 1 ? limits : []].flatMap((notes) => {
     const omittedCount = notes.splice(MAX_NOTE_COUNT).length;
-    if (omittedCount) notes.push(["muted", `and ${omittedCount} more; see cerise line show`]);
+    if (omittedCount) notes.push(["muted", `and ${omittedCount} more; see cerise line schedule and show`]);
     return notes.map(([className, text]) => createHtml("p", { class: className }, text));
   });
 }

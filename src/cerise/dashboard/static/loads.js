@@ -80,12 +80,12 @@ function getRatio(period) {
 
 // Describes the fullest period that starts before endMs. Of equally full ones, the lowest limit counts.
 export function describePeak(line, endMs = Infinity) {
-  const peak = mergePeriods(line, "limit_kw", "reserved_kw")
+  const peak = mergePeriods(line, "limit_kw", "reserved_kw", "capped")
     .filter((period) => period.start_ms < endMs)
     .reduce((best, each) => ((getRatio(each) - getRatio(best) || best.limit_kw - each.limit_kw) > 0 ? each : best));
   const ratio = Math.min(Math.max(getRatio(peak), 0), 1);
   const isOverLimit = peak.reserved_kw > peak.limit_kw;
-  const problem = (isOverLimit && "curtailing") || (peak.limit_kw === 0 && "nothing fits");
+  const problem = (isOverLimit && (peak.capped ? "over its cap" : "curtailing")) || (peak.limit_kw === 0 && "nothing fits");
   return {
     ratio,
     isOverLimit,

@@ -10,12 +10,12 @@ from cerise.errors import InputError
 from cerise.gateway.http.endpoints import ApiRequest, Endpoint
 from cerise.gateway.services import GatewayServices, format_gateway_url
 from cerise.protocol import control, events, lines
-from cerise.protocol.changes import LineChange, encode_change
+from cerise.protocol.changes import LineChange, encode_change, round_to_interval
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS
 from cerise.transport.http.messages import HttpError, Response
 
 _MAX_EVENT_COUNT = 1000
-_MAX_CHANGE_BYTES = 16_384
+_MAX_CHANGE_BYTES = 512 << 10
 _Time = Annotated[str, msgspec.Meta(description="RFC 3339, or relative.", examples=["now"])]
 _Result = TypeVar("_Result")
 
@@ -37,6 +37,11 @@ class RegionList(msgspec.Struct, frozen=True):
 class _LineQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     start: _Time | None = None
     interval_count: Annotated[int, msgspec.Meta(ge=1, le=HORIZON_INTERVAL_COUNT + 1)] = 12
+
+
+class _ScheduleQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    start: _Time | None = None
+    end: _Time | None = None
 
 
 class _EventQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -65,6 +70,13 @@ class LineEndpoints:
                 lines.LineChangeResult,
                 LineChange,
                 max_body_bytes=_MAX_CHANGE_BYTES,
+            ),
+            Endpoint(
+                "GET",
+                "/v1/lines/{line}/schedule",
+                self.read_schedule,
+                lines.LineSchedule,
+                query_type=_ScheduleQuery,
             ),
             Endpoint(
                 "GET", "/v1/events", self.read_events, events.EventBatch, query_type=_EventQuery
@@ -98,15 +110,25 @@ class LineEndpoints:
 
         It needs the owner's control token. 200 carries status `applied`, `pending` or `refused`.
         """
-        topology = self._services.codec.topology
-        try:
-            line = request.path_parameters["line"]
-            direction = lines.find_direction(topology, line, self._services.region_name)
-        except InputError as error:
-            raise HttpError(404, str(error)) from None
+        topology, direction = self._services.codec.topology, self._find_direction(request)
         call = encode_change(topology, direction, request.parse_body(self._change_decoder))
         result = await self._execute_call(request, call, control.ChangeResult)
         return Response(msgspec.json.encode(lines.describe_result(topology, call, result)))
+
+    async def read_schedule(self, request: ApiRequest) -> Response:
+        """Read the limits of the direction that leaves this region, by default from now on."""
+        topology, direction = self._services.codec.topology, self._find_direction(request)
+        query = request.parse_query(_ScheduleQuery)
+        start, end = (
+            None if text is None else parse_time_seconds(text) for text in (query.start, query.end)
+        )
+        call = control.ReadSchedule(
+            direction=direction,
+            start_interval=None if start is None else round_to_interval(start, round_up=False),
+            end_interval=None if end is None else round_to_interval(end, round_up=True),
+        )
+        page = await self._execute_call(request, call, control.SchedulePage)
+        return Response(msgspec.json.encode(lines.describe_schedule(topology, direction, page)))
 
     async def read_events(self, request: ApiRequest) -> Response:
         """Read the events after `cursor` or `since`, by default from the oldest retained.
@@ -128,6 +150,13 @@ class LineEndpoints:
         pages = {services.region_index: await self._execute_call(request, call, control.EventPage)}
         batch = events.merge_pages(services.codec, positions, pages, query.limit)
         return Response(msgspec.json.encode(batch))
+
+    def _find_direction(self, request: ApiRequest) -> int:
+        services, line = self._services, request.path_parameters["line"]
+        try:
+            return lines.find_direction(services.codec.topology, line, services.region_name)
+        except InputError as error:
+            raise HttpError(404, str(error)) from None
 
     async def _execute_call(
         self, request: ApiRequest, call: control.ControlCall, result_type: type[_Result]

@@ -3,10 +3,11 @@
 from collections import deque
 from collections.abc import Callable
 
-from cerise.protocol.control import ChangeResult, LineChange
+from cerise.protocol.control import ChangeResult, LineChange, SetSchedule
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.leader.stages.state import LeaderRegisters
 from cerise.reservations.state.batch import Batch, LeaderCommand
+from cerise.reservations.state.limit_rows import summarize_change
 
 # Called with the result, or with None if leadership ends before the change is known to commit.
 ChangeCallback = Callable[[ChangeResult | None], None]
@@ -56,7 +57,7 @@ class CommandQueue:
 
     def submit_invalid_change(self, change: LineChange, callback: CommitCallback) -> None:
         """Commit that `change` is invalid."""
-        self.invalid_changes.append(change)
+        self.invalid_changes.append(summarize_change(change))
         self._invalid_callbacks.append((change, callback))
         self._request_proposal()
 
@@ -70,10 +71,19 @@ class CommandQueue:
         commands, self.commands = self.commands, []
         return commands
 
-    def record_proposal(self, commands: list[LeaderCommand]) -> None:
-        """Note that an entry has `commands`, and all waiting changes."""
+    def list_next_changes(self) -> list[LineChange]:
+        """Return the waiting changes up to the first schedule, which bounds an entry's work."""
+        for index, change in enumerate(self.changes):
+            if isinstance(change, SetSchedule):
+                return self.changes[: index + 1]
+        return self.changes
+
+    def record_proposal(self, commands: list[LeaderCommand], change_count: int) -> None:
+        """Note that an entry has `commands`, the next changes and all invalid ones."""
         self._proposed_commands += commands
-        self.changes, self.invalid_changes = [], []
+        self.changes, self.invalid_changes = self.changes[change_count:], []
+        if self.changes:
+            self._request_proposal()
 
     def report_results(self, batch: Batch, change_results: list[ChangeResult]) -> None:
         """Call back the submitters of what `batch`, which has just been applied, contains."""

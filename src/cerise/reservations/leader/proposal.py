@@ -63,13 +63,13 @@ class Proposer:
         sources, entry, commands = self._path.sources, self._buffer, self._commands
         proposal.begin_proposal(sources, entry, self._raft.state.now)
         rare_commands = self._cold_rows.exchange_commands(commands.take_commands())
-        changes, invalid_changes = commands.changes, commands.invalid_changes
+        changes, invalid_changes = commands.list_next_changes(), commands.invalid_changes
         is_outdated = self._machine.configuration.revision < self._configuration.revision
         self._registers.has_rare_content = is_outdated or self._cold_rows.has_commands
         has_content = bool(rare_commands or changes or invalid_changes)
         if proposal.end_proposal(sources, entry, has_content, self._raft.state.now) == 0:
             return None
-        commands.record_proposal(rare_commands)
+        commands.record_proposal(rare_commands, len(changes))
         return finish_entry(
             entry,
             configuration=self._configuration if is_outdated else None,

@@ -15,6 +15,7 @@ from cerise.raft.core.clock import MAX_TIME_ERROR_MS, UNUSABLE_CLOCK_STATES
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.node.line_exports import serve_line_export
 from cerise.reservations.node.line_reports import serve_line_report
+from cerise.reservations.node.line_schedules import read_schedule
 from cerise.reservations.node.line_service import (
     check_not_invalid,
     prepare_change,
@@ -28,7 +29,7 @@ from cerise.reservations.queries.jobs import Query, create_job
 from cerise.reservations.queries.scheduler import Caller, Job, Reply, Result
 from cerise.reservations.state.audit_trail import get_interval
 from cerise.reservations.state.state_machine import StateMachine
-from cerise.reservations.state.validation import check_regions_restored
+from cerise.reservations.state.validation import check_limit_form, check_regions_restored
 
 _REBUILD_CAUSE = "the region is rebuilding its bookings from the other regions"
 # The calls that read or release shifts. An unconfirmed log may lack their latest state.
@@ -151,12 +152,16 @@ def _serve_call(
             "`cerise node status` if this persists"
         )
     is_listing = isinstance(call, control.ListLines) and call.include_directions
+    is_listing |= isinstance(call, control.ReadSchedule)
     if (is_listing or isinstance(call, _SHIFT_CALLS)) and leader.status.is_unconfirmed():
         raise UnavailableError(describe_cold_start(replica))
     if isinstance(call, control.ListLines):
         if call.include_directions:
             _check_rebuilt(machine, "call")
         serve_line_report(machine, leader, call, reply)
+    elif isinstance(call, control.ReadSchedule):
+        _check_rebuilt(machine, "call")
+        reply(read_schedule(machine, call))
     elif isinstance(call, Query):
         _check_rebuilt(machine, "call" if isinstance(call, control.ReadEvents) else "export")
         # A listing shows an undecided shift as such, and the event feed reports it later.
@@ -184,7 +189,9 @@ def _serve_call(
             )
         # A repetition must equal the change in the audit trail.
         change = replace(call, region_count=0)
-        if isinstance(change, control.SetLimit) and change.caller_time_ms != 0:
+        if isinstance(change, control.LimitSetting):
+            check_limit_form(change, machine.entry_version)
+        if isinstance(change, control.LimitSetting) and change.caller_time_ms != 0:
             _check_caller_time(leader.status.get_time_ms(), change)
             reply = partial(_reply_in_caller_time, machine, change, reply)
             change = replace(change, caller_time_ms=0)
@@ -202,7 +209,7 @@ def _serve_call(
         serve_change(machine, leader, change, reply)
 
 
-def _check_caller_time(time_ms: int, change: control.SetLimit) -> None:
+def _check_caller_time(time_ms: int, change: control.LimitSetting) -> None:
     """Refuse a limit for an interval that has passed in the region but not for the caller.
 
     The limit would not reach that interval's shifts, and would still be reported as applied.
@@ -217,7 +224,7 @@ def _check_caller_time(time_ms: int, change: control.SetLimit) -> None:
 
 
 def _reply_in_caller_time(
-    machine: StateMachine, change: control.SetLimit, reply: Reply, result: Result
+    machine: StateMachine, change: control.LimitSetting, reply: Reply, result: Result
 ) -> None:
     """Reply `pending` while the caller's clock is in an interval that `change` has missed."""
     record = None if change.preview else machine.lines.records.get(change.change_id)

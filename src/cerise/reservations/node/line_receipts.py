@@ -10,6 +10,7 @@ from cerise.errors import UnavailableError
 from cerise.protocol import control
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.queries.scheduler import Reply
+from cerise.reservations.state.limit_rows import is_cap
 from cerise.reservations.state.state_machine import StateMachine
 
 LEADER_CHANGED = "the leader changed; repeat the call with the same change_id"
@@ -51,7 +52,10 @@ def reply_after_receipts(
     result: control.ChangeResult,
     waited_tick_count: int = 0,
 ) -> None:
-    """Reply once the reachable peers have an applied change, or `pending` if too few peers do."""
+    """Reply once the reachable peers have an applied change, or `pending` if too few peers do.
+
+    A cap can be `pending` for hours, so it awaits them in any case, and reports `stored`.
+    """
 
     def check_progress(tick_count: int, is_leading: bool) -> None:
         receivers, has_quorum = check_receipts()
@@ -61,13 +65,14 @@ def reply_after_receipts(
         if not is_leading:
             reply(UnavailableError(LEADER_CHANGED))
         elif is_complete or tick_count == MAX_PEER_WAIT_TICK_COUNT:
-            reply(result if has_quorum else replace(result, status="pending"))
+            status = result.status if has_quorum else "pending"
+            reply(replace(result, status=status, stored=has_quorum if is_cap(change) else None))
         else:
             leader.call_at_next_tick(partial(check_progress, tick_count + 1))
 
     is_stored = stores_line_changes_at_peers(machine.log_version)
     may_restrict = isinstance(change, control.SetLimit | control.SetClosed | control.SetQuota)
-    if result.status != "applied" or not (is_stored or may_restrict):
+    if not (result.status == "applied" or is_cap(change)) or not (is_stored or may_restrict):
         reply(result)
         return
     check_receipts = (

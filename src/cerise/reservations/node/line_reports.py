@@ -1,5 +1,7 @@
 """Serves the listing of a region's line directions, on the leader."""
 
+from collections import defaultdict
+
 from msgspec.structs import replace
 
 from cerise.config.units import format_time
@@ -63,8 +65,12 @@ def report_lines(
             f"5-minute intervals, which is at most {RING_LENGTH * INTERVAL_SECONDS // 3600} hours"
         )
     check_range("start_interval", start, 0, MAX_INTERVAL - call.interval_count)
+    records: dict[int, list[VersionedRecord]] = defaultdict(list)
+    for record in machine.lines.records.values() if call.include_directions else ():
+        records[record.change.direction].append(record)
+    window = start, start + call.interval_count
     directions = [
-        _report_direction(machine, sites, direction, start, start + call.interval_count)
+        _report_direction(machine, sites, direction, records[direction], *window)
         for direction in machine.lines.initial_limits_kw
         if call.include_directions
     ]
@@ -72,7 +78,12 @@ def report_lines(
 
 
 def _report_direction(
-    machine: StateMachine, sites: CurtailedSites, direction: int, start: int, end: int
+    machine: StateMachine,
+    sites: CurtailedSites,
+    direction: int,
+    trail: list[VersionedRecord],
+    start: int,
+    end: int,
 ) -> control.DirectionReport:
     lines = machine.lines
     cells = lines.create_cells(direction, start, end)
@@ -83,9 +94,8 @@ def _report_direction(
     acknowledgements: list[VersionedRecord] = []
     attestations: list[VersionedRecord] = []
     lists_by_type = {control.AcknowledgeSite: acknowledgements, control.AttestStopped: attestations}
-    for record in lines.records.values():
-        if record.change.direction == direction:
-            lists_by_type.get(type(record.change), records).append(record)
+    for record in trail:
+        lists_by_type.get(type(record.change), records).append(record)
     quotas = enumerate(lines.ledger.quota_kw[lines.ledger.owned_indexes[direction]].tolist())
     return control.DirectionReport(
         direction=direction,
@@ -102,6 +112,7 @@ def _report_direction(
         recovery_epoch=lines.get_recovery_epoch(),
         acknowledgements=_list_newest(acknowledgements),
         attestations=_list_newest(attestations),
+        capped_intervals=lines.list_capped_intervals(direction),
     )
 
 
@@ -152,6 +163,7 @@ def _describe_step(direction: int, step: Step, change_id: str) -> control.Change
         limit_kw=step.value,
         start_interval=step.start,
         end_interval=None if step.end == UNBOUNDED_INTERVAL else step.end,
-        curtail=True,
+        curtail=step.tolerated_kw == 0,
+        cap=step.tolerated_kw > 0,
     )
     return control.ChangeRecord(change, step.version[1], pending=True)

@@ -30,6 +30,7 @@ from cerise.reservations.node.stopped_loads import (
 from cerise.reservations.queries.curtailed_sites import UNREADABLE_REVOCATIONS
 from cerise.reservations.queries.scheduler import Caller, Job, Reply, Result
 from cerise.reservations.records import VICTIM_DTYPE
+from cerise.reservations.state.limit_rows import is_cap, is_refusable
 from cerise.reservations.state.refused_limits import INVALID_EXCESS
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.validation import check_change, check_texts
@@ -59,12 +60,13 @@ def prepare_change(
     is_partial = isinstance(change, RangeChange) and (
         change.start_offset_ms > 0 or change.has_partial_end
     )
+    depends_on_direction = is_partial or (
+        isinstance(change, control.SetSchedule) and change.document != ""
+    )
     for other in () if change.preview else leader.commands.list_unapplied_changes():
-        # `other` may yet be refused, take the ID, or alter the limit that decides the rounding.
-        is_copy = other.change_id == change.change_id and (
-            other != change or (isinstance(change, control.SetLimit) and not change.curtail)
-        )
-        if is_copy or (is_partial and other.direction == change.direction):
+        # `other` may yet be refused, take the ID, alter the rounding, or be a later revision.
+        is_copy = other.change_id == change.change_id and (other != change or is_refusable(change))
+        if is_copy or (depends_on_direction and other.direction == change.direction):
             raise UnavailableError("an earlier change is being committed; repeat the call")
     if change.preview:
         # Otherwise it would describe the recorded change that has the same ID.
@@ -110,6 +112,9 @@ def _commit_change(
             return
         if result is None or result.status != "pending":
             reply(result or UnavailableError(LEADER_CHANGED))
+            return
+        if is_cap(change):
+            reply_after_receipts(machine, leader, change, reply, result)
             return
         if (reply_to_all := leader.queries.share_result(change.change_id, reply)) is None:
             return

@@ -1,8 +1,8 @@
 """The recorded changes of one region's lines. They decide only whether a change is a repetition."""
 
 import hashlib
-from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 from itertools import takewhile
 from operator import attrgetter
 
@@ -20,12 +20,16 @@ from cerise.protocol.control import (
     ChangeRecord,
     ConfirmLimits,
     LineChange,
+    SetLimit,
     SetQuota,
 )
 from cerise.reservations.state.step_function import UNBOUNDED_INTERVAL, Version
 
 # For each direction: a week of a 48-hour profile in quarter hours, republished every 15 minutes.
 MAX_DROPPED_ID_COUNT = 2**17
+# Schedules arrive for all directions, all day. Their own low bounds keep snapshots small.
+MAX_SCHEDULE_COUNT = 50
+MAX_DROPPED_SCHEDULE_ID_COUNT = 1024
 _DIGEST_DTYPE = np.dtype("<u8")
 
 
@@ -55,11 +59,21 @@ def _get_subject(change: LineChange) -> object:
     return type(change), change.direction, isinstance(change, SetQuota) and change.operator_index
 
 
-def _get_group(change: LineChange) -> object:
+def _is_schedule(change: LineChange) -> bool:
+    return isinstance(change, SetLimit) and change.schedule is not None
+
+
+def _get_group(change: LineChange) -> tuple[str, int]:
     """Each group has its own bound, so that its records displace or block no others."""
     if isinstance(change, AcknowledgeSite):
         return "acknowledgements", change.site_key >> SITE_INDEX_BITS
-    return "attestations" if isinstance(change, AttestStopped) else "changes", change.direction
+    if isinstance(change, AttestStopped):
+        return "attestations", change.direction
+    return "schedules" if _is_schedule(change) else "changes", change.direction
+
+
+def _get_bound(group: tuple[str, int], max_count: int) -> int:
+    return min(max_count, MAX_SCHEDULE_COUNT) if group[0] == "schedules" else max_count
 
 
 def _compute_digest(change: LineChange) -> bytes:
@@ -75,23 +89,30 @@ class AuditTrail:
         # free. It decides no entry, and saves their repetitions a search.
         self.completed_ids: set[str] = set()
         # By direction, the digests of the IDs that `trim_groups` has removed, oldest first.
+        # Those of schedules are under the direction's complement.
         self.dropped_digests: dict[int, bytes] = {}
-        self._counts: Counter[object] = Counter()
+        # The same records, in the same order.
+        self._groups: dict[tuple[str, int], dict[str, VersionedRecord]] = defaultdict(dict)
 
     def is_dropped(self, change: LineChange) -> bool:
         """Return whether a change with this ID was removed to make room for later ones."""
-        return _compute_digest(change) in self.dropped_digests.get(change.direction, b"")
+        digest, keys = _compute_digest(change), (change.direction, ~change.direction)
+        return any(digest in self.dropped_digests.get(key, b"") for key in keys)
 
     def add_dropped_digests(self, digests_by_direction: dict[int, bytes]) -> None:
         for direction, digests in digests_by_direction.items():
             known = np.frombuffer(self.dropped_digests.get(direction, b""), _DIGEST_DTYPE)
             added = np.frombuffer(digests, _DIGEST_DTYPE, len(digests) // _DIGEST_DTYPE.itemsize)
             merged = np.concatenate([known, added[~np.isin(added, known)]])
-            self.dropped_digests[direction] = merged[-MAX_DROPPED_ID_COUNT:].tobytes()
+            max_count = MAX_DROPPED_SCHEDULE_ID_COUNT if direction < 0 else MAX_DROPPED_ID_COUNT
+            self.dropped_digests[direction] = merged[-max_count:].tobytes()
 
     def count_records(self, change: LineChange) -> int:
         """Return the size of the group of `change`."""
-        return self._counts[_get_group(change)]
+        return len(self._groups.get(_get_group(change), ()))
+
+    def list_schedules(self, direction: int) -> list[VersionedRecord]:
+        return list(self._groups.get(("schedules", direction), {}).values())
 
     def add_records(self, records: Iterable[VersionedRecord]) -> None:
         is_sorted = True
@@ -102,37 +123,41 @@ class AuditTrail:
                     continue
                 self._remove_record(known)
             is_sorted &= next(reversed(self.records.values()), record).version <= record.version
-            self.records[change_id] = record
-            self._counts[_get_group(record.change)] += 1
+            self.records[change_id] = self._groups[_get_group(record.change)][change_id] = record
         if not is_sorted:
             ordered = sorted(self.records.values(), key=attrgetter("version"))
-            self.records = {record.change.change_id: record for record in ordered}
+            self.records, self._groups = {}, defaultdict(dict)
+            self.add_records(ordered)
 
     def _remove_record(self, record: VersionedRecord) -> None:
         del self.records[record.change.change_id]
         self.completed_ids.discard(record.change.change_id)
-        self._counts[_get_group(record.change)] -= 1
+        del self._groups[_get_group(record.change)][record.change.change_id]
 
     def exceeds_count(self, max_count: int) -> bool:
-        return max(self._counts.values(), default=0) > max_count
+        return any(len(each) > _get_bound(key, max_count) for key, each in self._groups.items())
 
-    def trim_groups(self, max_count: int, effective_ids: set[str | None]) -> None:
+    def trim_groups(
+        self, max_count: int, list_effective_ids: Callable[[int], set[str | None]]
+    ) -> None:
         """Shrink each group of over `max_count` records to nine tenths of that.
 
-        The newest half stays. Of the others, those of `effective_ids` are removed last.
+        The newest half stays. Of the others, a direction's effective ones are removed last.
         """
-        groups: dict[object, list[VersionedRecord]] = {
-            group: [] for group, count in self._counts.items() if count > max_count
-        }
-        for record in self.records.values():
-            groups.get(_get_group(record.change), []).append(record)
         digests: dict[int, bytes] = defaultdict(bytes)
-        for records in groups.values():
-            candidates = records[: len(records) - (max_count + 1) // 2]
+        for group in sorted(self._groups):
+            bound = _get_bound(group, max_count)
+            if len(self._groups[group]) <= bound:
+                continue
+            records = list(self._groups[group].values())
+            effective_ids = list_effective_ids(records[0].change.direction)
+            candidates = records[: len(records) - (bound + 1) // 2]
             candidates.sort(key=lambda record: record.change.change_id in effective_ids)
-            for record in candidates[: len(records) - max_count + max_count // 10]:
+            for record in candidates[: len(records) - bound + bound // 10]:
                 self._remove_record(record)
-                digests[record.change.direction] += _compute_digest(record.change)
+                direction = record.change.direction
+                key = ~direction if _is_schedule(record.change) else direction
+                digests[key] += _compute_digest(record.change)
         self.add_dropped_digests(digests)
 
     def drop_ineffective_records(self, floor_interval: int) -> None:

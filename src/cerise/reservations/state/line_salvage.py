@@ -28,10 +28,12 @@ def salvage_line_changes(
     salvaged.lines.initial_limits_kw = machine.lines.initial_limits_kw
     salvaged.lines.refused_limits = machine.lines.refused_limits
     # An attestation's record would make its repetition a no-op, although its rows are gone.
+    # Caps and schedules return with the peers' copies.
     salvaged.lines.load_records(
         record
         for record in machine.lines.records.values()
-        if isinstance(record.change, SetLimit | SetClosed | SetQuota)
+        if isinstance(change := record.change, SetClosed | SetQuota)
+        or (isinstance(change, SetLimit) and not (change.cap or change.schedule))
     )
     salvaged.apply_configuration(machine.configuration)
     return Snapshot(log_index, encode_image(create_image(salvaged), salvaged.store.file_set, []))

@@ -15,6 +15,7 @@ from cerise.reservations.state.audit_trail import (
     get_interval,
     get_range,
 )
+from cerise.reservations.state.limit_rows import LimitRow
 from cerise.reservations.state.step_function import (
     NO_VERSION,
     UNBOUNDED_INTERVAL,
@@ -44,6 +45,9 @@ class LineUpdate(msgspec.Struct, frozen=True, array_like=True):
     unconfirmed_epoch: Count = 0
     # See `AuditTrail.dropped_digests`.
     dropped_digests: dict[int, bytes] = {}
+    # The limits of the only record, if it is a cap or a schedule. As steps they would take four
+    # times the bytes.
+    limit_rows: list[LimitRow] = []
 
 
 def convert_to_update(record: VersionedRecord) -> LineUpdate:
@@ -98,9 +102,16 @@ class LineSettings:
         self.version = max(self.version, update.version)
         self.unconfirmed_epoch = max(self.unconfirmed_epoch, update.unconfirmed_epoch)
         for direction, subject, steps in update.functions:
-            for step in steps:
-                self._functions[direction, subject].write_step(step)
-                self.version = max(self.version, step.version)
+            self._functions[direction, subject].write_steps(steps)
+            self.version = max([self.version, *(step.version for step in steps)])
+        for record in update.records[:1] if update.limit_rows else ():
+            version, change_id = update.version, record.change.change_id
+            self._functions[record.change.direction, LIMIT_SUBJECT].write_steps(
+                [
+                    Step(start, end, limit_kw, version, change_id, tolerated_kw)
+                    for start, end, limit_kw, tolerated_kw in update.limit_rows
+                ]
+            )
         self.trail.add_records(update.records)
         self.trail.add_dropped_digests(update.dropped_digests)
 
@@ -111,7 +122,7 @@ class LineSettings:
             trail = AuditTrail()
             trail.add_records(self.trail.records.values())
             trail.add_dropped_digests(self.trail.dropped_digests)
-            trail.trim_groups(max_record_count, self._list_effective_ids())
+            trail.trim_groups(max_record_count, self._list_effective_ids)
         functions = [
             (*key, function.steps.copy())
             for key, function in sorted(self._functions.items())
@@ -122,15 +133,15 @@ class LineSettings:
 
     def trim_trail(self, max_record_count: int) -> None:
         """Keep at most `max_record_count` records in each group."""
-        if self.trail.exceeds_count(max_record_count):
-            self.trail.trim_groups(max_record_count, self._list_effective_ids())
+        self.trail.trim_groups(max_record_count, self._list_effective_ids)
 
-    def _list_effective_ids(self) -> set[str | None]:
+    def _list_effective_ids(self, direction: int) -> set[str | None]:
         """Return the IDs of the changes that decide an interval from the latest change on."""
         start = get_interval(self.version[1])
         return {
             step.change_id
-            for function in self._functions.values()
+            for key, function in self._functions.items()
+            if key[0] == direction
             for step in function.list_steps(start, UNBOUNDED_INTERVAL)
         }
 

@@ -15,8 +15,9 @@ from cerise.protocol.control import (
     ChangeResult,
     ConfirmLimits,
     Excess,
+    LimitSetting,
     LineChange,
-    SetLimit,
+    SetSchedule,
 )
 from cerise.protocol.records import Records
 from cerise.reservations.capacity.site_usage import (
@@ -27,6 +28,15 @@ from cerise.reservations.capacity.site_usage import (
 )
 from cerise.reservations.state.audit_trail import VersionedRecord, get_range
 from cerise.reservations.state.batch import Configuration
+from cerise.reservations.state.limit_rows import (
+    NO_LIMIT_KW,
+    LimitRow,
+    expand_rows,
+    is_refusable,
+    keep_curtailments,
+    list_limit_rows,
+    summarize_change,
+)
 from cerise.reservations.state.line_settings import (
     CLOSURE_SUBJECT,
     CONFIRMATION_SUBJECT,
@@ -78,6 +88,8 @@ class OwnedLines:
         self.unsent_updates: list[LineUpdate] = []
         self.refused_limits = RefusedLimits()
         self.ledger = self._create_ledger()
+        # By direction, the `Step.tolerated_kw` of each ring position.
+        self._tolerated_kw: dict[int, NDArray[np.int64]] = {}
 
     @property
     def first_unfinished_interval(self) -> int:
@@ -186,13 +198,37 @@ class OwnedLines:
         self, direction: int, previewed: ChangeRecord | None = None
     ) -> NDArray[np.int64]:
         """Return what has yet to be selected for revocation, from the current interval on."""
-        first = self.current_interval
-        cells = self.read_cells(direction, first, first + FUTURE_INTERVAL_COUNT)
-        if previewed is not None and isinstance(previewed.change, SetLimit):
-            start, end = (max(interval - first, 0) for interval in get_range(previewed))
-            cells["limit_kw"][start:end] = previewed.change.limit_kw
+        cells, thresholds_kw = self._read_thresholds(direction)
+        if previewed is not None and isinstance(previewed.change, LimitSetting):
+            rows = self._create_limit_rows(previewed.change, previewed.timestamp)
+            previewed_kw = expand_rows(rows, self.current_interval, len(cells)).max(axis=0)
+            thresholds_kw = np.where(previewed_kw < NO_LIMIT_KW, previewed_kw, thresholds_kw)
         reserved_kw: NDArray[np.int64] = cells["booked_kw"] + cells["held_kw"]
-        return reserved_kw - cells["curtailing_kw"] - cells["limit_kw"]  # type: ignore[no-any-return]
+        return reserved_kw - cells["curtailing_kw"] - thresholds_kw  # type: ignore[no-any-return]
+
+    def _read_thresholds(self, direction: int) -> tuple[Records, NDArray[np.int64]]:
+        """Return the cells from the current one on, and the load above which each curtails."""
+        start, end = self.current_interval, self.current_interval + FUTURE_INTERVAL_COUNT
+        cells = self.read_cells(direction, start, end)
+        tolerated_kw = self._tolerated_kw[direction].take(np.arange(start, end) & RING_MASK)
+        return cells, np.maximum(cells["limit_kw"], tolerated_kw)
+
+    def list_capped_intervals(self, direction: int) -> list[int]:
+        """Return the coming intervals whose load exceeds the limit, and is tolerated."""
+        cells, thresholds_kw = self._read_thresholds(direction)
+        reserved_kw = cells["booked_kw"] + cells["held_kw"]
+        is_capped = (cells["limit_kw"] < reserved_kw) & (reserved_kw <= thresholds_kw)
+        intervals: list[int] = (self.current_interval + np.flatnonzero(is_capped)).tolist()
+        return intervals
+
+    def _create_limit_rows(self, change: LimitSetting, timestamp: int) -> list[LimitRow]:
+        rows = list_limit_rows(change, timestamp)
+        if not change.cap:
+            return rows
+        cells, thresholds_kw = self._read_thresholds(change.direction)
+        offsets = np.flatnonzero(cells["booked_kw"] + cells["held_kw"] > thresholds_kw)
+        intervals = (self.current_interval + offsets).tolist()
+        return keep_curtailments(rows, intervals, thresholds_kw[offsets].tolist())
 
     def _read_loads(self, direction: int, start: int, end: int) -> tuple[int, Records, Records]:
         """Return the range's first unfinished interval, and the reserved kW and limits from it."""
@@ -210,13 +246,15 @@ class OwnedLines:
     def find_excess(self, record: ChangeRecord) -> tuple[Excess, ...]:
         """Return the coming intervals in which reservations exceed the limits of `record`."""
         change = record.change
-        if not isinstance(change, SetLimit | ConfirmLimits):
+        if not isinstance(change, LimitSetting | ConfirmLimits):
             return ()
         start, reserved_kw, limit_kw = self._read_loads(change.direction, *get_range(record))
-        is_over = reserved_kw > (change.limit_kw if isinstance(change, SetLimit) else limit_kw)
-        if change.change_id in self.records:
+        is_over = reserved_kw > limit_kw
+        if isinstance(change, LimitSetting):
+            rows = list_limit_rows(change, record.timestamp)
+            exceeds_change = reserved_kw > expand_rows(rows, start, len(limit_kw))[0]
             # A later change may have raised the limit again.
-            is_over &= reserved_kw > limit_kw
+            is_over = exceeds_change & (is_over | (change.change_id not in self.records))
         offsets = np.flatnonzero(is_over).tolist()
         return tuple(Excess(start + offset, int(reserved_kw[offset])) for offset in offsets)
 
@@ -254,10 +292,13 @@ class OwnedLines:
     def evaluate_change(self, change: LineChange, timestamp: int) -> ChangeResult:
         """Return the result that `change` would have, or has now if it was already applied."""
         record = self.records.get(change.change_id)
+        if record is not None and isinstance(change, SetSchedule):
+            # The record has only its summary.
+            record = replace(record, change=change)
         excess = self.find_excess(record or ChangeRecord(change, timestamp))
         if not excess:
             return ChangeResult("applied")
-        is_refused = record is None and isinstance(change, SetLimit) and not change.curtail
+        is_refused = record is None and is_refusable(change)
         return ChangeResult("refused" if is_refused else "pending", excess)
 
     def apply_change(self, change: LineChange, timestamp: int) -> ChangeResult:
@@ -266,6 +307,8 @@ class OwnedLines:
             self.refused_limits.add_refusal(change, result.excess[0])
         elif change.change_id not in self.records:
             update = self._record_change(change, timestamp)
+            if rows := update.limit_rows:
+                self._derive_cells(change.direction, rows[0][0], rows[-1][1])
             for direction, subject, (step,) in update.functions:
                 if subject in (LIMIT_SUBJECT, CLOSURE_SUBJECT):
                     self._derive_cells(direction, step.start, step.end)
@@ -278,7 +321,12 @@ class OwnedLines:
 
     def _record_change(self, change: LineChange, timestamp: int) -> LineUpdate:
         version = self.settings.take_version(self.get_recovery_epoch(), timestamp)
-        update = convert_to_update(VersionedRecord(change, timestamp, version=version))
+        record = VersionedRecord(summarize_change(change), timestamp, version=version)
+        if isinstance(change, LimitSetting) and (change.cap or isinstance(change, SetSchedule)):
+            rows = self._create_limit_rows(change, timestamp)
+            update = LineUpdate(version, records=[record], limit_rows=rows)
+        else:
+            update = convert_to_update(record)
         self.settings.merge_update(update)
         return update
 
@@ -354,3 +402,9 @@ class OwnedLines:
         )
         for name in ("limit_kw", "closed"):
             self.ledger.cells[name][self.ledger.owned_indexes[direction], positions] = cells[name]
+        tolerated_kw = np.zeros(end - start, np.int64)
+        for step in self.settings.list_steps(direction, LIMIT_SUBJECT, start, end):
+            tolerated_kw[max(step.start - start, 0) : step.end - start] = step.tolerated_kw
+        if direction not in self._tolerated_kw:
+            self._tolerated_kw[direction] = np.zeros(RING_LENGTH, np.int64)
+        self._tolerated_kw[direction][positions] = tolerated_kw

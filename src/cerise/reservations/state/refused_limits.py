@@ -6,6 +6,7 @@ They decide no entry, so replicas that know different ones still agree.
 from collections import defaultdict
 
 from cerise.protocol.control import AcknowledgeSite, Excess, LineChange
+from cerise.reservations.state.limit_rows import summarize_change
 
 _MAX_COUNT_PER_DIRECTION = 10_000
 # Stands for the excess of a change that was invalid.
@@ -25,13 +26,13 @@ class RefusedLimits:
 
     def add_refusal(self, change: LineChange, excess: Excess) -> None:
         refusals = self._by_direction[_get_group(change)]
-        refusals[change] = excess
+        refusals[summarize_change(change)] = excess
         if len(refusals) > _MAX_COUNT_PER_DIRECTION:
             del refusals[next(iter(refusals))]
 
     def get_excess(self, change: LineChange) -> Excess | None:
         """Return why `change` was refused, or None if it was not."""
-        return self._by_direction.get(_get_group(change), {}).get(change)
+        return self._by_direction.get(_get_group(change), {}).get(summarize_change(change))
 
     def list_refusals(self) -> list[tuple[LineChange, Excess]]:
         return [item for refusals in self._by_direction.values() for item in refusals.items()]

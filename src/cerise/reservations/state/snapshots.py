@@ -1,5 +1,6 @@
 """The content of a snapshot: the small state, and a description of each sealed file."""
 
+import itertools
 import struct
 import zlib
 from collections.abc import Iterator
@@ -25,6 +26,7 @@ from cerise.reservations.state.hints import (
     load_site_ranges,
 )
 from cerise.reservations.state.line_replication import LineImage
+from cerise.reservations.state.line_settings import LineUpdate
 from cerise.reservations.state.outcome_queue import QueueImage, UnprotectedOutcomes
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.streams import StreamImage
@@ -41,9 +43,10 @@ _MAX_COMPRESSED_ROW_BYTE_COUNT = 256 << 10
 _PART_SIZE = 256 << 10
 # The fields of an image, and its streams.
 _MAX_SPLIT_LENGTH = 64
+_ITEMS_PER_PART = 16
 # MessagePack's type byte and length for long values.
 _LONG_HEADER = struct.Struct(">BI")
-_BIN_32, _ARRAY_32 = 0xC6, 0xDD
+_BIN_32, _ARRAY_32, _MAP_32 = 0xC6, 0xDD, 0xDF
 
 
 class Image(msgspec.Struct, frozen=True, array_like=True):
@@ -132,11 +135,19 @@ def _encode_in_parts(value: object) -> Iterator[bytes | memoryview]:
         yield _LONG_HEADER.pack(_BIN_32, len(value))
         data = memoryview(value)
         yield from (data[start : start + _PART_SIZE] for start in range(0, len(data), _PART_SIZE))
-    elif isinstance(value, Image | StreamImage):
+    elif isinstance(value, Image | StreamImage | LineImage | LineUpdate):
         yield from _encode_in_parts(list(msgspec.structs.astuple(value)))
     elif isinstance(value, list) and len(value) <= _MAX_SPLIT_LENGTH:
         yield _LONG_HEADER.pack(_ARRAY_32, len(value))
         for item in value:
+            yield from _encode_in_parts(item)
+    elif isinstance(value, list):
+        yield _LONG_HEADER.pack(_ARRAY_32, len(value))
+        for start in range(0, len(value), _ITEMS_PER_PART):
+            yield b"".join(map(msgspec.msgpack.encode, value[start : start + _ITEMS_PER_PART]))
+    elif isinstance(value, dict) and len(value) <= _MAX_SPLIT_LENGTH:
+        yield _LONG_HEADER.pack(_MAP_32, len(value))
+        for item in itertools.chain.from_iterable(value.items()):
             yield from _encode_in_parts(item)
     else:
         yield msgspec.msgpack.encode(value)

@@ -465,12 +465,14 @@ class StateMachine:
     def advance_time(self, time_ms: int) -> None:
         advance_log_time(self.register_array, self.routing.settings, time_ms)
         if time_ms // INTERVAL_MS > self.lines.current_interval:
-            floor_interval = min(
-                self.get_register("retention_floor_interval"),
-                time_ms // INTERVAL_MS - PAST_INTERVAL_COUNT,
-            )
+            floor_interval = self.get_schedule_floor(time_ms // INTERVAL_MS)
             self.lines.advance_interval(time_ms // INTERVAL_MS, floor_interval)
             self.line_replication.drop_history(floor_interval)
+
+    def get_schedule_floor(self, current_interval: int) -> int:
+        """Return the first interval whose limits and closures are kept."""
+        retention_floor = self.get_register("retention_floor_interval")
+        return min(retention_floor, current_interval - PAST_INTERVAL_COUNT)
 
     def _reserve_capacity(self, operation_count: int) -> None:
         shortages = find_shortages(self.arrays, operation_count)

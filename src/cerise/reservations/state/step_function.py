@@ -1,6 +1,7 @@
 """A value for each 5-minute interval, stored as the ranges in which it is constant."""
 
 from bisect import bisect_left, bisect_right
+from itertools import pairwise
 from operator import attrgetter
 from typing import Annotated
 
@@ -14,7 +15,7 @@ Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 Version = tuple[Count, Count]
 NO_VERSION: Version = (0, 0)
 
-_get_start, _get_end = attrgetter("start"), attrgetter("end")
+_get_start, _get_end, _get_version = map(attrgetter, ("start", "end", "version"))
 
 
 class Step(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -25,6 +26,8 @@ class Step(msgspec.Struct, frozen=True, array_like=True, gc=False):
     value: Count
     version: Version
     change_id: str | None = None
+    # Only for a limit that was set as a cap: no shift is revoked while the load is at most this.
+    tolerated_kw: Count = 0
 
 
 class StepFunction:
@@ -59,6 +62,17 @@ class StepFunction:
         if overlapped and overlapped[-1].end > steps[-1].end:
             steps.append(replace(overlapped[-1], start=step.end))
         self.steps[indexes] = steps
+
+    def write_steps(self, steps: list[Step]) -> None:
+        """Write `steps`, in one operation if they are consecutive and supersede all others."""
+        if len(steps) > 1 and all(a.start < a.end == b.start < b.end for a, b in pairwise(steps)):
+            start, end, version = steps[0].start, steps[-1].end, min(map(_get_version, steps))
+            if all(each.version < version for each in self.list_steps(start, end)):
+                self.write_step(replace(steps[0], end=end))
+                self.steps[self._find_range(start, end)] = steps
+                return
+        for step in steps:
+            self.write_step(step)
 
     def drop_steps(self, floor_interval: int) -> None:
         """Forget the steps that have no interval from `floor_interval` on."""

@@ -1,6 +1,7 @@
 """Checks a line change before it can enter the log, where it would stay for good."""
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
+from cerise.config.version_rules import stores_line_changes_at_peers
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol.codes import (
     INTERVAL_MS,
@@ -12,13 +13,16 @@ from cerise.protocol.control import (
     AcknowledgeSite,
     AttestStopped,
     ConfirmLimits,
+    LimitSetting,
     LineChange,
     SetClosed,
     SetLimit,
     SetQuota,
+    SetSchedule,
 )
 from cerise.reservations.state.audit_trail import VersionedRecord
-from cerise.reservations.state.line_settings import convert_to_update
+from cerise.reservations.state.limit_rows import summarize_change
+from cerise.reservations.state.line_settings import LIMIT_SUBJECT, convert_to_update
 from cerise.reservations.state.lines import MAX_CHANGE_COUNT, OwnedLines
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.step_function import NO_VERSION, UNBOUNDED_INTERVAL
@@ -39,6 +43,30 @@ def check_range(name: str, value: int | None, minimum: int, maximum: int) -> Non
 def check_texts(change: LineChange) -> None:
     for name in ("change_id", "actor", "reason"):
         check_range(f"length of {name}", len(getattr(change, name)), 0, MAX_TEXT_LENGTH)
+
+
+def check_limit_form(change: LimitSetting, log_version: int) -> None:
+    """Raise InputError if no entry of `log_version` can hold `change`, even as an invalid one."""
+    if change.cap and change.curtail:
+        raise InputError("cap and curtail exclude each other; set one of them")
+    if isinstance(change, SetSchedule):
+        check_range("length of document", len(change.document), 0, MAX_TEXT_LENGTH)
+        previous_end = 0
+        for start, end, limit_kw in change.steps:
+            if not previous_end <= start < end or limit_kw > MAX_POWER_KW:
+                raise InputError(
+                    f"the step {start, end, limit_kw} is empty, overlaps an earlier one or exceeds "
+                    f"{MAX_POWER_KW} kW; send sorted, disjoint steps"
+                )
+            previous_end = end
+    elif change.schedule is not None:
+        raise InputError("schedule is only set in the audit trail; omit it")
+    elif not change.cap:
+        return
+    if not stores_line_changes_at_peers(log_version):
+        raise InputError(
+            "caps and schedules need cluster version 6; run `cerise member activate` first"
+        )
 
 
 def check_regions_restored(change: LineChange, machine: StateMachine) -> None:
@@ -75,7 +103,7 @@ def check_change(change: LineChange, lines: OwnedLines) -> None:
         )
     known = lines.records.get(change.change_id)
     if known is not None:
-        if known.change != change and not change.preview:
+        if known.change != summarize_change(change) and not change.preview:
             raise InputError(f"change_id={change.change_id!r} names another change; use a new ID")
         return
     if lines.settings.trail.is_dropped(change):
@@ -83,6 +111,9 @@ def check_change(change: LineChange, lines: OwnedLines) -> None:
             f"change_id={change.change_id!r} was committed before, and has left the audit trail; "
             "see `cerise line show`, and use a new ID to apply the change again"
         )
+    if isinstance(change, SetSchedule):
+        _check_schedule(change, lines)
+        return
     record_count = lines.settings.trail.count_records(change)
     if isinstance(change, AcknowledgeSite):
         check_range("site_key", change.site_key, 0, (MAX_OPERATOR_COUNT << SITE_INDEX_BITS) - 1)
@@ -107,6 +138,23 @@ def check_change(change: LineChange, lines: OwnedLines) -> None:
     elif not isinstance(change, ConfirmLimits):
         _check_range_change(change, lines.current_interval)
     _check_capacity(change, lines, record_count)
+
+
+def _check_schedule(change: SetSchedule, lines: OwnedLines) -> None:
+    if change.end_interval <= lines.current_interval:
+        raise InputError("every step of the schedule has ended; load a current one")
+    for record in lines.settings.trail.list_schedules(change.direction) if change.document else ():
+        summary = record.change.schedule if isinstance(record.change, SetLimit) else None
+        if summary and summary.document == change.document and summary.revision > change.revision:
+            raise InputError(
+                f"revision {change.revision} of document {change.document!r} is superseded by "
+                f"revision {summary.revision}; load that one or a later one"
+            )
+    if lines.settings.count_steps(change.direction, LIMIT_SUBJECT) >= MAX_STEP_COUNT:
+        raise InputError(
+            f"the direction's schedule has {MAX_STEP_COUNT} steps; clear its far end with "
+            "`cerise line set-limit --start`"
+        )
 
 
 def _check_range_change(change: SetLimit | SetClosed, current_interval: int) -> None:

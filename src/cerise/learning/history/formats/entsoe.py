@@ -18,7 +18,7 @@ from cerise.learning.history.units import classify_unit, parse_unit
 from cerise.learning.history.zones import ZONE_NAMES
 
 _DAY_AHEAD_CONTRACT = "A01"
-_FIXED_BLOCKS, _VARIABLE_BLOCKS = "A01", "A03"
+FIXED_BLOCKS, _VARIABLE_BLOCKS = "A01", "A03"
 
 
 def read_entsoe(elements: Iterable[Element], options: ReadOptions) -> Iterator[Series]:
@@ -35,7 +35,7 @@ def read_entsoe(elements: Iterable[Element], options: ReadOptions) -> Iterator[S
                 raise InputError(f"ENTSO-E returned no data: {get_text(element, 'text', '')!r}")
             for period in element.iterfind("Period"):
                 key = _build_key(element, period)
-                curve_type = get_text(element, "curveType", _FIXED_BLOCKS)
+                curve_type = get_curve_type(element)
                 starts, values = _read_period(
                     period, key.interval_seconds, curve_type, MAX_SERIES_LENGTH - interval_count
                 )
@@ -70,9 +70,7 @@ def _build_key(time_series: Element, period: Element) -> SeriesKey:
 def _read_period(
     period: Element, interval_seconds: int, curve_type: str, max_length: int
 ) -> tuple[Timestamps, Values]:
-    if curve_type not in (_FIXED_BLOCKS, _VARIABLE_BLOCKS):
-        raise InputError(f"curve type {curve_type!r} is not supported; expected A01 or A03")
-    start, end = (_get_time(period, f"timeInterval/{name}") for name in ("start", "end"))
+    start, end = (get_time(period, f"timeInterval/{name}") for name in ("start", "end"))
     if (end - start) // interval_seconds > max_length:
         raise InputError(f"the document covers more than {MAX_SERIES_LENGTH} intervals; split it")
     starts = np.arange(start, end, interval_seconds)
@@ -88,7 +86,14 @@ def _read_period(
     return starts, values
 
 
-def _get_time(period: Element, path: str) -> int:
+def get_curve_type(time_series: Element) -> str:
+    curve_type = get_text(time_series, "curveType", FIXED_BLOCKS)
+    if curve_type not in (FIXED_BLOCKS, _VARIABLE_BLOCKS):
+        raise InputError(f"curve type {curve_type!r} is not supported; expected A01 or A03")
+    return curve_type
+
+
+def get_time(period: Element, path: str) -> int:
     text = get_text(period, path)
     try:
         moment = datetime.fromisoformat(text)

@@ -1,0 +1,90 @@
+"""The options and the output that the commands of `cerise line` share."""
+
+import getpass
+from collections.abc import Callable
+
+import click
+
+from cerise.cli.client_options import access_options, format_moment
+from cerise.cli.common import format_table
+from cerise.config.units import format_power
+from cerise.identity.principal import TokenRole
+from cerise.protocol.lines import LineChangeResult
+
+READ_ROLES = (TokenRole.OPERATOR, TokenRole.SITE, TokenRole.VIEWER)
+_MAX_PRINTED_EXCESS_COUNT = 12
+
+source_option = click.option(
+    "--from", "source", help="Only the direction that leaves this region. Default: both."
+)
+
+
+def audit_options(function: Callable[..., None]) -> Callable[..., None]:
+    for decorator in (
+        click.option("--preview", is_flag=True, help="Show the result without changing anything."),
+        click.option("--reason", default="", help="Why, for the audit trail."),
+        click.option("--actor", default=_get_user_name, help="Who. Default: the login name."),
+        access_options,
+    ):
+        function = decorator(function)
+    return function
+
+
+def _get_user_name() -> str:
+    try:
+        return getpass.getuser()
+    except (KeyError, OSError):
+        return ""
+
+
+def format_result(result: LineChangeResult) -> str:
+    explanations = {
+        "applied": "",
+        "pending": ": the newest shifts are revoked, and the limit is in force once their sites "
+        "acknowledge or the owner attests; see `cerise line show`",
+        "refused": ": more is already reserved; raise the limit, or pass --curtail or "
+        "--on-excess cap",
+    }
+    if result.cap:
+        explanations["pending"] = (
+            ": more is already reserved, so those shifts stay and no new one fits; the limit is in "
+            "force once enough of them are cancelled, or pass --on-excess curtail"
+        )
+    if not result.excess or result.stored is False:
+        explanations["pending"] = (
+            ": this region has the change, but too few other regions have confirmed it, so the "
+            "loss of its disks could undo it; repeat the command until it is applied, and check "
+            "the connections and clocks with `cerise cluster status`"
+        )
+    verb = "would be " if result.preview and result.status != "refused" else ""
+    lines = [
+        f"{result.line} from {result.source} to {result.destination}: "
+        f"{verb}{result.status}{explanations[result.status]}",
+        *(
+            f"  {format_moment(each.start)}  {format_power(each.reserved_kw)} reserved"
+            for each in result.excess[:_MAX_PRINTED_EXCESS_COUNT]
+        ),
+    ]
+    if (omitted_count := len(result.excess) - _MAX_PRINTED_EXCESS_COUNT) > 0:
+        lines.append(f"  and {omitted_count} more intervals")
+    if result.shift_count > 0 and not result.preview:
+        lines.append(f"Shifts that are being revoked: {result.shift_count}")
+    if result.shifts:
+        lines += [f"Shifts that would be revoked: {result.shift_count}", format_shifts(result)]
+    return "\n".join(lines)
+
+
+def format_shifts(result: LineChangeResult) -> str:
+    rows = [
+        (
+            each.id,
+            f"{each.operator}/{each.site_index}",
+            each.source,
+            each.destination,
+            format_power(each.power_kw),
+            format_moment(each.start),
+            format_moment(each.end),
+        )
+        for each in result.shifts
+    ]
+    return format_table(("ID", "SITE", "FROM", "TO", "POWER", "START", "END"), rows)

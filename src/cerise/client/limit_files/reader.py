@@ -1,0 +1,129 @@
+"""Turns a file of limits into one schedule for each line direction."""
+
+import time
+import zipfile
+import zlib
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from cerise.client.limit_files.csv_limits import read_csv_limits
+from cerise.client.limit_files.entsoe_limits import read_entsoe_limits
+from cerise.client.limit_files.rows import MAX_ROW_COUNT, FileOptions, FileRow
+from cerise.config.topology import Topology
+from cerise.config.units import format_power, format_time
+from cerise.errors import InputError
+from cerise.learning.history.formats.source import list_sources
+from cerise.protocol.changes import LimitStep, ScheduleChange
+from cerise.protocol.codes import INTERVAL_SECONDS
+from cerise.protocol.control import MAX_SCHEDULE_STEP_COUNT
+from cerise.protocol.lines import get_direction_names
+from cerise.protocol.shifts import MAX_INTERVAL, get_interval_start
+
+# Older rows are left out. The region decides about later ones, because this clock may be ahead.
+_PAST_SECONDS = 3600
+
+
+def read_limit_file(
+    path: Path, topology: Topology, options: FileOptions
+) -> dict[int, ScheduleChange]:
+    """Return the schedules by direction, or raise an InputError that names the file and the row."""
+    rows_by_direction: dict[int, list[FileRow]] = defaultdict(list)
+    try:
+        if not path.is_file():
+            raise InputError("it is not a regular file; save the limits in one")
+        for count, row in enumerate(_read_rows(path, topology, options)):
+            if count >= MAX_ROW_COUNT:
+                raise InputError(f"it has more than {MAX_ROW_COUNT} limits; split it")
+            rows_by_direction[row.direction].append(row)
+        if not rows_by_direction:
+            raise InputError("it has no limits; pass a CSV table or an A61 document")
+        return {
+            direction: _create_schedule(rows, topology)
+            for direction, rows in sorted(rows_by_direction.items())
+        }
+    except InputError as error:
+        raise type(error)(f"{path}: {error}") from None
+    except UnicodeDecodeError:
+        raise InputError(f"{path}: the file is not UTF-8 text; save it as CSV UTF-8") from None
+    except (OSError, EOFError, zipfile.BadZipFile, zlib.error) as error:
+        raise InputError(f"{path}: cannot read the file ({error}); get a new copy") from None
+
+
+def _read_rows(path: Path, topology: Topology, options: FileOptions) -> Iterator[FileRow]:
+    for source in list_sources(path):
+        with source.open_stream() as stream:
+            is_xml = stream.read(1024).lstrip(b"\xef\xbb\xbf \t\r\n").startswith(b"<")
+        prefix = f"{source.member_name}: " if source.member_name else ""
+        try:
+            rows: Iterable[FileRow] = (read_entsoe_limits if is_xml else read_csv_limits)(
+                source, topology, options
+            )
+            if prefix:
+                rows = (row._replace(location=prefix + row.location) for row in rows)
+            yield from rows
+        except InputError as error:
+            raise type(error)(f"{prefix}{error}") from None
+
+
+def _check_times(row: FileRow) -> None:
+    for name, seconds in (("start", row.start_seconds), ("end", row.end_seconds)):
+        if not 0 <= seconds < MAX_INTERVAL * INTERVAL_SECONDS:
+            raise InputError(f"{row.location}: the {name} is out of range; correct its year")
+        if seconds % INTERVAL_SECONDS:
+            raise InputError(
+                f"{row.location}: {name}={format_time(seconds)} is within a 5-minute interval; use "
+                "a multiple of 5 minutes, and end a limit where the next one starts"
+            )
+    if row.end_seconds <= row.start_seconds:
+        raise InputError(
+            f"{row.location}: end={format_time(row.end_seconds)} is not after "
+            f"start={format_time(row.start_seconds)}; correct one of them"
+        )
+
+
+def _create_schedule(rows: list[FileRow], topology: Topology) -> ScheduleChange:
+    """Join the rows of one direction that have the same limit and no gap between them."""
+    steps: list[list[int]] = []
+    previous = rows[0]
+    for row in sorted(rows):
+        _check_times(row)
+        if steps and row.start_seconds <= steps[-1][1] and row.limit_kw == steps[-1][2]:
+            steps[-1][1] = max(steps[-1][1], row.end_seconds)
+        elif steps and row.start_seconds < steps[-1][1]:
+            raise InputError(
+                f"{row.location} sets {format_power(row.limit_kw)} at "
+                f"{format_time(row.start_seconds)}, but {previous.location} sets "
+                f"{format_power(previous.limit_kw)}; remove one of them"
+            )
+        else:
+            steps.append([row.start_seconds, row.end_seconds, row.limit_kw])
+        if row.end_seconds == steps[-1][1]:
+            previous = row
+    floor_seconds = time.time() - _PAST_SECONDS
+    steps = [step for step in steps if step[1] > floor_seconds]
+    subject = "{} from {}".format(*get_direction_names(topology, previous.direction))
+    if not steps:
+        raise InputError(
+            f"{previous.location}: the limits of {subject} end at "
+            f"{format_time(previous.end_seconds)}, which has passed; load current ones"
+        )
+    if len(steps) > MAX_SCHEDULE_STEP_COUNT:
+        raise InputError(
+            f"the limit of {subject} has {len(steps)} steps; load at most "
+            f"{MAX_SCHEDULE_STEP_COUNT} at once"
+        )
+    identities = {(row.document, row.revision) for row in rows}
+    document, revision = identities.pop() if len(identities) == 1 else ("", 0)
+    return ScheduleChange(
+        steps=[
+            LimitStep(
+                get_interval_start(start // INTERVAL_SECONDS),
+                get_interval_start(end // INTERVAL_SECONDS),
+                limit_kw,
+            )
+            for start, end, limit_kw in steps
+        ],
+        document=document,
+        revision=revision,
+    )
