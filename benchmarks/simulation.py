@@ -22,6 +22,7 @@ MODULE_BY_SCENARIO = {
     "raft": "tests.raft.scenario",
     "fencing": "tests.raft.fencing_scenario",
     "fencing-five": "tests.raft.fencing_scenario",
+    "promotion": "tests.raft.promotion_scenario",
     "liveness": "tests.raft.liveness_scenario",
     "reservations-liveness": "tests.reservations.simulation.liveness_scenario",
     "reservations": "tests.reservations.simulation.scenario",

@@ -99,7 +99,7 @@ class Scenario:
         if not self._is_load_running:
             return
         random = self.simulation.random
-        for node in self.nodes:
+        for node in (*self.nodes, *self.group.learner_by_slot.values()):
             if node.is_running and node.raft.is_leader:
                 self._proposal_count += 1
                 payload = b"<%d>" % self._proposal_count + bytes(random.choice([0, 30, 900]))

@@ -6,6 +6,7 @@ from contextlib import nullcontext
 
 import pytest
 
+from cerise.config.raft import STANDBY_SLOT
 from cerise.raft.core.core import RaftCore
 from cerise.raft.core.messages import Append, VoteRequest
 from cerise.raft.core.timing import RaftOptions
@@ -18,8 +19,6 @@ from tests.simulation.events import InvariantError
 from tests.simulation.faults import DAY_MS
 from tests.simulation.membership import SUCCESSOR_SLOT, Move, add_learner
 from tests.simulation.simulation import SIMULATION_OPTIONS
-
-STANDBY_SLOT = 6
 
 
 def expect_violation(is_expected):

@@ -31,6 +31,8 @@ class SafetyChecker:
         # From the start of a growth until its end is committed.
         self.old_member_count: int | None = None
         self._has_seen_growth_end = False
+        # A promoted standby, its term, and the last entry that it may commit alone.
+        self._sole_voter: tuple[SimulatedNode, int, int] | None = None
 
     def begin_growth(self) -> None:
         self.old_member_count, self._has_seen_growth_end = len(self._nodes), False
@@ -40,6 +42,8 @@ class SafetyChecker:
         self._has_seen_growth_end |= state.log.is_admitted(OLD_MEMBER_COUNT_SLOT, len(self._nodes))
         term = state.hard_state.term
         key = state.hard_state.epoch, term
+        if state.is_sole_voter:
+            self._sole_voter = node, term, state.log.last_index
         if key in self.leaders:
             if self.leaders[key] != (node.slot, state.incarnation_id):
                 raise InvariantError(f"{node.name} is the second leader of term {term}")
@@ -67,7 +71,8 @@ class SafetyChecker:
                 )
             return
         key = entry.log_index, entry.term
-        for members in self._list_configurations(node, entry.log_index):
+        is_sole = self._is_synced_by_sole_voter(entry)
+        for members in [] if is_sole else self._list_configurations(node, entry.log_index):
             if 2 * sum(key in other.disk.synced_entries for other in members) <= len(members):
                 raise InvariantError(
                     f"entry {entry.log_index} is applied before a majority synced it"
@@ -78,6 +83,13 @@ class SafetyChecker:
             raise InvariantError(f"entry {entry.log_index} is ahead of the true time")
         self.entries.append(entry)
         self._commit_term = max(self._commit_term, node.raft.state.hard_state.term)
+
+    def _is_synced_by_sole_voter(self, entry: Entry) -> bool:
+        if self._sole_voter is None:
+            return False
+        standby, term, last_index = self._sole_voter
+        is_synced = (entry.log_index, term) in standby.disk.synced_entries
+        return is_synced and entry.term == term and entry.log_index <= last_index
 
     def _list_configurations(
         self, node: "SimulatedNode", log_index: int
@@ -97,7 +109,7 @@ class SafetyChecker:
     def discard_entries_after(self, log_index: int) -> None:
         """Accept the loss that a forced recovery announces."""
         del self.entries[log_index:]
-        self._commit_term = 0
+        self._commit_term, self._sole_voter = 0, None
 
 
 class CheckedApplication:

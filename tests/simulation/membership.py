@@ -1,6 +1,8 @@
-"""Moves a member to another machine and grows a group, in the steps of `cerise member`."""
+"""Moves a member, grows a group and promotes a standby, in the steps of the commands."""
 
 from cerise.config.alliance import SUCCESSOR_SLOT
+from cerise.config.raft import STANDBY_SLOT
+from cerise.raft.core.log import HardState, LogWrite
 from tests.simulation.disk import DiskImage
 from tests.simulation.node import ConnectionReset, SimulatedNode
 from tests.simulation.simulation import Group
@@ -42,6 +44,31 @@ def add_future_members(group: Group) -> list[SimulatedNode]:
 def begin_growth(group: Group) -> None:
     group.target_member_count = len(group.nodes)
     announce_learners(group)
+
+
+def add_standby(group: Group) -> SimulatedNode:
+    """Start a learner in another zone."""
+    standby = add_learner(group, STANDBY_SLOT)
+    standby.simulation.network.register(standby.name, "remote", standby.receive_message)
+    return standby
+
+
+def promote_standby(group: Group) -> None:
+    """Stop the members and empty their disks, as a new epoch does. The standby must be running."""
+    standby = group.learner_by_slot[STANDBY_SLOT]
+    epoch = 1 + max(epoch for epoch, _ in group.checker.leaders)
+    for node in group.nodes:
+        node.wipe_disk()
+        node.disk.image.writes.append(LogWrite(HardState(epoch=epoch)))
+
+    def discard_and_check_leader(node: SimulatedNode) -> None:
+        del group.checker.check_leader
+        group.checker.discard_entries_after(node.raft.core.leader.first_index - 1)
+        group.checker.check_leader(node)
+
+    group.checker.check_leader = discard_and_check_leader
+    standby.raft.promote_standby(epoch, 0)
+    standby.simulation.run_until(lambda: standby.raft.epoch == epoch)
 
 
 class Move:

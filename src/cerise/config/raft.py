@@ -10,6 +10,8 @@ from cerise.config.failover import (
     derive_failover_timers,
 )
 
+# The Raft slot of a region's standby, which follows the log from another region.
+STANDBY_SLOT = 6
 _DEFAULTS = derive_failover_timers()
 
 

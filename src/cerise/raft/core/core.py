@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from cerise.config.raft import STANDBY_SLOT
 from cerise.errors import StorageError
 from cerise.raft.core import election
 from cerise.raft.core.election import Campaign
@@ -21,6 +22,7 @@ from cerise.raft.core.messages import (
     VoteRequest,
     VoteResponse,
 )
+from cerise.raft.core.promotion import enter_sole_epoch
 from cerise.raft.core.quorum import ElectionResult
 from cerise.raft.core.registers import NO_SLOT
 from cerise.raft.core.resumption import (
@@ -37,6 +39,8 @@ from cerise.raft.kernels.step import get_failover_time
 _FIRST_ATTEMPT_JITTER = 0.2
 _RETRY_JITTER = 1.0
 _RESUMPTION_ATTEMPT_COUNT = 10
+# A standby has no leader after it has missed this many of its heartbeats.
+_STANDBY_HEARTBEAT_COUNT = 5
 # A stopping follower awaits a message that its leader sent at least this long after the stop.
 _STOP_NOTICE_HEARTBEAT_COUNT = 4
 _RESPONSE_TYPES = (VoteResponse, AppendResponse)
@@ -250,6 +254,8 @@ class RaftCore:
         # Ranks order the first attempt, so it needs little jitter, which would delay a failover.
         jitter = _RETRY_JITTER if self._attempt_count else _FIRST_ATTEMPT_JITTER
         timeout_seconds = state.detector.get_timeout_seconds()
+        if state.slot == STANDBY_SLOT:
+            timeout_seconds += _STANDBY_HEARTBEAT_COUNT * state.options.standby_heartbeat_seconds
         state.timeout_seconds = timeout_seconds * (1 + jitter * state.random_source.random())
 
     def update_followers(self) -> None:
@@ -267,6 +273,14 @@ class RaftCore:
         self.state.slot = slot
         self.state.begin_recovery()
         self.step_down()
+
+    def promote_standby(self, epoch: int, commit_index: int) -> None:
+        """Found `epoch` as its sole voter (`promotion.py`)."""
+        state = self.state
+        self._abandon_role()
+        enter_sole_epoch(state, epoch, commit_index)
+        self.leader = Leader(state, ElectionResult(), {})
+        self.leader_slot, state.has_leader_role = state.slot, True
 
     def step_down(self) -> None:
         self._abandon_role()
@@ -307,6 +321,8 @@ class RaftCore:
         self._abandon_role()
         self._pending_vote = None
         state.hard_state = HardState(epoch=epoch)
+        # The new epoch's log may begin with a Rejoin of this process, which proves nothing there.
+        state.begin_recovery()
         return True
 
     def _end_term(self) -> None:
@@ -323,6 +339,8 @@ class RaftCore:
             self._restart_election_timer()
         self.leader = self.follower = self.campaign = self.leader_slot = None
         self.state.has_leader_role = self.state.has_follower_role = False
+        if self.state.is_sole_voter:
+            self.state.set_sole_voter(False)
 
     def _follow_leader(self, message: Append | SnapshotOffer) -> Follower:
         state = self.state
@@ -332,7 +350,7 @@ class RaftCore:
                 raise RuntimeError(
                     f"slots {state.slot} and {message.slot} lead term {message.term}"
                 )
-            follower = self.follower = Follower(state, message.slot)
+            follower = self.follower = Follower(state, message.slot, message.incarnation_id)
             state.has_follower_role = True
             state.stopping_member = None
             state.attested_incarnation_ids = ()

@@ -3,21 +3,28 @@
 import math
 from typing import Self
 
+from cerise.config.raft import STANDBY_SLOT
+from cerise.errors import StorageError
 from cerise.raft.core.messages import Append
 from cerise.raft.core.registers import FollowerRegisters, reuse_registers
+from cerise.raft.core.ring import get_slot
 from cerise.raft.core.state import MemberState
 from cerise.raft.kernels.following import accept_append, get_match_index, verify_entries
+
+
+class ForkedLogError(StorageError):
+    """A standby has committed entries that its group, whose disks were rolled back, has not."""
 
 
 class Follower(FollowerRegisters):
     """Does what `kernels/following.py` leaves: conflicts, admissions and the end of a recovery."""
 
-    def __new__(cls, state: MemberState, _leader_slot: int) -> Self:
+    def __new__(cls, state: MemberState, *_arguments: int) -> Self:
         return reuse_registers(cls, state.arrays.follower)
 
-    def __init__(self, state: MemberState, leader_slot: int) -> None:
+    def __init__(self, state: MemberState, leader_slot: int, leader_incarnation_id: int) -> None:
         self._state = state
-        self.leader_slot = leader_slot
+        self.leader_slot, self._leader_incarnation_id = leader_slot, leader_incarnation_id
         self.start_time = state.now
         self.is_stop_blocked = True
         self.verified_index = state.commit_index
@@ -28,6 +35,8 @@ class Follower(FollowerRegisters):
         state, log = self._state, self._state.log
         if not accept_append(state.arrays, message, bool(message.records)):
             return
+        if state.slot == STANDBY_SLOT:
+            self._compare_committed_entries(message)
         log_index = message.previous_index
         # Committed entries equal the leader's, also when compaction has removed their terms.
         if log_index > state.commit_index and log.get_term(log_index) != message.previous_term:
@@ -55,6 +64,27 @@ class Follower(FollowerRegisters):
         if self._state.is_recovering and self._holds_admission():
             self._state.finish_recovery()
             self.is_response_due = True
+
+    def check_leader_admission(self) -> None:
+        """On a standby: find a fork that has the same terms as this log, by its missing Rejoin."""
+        state, log = self._state, self._state.log
+        if (
+            state.slot == STANDBY_SLOT
+            and log.get_term(self.verified_index) == state.term
+            and not log.is_admitted(self.leader_slot, self._leader_incarnation_id)
+        ):
+            raise ForkedLogError(f"this log does not admit the leader of term={state.term}")
+
+    def _compare_committed_entries(self, message: Append) -> None:
+        """A member's vote would have prevented a leader without them, but a standby has none."""
+        log, index = self._state.log, message.previous_index
+        committed_indexes = range(log.base_index, self._state.commit_index + 1)
+        if (index in committed_indexes and log.get_term(index) != message.previous_term) or any(
+            get_slot(log.arrays, log_index).time_ms != record.time_ms
+            for log_index, record in enumerate(message.records, index + 1)
+            if log_index in committed_indexes
+        ):
+            raise ForkedLogError(f"the leader has other entries than this log near index={index}")
 
     def _holds_admission(self) -> bool:
         state = self._state

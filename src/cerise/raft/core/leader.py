@@ -10,7 +10,7 @@ from typing import Any, Self
 
 from cerise.native.buffers import copy_to_array
 from cerise.native.stages import NO_DATA
-from cerise.raft.core import fencing
+from cerise.raft.core import fencing, promotion
 from cerise.raft.core.growth import Growth
 from cerise.raft.core.health import Health, count_faults, is_healthier
 from cerise.raft.core.log import take_records
@@ -103,7 +103,7 @@ class Leader(LeaderRegisters):
         is_unanimous = bool(admissions)
         logged_count, _ = state.log.count_members(state.log.last_index)
         if state.member_count > max(logged_count, state.founding_member_count):
-            # A forced disk has taken the count from the manifest.
+            # A recovery has taken the count from the manifest.
             admissions += ((MEMBER_COUNT_SLOT, state.member_count),)
         self.append_entry(b"", admissions, is_unanimous)
 
@@ -115,7 +115,7 @@ class Leader(LeaderRegisters):
         for slot in range(SLOT_COUNT):
             if slot in slots:
                 progress = previous[slot] if slot in previous else self._create_progress(slot)
-                progress.is_learner = slot >= state.member_count
+                progress.is_learner = slot >= state.member_count or state.is_sole_voter
                 self.progress_by_slot[slot] = progress
             else:
                 reuse_registers(Progress, state.arrays.progress[slot])
@@ -196,6 +196,8 @@ class Leader(LeaderRegisters):
     def may_continue(self) -> bool:
         """Check-quorum: whether a majority of non-recovering members has answered recently."""
         state = self._state
+        if state.is_sole_voter:
+            return True
         if state.now > self._resignation_deadline:
             return False
         contacts = [(state.now, state.slot)] + [
@@ -229,13 +231,16 @@ class Leader(LeaderRegisters):
             for progress in self._followers:
                 if not progress.is_voter and self._is_rejoin_overdue(progress):
                     self._bypass_hung_disk(progress)
-        if not self.is_resigning:
+        if self._state.is_sole_voter:
+            self._hand_back_log()
+        elif not self.is_resigning:
             self._growth.advance(self.progress_by_slot, self.has_only_healthy_followers())
 
     def update_extension(self) -> None:
         """Set what the next messages ask the followers to add to their election timeouts."""
         detector = self._state.detector
-        if self.is_application_started:
+        # A standby's heartbeats cross regions.
+        if self.is_application_started and not self._state.is_learner:
             self.timeout_extension_ms = detector.get_extension_ms(self._state.now)
         else:
             self.timeout_extension_ms = detector.get_startup_extension_ms()
@@ -255,7 +260,8 @@ class Leader(LeaderRegisters):
     def resign(self) -> None:
         """Stop taking proposals, and hand over to a follower or else step down after a timeout."""
         self.next_send_time = 0.0
-        if not self.is_resigning:
+        # A sole voter has no successor.
+        if not (self.is_resigning or self._state.is_sole_voter):
             self.is_resigning = True
             self._resignation_deadline = self._state.now + self._get_quorum_timeout_seconds()
 
@@ -394,6 +400,16 @@ class Leader(LeaderRegisters):
         clock.compare_wall_clocks(state.now, state.log.last_time_ms)
         if state.options.confirms_own_clock:
             clock.confirm_by_majority(state.now, state.log.last_time_ms)
+
+    def _hand_back_log(self) -> None:
+        """On a promoted standby: admit the members once all have caught up, and resign."""
+        state = self._state
+        if promotion.have_members_caught_up(state, self._followers):
+            state.set_sole_voter(False)
+            self.update_followers()
+            admissions = [(each.slot, each.incarnation_id) for each in self._followers]
+            self.append_entry(b"", (*admissions, promotion.HANDBACK_ADMISSION), is_unanimous=True)
+            self.resign()
 
     def _admit_member(self, progress: Progress, message: AppendResponse) -> None:
         """Take the next step by which a follower becomes a voter."""

@@ -24,6 +24,7 @@ class OptionRegisters(Registers):
     """The fields of `RaftOptions` that kernels read."""
 
     heartbeat_seconds: float
+    standby_heartbeat_seconds: float
     election_timeout_seconds: float
     max_election_timeout_seconds: float
     entry_interval_seconds: float
@@ -40,6 +41,8 @@ class MemberRegisters(StatusRegisters):
     member_count: int
     # Lower than `member_count` during a growth, when a quorum also needs most of these slots.
     old_member_count: int
+    # Whether this is a promoted standby that commits alone (`promotion.py`).
+    is_sole_voter: bool
     incarnation_id: int
     is_recovering: bool
     # Whether the commit index has risen since the recovery.

@@ -125,12 +125,16 @@ class MemberState(MemberRegisters):
         counts = self.log.count_members(self.log.last_index)
         member_count, old_count = (max(self.founding_member_count, each) for each in counts)
         # A recovery may start from a log that precedes a growth, on the disk of a later member.
-        if self.hard_state.disk_state is DiskState.FORCED:
+        if self.hard_state.disk_state is DiskState.FORCED or self.is_sole_voter:
             member_count = max(member_count, self.target_member_count)
         if (member_count, old_count) != (self.member_count, self.old_member_count):
             self.member_count, self.old_member_count = member_count, old_count
-            self.clock.member_count = member_count
             self.handle_member_count()
+        self.clock.member_count = 1 if self.is_sole_voter else member_count
+
+    def set_sole_voter(self, is_sole_voter: bool) -> None:
+        self.is_sole_voter = is_sole_voter
+        self.update_member_count()
 
     def is_quorum(self, slots: Collection[int]) -> bool:
         """Whether the members in `slots` are a majority, during a growth also of the old ones."""

@@ -36,6 +36,8 @@ class RaftOptions:
 
     heartbeat_seconds: float = _DEFAULT_TIMERS.heartbeat_ms / 1000
     election_timeout_seconds: float = _DEFAULT_TIMERS.election_timeout_ms / 1000
+    # A standby gets its entries together, at this interval.
+    standby_heartbeat_seconds: float = 0.1
     # Upper bound for the election timeout after failed elections.
     max_election_timeout_seconds: float = 1.5
     # The least time after an entry that Python has proposed. Such an entry costs as much as

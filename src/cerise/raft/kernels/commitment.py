@@ -10,6 +10,8 @@ def compute_quorum_value(raft: RaftArrays, own_value: int) -> int:
     growth, most of the old members must have reached it too.
     """
     member, values = raft.member, raft.quorum_values
+    if member.is_sole_voter:
+        return own_value
     values[member.slot] = own_value
     for slot in raft.follower_slots:
         if not raft.progress[slot].is_voter:

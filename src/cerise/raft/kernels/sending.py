@@ -3,6 +3,7 @@
 import math
 from typing import Any
 
+from cerise.config.raft import STANDBY_SLOT
 from cerise.native.buffers import copy_bytes, view_record
 from cerise.native.frames import has_room, reserve_frame
 from cerise.raft.core.registers import ProgressRegisters, RaftArrays
@@ -124,7 +125,8 @@ def has_capacity(raft: RaftArrays) -> bool:
         progress = raft.progress[slot]
         if progress.next_index > last_index and progress.is_voter and not progress.is_probing:
             current_count += 1
-    return not raft.leader.is_resigning and 2 * current_count > raft.member.member_count
+    has_quorum = raft.member.is_sole_voter or 2 * current_count > raft.member.member_count
+    return has_quorum and not raft.leader.is_resigning
 
 
 def get_window_bytes(raft: RaftArrays, progress: ProgressRegisters) -> int:
@@ -172,6 +174,12 @@ def _serve_follower(raft: RaftArrays, progress: ProgressRegisters) -> float:
         raft.step.has_effects = True
     if progress.next_index > cursors.last_index and not progress.is_probing:
         progress.is_catching_up = False
+    return _get_heartbeat_time(raft, progress)
+
+
+def _get_heartbeat_time(raft: RaftArrays, progress: ProgressRegisters) -> float:
+    if progress.slot == STANDBY_SLOT:
+        return progress.send_time + raft.options.standby_heartbeat_seconds
     return progress.send_time + raft.options.heartbeat_seconds
 
 
@@ -189,7 +197,7 @@ def _select_entries(raft: RaftArrays, progress: ProgressRegisters) -> int:
 
 def _is_heartbeat_due(raft: RaftArrays, progress: ProgressRegisters) -> bool:
     return (
-        raft.member.now >= progress.send_time + raft.options.heartbeat_seconds
+        raft.member.now >= _get_heartbeat_time(raft, progress)
         or _is_read_due(raft, progress)
         # Where entries follow each other closely, the next one carries the commit index.
         or (
@@ -207,7 +215,7 @@ def _is_read_due(raft: RaftArrays, progress: ProgressRegisters) -> bool:
 
 def _get_due_time(raft: RaftArrays, progress: ProgressRegisters) -> float:
     """Return when a delayed follower gets its entries: soon, unless they commit without it."""
-    heartbeat_time = progress.send_time + raft.options.heartbeat_seconds
+    heartbeat_time = _get_heartbeat_time(raft, progress)
     if progress.is_learner:
         return heartbeat_time
     if _is_read_due(raft, progress) or raft.leader.is_resigning:
@@ -226,4 +234,4 @@ def _is_throttled(raft: RaftArrays, progress: ProgressRegisters) -> bool:
         other = raft.progress[slot]
         if other.is_voter and not other.is_catching_up and is_live(raft, other):
             current_count += 1
-    return current_count >= raft.member.member_count // 2
+    return raft.member.is_sole_voter or current_count >= raft.member.member_count // 2

@@ -10,6 +10,7 @@ import structlog
 
 from cerise.errors import StorageError
 from cerise.raft.core.messages import (
+    CHUNK_BYTES,
     ChunkRequest,
     ChunkResponse,
     FileInfo,
@@ -26,7 +27,7 @@ _MAX_UNWRITTEN_CHUNK_COUNT = 32
 _MAX_CHUNKS_PER_WRITE = 8
 # New entries and answers queue behind the chunks on the leader's link. The window is halved when
 # even the fastest chunk of a round takes this share of a heartbeat interval longer than the fastest
-# ever did. A queue delays every chunk, whereas a busy event loop or disk delays only some.
+# of its size ever did. A queue delays every chunk, but a busy event loop or disk only some.
 _MAX_QUEUEING_SHARE = 0.3
 _ROUND_CHUNK_COUNT = 8
 # The leader answers every copy of a request. So the timeout must exceed a chunk's time on the link:
@@ -93,10 +94,9 @@ class Download:
         for chunk in self._chunks:
             if (chunk.file.name, chunk.index) != (message.file_name, message.chunk_index):
                 continue
-            if chunk.index + 1 < chunk.file.chunk_count:
-                self._adjust_window(chunk.request_time)
-                if not chunk.is_repeated:
-                    self._set_timeout(_TIMEOUT_FACTOR * (now - chunk.request_time))
+            self._adjust_window(chunk)
+            if chunk.index + 1 < chunk.file.chunk_count and not chunk.is_repeated:
+                self._set_timeout(_TIMEOUT_FACTOR * (now - chunk.request_time))
             chunk.data = message.data
             self._progress_time = now
             return
@@ -158,7 +158,8 @@ class Download:
         self._chunks: deque[_Chunk] = deque()
         self._next_chunk_index = self._checksum = 0
         self._has_failed = False
-        self._min_response_seconds = float("inf")
+        # By the bit length of a chunk's size, since a small chunk needs less time on the link.
+        self._min_response_seconds: dict[int, float] = {}
         self._start_round()
 
     def _set_timeout(self, seconds: float) -> None:
@@ -167,20 +168,21 @@ class Download:
 
     def _start_round(self) -> None:
         self._round_start_time = self._state.now
-        self._round_response_seconds: list[float] = []
+        self._round_delay_seconds: list[float] = []
 
-    def _adjust_window(self, request_time: float) -> None:
-        state, samples = self._state, self._round_response_seconds
-        self._min_response_seconds = min(self._min_response_seconds, state.now - request_time)
-        if request_time > self._round_start_time:
-            samples.append(state.now - request_time)
+    def _adjust_window(self, chunk: _Chunk) -> None:
+        state, samples = self._state, self._round_delay_seconds
+        size_class = min(chunk.file.size - chunk.index * CHUNK_BYTES, CHUNK_BYTES).bit_length()
+        seconds = state.now - chunk.request_time
+        min_seconds = min(self._min_response_seconds.get(size_class, seconds), seconds)
+        self._min_response_seconds[size_class] = min_seconds
+        if chunk.request_time > self._round_start_time:
+            samples.append(seconds - min_seconds)
         if len(samples) < _ROUND_CHUNK_COUNT:
             return
         limit_seconds = _MAX_QUEUEING_SHARE * state.options.heartbeat_seconds
         count = self._window_chunk_count
-        count = (
-            count + 1 if min(samples) - self._min_response_seconds < limit_seconds else count // 2
-        )
+        count = count + 1 if min(samples) < limit_seconds else count // 2
         self._window_chunk_count = min(max(count, 1), _MAX_REQUESTED_CHUNK_COUNT)
         self._start_round()
 

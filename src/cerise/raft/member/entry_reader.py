@@ -6,6 +6,7 @@ from functools import partial
 from cerise.raft.core.core import RaftCore
 from cerise.raft.core.leader import Leader, Progress
 from cerise.raft.core.messages import Record
+from cerise.raft.core.promotion import HANDBACK_ADMISSION
 from cerise.raft.core.registers import NO_SLOT
 from cerise.raft.interface import Entry
 from cerise.raft.kernels.applying import MAX_APPLY_BYTES
@@ -63,6 +64,8 @@ class EntryReader:
 
     def _admits_every_member(self, log_index: int, record: Record) -> bool:
         """Fewer are admitted if a fence, or an administrator, vouches for the log."""
+        if HANDBACK_ADMISSION in record.incarnation_ids:
+            return False
         member_count = max(self._state.founding_member_count, self._log.count_members(log_index)[0])
         return dict(record.incarnation_ids).keys() >= set(range(member_count))
 

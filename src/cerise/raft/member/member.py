@@ -86,6 +86,8 @@ class RaftMember:
         self._tick_time = 0.0
         self._reads = ReadQueue()
         self._failed_reads: list[ReadResult] = []
+        # The arguments of `promote_standby`, until no snapshot is being installed.
+        self._promotion: tuple[int, int] | None = None
         # No step runs before the loop has started.
         self._step.is_scheduled = True
 
@@ -242,6 +244,19 @@ class RaftMember:
         self._advance_tick()
         self.request_step()
 
+    @property
+    def has_complete_state(self) -> bool:
+        """False until a snapshot that lacks a file has been replaced."""
+        return not self._snapshots.is_incomplete
+
+    def promote_standby(self, epoch: int, commit_index: int) -> None:
+        """Lead `epoch` alone, from the committed entries. Those reach at least `commit_index`.
+
+        No other process may ever found that epoch.
+        """
+        self._promotion = epoch, commit_index
+        self.request_step()
+
     def get_durable_position(self) -> tuple[int, int]:
         """Return the term and index of the last durable entry, which order logs as votes do."""
         log = self.state.log
@@ -346,6 +361,10 @@ class RaftMember:
     def run_control(self) -> None:
         """Advance snapshots, elections and reads, which may leave messages in `state.outbox`."""
         core, state, step, snapshots = self.core, self.state, self._step, self._snapshots
+        if self._promotion is not None and not snapshots.is_installing:
+            snapshots.cancel_download()
+            core.promote_standby(*self._promotion)
+            self._promotion = None
         if snapshots.has_work:
             snapshots.advance()
         # A snapshot that is ahead has been installed, and is among the storage effects.
@@ -463,6 +482,8 @@ class RaftMember:
         if leader is None:
             state.is_slow = self._slowdown.is_slow_successor(now)
             core.draw_timeout()
+            if core.follower is not None:
+                core.follower.check_leader_admission()
             return
         state.is_slow = self._slowdown.is_slow_leader()
         leader.is_stalling = self._slowdown.is_stalling()

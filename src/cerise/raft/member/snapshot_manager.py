@@ -89,7 +89,7 @@ class SnapshotManager:
         return self.is_incomplete and not self.is_installing
 
     def install_repaired_snapshot(self, snapshot: Snapshot) -> None:
-        self._cancel_download()
+        self.cancel_download()
         save = self._prepare_save(snapshot)
         self._start_install(lambda: (save(), snapshot), snapshot.file_names)
 
@@ -287,7 +287,7 @@ class SnapshotManager:
 
     def _advance_download(self, download: Download) -> None:
         if not self._needs_snapshot(download.offer.position):
-            self._cancel_download()
+            self.cancel_download()
             return
         download.advance()
         if download.is_complete and download.metadata is not None:
@@ -297,7 +297,7 @@ class SnapshotManager:
             self._start_install(install, [file.name for file in metadata.files])
             self._run_cleanup(self._store.delete_downloads)
 
-    def _cancel_download(self) -> None:
+    def cancel_download(self) -> None:
         self._download = None
         self._run_cleanup(self._store.delete_downloads)
 
