@@ -183,10 +183,8 @@ def test_standby_finds_that_the_members_were_rolled_back(is_connected, monkeypat
         monkeypatch.setattr(Follower, "check_leader_admission", lambda _follower: None)
     scenario, standby = start_standby()
     old_disks = [node.copy_disk() for node in scenario.nodes]
-    # The members need as many terms to elect a leader after their restart.
-    for _ in range(2):
-        scenario.get_leader().raft.core.leader.resign()
-        scenario.run_for(0.1)
+    scenario.get_leader().raft.core.leader.resign()
+    scenario.run_for(0.1)
     scenario.check_progress()
     scenario.run_until(lambda: scenario.has_final_state(standby))
     lost_index, term = standby.raft.applied_index, standby.raft.state.log.last_term
@@ -197,6 +195,8 @@ def test_standby_finds_that_the_members_were_rolled_back(is_connected, monkeypat
     monkeypatch.setattr(scenario.group.checker, "check_leader", lambda *_: None)
     if not is_connected:
         scenario.network.isolate([standby.name])
+    # A message in flight would tell the members of the later term.
+    scenario.run_for(0.1)
     start_members(scenario)
     scenario.start_load()
     if not is_connected:
