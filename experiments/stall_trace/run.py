@@ -39,7 +39,8 @@ def _watch_disk(directory: Path) -> None:
             if (seconds := time.time() - start) > _MIN_DISK_STALL_SECONDS:
                 after = statistics_path.read_text().split()
                 written, discarded = (int(after[x]) - int(before[x]) >> 11 for x in (6, 13))
-                name = f"written {written} MiB, discarded {discarded} MiB"
+                dirty = int(Path("/proc/meminfo").read_text().split("Dirty:")[1].split()[0]) >> 10
+                name = f"MiB: wrote {written} freed {discarded} dirty {dirty}"
                 print(json.dumps((start, seconds, "disk", name, 0)), file=file)
 
 

@@ -57,6 +57,9 @@ _START_DELAY_SECONDS = 0.5
 _DRAIN_TIMEOUT_SECONDS = 60.0
 _FIRST_ROUND_TIMEOUT_SECONDS = 300.0
 _SITES_PER_DOWNLOADER = 400
+# During such a run, Linux would write back the generators' schedules and any recent build at once.
+# That stalls the disk which all local replicas share (journal/aged-store.md).
+_MIN_SYNCED_RUN_SECONDS = 15.0
 
 
 def _sleep_until(monotonic_time: float) -> None:
@@ -165,6 +168,8 @@ class ShiftRun:
     def record_load(self) -> Record:
         """Send the load, and return the record once every request has its final answer."""
         options, cluster = self._options, self._cluster
+        if self._demand.duration_seconds >= _MIN_SYNCED_RUN_SECONDS:
+            os.sync()
         # Reading the lines also waits until every region answers through its gateways.
         initial_lines = read_line_state(cluster.path)
         self._load.connect_sites()
