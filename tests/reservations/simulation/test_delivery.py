@@ -14,15 +14,15 @@ def test_revocation_that_found_no_room_reaches_the_gateways_later():
     grid.simulation.run_for(0.5)
     replica = grid.groups[NORTH].get_leader().application
     path, frames, masks = replica.leader.path, replica.host.frames, []
-    deliver_outputs, flush_frames = path.deliver_outputs, replica.host.flush_frames
+    deliver_entry, flush_frames = path.deliver_entry, replica.host.flush_frames
 
     def deliver_without_room(*arguments):
         frames.used_sizes[0], replica.host.flush_frames = len(frames.data), lambda: None
-        deliver_outputs(*arguments)
+        deliver_entry(*arguments)
         frames.used_sizes[0], replica.host.flush_frames = 0, flush_frames
         masks.append(path.registers.incomplete_gateway_mask)
 
-    path.deliver_outputs = deliver_without_room
+    path.deliver_entry = deliver_without_room
     change = create_change(SetLimit, direction=NORTH_TO_CENTRAL, limit_kw=0, curtail=True)
     call_leader(grid, change, region=NORTH)
     grid.simulation.run_for(0.5)

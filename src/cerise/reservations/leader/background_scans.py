@@ -19,6 +19,7 @@ from cerise.reservations.host import ReplicaHost
 from cerise.reservations.leader.changed_rows import create_page_reader, create_totals_check
 from cerise.reservations.leader.curtailment import create_victim_scan
 from cerise.reservations.leader.declarations import create_attestation_scans
+from cerise.reservations.leader.stages.commands import MAX_SCAN_KEY_COUNT
 from cerise.reservations.records import (
     FIRST_WITNESS_CODE,
     KEY_DTYPE,
@@ -33,7 +34,7 @@ from cerise.reservations.store.sealed_file import MIN_KEY, Key, run_file_job
 from cerise.reservations.store.totals import convert_totals, resolve_imports
 from cerise.reservations.table.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
 
-_KEYS_PER_COMMAND = 512
+_KEYS_PER_COMMAND = MAX_SCAN_KEY_COUNT
 _RESCAN_SECONDS = 0.1
 
 

@@ -26,7 +26,8 @@ class CommandQueue:
         self.commands: list[LeaderCommand] = []
         self.changes: list[LineChange] = []
         self.invalid_changes: list[LineChange] = []
-        self._proposed_commands: deque[LeaderCommand] = deque()
+        # Each with the `proposed_count` of its entry.
+        self._proposed_commands: deque[tuple[int, LeaderCommand]] = deque()
         # By the `id` of an unapplied command.
         self._command_callbacks: dict[int, CommitCallback] = {}
         self._change_callbacks: deque[tuple[LineChange, ChangeCallback]] = deque()
@@ -80,7 +81,7 @@ class CommandQueue:
 
     def record_proposal(self, commands: list[LeaderCommand], change_count: int) -> None:
         """Note that an entry has `commands`, the next changes and all invalid ones."""
-        self._proposed_commands += commands
+        self._proposed_commands += [(self._registers.proposed_count, each) for each in commands]
         self.changes, self.invalid_changes = self.changes[change_count:], []
         if self.changes:
             self._request_proposal()
@@ -91,8 +92,9 @@ class CommandQueue:
             self._change_callbacks.popleft()[1](result)
         for _ in batch.invalid_changes:
             self._invalid_callbacks.popleft()[1](True)
-        for _ in batch.commands:
-            command = self._proposed_commands.popleft()
+        proposed = self._proposed_commands
+        while proposed and proposed[0][0] == self._registers.delivered_count:
+            _, command = proposed.popleft()
             if callback := self._command_callbacks.pop(id(command), None):
                 callback(True)
 

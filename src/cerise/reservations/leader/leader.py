@@ -26,12 +26,13 @@ from cerise.reservations.leader.protection import Protection
 from cerise.reservations.leader.request_path import RequestPath
 from cerise.reservations.leader.revocations import Revocations
 from cerise.reservations.leader.slow_request_log import SlowRequestLog
+from cerise.reservations.leader.stages.commands import SCAN_KINDS
 from cerise.reservations.leader.stages.holds import add_holds
 from cerise.reservations.peers.peer_streams import PeerStreams
 from cerise.reservations.queries.curtailed_sites import CurtailedSites
 from cerise.reservations.queries.scheduler import QueryScheduler
 from cerise.reservations.records import KEY_DTYPE
-from cerise.reservations.state.batch import Batch
+from cerise.reservations.state.batch import Batch, LeaderCommand
 from cerise.reservations.state.state_machine import StateMachine
 
 
@@ -198,13 +199,15 @@ class RegionLeader:
         peers_due_seconds = self.peers.finish_tick(now)
         if lost_mask := registers.lost_peer_mask:
             registers.lost_peer_mask = 0
-            self._time_out_shifts(_find_waiting_keys(self._machine, lost_mask))
+            keys = _find_waiting_keys(self._machine, lost_mask)
+            self.commands.add_commands(create_commands(Kind.TIME_OUT, self._machine.region, keys))
         self._protection.handle_tick()
-        self._time_out_shifts(self.path.take_expired_keys())
-        if not (self.commands.commands or self._cold_rows.has_commands):
-            self._time_out_shifts(self._revocations.take_ended_rows())
-            if command := self._scans.take_command(now):
-                self.commands.add_commands([command])
+        if not self._has_unproposed_commands():
+            ended_rows = self._revocations.take_ended_rows()
+            for command in create_commands(Kind.TIME_OUT, self._machine.region, ended_rows):
+                self._add_scan_command(command)
+            if next_command := self._scans.take_command(now):
+                self._add_scan_command(next_command)
         if is_unconfirmed := status.is_unconfirmed():
             self.cold_start.handle_tick(len(self._alliance.topology.regions))
         is_rolled_back = is_unconfirmed or status.is_rebuild_due() or status.detect_rollback()
@@ -239,6 +242,12 @@ class RegionLeader:
         for callback in callbacks:
             callback(is_leading)
 
-    def _time_out_shifts(self, keys: Records) -> None:
-        if len(keys) > 0:
-            self.commands.add_commands(create_commands(Kind.TIME_OUT, self._machine.region, keys))
+    def _has_unproposed_commands(self) -> bool:
+        has_rare_commands = bool(self.commands.commands) or self._cold_rows.has_commands
+        return has_rare_commands or self.path.has_scan_command
+
+    def _add_scan_command(self, command: LeaderCommand) -> None:
+        if command.kind in SCAN_KINDS and not self.path.has_scan_command:
+            self.path.load_scan_command(command)
+        else:
+            self.commands.add_commands([command])

@@ -22,11 +22,12 @@ from cerise.reservations.leader.stages import (
     state,
     timers,
 )
-from cerise.reservations.leader.stages.queues import truncate_items, view_items
+from cerise.reservations.leader.stages.commands import create_scan_command
+from cerise.reservations.leader.stages.queues import count_items, truncate_items
 from cerise.reservations.leader.stages.searches import MAX_WORK_NS
 from cerise.reservations.peers.layout import Peers
 from cerise.reservations.records import KEY_DTYPE
-from cerise.reservations.state.batch import Batch
+from cerise.reservations.state.batch import Batch, LeaderCommand
 from cerise.reservations.state.state_machine import StateMachine
 
 # Bounds the snapshots and scans of an isolated region's unprotected outcomes, at 10 MiB.
@@ -44,7 +45,7 @@ def _create_stages(leader: state.LeaderState, sources: proposal.Sources) -> Lead
 
 def _create_sources(leader: state.LeaderState, peers: Peers, cold: Cold) -> proposal.Sources:
     sequences = create_sparse_array(MAX_ENTRY_RECORD_COUNT, np.int64)
-    return create_reference(proposal.Sources(leader, peers, cold, sequences))
+    return create_reference(proposal.Sources(leader, peers, cold, create_scan_command(), sequences))
 
 
 def load_leader_kernels(peers: Peers, cold: Cold) -> None:
@@ -92,7 +93,6 @@ class RequestPath:
         self.state = create_reference(
             state.create_state(self.registers, *fields, inherited_hold_count)
         )
-        self._expired_keys = self.state.queues.expired_keys
         self.sources = _create_sources(self.state, peers, cold)
         self.stages = _create_stages(self.state, self.sources)
 
@@ -132,10 +132,17 @@ class RequestPath:
         """Return the status of the `timer` stage. `perform_effects` must follow."""
         return self.stages.timer(NO_DATA, round(self._host.get_monotonic_seconds() * 1e9))
 
-    def take_expired_keys(self) -> Records:
-        keys = view_items(self._expired_keys).copy()
-        truncate_items(self._expired_keys, 0)
-        return keys
+    @property
+    def has_scan_command(self) -> bool:
+        return bool(count_items(self.sources.scan.keys) > 0)
+
+    def load_scan_command(self, command: LeaderCommand) -> None:
+        """Have the next entries take `command`, of SCAN_KINDS. The previous one must be used up."""
+        scan, keys = self.sources.scan, np.frombuffer(command.keys, KEY_DTYPE)
+        scan.header[0] = command.kind, command.region
+        view_bytes(scan.keys.records[: len(keys)])[:] = view_bytes(keys)
+        truncate_items(scan.keys, len(keys))
+        self._raft.request_proposal()
 
     def perform_effects(self) -> None:
         """Send the frames that a kernel has queued, and pass on its request for a proposal."""

@@ -26,6 +26,7 @@ from cerise.reservations.leader.cold.messages import (
 from cerise.reservations.leader.cold.prefetch import send_prefetch_keys
 from cerise.reservations.leader.cold.reads import begin_entry, end_entry, is_entry_due
 from cerise.reservations.leader.cold.requests import delay_requests, resume_requests
+from cerise.reservations.leader.stages.commands import ScanCommand, add_commands
 from cerise.reservations.leader.stages.frames import finish_frame
 from cerise.reservations.leader.stages.queues import count_items
 from cerise.reservations.leader.stages.request_queue import record_proposal, take_requests
@@ -54,6 +55,7 @@ class Sources(NamedTuple):
     leader: LeaderState
     peers: Peers
     cold: Cold
+    scan: ScanCommand
     # Scratch: sequences of one peer's messages.
     sequences: NDArray[np.int64]
 
@@ -152,11 +154,12 @@ def _select_requests(sources: Sources, max_count: int, now: float) -> tuple[Any,
 
 @compile_loop_kernel
 def end_proposal(sources: Sources, entry: Bytes, has_content: bool, now: float) -> int:
-    """Add the requests, rows and hints. Return the entry's size, or 0 if none is needed.
+    """Add the commands, requests, rows and hints. Return the entry's size, or 0 if none is due.
 
     `has_content` tells whether Python will add some.
     """
     leader, registers, header = sources.leader, sources.leader.registers, get_entry_header(entry)
+    add_commands(leader, sources.scan, sources.cold, entry)
     max_count = max(MAX_RECORD_COUNT - header.record_count, _MIN_REQUEST_COUNT)
     count, arrival_seconds = _select_requests(sources, max_count, now)
     requests = leader.queues.entry_requests[:count]

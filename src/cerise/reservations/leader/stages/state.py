@@ -199,7 +199,7 @@ class Queues(NamedTuple):
     delayed: RecordQueue
     # A hold stays queued for a while after its shift is decided.
     holds: RecordQueue
-    # The holds that Python has yet to time out.
+    # The holds whose timeout is in no entry yet.
     expired_keys: RecordQueue
     slow_requests: RecordQueue
     # Scratch: by region, the latest arrival of a hold that has expired, and one key.

@@ -13,6 +13,7 @@ from cerise.reservations.destinations import get_gateway_destination
 from cerise.reservations.host import TICK_SECONDS
 from cerise.reservations.leader.cold.layout import Cold
 from cerise.reservations.leader.cold.timers import needs_python_tick, run_cold_timers
+from cerise.reservations.leader.stages.commands import has_commands
 from cerise.reservations.leader.stages.frames import finish_frame
 from cerise.reservations.leader.stages.proposal import Sources
 from cerise.reservations.leader.stages.queues import count_items
@@ -96,13 +97,13 @@ def run_timers(sources: Sources, _data: Any, now_ns: int) -> int:
     _expire_cold_requests(leader, sources.cold, now)
     finish_frame(leader)
     _request_due_entry(leader, now)
+    leader.raft.status.is_proposal_requested |= has_commands(leader, sources.scan)
     registers.tick_count += 1
     if registers.tick_count % _TICKS_PER_ANNOUNCEMENT == 0:
         _announce_leadership(leader, now)
     needs_python = (
         now >= registers.python_tick_seconds
         or registers.lost_peer_mask | registers.incomplete_gateway_mask != 0
-        or count_items(leader.queues.expired_keys) > 0
         or math.isnan(leader.raft.clock.offset_ms)
         or peers.legacy_frames.used_sizes[0] > 0
         or needs_python_tick(sources.cold)
