@@ -4,6 +4,7 @@ It runs the regions' state machines and files in one process, without Raft or a 
 """
 
 import argparse
+import itertools
 import json
 import tempfile
 import time
@@ -24,16 +25,20 @@ STEP_COUNT = 5
 STEP_SHIFT_COUNT = SHIFTS_PER_SNAPSHOT // STEP_COUNT
 
 
+def deliver_messages(grid: ScriptedGrid) -> None:
+    for sender, receiver in itertools.permutations(grid.regions, 2):
+        sender.send_to(receiver)
+
+
 def book_shifts(grid: ScriptedGrid, generator: np.random.Generator) -> None:
     """Book one second's shifts from central to south."""
-    source, destination = grid.regions[1:]
+    source = grid.regions[1]
     grid.time_ms += 1000
     requests = create_requests(generator, grid.time_ms, 1000)[:STEP_SHIFT_COUNT]
     requests["destination"], requests["power_kw"] = SOUTH, 1
     source.commit([requests])
     for _ in range(3):
-        source.send_to(destination)
-        destination.send_to(source)
+        deliver_messages(grid)
 
 
 def measure_rebuild(directory: Path, shift_count: int) -> dict[str, float]:
@@ -57,11 +62,9 @@ def measure_rebuild(directory: Path, shift_count: int) -> dict[str, float]:
     start_seconds = time.perf_counter()
     force_recovery(central, snapshot)
     while central.machine.get_register("rebuilding_mask"):
-        for sender in grid.regions:
-            sender.run_bulk_work()
-            for receiver in grid.regions:
-                if receiver is not sender:
-                    sender.send_to(receiver)
+        for region in grid.regions:
+            region.run_bulk_work()
+        deliver_messages(grid)
     seconds = time.perf_counter() - start_seconds
     if not np.array_equal(central.machine.lines.ledger.cells["booked_kw"], expected_kw):
         raise AssertionError("the rebuilt ledger differs from the lost one")

@@ -202,3 +202,17 @@ def test_resend_starts_no_later_than_the_end_of_the_copy():
     resend_records(grid)
 
     assert north.machine.registers["resend_timestamps"][CENTRAL] == end_timestamp
+
+
+def test_peer_off_the_busy_route_has_a_recent_watermark():
+    grid, _ = create_aged_grid()
+    north, central, south = grid.regions
+    grid.book_shift(north, central, 10)
+    timestamp = north.machine.get_register("timestamp")
+    grid.time_ms += WATERMARK_INTERVAL_MS
+    grid.exchange_messages()
+
+    force_recovery(north, north.take_snapshot())
+    resend_records(grid)
+
+    assert north.machine.registers["resend_timestamps"][south.index] >= timestamp

@@ -33,12 +33,17 @@ def _send_watermark(state: State, peer: int, kind: int, epoch: Any, timestamp: A
 
 @compile_loop_kernel
 def send_due_watermarks(state: State) -> None:
-    """Call before an entry changes any row. A stream without new messages gets no watermark."""
+    """Call before an entry changes any row. Without new messages, a region sends no watermark."""
     registers = state.registers[0]
     if registers.watermark_interval_ms == 0 or registers.log_time_ms < registers.next_watermark_ms:
         return
     registers.next_watermark_ms = registers.log_time_ms + registers.watermark_interval_ms
     if get_restoring_mask(state) != 0 or state.outboxes.halted_mask[0] >> registers.region & 1:
+        return
+    has_messages = False
+    for peer, stream in enumerate(state.outboxes.streams):
+        has_messages |= stream.next_sequence > registers.watermarked_sequences[peer]
+    if not has_messages:
         return
     timestamp, header = registers.timestamp + 0, state.queue.header[0]
     for outcome in state.queue.outcomes[header.first_index : header.end_index]:
@@ -47,10 +52,11 @@ def send_due_watermarks(state: State) -> None:
             timestamp = min(timestamp, outcome.previous_timestamp)
     epoch = state.outboxes.epochs[registers.region]
     for peer, stream in enumerate(state.outboxes.streams):
+        # A peer that shares no new row gets one too, or its resend would scan them all.
         is_resending = (registers.resending_mask | registers.unfinished_mask) >> peer & 1
-        if not is_resending and stream.next_sequence > registers.watermarked_sequences[peer]:
+        if peer != registers.region and not is_resending:
             _send_watermark(state, peer, Kind.WATERMARK.value, epoch, timestamp)
-            registers.watermarked_sequences[peer] = stream.next_sequence
+        registers.watermarked_sequences[peer] = stream.next_sequence
 
 
 @compile_subroutine

@@ -96,7 +96,7 @@ REGISTERS_DTYPE = np.dtype(
         ("watermarks", "<i8", (MAX_REGION_COUNT, 2)),
         # A later one, with the end sequence of its chunk. That is 0 if there is none.
         ("received_watermarks", "<i8", (MAX_REGION_COUNT, 3)),
-        # The sequence after the last watermark that it was sent.
+        # The end of its stream after the latest watermarks were sent.
         ("watermarked_sequences", "<i8", (MAX_REGION_COUNT,)),
         # It is resent the rows with a later timestamp, and the open ones.
         ("resend_timestamps", "<i8", (MAX_REGION_COUNT,)),

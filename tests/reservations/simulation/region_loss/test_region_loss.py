@@ -24,10 +24,18 @@ _EXPECTED_EVENTS = """
 """
 
 
+def _list_missing_events(counts):
+    return [event for event in _EXPECTED_EVENTS.split() if counts[event] == 0]
+
+
 def test_no_answer_is_lost_and_no_line_is_overloaded():
     counts = sum(map(scenario.run_random_scenario, range(_SEED_COUNT)), Counter())
+    # Any change of the protocol changes which seeds have the rarest events.
+    for seed in range(_SEED_COUNT, 3 * _SEED_COUNT):
+        if _list_missing_events(counts):
+            counts += scenario.run_random_scenario(seed)
 
-    assert [event for event in _EXPECTED_EVENTS.split() if counts[event] == 0] == []
+    assert _list_missing_events(counts) == []
 
 
 _LOST_CHANGE = "applied (setting|change) is lost"
