@@ -4,7 +4,7 @@ Superseded in part by [region-loss-simulation.md](region-loss-simulation.md): ev
 
 ## Problem
 All disks of a region can be put back to earlier copies, for example snapshots of its virtual machines. They look intact, so the group
-elects a leader, and [nothing inside it can tell](bug-rolled-back-group-looks-intact.md). Peers revealed the loss only once one that had a lost
+elects a leader, and [nothing inside it can tell](bugs/replication/rolled-back-group-looks-intact.md). Peers revealed the loss only once one that had a lost
 message was reachable. In a test, a limit of 100 MW was `applied` with north's receipt. After a rollback with north cut off, the region accepted 300 MW to south.
 
 ## Rule

@@ -3,7 +3,7 @@
 ## Problem
 
 Release 0.4.0 chose a table's loads from the words of its headers. Each fix of that misread other tables
-([two broader rules](bug-maximum-stored-instead-of-mean.md)), and four bugs stayed open: `Gamyba` (production) and `Meter 1 Min` became sites,
+([two broader rules](bugs/import/maximum-stored-instead-of-mean.md)), and four bugs stayed open: `Gamyba` (production) and `Meter 1 Min` became sites,
 `Fisher-Price [kWh]` was left out, and an empty `technician` column renamed `depot` to `depot energy`. A wrong site also spends a privacy budget.
 
 ## Decision

@@ -40,7 +40,7 @@ A mistake: the CPU share was first averaged over 0.5 s, like the stalls. A sudde
 | Option | Outcome |
 | --- | --- |
 | Hand over whenever decisions time out, and remember it | Considered. It rotates the leadership whenever another region is down |
-| Shorter idle timeouts for the [connection lists](bug-unreachable-leader-keeps-leading.md) | Considered. They cannot see partial loss, and a follower that has not yet noticed an outage looks healthy |
+| Shorter idle timeouts for the [connection lists](bugs/replication/unreachable-leader-keeps-leading.md) | Considered. They cannot see partial loss, and a follower that has not yet noticed an outage looks healthy |
 | TCP's retransmission counts | Considered. A follower sends four packets a second, which proves nothing, and a tunnel hides the loss |
 | Every member pings all the time | Considered. 500 calls a second on each leader, in Python |
 | Ping the other region's leader | Considered. The leader's connection carries the stream, so its own queue would look like loss |

@@ -1,5 +1,7 @@
 # Answering on the votes
 
+**Superseded.** A leader answers only after the commit. Only the replay of old logs still has this rule (`reservations/legacy/inheritance.py`).
+
 ## Problem
 An acceptance waited for three local commits: hold, prepare and outcome. On separate machines a commit
 is a round trip and a synced write, and its tail is several milliseconds. The third adds no durability:

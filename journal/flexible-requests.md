@@ -71,7 +71,7 @@ a later start or a second destination was refused with `quota`, or got 1 MW wher
 | 48 hours booked lightly, and fully | 3,468 and 5,370 | 92 and 95 | 6 and 9 |
 | 48 hours, every operator near a quota | 7,317 | 230 | 11 |
 
-A site's share was first hinted as if the site held nothing, which was a [bug](bug-hints-omit-site-share.md).
+A site's share was first hinted as if the site held nothing, which was a [bug](bugs/shifts/hints-omit-site-share.md).
 
 ## A flood of searches
 The first search was a sliding-window minimum, repeated for each route and again to explain a refusal.

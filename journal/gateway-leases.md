@@ -3,7 +3,7 @@
 ## Problem
 
 Nodes verify tokens locally. A gateway that `cerise token revoke` could not reach, or that came back with an old disk, accepted the token until
-it heard from a peer, although the command had reported success. [An earlier entry](bug-unreached-node-accepts-revoked-token.md) gave this up,
+it heard from a peer, although the command had reported success. [An earlier entry](bugs/identity/unreached-node-accepts-revoked-token.md) gave this up,
 because a lease "would stop every node that is cut off". That costs a gateway nothing: without most of its replicas it can decide nothing.
 
 ## The rules

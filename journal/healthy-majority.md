@@ -102,8 +102,8 @@ Two regions on one busy machine, one run each. The faulty disks were loop device
 | 16 KiB sectors | The node exits with `EINVAL` | Accepted, and found after a kill of all replicas |
 
 ## Remaining limits
-- Two later entries cover [a restart beside a hung disk](bug-hung-disk-blocks-rejoin.md) and
-  [a stall during a planned stop](bug-stall-during-planned-stop.md).
+- Two later entries cover [a restart beside a hung disk](bugs/replication/hung-disk-blocks-rejoin.md) and
+  [a stall during a planned stop](bugs/replication/stall-during-planned-stop.md).
 - A disk that hangs between the empty entry and the fence still stops the region, like one that hangs just after it.
 - A vouching's age omits the time that a request waits for a paused receiver.
 - Nobody connects to a copy of the last slot, so it is harmless but not named.

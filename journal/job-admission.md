@@ -4,8 +4,8 @@
 
 A job is admitted if it fits at home beside the admitted ones. The planner's linear program decided that, and refused jobs that fit in two ways:
 
-- One call settles only the first refusal, so [a budget of calls](bug-feasible-job-misses-admission.md) left a feasible job behind 90 conflicting ones untested.
-- The program [limits its periods](bug-large-plans-are-approximate.md), so two jobs in disjoint parts of one period counted as overlapping.
+- One call settles only the first refusal, so [a budget of calls](bugs/sites/feasible-job-misses-admission.md) left a feasible job behind 90 conflicting ones untested.
+- The program [limits its periods](bugs/sites/large-plans-are-approximate.md), so two jobs in disjoint parts of one period counted as overlapping.
 
 Feasibility has no costs in it. It is a flow of energy from jobs to the periods between all releases and deadlines.
 

@@ -50,7 +50,7 @@ that a rebuild repeats, so its totals counted neither.
 Writing the test showed a second case. If the acceptance was delayed too, the row was forgotten as soon as it was accepted, and
 the ending overwrote it before the totals had it. A row with an event within retention is now used although it is forgotten.
 
-One case was [fixed later](bug-cut-off-participant-misses-ending.md): the source has a forced recovery while the participant is still cut off, and so repeats an ending that it
+One case was [fixed later](bugs/shifts/cut-off-participant-misses-ending.md): the source has a forced recovery while the participant is still cut off, and so repeats an ending that it
 never delivered. The source's totals have it.
 
 ## Simulator runs

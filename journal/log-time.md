@@ -76,7 +76,7 @@ What it assumes, and so what can still go wrong:
 - A log that was discarded has no earlier time to measure a step from, so the revocations that its rebuild
   restores do not expire for two days. At first they did ([consensus-review.md](consensus-review.md)).
 - After a step of over 21 h the ledger has recycled the intervals, so `line show` takes a change's state
-  [from the open shifts](bug-long-step-hides-pending-limit.md). Its revocations stay, and repeating the change is still rejected by step 3.
+  [from the open shifts](bugs/limits/long-step-hides-pending-limit.md). Its revocations stay, and repeating the change is still rejected by step 3.
 
 ### Options
 | Option | Outcome |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A commit was a frame and then the [end marker](bug-corrupt-last-block-loses-limit.md), and the next frame waited for both. An acceptance has three commits,
+A commit was a frame and then the [end marker](bugs/replication/corrupt-last-block-loses-limit.md), and the next frame waited for both. An acceptance has three commits,
 so it paid six flushes, and on average three more in the queue. That is little on a local SSD, and most of the latency on a network disk.
 The marker could not simply go: without it, a corrupt last block looks like a torn write, and an acknowledged entry vanishes unnoticed.
 

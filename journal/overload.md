@@ -1,6 +1,6 @@
 # Overload
 
-Superseded in part by [the leader's measured delay](bug-batches-delay-failover.md): full entries no longer lengthen the election timeout.
+Superseded in part by [the leader's measured delay](bugs/replication/batches-delay-failover.md): full entries no longer lengthen the election timeout.
 
 ## Problem
 A burst of twice the saturation rate in batches took 0.2.0 to no timely decisions, and its clients'

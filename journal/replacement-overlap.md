@@ -1,7 +1,7 @@
 # Settling the overlap of a shift and its replacement
 
 **Problem.** Until a replaced shift is released, its full power counts as `held_mwh`, and its replacement's as `energy_mwh`. The line holds only the larger, so the
-sum overstated its use: two shifts of 300 kW for 5 minutes gave 0.05 MWh on a line that held 0.025. [Two attempts](bug-held-energy-includes-replacement.md) to
+sum overstated its use: two shifts of 300 kW for 5 minutes gave 0.05 MWh on a line that held 0.025. [Two attempts](bugs/exports/held-energy-includes-replacement.md) to
 change `held_mwh` failed, so `overlap_mwh` is a further column. It needs a power (31 bits) and a window (19 bits), and rows and messages were full.
 
 | Option | Result |

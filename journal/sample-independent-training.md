@@ -62,7 +62,7 @@ rate and the epsilons are unchanged to the printed digits. My first bound went t
 
 Forked children start with equal random generators, so a trainer with dropout would have used one mask for ever. Each child reseeds the global ones.
 
-An earlier [probe failed](bug-failing-trainers-leave-lone-gradient.md) because it used the sample's time and led to a silent empty update. These probes have slots of their own, and lead to the default trainer.
+An earlier [probe failed](bugs/rounds/failing-trainers-leave-lone-gradient.md) because it used the sample's time and led to a silent empty update. These probes have slots of their own, and lead to the default trainer.
 
 ## Measurements
 Processor time of one update at 3 million parameters, on one core of a busy machine. Three alternating runs, each the median of five calls:

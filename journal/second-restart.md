@@ -72,7 +72,7 @@ a timeout. The connection's keepalives now decide that. `--scenario fencing-five
 ## A hung disk beside a fence
 I had expected this to need a new message, since the leader cannot tell whether the hung member has the `Rejoin` in memory. But a member's reliance on a fence
 is itself only in memory, and a vote already reports it. So a leader whose `Rejoin` is overdue steps down, a member with a stalled disk names no fence in its
-[in-memory vote](bug-hung-disk-blocks-rejoin.md), and the existing unanimous election admits the fenced member.
+[in-memory vote](bugs/replication/hung-disk-blocks-rejoin.md), and the existing unanimous election admits the fenced member.
 
 ## A planned stop without a leader
 A stopping member never campaigned. If the other one ran only 20 ms between stalls of 150 ms, it never reached its own timeout, and the stop gave up after 1 s.

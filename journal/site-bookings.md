@@ -28,7 +28,7 @@ A listing is a query that a region runs one at a time for each operator, and all
 same second. So a listing in every decision (considered) would queue in front of the requests. A daemon
 lists when it starts, when an input changes, and at a random phase of each interval. The price is that
 another program's booking can go unnoticed for one interval, after which the daemon shrinks its own.
-The load of 9,000 sites' listings was [measured later](bug-listings-of-all-sites-unmeasured.md).
+The load of 9,000 sites' listings was [measured later](bugs/sites/listings-of-all-sites-unmeasured.md).
 
 A site requests nothing until its latest listing has succeeded.
 

@@ -3,7 +3,7 @@
 A site's inputs were files, the importer refused readings every 10 s or with jitter, and an operator had to
 collect the meters of 643 sites itself.
 
-**Raw readings are kept beside the history** ([at first for a week](bug-late-samples-overwrite-or-vanish.md)). Averaging on arrival (considered) cannot tell a
+**Raw readings are kept beside the history** ([at first for a week](bugs/import/late-samples-overwrite-or-vanish.md)). Averaging on arrival (considered) cannot tell a
 repeat from a new reading, or place a late one between two others.
 
 | How a site knows what to send | Verdict |

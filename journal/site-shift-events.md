@@ -2,14 +2,14 @@
 
 ## The problem
 
-Any program with a site's token can book or cancel its shifts. A daemon that may move 2 MW [decided to move 2 MW](bug-decision-omits-recent-shift.md) beside another
+Any program with a site's token can book or cancel its shifts. A daemon that may move 2 MW [decided to move 2 MW](bugs/sites/decision-omits-recent-shift.md) beside another
 program's 1.5 MW, because it listed only once in each interval. It also looked up every running shift every 10 s, so load ran that long under a cancelled shift.
 
 ## Options
 
 | Option | Result |
 | --- | --- |
-| A listing before each decision | [Tried earlier](bug-decision-listings-exhaust-call-limit.md): 341 and 681 of them failed around one decision of 650 daemons. It also finds no cancellation |
+| A listing before each decision | [Tried earlier](bugs/sites/decision-listings-exhaust-call-limit.md): 341 and 681 of them failed around one decision of 650 daemons. It also finds no cancellation |
 | Each gateway reports the answers that it relays (considered) | A site is connected to at most two gateways, and the other program may use any |
 | A leader sends every changed record to every gateway (considered) | 64 bytes for each request and gateway, and it needs a cluster version, since an old gateway closes on an unknown frame |
 | **A gateway subscribes at its leader, which reports site keys and the kind of change** | 5 bytes for each change. A replica of 0.4.0 refuses the call, and the site keeps polling |

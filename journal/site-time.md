@@ -9,7 +9,7 @@ Each had been given up, because the site's clock and its operator's cannot show 
 
 | Option | Result |
 | --- | --- |
-| Follow the operator | Tried earlier. [One fast operator clock stopped its sites' load](bug-fast-operator-clock-stops-load.md) |
+| Follow the operator | Tried earlier. [One fast operator clock stopped its sites' load](bugs/sites/fast-operator-clock-stops-load.md) |
 | Follow the wall clock, and ignore a step that the operator contradicts | The previous rule. A clock that is wrong from the start stays wrong |
 | Follow log time (considered) | One source again, and a region that is `unknown` or `ahead` gives none |
 | The median of three (considered) | With two readings it is one of them, and it moves with each reading's delay |
@@ -43,7 +43,7 @@ On real processes, a depot started 2 hours slow, and its clock then stepped thre
 
 ## Model freshness
 
-The initial plan remembers only agreed times. With two clocks that is [the failed attempt](bug-fast-clock-costs-two-models.md) that uses a model 24 rounds old. So the
+The initial plan remembers only agreed times. With two clocks that is [the failed attempt](bugs/sites/fast-clock-costs-two-models.md) that uses a model 24 rounds old. So the
 site remembers each source's highest time, as before, and forgets it when the other two agree. An agreed time is remembered separately, in case all three are set back.
 
 A first version dropped the operator's last time at each new model, unless it was under two minutes old. The random fault test found stale models in 2 of its 30 seeds.

@@ -3,11 +3,9 @@
 import re
 from pathlib import Path
 
-import pytest
-
 from tests.support.documentation import CODE_BLOCK_PATTERN, PAGE_NAMES, REPOSITORY
 
-JOURNAL_NAMES = sorted(f"journal/{path.name}" for path in REPOSITORY.glob("journal/*.md"))
+JOURNAL_NAMES = [str(path.relative_to(REPOSITORY)) for path in REPOSITORY.glob("journal/**/*.md")]
 
 
 def read_prose(path: Path) -> str:
@@ -29,12 +27,16 @@ def list_links(page_name: str) -> list[tuple[Path, str]]:
     ]
 
 
-@pytest.mark.parametrize("page_name", PAGE_NAMES + JOURNAL_NAMES)
-def test_links_resolve(page_name: str) -> None:
-    for path, anchor in list_links(page_name):
-        assert path.exists()
-        assert path.is_relative_to(REPOSITORY)
-        assert not anchor or anchor in list_anchors(path), path
+def test_links_resolve() -> None:
+    broken_links = [
+        f"{page_name}: {path}#{anchor}"
+        for page_name in PAGE_NAMES + JOURNAL_NAMES
+        for path, anchor in list_links(page_name)
+        if not (path.exists() and path.is_relative_to(REPOSITORY))
+        or (anchor and anchor not in list_anchors(path))
+    ]
+
+    assert broken_links == []
 
 
 def test_every_page_is_linked_from_another() -> None:

@@ -20,7 +20,7 @@ TIMER_HORIZON_HEARTBEATS = 1.25
 _BACKOFF_FACTOR = 1.5
 _MAX_BACKOFF_COUNT = 16
 # A leader whose own work has delayed its loop has the followers wait this many times as long, for
-# the given time (journal/bug-batches-delay-failover.md).
+# the given time (journal/bugs/replication/batches-delay-failover.md).
 _EXTENSION_FACTOR = 2
 _EXTENSION_LIFETIME_SECONDS = 1.0
 # The longest extension, in election timeouts.

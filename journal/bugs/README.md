@@ -1,0 +1,515 @@
+# Bugs
+
+One note for each bug: its cause, the fix, what failed and its tests, as they were then. Names such as KR22 are from the testers' lists, which are not in this repository.
+[Known issues](../../docs/known-issues.md) has the bugs that are open today.
+
+## Deciding shifts
+
+A rule was checked once, when a request arrived, although its inputs could change before the decision. Or the leader reordered work that shared a site or a shift.
+
+- [A batch was decided out of order](shifts/batch-decided-out-of-order.md)
+- [A cancelled shift read `cancelling` after a recovery](shifts/cancelled-shift-reads-cancelling.md)
+- [A rebuilt region exported `cancelled` shifts as `cancelling`](shifts/cancelled-shift-returns-to-cancelling.md)
+- [A participant that is cut off beyond retention missed an ending](shifts/cut-off-participant-misses-ending.md)
+- [A failed call named the wrong cause](shifts/error-hides-its-cause.md)
+- [A finished shift was revoked](shifts/finished-shift-revoked.md)
+- [Hints omitted a site's share](shifts/hints-omit-site-share.md)
+- [A replacement was accepted after its base had ended](shifts/replacement-of-ended-shift-accepted.md)
+- [A row's revision wrapped around](shifts/revision-wrap.md)
+- [One site's cancellations blocked a stream](shifts/shared-id-half.md)
+- [A new site share ignored earlier shifts](shifts/site-share-ignores-earlier-shifts.md)
+- [Barely used site shares hid an exhausted one from the hints](shifts/small-shifts-hide-site-share.md)
+- [An uncertain replacement stayed open for 60 s](shifts/uncertain-replacement-stays-open.md)
+
+## Limits, curtailment and attestations
+
+Most said `applied`, or gave a count, from what one region or one call had seen. The others had a second rule for selecting shifts, which disagreed with the first.
+
+- [`line acknowledge` reported a transit line that it had not freed](limits/acknowledge-applied-across-partition.md)
+- [An acknowledgement was applied without effect](limits/acknowledge-applied-without-effect.md)
+- [`line acknowledge` called an unfreed shift acknowledged](limits/acknowledge-counts-unfreed-shift.md)
+- [`line acknowledge` failed on a region's second line](limits/acknowledge-second-line.md)
+- [An attestation was applied without effect](limits/attest-applied-without-effect.md)
+- [Before activation, a silent source blocked a whole attestation](limits/attestation-blocked-before-activation.md)
+- [Attestations delay a curtailment while a region rebuilds (partly fixed)](limits/attestations-delay-curtailment.md)
+- [A confirmation read `applied` above the limit](limits/confirmation-reads-applied.md)
+- [A repeated curtailment counted no shifts](limits/curtailment-count-after-retry.md)
+- [A curtailment revoked a shift that fitted](limits/curtailment-revokes-fitting-shift.md)
+- [A curtailment revoked the older shift](limits/curtailment-revokes-older-shift.md)
+- [One line's changes blocked its region's other lines](limits/full-audit-trail.md)
+- [An interrupted attestation became `applied` without its rest](limits/interrupted-attestation-reads-applied.md)
+- [A limit reads `applied` if the region and its caller are both ahead](limits/limit-applied-when-caller-is-ahead.md)
+- [During a backlog, line reports made other sites' listings fail](limits/line-reports-starve-site-listings.md)
+- [`line show` named the sites of the previous call](limits/line-show-names-stale-sites.md)
+- [After a step of over 21 hours, `line show` marked nothing as pending](limits/long-step-hides-pending-limit.md)
+- [Many line changes stalled a region in every interval](limits/many-changes-stall-region.md)
+- [A pending attestation freed a later revocation](limits/pending-attestation-frees-later-revocation.md)
+- [A line above its limit read open](limits/pending-limit-shown-as-open.md)
+- [A preview listed nothing, or described another change](limits/preview-without-curtail-lists-nothing.md)
+- [A raised limit started early](limits/raised-limit-starts-early.md)
+- [A refused limit was applied later](limits/refused-limit-applied-later.md)
+- [A refused limit with a partial interval was applied later](limits/refused-partial-limit-applied-later.md)
+- [A relative time raised a limit early](limits/relative-time-raises-limit-early.md)
+- [A transit line counted a replacement twice](limits/replacement-counts-twice-after-attestation.md)
+- [An acknowledgement counted shifts that it did not free](limits/transit-acknowledgement.md)
+- [An attestation on a transit line was `applied` without a revoked shift](limits/transit-attestation-omits-revoked-shift.md)
+- [An unconfirmed line revoked other shifts than its previews listed](limits/unconfirmed-curtailment-differs-from-preview.md)
+
+## Exports and event feeds
+
+A transit region served a period whose terminations it had not received, or a cursor depended on which files one replica had deleted. An export must know how far each source's stream has come.
+
+- [`export --at` billed a cut-off source's cancelled shift](exports/at-export-bills-cancelled-shift.md)
+- [An attestation removed shifts from the export of an earlier time](exports/attestation-erases-past-export.md)
+- [Cancelled energy wrapped around](exports/cancelled-energy-overflows.md)
+- [A gateway of 0.3.0 refused the event cursor of an upgraded one](exports/cursor-refused-during-upgrade.md)
+- [A cursor skipped another region's deleted events](exports/cursor-skips-deleted-events.md)
+- [After a change of leader, an event cursor skipped a cancellation](exports/cursor-skips-ending-after-leader-change.md)
+- [The feed omitted a retained shift's events](exports/events-of-retained-shift-lost.md)
+- [`export --at` listed a shift on a line that it had left](exports/export-at-lists-attested-shift.md)
+- [The feed kept an acceptance after deleting its cancellation](exports/feed-keeps-acceptance-without-ending.md)
+- [`held_mwh` includes power that a replacement also counts](exports/held-energy-includes-replacement.md) (superseded)
+- [`--include-refused` hid retained events](exports/include-refused-hides-events.md)
+- [A period before a source's outage could not be exported](exports/past-period-export-is-refused.md)
+- [An export with `--since` omitted a cut-off source's cancellation](exports/since-export-omits-cancellation.md)
+- [A transit region that was stopped beyond retention settled a revoked shift in full](exports/stopped-transit-bills-revoked-shift.md)
+- [A transit line's export omitted an accepted shift](exports/transit-export-omits-accepted-shift.md)
+- [A transit line exported a revoked shift as accepted](exports/transit-exports-revoked-shift-as-accepted.md)
+- [A transit line's summary billed a cancelled shift](exports/transit-summary-bills-cancelled-shift.md)
+- [A shift that only read `unknown` was billed, and exports waited](exports/unknown-shift-billed-early.md)
+
+## Recovering a region
+
+Nearly all have one cause: the lost log alone had an answer, a limit or a time, and the rebuild guessed it. Patching each guess added more bugs. [Derived decisions](../derived-decisions.md), [protected outcomes](../protected-outcomes.md) and [stored line settings](../line-settings.md) removed the cause.
+
+- [An acknowledgement after a recovery revokes an accepted shift](recovery/acknowledgement-revokes-shift-after-recovery.md) (superseded)
+- [An `applied` acknowledgement or attestation was lost with the leader](recovery/applied-declaration-is-uncommitted.md)
+- [A corrupt sole survivor lost all of its line changes](recovery/corrupt-sole-survivor-loses-log.md)
+- [A transit export billed a cancelled shift while its source rebuilt](recovery/export-beside-rebuilding-source.md)
+- [A forced recovery refused or moved an accepted shift](recovery/forced-recovery-refuses-accepted-shift.md)
+- [A line's listing omitted shifts during a rebuild](recovery/line-listing-omits-shifts-during-rebuild.md)
+- [A lost increase of a limit revoked valid shifts](recovery/lost-increase-curtails-shifts.md)
+- [An old backup made a healthy region export a cancelled shift as accepted](recovery/old-backup-undoes-forgotten-cancellation.md)
+- [After a rebuild, a line held the sum of a shift and its replacement](recovery/rebuild-adds-replacement-to-old-shift.md)
+- [A request during a rebuild ended a shift a second time](recovery/rebuild-ends-shift-again.md)
+- [A stalled rebuild hid known revocations from a polling site](recovery/rebuild-hides-known-revocations.md)
+- [A rebuild waits for every other region](recovery/rebuild-needs-every-region.md)
+- [A forced recovery lost refusals that another region had received](recovery/rebuild-omits-refusals.md)
+- [A rebuild pushed the revocation of a cancelled shift](recovery/rebuild-revokes-cancelled-shift.md)
+- [A rebuild settles a replaced shift for too long](recovery/rebuild-settles-replaced-shift-late.md) (superseded)
+- [`region recover` failed if a replica started meanwhile](recovery/recover-fails-beside-starting-replica.md)
+- [A recovered region briefly listed its old revocations as complete](recovery/recovered-region-lists-old-revocations.md)
+- [Cancellations erased a recovered total](recovery/recovered-total-drops-after-cancellation.md)
+- [Two recoveries settled a shift twice](recovery/recoveries-count-old-shifts-twice.md)
+- [A source's recovery made a healthy region report retained shifts as deleted](recovery/recovery-blocks-healthy-region-export.md)
+- [A forced recovery dropped a limit or an acceptance that its disk had](recovery/recovery-drops-confirmed-entries.md) (superseded)
+- [A recovery erased the shifts to an added region](recovery/recovery-erases-shifts-to-added-region.md) (superseded)
+- [A forced recovery loses decisions that no other region had received](recovery/recovery-loses-unreported-decisions.md) (superseded)
+- [A recovery from backups older than a line overloaded it](recovery/recovery-omits-added-line.md)
+- [After a recovery from an old backup, a cancelled replacement reads accepted](recovery/recovery-revives-forgotten-replacement.md)
+- [After a recovery from an old backup, forgotten IDs got false responses](recovery/recovery-revives-forgotten-shifts.md)
+- [A recovery from an old backup counted a revocation twice](recovery/restored-revocation-ends-twice.md)
+- [A region that had detected its rollback booked another line above a lost limit](recovery/rollback-halts-one-stream.md)
+- [A region missed a rollback that a peer could have shown](recovery/rollback-hidden-by-later-messages.md)
+- [A rollback of a region's disks lost a limit undetected](recovery/rollback-loses-limit-undetected.md) (superseded)
+- [A rolled-back region listed its old revocations as complete](recovery/rolled-back-region-lists-old-revocations.md)
+- [A rolled-back region refused an accepted shift whose ID was ahead](recovery/rolled-back-region-refuses-accepted-id.md)
+- [A region that had detected its rollback served its old state](recovery/rolled-back-region-serves-old-state.md)
+- [A cancellation of a lost shift stayed open](recovery/routeless-cancellation-stays-open.md)
+- [A rebuild under cluster version 4 left a revocation without a route](recovery/routeless-revocation.md)
+- [A shift without a route was counted on another route](recovery/routeless-shift-counted-on-another-route.md)
+- [A transit region ended its rebuild before the source](recovery/transit-rebuild-ends-before-source.md)
+- [A disk from before cluster version 5 imposed its uncommitted endings](recovery/uncommitted-ending-of-older-disk.md)
+- [A forced recovery ended a shift whose replacement was refused](recovery/uncommitted-replacement-ends-shift.md)
+- [A forced recovery billed a shift from an uncommitted vote](recovery/uncommitted-vote-billed-early.md)
+- [Every region of a route loses the same shift](recovery/whole-route-loses-shift.md) (superseded)
+
+## Clocks
+
+Clocks that were wrong together confirmed each other, since a region had no evidence but wall clocks. See [further sources of time](../time-sources.md).
+
+- [Regions that boot with slow clocks confirm each other](clocks/alliance-boots-with-slow-clocks.md) (superseded)
+- [Log time follows a drift of all wall clocks](clocks/common-drift-is-followed.md) (superseded)
+- [`node confirm-time` misses the successor of a paused leader](clocks/confirm-time-misses-new-leader.md)
+- [An isolated region adopted slow clocks after an outage](clocks/isolated-region-adopts-slow-clocks.md)
+- [`14.30` was read as 14:00](clocks/malformed-time-misread.md)
+- [An objection confirmed a fast clock, and survived a rebuild](clocks/objection-confirms-fast-clock.md)
+- [An objection to slow clocks stopped the regions on 0.3.0](clocks/objection-stops-released-regions.md)
+- [Log time stays behind after an unreported pause of all machines](clocks/paused-alliance-stays-behind.md) (superseded)
+- [A rebuild blocked the sites' clock check, and a line's other direction](clocks/rebuild-blocks-clock-check-and-other-direction.md)
+- [A region whose log time is ahead needs a rebuild](clocks/region-ahead-needs-rebuild.md)
+
+## Stored shifts
+
+One damaged page or failed read cost a whole file or replica, or a disk read ran where other requests waited for it.
+
+- [A cold cache makes requests about old shifts late](storage/cold-cache-delays-old-shifts.md)
+- [The leader guessed which requests form a batch](storage/cold-replacement-batch-boundary.md)
+- [A corrupt first page of a sealed file was never repaired](storage/corrupt-header-page-not-repaired.md)
+- [One corrupt page on each of two replicas stopped the region](storage/corrupt-pages-discard-majority.md)
+- [A region stopped if each replica's replay needed another corrupt page](storage/corrupt-pages-stop-every-replay.md)
+- [Different corrupt pages of totals were never repaired](storage/corrupt-totals-never-repaired.md)
+- [A replica's memory grew while its disk was full](storage/full-disk-grows-memory.md)
+- [A leader that could not write or read its files kept leading](storage/leader-without-storage-keeps-leading.md)
+- [A read error stopped every replay that needed the page](storage/read-error-stops-replay.md)
+- [A short retention turned merging off](storage/short-retention-stops-merging.md)
+- [A follower's download stopped the leader's merges](storage/snapshot-download-stops-merging.md)
+
+## Replication and failover
+
+A timer was adapted to one fault and delayed the reaction to another, or a member acted on evidence from before a pause or a stop. See [the fixed election timeout](../fixed-election-timeout.md).
+
+- [One site's batches make a failover late for the others](replication/batches-delay-failover.md)
+- [A corrupt last block of a log lost an applied limit](replication/corrupt-last-block-loses-limit.md) (superseded)
+- [A silent leader makes slow decisions late](replication/failover-adds-to-slow-decisions.md)
+- [A fence ends before its member has replayed the log](replication/fence-ends-before-log-replay.md)
+- [A lost packet makes a decision late, or refuses a shift that fits](replication/first-packet-loss-refuses-shift.md)
+- [`force-recover --discard-log` could not be repeated](replication/full-disk-discard-log-cannot-repeat.md)
+- [A restarted replica could not rejoin while another one's disk hung](replication/hung-disk-blocks-rejoin.md)
+- [A follower with a hung disk made the leader keep 16 GiB of log](replication/hung-follower-holds-log.md)
+- [A change of leader restarted a snapshot download](replication/leader-change-restarts-download.md)
+- [A leader read an entry that it had just compacted](replication/leader-reads-compacted-entry.md)
+- [A new leader's long backlog refuses shifts that fit](replication/long-backlog-refuses-shifts.md) (superseded)
+- [A restart beside an absent member stopped the group](replication/long-timers-skip-fence.md)
+- [A forced recovery moved the time of an acceptance or a cancellation](replication/paused-leader-moves-acceptance.md)
+- [A probe that waited through a pause read a fenced member as ready](replication/pending-probe-reads-stale-readiness.md)
+- [A follower's planned restart just after its leader went silent stopped the group](replication/planned-stop-after-leader-loss.md)
+- [A planned stop ended the fence of a replica that was still downloading](replication/planned-stop-ends-fence-too-early.md)
+- [Under CPU load, a planned stop beside a paused replica skipped its fence](replication/planned-stop-misses-fence-under-load.md)
+- [A resumed member read `ready` while it was fenced](replication/resumed-member-is-ready-while-fenced.md)
+- [A group whose machines were rolled back looks intact](replication/rolled-back-group-looks-intact.md) (superseded)
+- [Hints of site shares stalled the leader of a full line](replication/site-hints-stall-leader.md)
+- [Beside a dead and a slow follower, no acceptance was timely](replication/slow-follower-makes-acceptances-late.md) (superseded)
+- [A snapshot download collapsed on a slow link](replication/slow-link-stalls-snapshot-download.md)
+- [A region stopped if a replica stalled during another one's planned stop](replication/stall-during-planned-stop.md)
+- [Stalls make decisions late](replication/stalls.md)
+- [A leader that its clients could not reach kept leading](replication/unreachable-leader-keeps-leading.md)
+- [A region stops if its leader fails while a wiped replica refills](replication/wipe-then-leader-loss-stops-region.md)
+
+## Gateways and HTTP
+
+One connection or site could use an unbounded share of the loop, the memory or the download slots.
+
+- [An aborted download kept its slot](gateways/aborted-download-keeps-slot.md)
+- [Acknowledged revocations were listed again](gateways/acknowledged-revocation-returns.md)
+- [Overload outlasted a burst if all clients ignored their pauses](gateways/careless-clients-prolong-overload.md)
+- [A planned stop logged "I/O operation on closed epoll object"](gateways/closed-epoll-during-stop.md)
+- [A cancellation with the body `{}` got 413](gateways/empty-object-too-large.md)
+- [A large listing pinned the gateway's memory](gateways/listing-pins-gateway-memory.md)
+- [One site's HTTP requests stalled the gateways](gateways/one-site-stalls-gateways.md)
+- [Pipelined batches overloaded an idle gateway](gateways/pipelined-batches-overload-idle-gateway.md)
+- [Pipelined shift requests missed the deadline](gateways/pipelined-requests-miss-deadline.md)
+- [A partial list of revocations looked complete](gateways/revocation-list-incomplete.md)
+- [Two slow readers blocked a gateway's model downloads](gateways/slow-readers-block-model-downloads.md)
+
+## The Python client
+
+A subscription or an acknowledgement belonged to a task, event loop or process that ended or forked, while its shift kept running.
+
+- [The child of a closed parent never acknowledged](client/child-of-closed-parent-never-acknowledges.md)
+- [A client beside the site daemon acknowledged the daemon's shift](client/client-acknowledges-daemon-shift.md)
+- [`close` left other threads' calls blocked](client/close-hangs-concurrent-calls.md)
+- [A closed client booked shifts and dropped their revocations](client/closed-client-books-without-revocations.md)
+- [`loop.close()` lost the subscriptions](client/closed-event-loop-loses-subscriptions.md)
+- [An `async def` callback was acknowledged without running](client/coroutine-callback-acknowledged-unrun.md)
+- [An `async def on_token_refused` never ran](client/coroutine-token-callback-never-runs.md)
+- [`export --at` omitted held shifts](client/export-at-omits-held-shifts.md)
+- [An export omitted an added region](client/export-omits-added-region.md)
+- [Failing callbacks blocked the others](client/failing-callbacks-starve-others.md)
+- [One exception in a coroutine filter dropped a revocation](client/failing-coroutine-filter-drops-revocation.md)
+- [A fork during a handshake blocked the child](client/fork-during-handshake-deadlocks.md)
+- [A fork lost the subscriptions](client/forked-client-loses-subscriptions.md)
+- [A forked process acknowledged another one's running load](client/forked-worker-acknowledges-running-load.md)
+- [An idle worker ran the callback and could not exit](client/idle-worker-callback-blocks-exit.md)
+- [An interrupted call acknowledged a replaced shift](client/interrupted-replacement-acknowledged.md)
+- [A lost cancellation was reported as done](client/lost-cancellation-reported-done.md)
+- [Revocations stopped with the main thread](client/main-thread-exit-stops-revocations.md)
+- [A new event loop lost the subscriptions](client/next-event-loop-loses-subscriptions.md)
+- [The previous manifest hid a new region](client/old-manifest-hides-region.md)
+- [One overloaded gateway had requests rejected although another was healthy](client/one-overloaded-gateway-pauses-site.md)
+- [A parent acknowledged a live worker's shift while its callback ran](client/parent-acknowledges-worker-shift.md)
+- [Some exceptions ended the delivery of revocations](client/raising-callback-not-repeated.md)
+- [A client that was entered again dropped revocations](client/reentered-client-drops-revocations.md)
+- [Another region's tombstone read as a shift's cancellation](client/rejected-cancellation-reads-cancelled.md)
+- [A rejected cancellation took effect](client/rejected-cancellation-takes-effect.md)
+- [A replaced shift of a stopped daemon stays held](client/replaced-daemon-shift-stays-held.md)
+- [Calls on a later event loop raised RuntimeError](client/replacement-event-bound-to-old-loop.md)
+- [A worker with the process ID of the client's creator blocked](client/reused-process-id-hangs-client.md)
+- [A revoked token completed a request](client/revoked-token-completes-request.md)
+- [A temporary refusal of the token ended a client's revocations](client/stale-gateway-ends-revocations.md)
+- [`subscribe` refused an added region](client/subscribe-refuses-added-region.md)
+- [A callback that failed in a TaskGroup was not repeated](client/task-group-callback-not-repeated.md)
+- [`?preview=true` curtailed for real](client/unknown-query-parameter-ignored.md)
+- [A worker's replacement acknowledged a shift of the program's earlier run](client/worker-acknowledges-inherited-shift.md)
+- [A worker's `close()` skipped the acknowledgement of its replacement](client/worker-close-skips-acknowledgement.md)
+- [An ended worker's shift outside the home region was revoked unnoticed](client/worker-region-has-no-subscriber.md)
+- [A worker's second replacement was refused](client/worker-second-replacement-refused.md)
+
+## The site daemon
+
+The plan, the bookings and the equipment followed different clocks or different states after a restart, or an admitted job was judged again. See [a site's time](../site-time.md) and [job admission](../job-admission.md).
+
+- [A clock correction that is adopted late credits time that never ran](sites/adopted-correction-credits-future-time.md) (superseded)
+- [A daemon cancels a begun shift instead of adopting it](sites/adoption-cancels-started-shift.md)
+- [A late revision discharged an empty battery bank](sites/battery-revision-exceeds-capacity.md)
+- [A busy site withheld its acknowledgement](sites/busy-site-withholds-acknowledgement.md)
+- [Load stayed remote after another program had cancelled its shift](sites/cancelled-shift-keeps-remote-load.md)
+- [An admitted job finished late when every apply_command became slow](sites/changed-job-ignores-call-duration.md)
+- [A client acknowledged a shift that the daemon had adopted](sites/client-acknowledges-adopted-shift.md)
+- [A job lost its admission or its progress once the next interval was decided](sites/decision-ends-running-job.md)
+- [The listings before a decision exhausted the operator's call limit](sites/decision-listings-exhaust-call-limit.md) (superseded)
+- [A decision omitted a shift that another program had just booked](sites/decision-omits-recent-shift.md) (superseded)
+- [An earlier apply_command confirmed a changed job's admission](sites/earlier-call-confirms-changed-job.md)
+- [An early decision started a cancelled shift](sites/early-decision-starts-cancelled-shift.md)
+- [An unchanged total power hid a slow apply_command](sites/equal-power-hides-slow-call.md)
+- [One writer's expired timeout applied to the next writer](sites/expired-writer-timeout-persists.md)
+- [A site stays on its local policy after a fast clock is corrected](sites/fast-clock-costs-two-models.md) (superseded)
+- [Correct measurements overcharged a battery under a fast operator clock](sites/fast-operator-clock-overcharges-battery.md)
+- [Adopting a fast operator clock left a gap in the setpoints](sites/fast-operator-clock-skips-setpoints.md)
+- [An operator's fast clock stopped load that was still credited](sites/fast-operator-clock-stops-load.md)
+- [An operator's fast clock made its site release the running interval](sites/fast-operator-clock-unbooks-load.md)
+- [A feasible job missed its admission](sites/feasible-job-misses-admission.md) (superseded)
+- [The first slow apply_command made an admitted job late](sites/first-slow-command-makes-job-late.md)
+- [A full disk ended the site daemon](sites/full-disk-ends-daemon.md)
+- [An ignored clock correction dropped the running setpoint](sites/ignored-clock-correction-drops-setpoints.md) (superseded)
+- [A writer truncated `jobs.toml` between the check and the read](sites/job-file-rewrite-race.md)
+- [An operator's lead of over 300 s released a running interval](sites/large-operator-lead-unbooks-load.md)
+- [Jobs of a large plan lost the partial intervals of their windows](sites/large-plans-are-approximate.md) (superseded)
+- [Sites that listed their shifts at once could not request any](sites/listings-of-all-sites-unmeasured.md)
+- [A lower power cap left an impossible job admitted](sites/lowered-cap-keeps-admission.md)
+- [A bank with a lowered capacity was discharged when empty](sites/lowered-capacity-discharges-empty-bank.md)
+- [A new site with a failing apply_command kept its whole booking](sites/new-failing-site-keeps-bookings.md)
+- [A step of the operator's clock stopped its site](sites/operator-clock-step-stops-site.md) (superseded)
+- [The operator kept one meter's load as the site's total](sites/operator-keeps-partial-meter-total.md)
+- [A shift stayed at full power for its last interval](sites/partly-used-shift-stays-booked.md)
+- [One posted job ended the daemon at every start](sites/posted-job-prevents-daemon-start.md)
+- [Posted or imported readings did not revise the plan](sites/posted-readings-do-not-revise-plan.md)
+- [Progress was credited to an expired job](sites/progress-goes-to-expired-job.md)
+- [A progress report took away an admission](sites/progress-report-revokes-admission.md)
+- [A reconnected site started load under a revoked shift](sites/reconnected-site-starts-revoked-shift.md)
+- [A recovered apply_command started a released shift](sites/recovered-command-starts-released-shift.md)
+- [A site with a correct clock cancelled its shifts after an outage](sites/region-outage-reads-as-clock-skew.md)
+- [Relaxing a job took away its admission](sites/relaxed-job-loses-admission.md)
+- [Repeated single runs credited intervals that they dropped](sites/repeated-once-credits-dropped-interval.md)
+- [Rewriting `jobs.toml` took away an admission](sites/rewritten-job-file-loses-admission.md)
+- [A waiting job took an admission while `jobs.toml` was rewritten](sites/rewritten-job-file-yields-to-waiting-job.md)
+- [Prices in a second currency stopped the daemon](sites/second-currency-disables-site.md)
+- [A second restart released a shift that the equipment still followed](sites/second-restart-releases-running-shift.md)
+- [Lowering interval_minutes withdrew the running setpoint](sites/shorter-interval-drops-setpoints.md)
+- [The revision of `site run --once` removes the running setpoint](sites/single-run-drops-running-setpoint.md)
+- [`site run --once` ignored an open `jobs.toml`](sites/single-run-ignores-open-job-file.md)
+- [`site run --once` leaves an adopted shift booked and unused](sites/single-run-leaves-adopted-shift-idle.md)
+- [`site run --once` dated `stored_kwh` at the next interval](sites/single-run-misdates-stored-energy.md)
+- [`site run --once` reads a half-written `jobs.toml`](sites/single-run-reads-truncated-job-file.md)
+- [A site with a wrong clock ran remote load outside its booking](sites/site-clock-skew-runs-unbooked-load.md) (superseded)
+- [A power loss could lose a site's new directories](sites/site-directories-not-synced.md)
+- [A corrected clock still counted as skewed through a gateway of 0.3.0](sites/skew-persists-with-old-gateway.md)
+- [A slow apply_command made an admitted job late](sites/slow-apply-makes-admitted-job-late.md)
+- [An operator's slow clock destroyed a site's token](sites/slow-operator-clock-destroys-token.md)
+- [A site with an old disk used a lower model version](sites/slow-operator-clock-lowers-model-version.md) (superseded)
+- [A slow site clock left gaps between setpoints](sites/slow-site-clock-leaves-gaps.md) (superseded)
+- [Admitted jobs fall short when every apply_command takes 25 s (partly fixed)](sites/steady-slow-calls-make-jobs-late.md)
+- [An abandoned apply_command moved load after the acknowledgement](sites/surviving-apply-command-overloads-line.md)
+- [An interval whose apply_command failed stays booked (a limit)](sites/unapplied-interval-stays-booked.md)
+- [A bad jobs.toml prevented a restart](sites/unparsable-jobs-file-prevents-restart.md)
+- [A site under 8 days old used a degraded model unchecked](sites/young-site-uses-degraded-model.md)
+
+## Importing history
+
+The importer inferred a column's meaning from its header or its values, and each correction misread another file. [Column mappings](../column-mappings.md) store no guess.
+
+- [`CET` in a header did not have to agree with `--timezone`](import/abbreviated-zone-is-ignored.md)
+- [Accept clock ranges across a clock change](import/clock-ranges-read-as-offsets.md)
+- [Check a region's price under the write lock](import/concurrent-imports-store-two-prices.md)
+- [One wrong reading hid a daily register](import/daily-register-with-dropout.md)
+- [A daily register with a gap was stored as interval energy](import/daily-register-with-gap.md)
+- [A text column that starts empty renames the sites](import/empty-text-column-renames-sites.md) (superseded)
+- [An ENTSO-E time such as 14.30 was read as 14:00](import/entsoe-fractional-time.md)
+- [German production, gas and total columns were stored as sites](import/german-columns-are-sites.md) (superseded)
+- [One Green Button meter gave two loads](import/green-button-meter-stored-twice.md)
+- [Do not read GMT/BST headers as UTC](import/header-overrides-timezone-option.md)
+- [An inactive tariff register dropped readings](import/inactive-tariff-register-drops-readings.md)
+- [Two unequal daily ramps are refused as a register](import/inexact-ramp-is-refused.md) (superseded)
+- [A daily register, hour 25 and a production column were misread](import/known-import-misreads.md) (superseded)
+- [A gas meter after the first rows was stored as a load](import/late-gas-rows-are-load.md)
+- [Late samples overwrote their neighbors, or were not stored](import/late-samples-overwrite-or-vanish.md)
+- [The maximum was stored instead of the mean](import/maximum-stored-instead-of-mean.md) (superseded)
+- [A mid-peak register became a second site](import/mid-peak-register-is-site.md)
+- [Store a gap where a channel's value is missing](import/missing-channel-counts-as-zero.md)
+- [Refuse NEM12 files that lack a configured channel](import/nem12-channel-correction-replaces-sum.md)
+- [A new site's first reading got a 500](import/new-history-is-locked.md)
+- [A NEM12 channel's null first day counted as 0](import/null-channel-day-counts-as-zero.md)
+- [A NEM12 import stored nothing and succeeded](import/null-channel-import-stores-nothing.md)
+- [Days in two files of an archive were stored twice](import/overlapping-nem12-members-are-added.md)
+- [Posted readings changed intervals that they did not cover](import/posted-readings-rewrite-history.md)
+- [A price column was stored as a load](import/price-column-is-load.md) (superseded)
+- [Keep a stored price in its region](import/price-import-moves-other-region.md)
+- [Do not take a total price for a SMARD column](import/private-price-taken-for-smard.md)
+- [A lifetime register with one high reading was imported as a load](import/register-with-outliers.md)
+- [Enable secure_delete for every history write](import/remove-leaves-readings-in-file.md)
+- [A rename crashed the operator](import/rename-crashes-operator.md)
+- [Row order swapped the autumn hours](import/row-order-swaps-autumn-hour.md)
+- [A short register with one fall was imported as a load](import/short-register-is-load.md)
+- [A site's name can be taken for a statistic, and the reverse](import/site-name-resembles-statistic.md) (superseded)
+- [A table sorted by local time swapped the autumn hours](import/sorted-table-swaps-autumn-hour.md)
+- [Read headers that name a start as interval starts](import/start-header-read-as-end.md)
+- [Stated intervals were ignored](import/stated-interval-is-ignored.md)
+- [A temporary NEM12 channel made gaps of other days](import/temporary-channel-drops-other-days.md)
+- [Refuse dates that may start with a two-digit year](import/two-digit-year-guessed.md)
+- [A column that started with an unknown marker was dropped](import/unknown-marker-drops-column.md)
+
+## Privacy budgets and trainers
+
+Most compared readings to decide whether two names were one meter, which both missed copies and let one site affect another. [Declared privacy IDs](../privacy-ids.md) replaced that. In the rest, a trainer's time or failure [depended on the sample](../sample-independent-training.md).
+
+- [A bfloat16 trainer was reported as not clipping](privacy/bfloat16-trainer-fails.md)
+- [A self-clipping trainer was called once for each block](privacy/block-trainer-times-out.md) (superseded)
+- [A closed meter left recent ones unconfirmed](privacy/closed-meter-excludes-recent-meters.md) (superseded)
+- [A confirmed closed meter makes current meters unconfirmed at 28 days](privacy/confirmed-meter-excludes-fleet.md) (superseded)
+- [A shared constant history granted a second budget](privacy/constant-history-grants-second-budget.md) (superseded)
+- [A correct zero gradient counts as a failure (given up)](privacy/correct-zero-gradient-is-replaced.md)
+- [A later daily file confirmed a copy, which got a second budget](privacy/daily-import-confirms-copy.md) (superseded)
+- [One damaged page keeps an operator's new meters out of the ledger](privacy/damaged-page-blocks-ledger-entries.md) (superseded)
+- [Meters that exchanged site numbers trained on each other's budgets](privacy/exchanged-site-numbers.md) (superseded)
+- [An idle or slightly different day gave a new site number a second budget](privacy/idle-day-grants-second-budget.md) (superseded)
+- [One unconfirmed idle site could time out the trainer in every round](privacy/idle-site-times-out-trainer.md) (superseded)
+- [An imported name was compared only in its first import](privacy/imported-name-compared-once.md) (superseded)
+- [Independent chargers are taken for copies of one another](privacy/independent-chargers-unconfirmed.md) (superseded)
+- [A copy got a second budget if the common days arrived late](privacy/late-file-hides-copy.md) (superseded)
+- [A flipped bit in the ledger granted a second budget](privacy/ledger-bit-flip-refunds-budget.md)
+- [A full ledger and the block unit let one site exclude another](privacy/ledger-cap-and-blocks-couple-sites.md) (superseded)
+- [Long training showed in the upload's time](privacy/long-training-shows-in-upload-time.md) (superseded)
+- [A site with scattered gaps kept later sites out of training](privacy/lossy-site-blocks-later-sites.md) (superseded)
+- [A negated copy got a second budget](privacy/negated-copy-gets-second-budget.md) (superseded)
+- [One new meter left the meters of a slower provider unconfirmed](privacy/new-meter-excludes-lagging-meters.md) (superseded)
+- [One block with NaN could time out a custom trainer](privacy/nonfinite-block-times-out-trainer.md) (superseded)
+- [Trainers that returned only NaN stayed active](privacy/nonfinite-trainers-leave-lone-gradient.md) (superseded)
+- [A meter with one day of readings made most of an import unconfirmed](privacy/one-day-meter-blocks-fleet.md) (superseded)
+- [Two privacy bugs that were given up](privacy/open-privacy-limits.md) (superseded)
+- [Part of a day under an old site number gave the new number a second budget](privacy/partial-day-grants-second-budget.md) (superseded)
+- [The refusal of a copy shows a site that another meter has its readings](privacy/refusal-shows-another-meter.md) (superseded)
+- [A scaled copy of a regular load got a second budget](privacy/regular-load-copy.md) (superseded)
+- [Removing a site lowered the reported epsilon of an alliance of 0.1.0](privacy/removal-lowers-block-epsilon.md) (superseded)
+- [A removal released a renumbered site](privacy/removal-releases-renumbered-site.md) (superseded)
+- [A renumbered site got a second budget](privacy/renumbered-site-second-budget.md) (superseded)
+- [A renumbered site with daily gaps got a second budget](privacy/renumbered-sparse-site-second-budget.md) (superseded)
+- [Restoring current backups refunded a budget](privacy/restored-backups-refund-budget.md)
+- [A coarsely rounded copy of a regular load is stored](privacy/rounded-regular-copy-is-stored.md) (superseded)
+- [The spent epsilon fell to 0 after a restart or restore](privacy/spent-epsilon-falls-to-zero.md)
+- [A standby meter leaves later sites unconfirmed](privacy/standby-meter-blocks-later-sites.md) (superseded)
+- [A stored copy of forwarded readings got a second budget](privacy/stored-copy-second-budget.md) (superseded)
+- [A rounded copy got a second budget if it was shifted in time or counted in pulses](privacy/time-shifted-copy-gets-budget.md) (superseded)
+- [A trainer that called `sys.exit` ended its operator](privacy/trainer-exit-ends-operator.md)
+- [A confirmation made with 0.3.0 can be revoked after the upgrade](privacy/upgrade-revokes-confirmation.md) (superseded)
+- [A partly regular load that 0.3.0 had imported could be copied](privacy/upgraded-store-misses-partly-regular-copy.md)
+- [A regular load that 0.3.0 had imported could be copied](privacy/upgraded-store-misses-regular-copy.md)
+- [Zero readings gave a renumbered meter a second budget](privacy/zero-readings-grant-second-budget.md) (superseded)
+
+## Training rounds
+
+Nodes judged a round by different manifests or cluster versions, around an activation or a departure. Or a failure was [attributed](../round-attribution.md) without proof.
+
+- [The round that was open during the activation could abort](rounds/activation-aborts-open-round.md)
+- [Added operators that did not run stopped training](rounds/added-operators-stop-training.md)
+- [Aggregator clocks that were ahead stopped training](rounds/aggregator-clocks-ahead-stop-training.md)
+- [Aggregators advised a forced recovery after a clock correction](rounds/aggregator-status-advises-recovery.md)
+- [A gradient on a checkpoint could enter an ordinary sum](rounds/checkpoint-gradient-in-ordinary-sum.md)
+- [A lower collection timeout aborted every round](rounds/collection-timeout-not-adopted.md)
+- [A departure just after a key generation stopped training](rounds/departure-voids-key-epoch.md)
+- [Running operators ignored `[training] enabled = true`](rounds/enabled-training-not-adopted.md)
+- [Failing trainers formed the gradient quorum](rounds/failing-trainers-expose-operator.md) (superseded)
+- [Trainers that started to fail left one gradient in a sum](rounds/failing-trainers-leave-lone-gradient.md) (superseded)
+- [A recovered round log was behind the operators](rounds/forced-recovery-needs-operator-restart.md)
+- [Training never resumed after a forced recovery of five aggregators](rounds/forced-recovery-strands-model.md)
+- [A former member's key counted in every later certificate](rounds/former-member-certifies-models.md)
+- [A hung trainer leaked one model in every round](rounds/hung-trainer-leaks-models.md)
+- [A model that was signed during the activation could become invalid](rounds/late-activation-voids-model.md)
+- [A late departure invalidated published models](rounds/late-manifest-voids-models.md)
+- [A late departure of a signer without an update voided a model](rounds/leaver-without-update-voids-model.md)
+- [A network outage got a correct operator suspended](rounds/network-outage-blames-operator.md)
+- [A round that release 0.1.0 had sealed formed the gradient quorum](rounds/old-manifest-forms-gradient-quorum.md)
+- [One failed link between aggregators aborted the round](rounds/one-failed-link-aborts-round.md)
+- [Restarting every operator during a round was said to block training for 120 s](rounds/operator-restarts-block-next-round.md)
+- [An operator that trained alone revealed its mean gradient](rounds/operator-trains-alone.md)
+- [An operator that biases its updates is not identified (given up)](rounds/poisoning-operator-is-not-identified.md)
+- [A recovered round log reported a published round as aborted](rounds/recovered-log-reports-published-round-aborted.md)
+- [Restarted operators accepted an older model as the latest](rounds/restart-accepts-older-model.md)
+- [A restored ledger copy was reported as current](rounds/restored-copy-reports-old-epsilon.md)
+- [Resumed operators aborted the next round](rounds/resumed-operator-aborts-round.md)
+- [`round retry` did not extend a collecting round](rounds/retry-keeps-collection-deadline.md)
+- [A transient fault suspended an honest operator](rounds/single-failure-blames-operator.md) (superseded)
+- [One slow aggregator aborted every round](rounds/slow-aggregator-stops-training.md)
+- [An operator with a slow clock forced key rotations](rounds/slow-operator-clock-rotates-keys.md)
+- [Two stopped aggregators aborted the round](rounds/two-aggregators-before-seal.md)
+- [Two models of one round could be certified with 16 to 18 holders](rounds/two-models-above-15-holders.md)
+- [Before activation, a restart did not resume training after a forced recovery](rounds/unactivated-recovery-strands-model.md)
+- [An upgrade exposed the last operator of 0.3.0](rounds/upgrade-exposes-last-operator.md)
+- [With exactly 10 holders, a wrong public-key share stopped training for an epoch](rounds/wrong-key-share-with-ten-holders.md)
+
+## Tokens, keys and the manifest
+
+A node or command trusted its own stored copy before it had heard from the others, or reported a revocation that had reached nobody. See [gateway leases](../gateway-leases.md).
+
+- [The authority's backup lost signing keys](identity/authority-restore-loses-signing-keys.md)
+- [One corrupt revocation blocked all later ones](identity/corrupt-entry-blocks-revocations.md)
+- [A default token outlived its predecessor's revocation](identity/default-token-outlives-revocation.md)
+- [An expired certificate had no `action` in `/status`](identity/expired-certificate-has-no-action.md)
+- [A full disk kept a revoked token valid](identity/full-disk-keeps-revoked-token.md)
+- [A node at the limit dropped a reported revocation](identity/full-node-drops-revocation.md)
+- [The poll for revoked keys asked only one other gateway](identity/manifest-poll-one-gateway.md)
+- [An outdated authority reactivated an operator](identity/outdated-authority-reactivates-operator.md)
+- [A site's new token was already revoked](identity/reissued-site-token-is-revoked.md)
+- [A revocation that reached only copies of nodes reported success](identity/remote-keys-revocation-reports-success.md)
+- [Renewal left default tokens that could not be revoked](identity/renewal-orphans-default-tokens.md)
+- [`member approve --replace` kept the stolen key](identity/replace-keeps-stolen-key.md)
+- [A replaced operator got revoked default tokens](identity/replaced-operator-gets-revoked-tokens.md)
+- [A restarted region accepted a revoked token](identity/restarted-region-accepts-revoked-token.md) (superseded)
+- [A restored gateway accepted a revoked token](identity/restored-gateway-accepts-revoked-token.md) (superseded)
+- [A restored operator issued revoked tokens](identity/restored-operator-issues-revoked-token.md)
+- [Revoking another operator's token ID reported success](identity/revoke-id-of-other-operator.md)
+- [`token revoke --id` refused the issuer's name in another case](identity/revoke-id-operator-case.md)
+- [An outdated authority reinstated a revoked key](identity/stale-authority-reports-in-force.md)
+- [A token's `nbf` claim was ignored](identity/token-start-is-ignored.md)
+- [A corrupt file made a running node ignore revocations](identity/unparsable-file-keeps-revoked-token.md)
+- [A revocation that reached no node reported success](identity/unpublished-revocation-reports-success.md)
+- [A node that a revocation has not reached accepts the token](identity/unreached-node-accepts-revoked-token.md) (superseded)
+- [A node started with a corrupt manifest](identity/unverified-manifest.md)
+
+## Backups, membership and upgrades
+
+A command listed files or nodes by a fixed rule that a later feature outdated, or could not be repeated after an interruption.
+
+- [`member activate` gave up on a busy node](operations/activation-gives-up-on-busy-node.md)
+- [A backup included old key shares](operations/backup-includes-old-key-shares.md)
+- [A backup omitted the model checkpoints](operations/backup-omits-checkpoints.md)
+- [An operator's backup omitted the latest model](operations/backup-omits-latest-model.md)
+- [A key replacement never spread from the new node](operations/carried-replacement-never-spreads.md)
+- [`export --at` omitted a departed operator's held shift](operations/departed-export-omits-held-shift.md)
+- [A departed node's directory blocked `member install`](operations/departed-operator-blocks-install.md)
+- [A dry run invalidated a backup](operations/dry-run-invalidates-backup.md)
+- [The export omitted an operator that had left](operations/export-omits-departed-operator.md)
+- [An interrupted `member apply` could not be repeated](operations/interrupted-apply-cannot-repeat.md)
+- [A killed backup left private keys in a hidden directory](operations/killed-backup-leaves-keys.md)
+- [A renewal during an export doubled its rows and totals](operations/renewal-doubles-export.md)
+- [A replaced node's directory blocked the others](operations/replaced-node-blocks-install.md)
+- [`cluster restart` hung after an address change](operations/restart-hangs-after-address-change.md)
+- [A restarted leader was ready before its first commit](operations/restarted-leader-ready-too-early.md)
+- [Rounds starved on a busy machine](operations/rounds-starve-on-busy-machine.md)
+- [An expired certificate hid the other actions in /status](operations/status-action-overwritten.md)
+- [The rolling upgrade test failed for four hours in every 36](operations/upgrade-test-time-of-day.md)
+- [The fault checker excused more than the faults explain](operations/weakened-checks.md)
+
+## The dashboard
+
+It showed health from the absence of an error, as seen by one gateway or one leader. See [what it calls healthy](../dashboard-health.md).
+
+- [The dashboard showed figures where it had none](dashboard/dashboard-figures-for-unknown-values.md)
+- [The dashboard said "Healthy" beside a gateway that rejected everything](dashboard/dashboard-healthy-beside-cut-off-gateway.md)
+- [The dashboard was healthy beside an isolated replica](dashboard/dashboard-healthy-beside-isolated-member.md)
+- [The dashboard said that a region without followers decides](dashboard/dashboard-leader-without-majority.md)
+- [The dashboard named only eight faulty nodes](dashboard/dashboard-names-eight-nodes.md)
+- [The dashboard did not name aggregators and operators that are low on disk](dashboard/dashboard-omits-low-disks.md)
+- [The dashboard did not show each node's version](dashboard/dashboard-omits-versions.md)
+- [The dashboard opened for a revoked token while the cluster was stopped](dashboard/dashboard-opens-for-revoked-token.md)
+- [The dashboard took its p99 from one gateway of each region](dashboard/dashboard-reads-one-gateway.md)
+- [The dashboard's line report waited for a scan](dashboard/dashboard-report-still-scans.md)
