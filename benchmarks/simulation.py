@@ -30,11 +30,13 @@ MODULE_BY_SCENARIO = {
     "early-answers": "tests.reservations.simulation.early_response_scenario",
     "lost-votes": "tests.reservations.simulation.early_response_scenario",
     "region-loss": "tests.reservations.simulation.region_loss.scenario",
+    "region-loss-counters": "tests.reservations.simulation.region_loss.scenario",
     "rounds": "tests.rounds.simulated_log",
     "operators": "tests.rounds.simulation.scenario",
 }
 OPTIONS_BY_SCENARIO = {
     "fencing-five": {"member_count": 5},
+    "region-loss-counters": {"has_further_counters": True},
     "flexible": {"is_flexible": True},
     "lost-votes": {"has_early_responses": False},
 }
@@ -63,7 +65,7 @@ def main() -> None:
     totals = Counter(seeds=len(seeds), failed_seeds=0)
     run_scenario_seed = functools.partial(run_seed, arguments.scenario)
     with ProcessPoolExecutor(arguments.processes) as executor:
-        chunk_size = 1 if arguments.scenario in ("operators", "region-loss") else 20
+        chunk_size = 1 if arguments.scenario.startswith(("operators", "region-loss")) else 20
         for counts in executor.map(run_scenario_seed, seeds, chunksize=chunk_size):
             totals.update(counts)
     print(json.dumps({**totals, "seconds": round(time.monotonic() - start_time)}))

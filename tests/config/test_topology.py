@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from cerise.config.changes import check_topology_change
 from cerise.config.privacy import PrivacySettings
-from cerise.config.topology import Direction
+from cerise.config.topology import Direction, Interface
 from cerise.config.topology_file import DEFAULT_TOPOLOGY_PATH, load_topology, parse_topology
 from cerise.errors import InputError
 
@@ -199,3 +199,44 @@ def test_raft_timers_follow_the_deadline_unless_given(
     settings = parse_topology(SMALLEST + tables).raft
 
     assert (settings.heartbeat_ms, settings.election_timeout_ms) == expected_ms
+
+
+INTERFACE = """
+[[interface]]
+name = "imports"
+directions = ["north-south from north", "South-East  from east"]
+weights = [1, 0.125]
+limit_mw = 420.5
+"""
+
+
+def test_interface_is_booked_by_the_region_that_its_directions_share() -> None:
+    topology = parse_topology(SMALLEST + EXTRA_REGION + INTERFACE)
+
+    assert topology.interfaces == (Interface("imports", 1, (0, 3), (1000, 125), 420_500),)
+    assert topology.list_route_counters((3, 1)) == [(3, 1000), (1, 1000), (253, 125)]
+    old = parse_topology(SMALLEST + EXTRA_REGION)
+    assert check_topology_change(old, topology) == ["add interface imports"]
+    reweighted = parse_topology(SMALLEST + EXTRA_REGION + INTERFACE.replace("0.125", "0.5"))
+    with pytest.raises(InputError, match="weights cannot change"):
+        check_topology_change(topology, reweighted)
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "message"),
+    [
+        ("from east", "from south", "must all leave one region, or all enter one"),
+        ("from east", "from north", "does not touch region north"),
+        ("South-East  from east", "north-south from north", "a direction twice"),
+        ("South-East  from east", "south-east", "LINE from REGION"),
+        ("1, 0.125", "1", "one weight for each direction"),
+        ("0.125", "0", "use 0.001 to 10"),
+        ("0.125", "0.0625", "at most 3 decimals"),
+        ("0.125", "nan", "use 0.001 to 10"),
+        ("420.5", "-1", "limit_mw=-1"),
+        ('"imports"', '"south-east"', "a line has the same name"),
+    ],
+)
+def test_invalid_interface_names_the_correction(old: str, new: str, message: str) -> None:
+    with pytest.raises(InputError, match=f"interface '.*{message}"):
+        parse_topology(SMALLEST + EXTRA_REGION + INTERFACE.replace(old, new))

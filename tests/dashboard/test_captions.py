@@ -22,6 +22,11 @@ SETTINGS = """
 name = "reverse"
 regions = ["south", "central"]
 limit_mw = 1
+[[interface]]
+name = "imports"
+directions = ["north-central from north", "central-south from south"]
+weights = [0.5, 1]
+limit_mw = 5000
 [sharing]
 operator_percent = 50
 [training]
@@ -116,6 +121,12 @@ def test_exceeded_cap_is_not_shown_as_a_curtailment(cluster, page):
 
     wait_for_figure(page, "north → central", "300 of 50 MW, over its cap")
     change_line(cluster, "set-limit", "north-central", "north", *cap, "800MW")
+
+
+def test_interface_has_a_chart_with_its_weights(page):
+    text = wait_for_figure(page, "imports (interface into central)", "of 5,000 MW")
+
+    assert "0.5 \N{MULTIPLICATION SIGN} north-central + central-south" in text
 
 
 def test_lower_limit_is_in_the_caption_with_its_time(cluster, page):

@@ -26,6 +26,7 @@ EXPECTED_OUTPUT_BY_PAGES = {
         "status  accepted",
         "status  cancelled",
         "accepted ",
+        "coast-imports in coast: applied",
         "275.5 MW  applied",
         '"status":"accepted"',
         '"status":"cancelled"',

@@ -74,7 +74,8 @@ def _free_capacity(ledger, outcome):
     owned_index, start = ledger.owned_indexes[outcome["route"][0]], int(outcome["start_interval"])
     for interval in range(start, start + int(outcome["interval_count"])):
         is_overlap = outcome["overlap_start_interval"] <= interval < outcome["overlap_end_interval"]
-        power_kw = int(outcome["overlap_kw" if is_overlap else "held_kw"])
+        is_overlap &= outcome["paired_direction"] == outcome["route"][0]
+        power_kw = max(int(outcome["held_kw"]) - int(outcome["paired_kw"]) * is_overlap, 0)
         for field in ("held_kw", "curtailing_kw"):
             ledger.cells[field][owned_index, interval & RING_MASK] -= power_kw
         operator_index = outcome["site_key"] >> SITE_INDEX_BITS

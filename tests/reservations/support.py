@@ -41,6 +41,7 @@ def create_alliance(
     revision=1,
     sharing=None,
     active_version=MAX_CLUSTER_VERSION,
+    interfaces=(),
     **settings,
 ):
     """Return a manifest without keys, with two gateways in each region."""
@@ -51,6 +52,7 @@ def create_alliance(
         (Operator("operator"),),
         reservations=ReservationSettings(**settings),
         sharing=sharing or SharingSettings(),
+        interfaces=tuple(interfaces),
     )
     gateways = tuple(
         Node(f"gateway{region}-{index}", Role.GATEWAY, region, index, "", 0, 0, 0, 0)

@@ -84,7 +84,7 @@ def test_route_of_a_plain_request_appears_full_beyond_its_allowance(operator_ind
     request = grid.create_request(SOUTH, 2, FAR, operator_index=operator_index, kind=Kind.RESERVE)
     routing = grid.regions[0].machine.routing
 
-    add_route_hints(routing.routes, create_reference(routing.hints), request)
+    add_route_hints(routing.routes, routing.weights, create_reference(routing.hints), request)
 
     assert request["route_mask"] == expected_mask
 

@@ -118,7 +118,7 @@ def test_route_of_a_plain_request_respects_the_site_share(power_kw, expected_mas
     routing = grid.regions[0].machine.routing
     request = grid.create_request(SOUTH, power_kw, DISTANT_INTERVAL, site_key=1)
 
-    add_route_hints(routing.routes, create_reference(routing.hints), request)
+    add_route_hints(routing.routes, routing.weights, create_reference(routing.hints), request)
 
     assert request["route_mask"] == expected_mask
 

@@ -26,6 +26,7 @@ from cerise.cli.common import format_table, print_result
 from cerise.cli.line_options import (
     READ_ROLES,
     audit_options,
+    format_direction,
     format_result,
     format_shifts,
     source_option,
@@ -51,6 +52,7 @@ from cerise.protocol.lines import (
     LineChangeResult,
     LineListing,
     LineStatus,
+    create_listing,
     get_direction_names,
     select_directions,
 )
@@ -58,7 +60,7 @@ from cerise.protocol.lines import (
 
 @click.group("line")
 def command() -> None:
-    """List tie-lines and change their limits.
+    """List tie-lines and change their limits. LINE may also be an interface.
 
     Exit codes: 0 applied or pending, 2 invalid, 3 refused, 4 unavailable, 5 unauthorized.
     """
@@ -93,24 +95,30 @@ def _format_confirmation_hint(status: LineStatus) -> str:
 
 def _format_listing(listing: LineListing) -> str:
     rows = []
-    for status in listing.lines:
+    statuses = listing.lines + listing.interfaces
+    for status in statuses:
         is_closed = any(interval.closed for interval in status.intervals)
+        ends = [(x.source, x.destination) for x in status.members]
+        sources, destinations = zip(*ends or [(status.source, status.destination)], strict=True)
         rows.append(
             (
                 status.line,
-                status.source,
-                status.destination,
+                ",".join(dict.fromkeys(sources)),
+                ",".join(dict.fromkeys(destinations)),
                 status.owner,
                 format_power(min(each.limit_kw for each in status.intervals)),
                 format_power(max(each.booked_kw + each.held_kw for each in status.intervals)),
                 format_power(min(each.free_kw for each in status.intervals)),
                 _format_state(
-                    unconfirmed=status.unconfirmed, closed=is_closed, pending=status.pending
+                    unconfirmed=status.unconfirmed,
+                    closed=is_closed,
+                    pending=status.pending,
+                    capped=any(each.capped for each in status.intervals),
                 ),
             )
         )
     header = ("LINE", "FROM", "TO", "OWNER", "MIN LIMIT", "MAX RESERVED", "MIN FREE", "STATE")
-    hints = [_format_confirmation_hint(status) for status in listing.lines if status.unconfirmed]
+    hints = [_format_confirmation_hint(status) for status in statuses if status.unconfirmed]
     return "\n".join([format_table(header, rows), *hints])
 
 
@@ -139,7 +147,8 @@ def _format_status(status: LineStatus) -> str:
         for each in status.intervals
     ]
     parts = [
-        f"{status.line} from {status.source} to {status.destination}, owned by {status.owner}",
+        f"{format_direction(status)}, owned by {status.owner}",
+        *(f"  {each.weight:g} x {format_direction(each)}" for each in status.members),
         format_table(("INTERVAL", "LIMIT", "BOOKED", "HELD", "FREE", "STATE"), intervals),
         *(
             f"quota of {operator}: {format_power(quota_kw)}"
@@ -183,7 +192,9 @@ def _fetch_statuses(
     listing = access.run_client(
         token, lambda client: client.list_lines(start, interval_count, region)
     )
-    return [status for status in listing.lines if status.line == owned.line_name]
+    return [
+        status for status in listing.lines + listing.interfaces if status.line == owned.line_name
+    ]
 
 
 @command.command("list")
@@ -197,7 +208,7 @@ def list_lines(
     end: str | None,
     duration: str | None,
 ) -> None:
-    """Show the limit and load of every line direction, by default for one hour from now."""
+    """Show the limit and load of every line direction and interface, by default for an hour."""
     line_range = _parse_range(start, end, duration)
     token = access.find_token(*READ_ROLES)
     listing = access.run_client(token, lambda client: client.list_lines(*line_range, source))
@@ -236,7 +247,7 @@ def show_line(
     if errors and not statuses:
         raise UnavailableError(next(iter(errors.values())))
     _print_listing(
-        LineListing(statuses, errors), lambda: "\n\n".join(map(_format_status, statuses))
+        create_listing(statuses, errors), lambda: "\n\n".join(map(_format_status, statuses))
     )
 
 

@@ -9,7 +9,7 @@ from cerise.cli.client_options import access_options, format_moment
 from cerise.cli.common import format_table
 from cerise.config.units import format_power
 from cerise.identity.principal import TokenRole
-from cerise.protocol.lines import LineChangeResult
+from cerise.protocol.lines import InterfaceMember, LineChangeResult, LineStatus
 
 READ_ROLES = (TokenRole.OPERATOR, TokenRole.SITE, TokenRole.VIEWER)
 _MAX_PRINTED_EXCESS_COUNT = 12
@@ -37,6 +37,12 @@ def _get_user_name() -> str:
         return ""
 
 
+def format_direction(subject: LineStatus | LineChangeResult | InterfaceMember) -> str:
+    if subject.source == subject.destination:
+        return f"{subject.line} in {subject.source}"
+    return f"{subject.line} from {subject.source} to {subject.destination}"
+
+
 def format_result(result: LineChangeResult) -> str:
     explanations = {
         "applied": "",
@@ -58,8 +64,7 @@ def format_result(result: LineChangeResult) -> str:
         )
     verb = "would be " if result.preview and result.status != "refused" else ""
     lines = [
-        f"{result.line} from {result.source} to {result.destination}: "
-        f"{verb}{result.status}{explanations[result.status]}",
+        f"{format_direction(result)}: {verb}{result.status}{explanations[result.status]}",
         *(
             f"  {format_moment(each.start)}  {format_power(each.reserved_kw)} reserved"
             for each in result.excess[:_MAX_PRINTED_EXCESS_COUNT]

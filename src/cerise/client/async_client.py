@@ -313,13 +313,16 @@ class AsyncClient:
             for report in reports.values()
             for status in lines.describe_lines(self.alliance.topology, report)
         ]
-        return lines.LineListing(sorted(statuses, key=lambda status: status.line), errors)
+        return lines.create_listing(sorted(statuses, key=lambda status: status.line), errors)
 
     @_repeat_for_new_names
     async def change_line(
         self, line: str, source: str, change: LineChange
     ) -> lines.LineChangeResult:
-        """Change the direction of `line` that leaves `source`, with its owner's control token."""
+        """Change the direction of `line` that leaves `source`, with its owner's control token.
+
+        For an interface, `source` is the region that its directions leave or enter.
+        """
         topology = self.alliance.topology
         call = encode_change(topology, lines.find_direction(topology, line, source), change)
         channel = self._get_channel(self._tracker.codec.get_region_index(source))
@@ -403,9 +406,12 @@ class AsyncClient:
             raise InputError(f"limit={limit} is too low; use at least 1")
         topology = self.alliance.topology
         positions = events.get_start_positions(len(topology.regions), cursor, since)
-        if line is not None and source is None:
-            raise InputError(f"line={line!r} has two directions; also pass the source region")
-        direction = None if line is None else lines.find_direction(topology, line, source or "")
+        direction = None
+        if line is not None:
+            direction, *others = lines.select_directions(topology, line, source)
+            if others:
+                raise InputError(f"line={line!r} has two directions; also pass the source region")
+            source = lines.get_direction_names(topology, direction)[1]
         shift_filter = control.ShiftFilter(direction=direction, include_refused=include_refused)
         calls = {
             index: positions[index].create_call(shift_filter, limit)

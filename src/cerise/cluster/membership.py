@@ -37,7 +37,7 @@ from cerise.config.changes import check_topology_change
 from cerise.config.cluster_version import check_known_version
 from cerise.config.layout import ClusterDirectory
 from cerise.config.topology import Topology
-from cerise.config.version_rules import has_learners
+from cerise.config.version_rules import has_further_counters, has_learners
 from cerise.errors import AuthorizationError, InputError, StorageError
 from cerise.identity.authority import (
     CERTIFICATE_LIFETIME,
@@ -122,6 +122,8 @@ def apply_topology(directory: ClusterDirectory, topology: Topology) -> Alliance:
 
     def apply_change(authority: Authority, alliance: Alliance) -> Alliance:
         check_topology_change(alliance.topology, topology)
+        if topology.interfaces and not has_further_counters(alliance.active_version):
+            raise _create_version_error(alliance, "an interface")
         if topology != alliance.topology and alliance.moves:
             raise _create_move_error(alliance.moves[0])
         growths = (*alliance.growths, *_list_new_growths(alliance, topology))
@@ -280,12 +282,16 @@ def _collect_fingerprints(alliance: Alliance) -> set[str]:
     return {alliance.admin_key_fingerprint, *fingerprints} - {""}
 
 
+def _create_version_error(alliance: Alliance, change: str) -> InputError:
+    return InputError(
+        f"{change} needs cluster version 6, and {alliance.active_version} is active; run "
+        "`cerise member activate`"
+    )
+
+
 def _check_learner_version(alliance: Alliance, change: str) -> None:
     if not has_learners(alliance.active_version):
-        raise InputError(
-            f"{change} needs cluster version 6, and {alliance.active_version} is active; run "
-            "`cerise member activate`"
-        )
+        raise _create_version_error(alliance, change)
 
 
 def _list_new_growths(alliance: Alliance, topology: Topology) -> list[Growth]:

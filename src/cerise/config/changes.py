@@ -4,14 +4,20 @@ from collections.abc import Collection, Sequence
 
 import msgspec
 
-from cerise.config.topology import Line, Operator, Region, Topology
+from cerise.config.topology import Interface, Line, Operator, Region, Topology
 from cerise.config.training import ADJUSTABLE_FIELDS
 from cerise.errors import InputError
 
+_Entry = Region | Line | Interface | Operator
 # (table, field) -> why the field is fixed, and what to do instead.
 _CORRECTION_BY_FIXED_FIELD = {
     ("line", "region_indexes"): "restore its regions, and add a new line instead",
     ("line", "limits_kw"): "restore the initial limits, and use `cerise line set-limit`",
+    **dict.fromkeys(
+        [("interface", field) for field in ("region_index", "directions", "weights")],
+        "restore its directions and weights, add a new interface, and raise this one's limit",
+    ),
+    ("interface", "limit_kw"): "restore the initial limit, and use `cerise line set-limit`",
     ("operator", "region_index"): "its certificate names the region; set its previous region",
 }
 # Retention enters each region's log, so its replicas adopt it at the same entry.
@@ -32,6 +38,7 @@ def check_topology_change(old: Topology, new: Topology) -> list[str]:
     changes = [
         *_check_tables("region", old.regions, new.regions, new),
         *_check_tables("line", old.lines, new.lines, new),
+        *_check_tables("interface", old.interfaces, new.interfaces, new),
         *_check_tables("operator", old.operators, new.operators, new),
     ]
     changes += [
@@ -73,15 +80,15 @@ def check_topology_change(old: Topology, new: Topology) -> list[str]:
 
 def _check_tables(
     table: str,
-    old_entries: Sequence[Region | Line | Operator],
-    new_entries: Sequence[Region | Line | Operator],
+    old_entries: Sequence[_Entry],
+    new_entries: Sequence[_Entry],
     topology: Topology,
 ) -> list[str]:
-    def format_value(entry: Region | Line | Operator, field: str) -> str:
+    def format_value(entry: _Entry, field: str) -> str:
         value = getattr(entry, field)
         if field == "owner_indexes":
             return " and ".join(topology.operators[index].name for index in value)
-        return str(value)
+        return topology.operators[value].name if field == "owner_index" else str(value)
 
     changes = []
     for index, old_entry in enumerate(old_entries):
@@ -93,8 +100,9 @@ def _check_tables(
         for field in _list_changed_fields(old_entry, new_entries[index]):
             if (correction := _CORRECTION_BY_FIXED_FIELD.get((table, field))) is not None:
                 raise InputError(f"{table} {old_entry.name!r}: {field} cannot change; {correction}")
+            label = {"owner_indexes": "owners", "owner_index": "owner"}.get(field, field)
             changes.append(
-                f"change {table} {old_entry.name}: {field.replace('owner_indexes', 'owners')} from "
+                f"change {table} {old_entry.name}: {label} from "
                 f"{format_value(old_entry, field)} to {format_value(new_entries[index], field)}"
             )
     return changes + [f"add {table} {entry.name}" for entry in new_entries[len(old_entries) :]]

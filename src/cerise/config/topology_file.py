@@ -14,10 +14,12 @@ from cerise.config.raft import RaftSettings, derive_raft_settings
 from cerise.config.reservations import ReservationSettings
 from cerise.config.sharing import SharingSettings
 from cerise.config.topology import (
+    FULL_WEIGHT,
     MAX_LINE_COUNT,
     MAX_OPERATOR_COUNT,
     MAX_REGION_COUNT,
     Aggregator,
+    Interface,
     Line,
     Operator,
     Region,
@@ -35,6 +37,7 @@ MAX_GATEWAY_COUNT = 64
 # The one token issuer of a topology without operators.
 IMPLICIT_OPERATOR_NAME = "default"
 _DEFAULT_AGGREGATOR_COUNT = 5
+_MAX_WEIGHT = 10
 
 
 class _Table(msgspec.Struct, forbid_unknown_fields=True):
@@ -61,6 +64,14 @@ class _LineTable(_Table):
     reverse_owner: str | None = None
 
 
+class _InterfaceTable(_Table):
+    name: str
+    directions: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
+    limit_mw: float
+    weights: tuple[float, ...] | None = None
+    owner: str | None = None
+
+
 class _OperatorTable(_Table):
     name: str
     region: str | None = None
@@ -77,6 +88,7 @@ class _File(_Table):
     format_version: int = FORMAT_VERSION
     region: tuple[_RegionTable, ...] = ()
     line: tuple[_LineTable, ...] = ()
+    interface: tuple[_InterfaceTable, ...] = ()
     operator: tuple[_OperatorTable, ...] = ()
     aggregator: tuple[_AggregatorTable, ...] = ()
     reservations: ReservationSettings = msgspec.field(default_factory=ReservationSettings)
@@ -172,7 +184,12 @@ def parse_topology(text: str, current: Topology | None = None) -> Topology:
     )
     _check_every_region_has_line(topology)
     _check_area_codes(topology)
-    return topology
+    names = _normalize_names("interface", file.interface, 0, 2 * (MAX_LINE_COUNT - len(line_names)))
+    interfaces = tuple(
+        _build_interface(name, table, topology, current)
+        for name, table in zip(names, file.interface, strict=True)
+    )
+    return msgspec.structs.replace(topology, interfaces=interfaces)
 
 
 def split_host(address: str) -> tuple[str, int | None]:
@@ -206,7 +223,7 @@ def _describe_validation_error(error: msgspec.ValidationError) -> str:
 
 def _normalize_names(
     kind: str,
-    tables: Sequence[_RegionTable | _LineTable | _OperatorTable],
+    tables: Sequence[_RegionTable | _LineTable | _InterfaceTable | _OperatorTable],
     min_count: int,
     max_count: int,
 ) -> list[str]:
@@ -345,8 +362,7 @@ def _build_line(
                 f"{prefix} a limit is missing; set limit_mw, or both forward_limit_mw and "
                 "reverse_limit_mw"
             )
-        description = f"{prefix} {field}={limit_mw:.12g}"
-        return convert_to_kw(Decimal(str(limit_mw)) * 1000, description, allow_zero=True)
+        return _convert_limit(f"{prefix} {field}", limit_mw)
 
     def get_owner_index(owner: str | None, source: int) -> int:
         if owner is not None:
@@ -354,8 +370,7 @@ def _build_line(
         for line in current.lines if current else ():
             if line.name == name:
                 return line.owner_indexes[source != first]
-        home_regions = [operator.region_index for operator in operators]
-        return home_regions.index(source) if source in home_regions else 0
+        return _find_default_owner(operators, source)
 
     return Line(
         name,
@@ -366,6 +381,69 @@ def _build_line(
             get_owner_index(table.reverse_owner or table.owner, second),
         ),
     )
+
+
+def _convert_limit(field: str, limit_mw: float) -> int:
+    return convert_to_kw(Decimal(str(limit_mw)) * 1000, f"{field}={limit_mw:.12g}", allow_zero=True)
+
+
+def _find_default_owner(operators: Sequence[Operator], region_index: int) -> int:
+    home_regions = [operator.region_index for operator in operators]
+    return home_regions.index(region_index) if region_index in home_regions else 0
+
+
+def _parse_direction(text: str, topology: Topology) -> int:
+    words = text.split()
+    if len(words) != 3 or words[1].lower() != "from":
+        raise InputError(f'directions has {text[:160]!r}; write "LINE from REGION"')
+    return topology.find_direction(words[0], words[2])
+
+
+def _convert_weight(weight: float) -> int:
+    scaled = Decimal(str(weight)) * FULL_WEIGHT
+    if not 0 < weight <= _MAX_WEIGHT or scaled % 1:
+        raise InputError(
+            f"weights has {weight:.12g}; use 0.001 to {_MAX_WEIGHT}, with at most 3 decimals"
+        )
+    return int(scaled)
+
+
+def _find_interface_region(directions: tuple[int, ...], topology: Topology) -> int:
+    if len(set(directions)) < len(directions):
+        raise InputError("directions names a direction twice; name each only once")
+    lines = [topology.get_direction(direction) for direction in directions]
+    for regions in ({each.source for each in lines}, {each.destination for each in lines}):
+        if len(regions) == 1:
+            return regions.pop()
+    raise InputError(
+        "directions must all leave one region, or all enter one; split them into several interfaces"
+    )
+
+
+def _build_interface(
+    name: str, table: _InterfaceTable, topology: Topology, current: Topology | None
+) -> Interface:
+    try:
+        if any(line.name == name for line in topology.lines):
+            raise InputError("a line has the same name; rename the interface")
+        directions = tuple(_parse_direction(text, topology) for text in table.directions)
+        region_index = _find_interface_region(directions, topology)
+        weights = (1.0,) * len(directions) if table.weights is None else table.weights
+        if len(weights) != len(directions):
+            raise InputError(
+                f"weights has {len(weights)} entries but directions has {len(directions)}; list "
+                "one weight for each direction"
+            )
+        owners = {each.name: each.owner_index for each in current.interfaces} if current else {}
+        owner_index = owners.get(name, _find_default_owner(topology.operators, region_index))
+        if table.owner is not None:
+            operator_names = [each.name for each in topology.operators]
+            owner_index = find_name_index("owner", table.owner, operator_names)
+        limit_kw = _convert_limit("limit_mw", table.limit_mw)
+        scaled_weights = tuple(map(_convert_weight, weights))
+    except InputError as error:
+        raise InputError(f"interface {name!r}: {error}") from None
+    return Interface(name, region_index, directions, scaled_weights, limit_kw, owner_index)
 
 
 def _check_every_region_has_line(topology: Topology) -> None:

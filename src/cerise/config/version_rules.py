@@ -78,6 +78,11 @@ def has_learners(version: int) -> bool:
     return version >= 6
 
 
+def has_further_counters(version: int) -> bool:
+    """A region also books interfaces and sinks, so a destination may have capacity to guard."""
+    return version >= 6
+
+
 # Versions 3 to 5. These are false only while a stored entry of an earlier version is replayed.
 
 

@@ -20,7 +20,7 @@ from cerise.identity.principal import read_unverified_principal
 from cerise.identity.tls import create_site_context, get_server_name
 from cerise.protocol.codes import INTERVAL_MS
 from cerise.protocol.health import LATENCY_BOUNDS_SECONDS, DiskReport
-from cerise.protocol.lines import LineStatus
+from cerise.protocol.lines import InterfaceMember, LineStatus, list_members
 from cerise.rounds.distribution.protocol import SITES_PATH
 from cerise.rounds.records import RoundReport
 from cerise.transport.http.client import HttpsConnection
@@ -56,7 +56,7 @@ class Period(msgspec.Struct, frozen=True):
 
 
 class DirectionView(msgspec.Struct, frozen=True):
-    """A line direction from now to the end of the booking horizon."""
+    """A line direction or interface from now to the end of the booking horizon."""
 
     line: str
     source: str
@@ -83,6 +83,8 @@ class DashboardState(msgspec.Struct, frozen=True):
     operator_names: list[str]
     # [line name, first region, second region], also for lines whose regions do not answer.
     line_ends: list[tuple[str, str, str]]
+    # [name, the region that books it, its line directions]
+    interfaces: list[tuple[str, str, list[InterfaceMember]]]
     sharing: SharingSettings
     latency_bounds_seconds: tuple[float, ...]
     directions: list[DirectionView]
@@ -191,6 +193,12 @@ class StateReader:
             line_ends=[
                 (line.name, names[line.region_indexes[0]], names[line.region_indexes[1]])
                 for line in topology.lines
+            ],
+            interfaces=[
+                (each.name, names[each.region_index], list_members(topology, counter))
+                for counter, each in zip(
+                    topology.list_interface_counters(), topology.interfaces, strict=True
+                )
             ],
             sharing=topology.sharing,
             latency_bounds_seconds=LATENCY_BOUNDS_SECONDS,

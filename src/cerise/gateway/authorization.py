@@ -40,13 +40,16 @@ def require_staff_role(principal: Principal) -> None:
 
 
 def _require_ownership(principal: Principal, topology: Topology, direction: int) -> None:
-    if not 0 <= direction < topology.direction_count:
+    if not topology.has_counter(direction):
         raise InputError(f"direction={direction} is unknown; see `cerise line list`")
     if not principal.controls_direction(topology, direction):
         line = topology.get_direction(direction)
+        subject = f"line {line.line_name} from {topology.regions[line.source].name}"
+        if topology.find_interface(direction) is not None:
+            subject = f"interface {line.line_name}"
         raise AuthorizationError(
-            f"line {line.line_name} from {topology.regions[line.source].name} belongs to operator "
-            f"{topology.operators[line.owner_index].name}; use its token with role=control"
+            f"{subject} belongs to operator {topology.operators[line.owner_index].name}; use its "
+            "token with role=control"
         )
 
 

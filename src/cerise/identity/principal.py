@@ -60,10 +60,10 @@ class Principal(msgspec.Struct, frozen=True, kw_only=True):
     )
 
     def controls_direction(self, topology: Topology, direction: int) -> bool:
-        """Return whether the bearer may change line direction `direction`."""
+        """Return whether the bearer may change the line direction or interface `direction`."""
         return (
             self.role is TokenRole.CONTROL
-            and 0 <= direction < topology.direction_count
+            and topology.has_counter(direction)
             and topology.get_direction(direction).owner_index == self.operator_index
         )
 

@@ -9,6 +9,13 @@ HORIZON_INTERVAL_COUNT = 576
 MAX_POWER_KW = 2**31 - 1
 # Pads a route, and marks an answer that names no line.
 NO_DIRECTION = 255
+# Where a byte names a counter, this is the sink of the shift.
+SINK_COUNTER = 254
+# A region's sinks have numbers from 1 to MAX_SINK_NUMBER. This plus the number is the counter.
+SINK_COUNTER_BASE = 256
+MAX_SINK_NUMBER = 2**16 - 1
+# A request with this `alternative_count` has a sink's number instead of further destinations.
+SINK_REQUEST_MARK = 128
 MAX_DESTINATION_COUNT = 4
 # Pads a list of destinations.
 NO_REGION = 255
@@ -121,6 +128,8 @@ class Reason(IntEnum):
     REPLACEMENT_PENDING = 9
     # The replaced shift was revoked for a reason that its site does not control.
     REPLACED_SHIFT_REVOKED = 10
+    # The sink has no room for this operator's shift, or does not exist.
+    SINK_CAPACITY = 11
     # Status.REVOKED
     CURTAILED = 16
     REGION_RECOVERED = 17
@@ -156,6 +165,7 @@ class InvalidField(IntEnum):
     REPLACED_UNKNOWN = 14
     REPLACED_FINISHED = 15
     REPLACED_NOT_ACCEPTED = 16
+    SINK = 17
 
 
 class Flag(IntFlag):
@@ -171,3 +181,5 @@ class Flag(IntFlag):
     HINTED_START = 8
     # The unacknowledged shift no longer holds this region's line, whose owner has attested.
     ATTESTED = 16
+    # From version 6, the same for the line by which the shift enters this region.
+    IMPORT_ATTESTED = 32

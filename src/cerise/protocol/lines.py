@@ -5,7 +5,7 @@ from typing import Literal
 
 import msgspec
 
-from cerise.config.topology import Topology
+from cerise.config.topology import FULL_WEIGHT, Topology
 from cerise.errors import InputError
 from cerise.protocol import control
 from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS
@@ -50,11 +50,21 @@ class LineChangeEntry(msgspec.Struct, frozen=True, kw_only=True):
     step_count: int | None = None
 
 
+class InterfaceMember(msgspec.Struct, frozen=True):
+    """A line direction whose shifts count toward an interface, with their power times `weight`."""
+
+    line: str
+    source: str
+    destination: str
+    weight: float
+
+
 class LineStatus(msgspec.Struct, frozen=True, kw_only=True):
     """One direction of a line. `pending` is true while any change is not yet `applied`.
 
     An `unconfirmed` direction takes no new shifts until its owner confirms the limits.
     `recovery_epoch` identifies the last forced recovery of `source`, and is 0 if it had none.
+    An interface has `members`, and the region that books it as `source` and `destination`.
     """
 
     line: str
@@ -69,6 +79,7 @@ class LineStatus(msgspec.Struct, frozen=True, kw_only=True):
     # `operator/site_index` of each site that has yet to acknowledge a revocation.
     unacknowledged_sites: list[str]
     changes: list[LineChangeEntry]
+    members: list[InterfaceMember] = []
 
 
 class LineListing(msgspec.Struct, frozen=True):
@@ -76,6 +87,13 @@ class LineListing(msgspec.Struct, frozen=True):
 
     lines: list[LineStatus]
     unavailable_regions: dict[str, str] = {}
+    interfaces: list[LineStatus] = []
+
+
+def create_listing(statuses: list[LineStatus], errors: dict[str, str]) -> LineListing:
+    """Return the listing of the directions and interfaces in `statuses`."""
+    interfaces = [status for status in statuses if status.members]
+    return LineListing([status for status in statuses if not status.members], errors, interfaces)
 
 
 class ScheduledLimit(msgspec.Struct, frozen=True, gc=False):
@@ -182,20 +200,25 @@ def split_site_key(topology: Topology, site_key: int) -> tuple[str, int]:
 
 
 def find_direction(topology: Topology, line: str, source: str) -> int:
-    """Return the number of the direction of `line` that leaves `source`, or raise InputError."""
-    line_index = topology.get_line_index(line)
-    region_indexes = topology.lines[line_index].region_indexes
-    source_index = topology.get_region_index(source)
-    if source_index not in region_indexes:
-        names = " or ".join(topology.regions[index].name for index in region_indexes)
-        raise InputError(f"line {line} does not touch region {source}; use {names}")
-    return 2 * line_index + region_indexes.index(source_index)
+    """Return the direction of `line` that leaves `source`, or the interface that `source` books."""
+    counter = topology.find_interface_counter(line)
+    if counter is None:
+        return topology.find_direction(line, source)
+    region = topology.regions[topology.get_direction(counter).source].name
+    if topology.regions[topology.get_region_index(source)].name != region:
+        raise InputError(f"region {source} does not book interface {line}; use {region}")
+    return counter
 
 
 def select_directions(topology: Topology, line: str, source: str | None) -> list[int]:
-    """Return the direction of `line` that leaves `source`, or both without a source."""
+    """Return the direction of `line` that leaves `source`, or both without a source.
+
+    An interface has one.
+    """
     if source is not None:
         return [find_direction(topology, line, source)]
+    if (counter := topology.find_interface_counter(line)) is not None:
+        return [counter]
     line_index = topology.get_line_index(line)
     return [2 * line_index, 2 * line_index + 1]
 
@@ -208,11 +231,11 @@ def get_direction_names(topology: Topology, direction: int) -> tuple[str, str, s
 
 
 def describe_lines(topology: Topology, report: control.LineReport) -> list[LineStatus]:
-    """Return those directions of `report` that `topology` knows."""
+    """Return those directions and interfaces of `report` that `topology` knows."""
     return [
         _describe_direction(topology, direction, report.start_interval)
         for direction in report.directions
-        if direction.direction < topology.direction_count
+        if topology.has_counter(direction.direction)
     ]
 
 
@@ -313,7 +336,18 @@ def _describe_direction(
             for key in report.unacknowledged_site_keys
         ],
         changes=[_describe_change(topology, record) for record in records],
+        members=list_members(topology, report.direction),
     )
+
+
+def list_members(topology: Topology, counter: int) -> list[InterfaceMember]:
+    """Return the line directions of an interface, or nothing for a line."""
+    interface = topology.find_interface(counter)
+    pairs = zip(interface.directions, interface.weights, strict=True) if interface else ()
+    return [
+        InterfaceMember(*get_direction_names(topology, direction), weight / FULL_WEIGHT)
+        for direction, weight in pairs
+    ]
 
 
 def _describe_change(topology: Topology, record: control.ChangeRecord) -> LineChangeEntry:

@@ -12,7 +12,7 @@ from typing import Literal, cast
 
 import msgspec
 
-from cerise.config.topology import Topology
+from cerise.config.topology import LAST_INTERFACE_COUNTER, Topology
 from cerise.config.units import format_power, format_time, parse_time_seconds
 from cerise.errors import InputError
 from cerise.protocol.codes import (
@@ -307,6 +307,8 @@ class Shift(msgspec.Struct, frozen=True, gc=False):
     free_kw: int | None = None
     # The cause and the correction, for people.
     detail: str | None = None
+    # The interface that was the limit. The shift uses it by `line`.
+    interface: str | None = None
 
 
 class ShiftListing(msgspec.Struct, frozen=True):
@@ -428,7 +430,15 @@ class ShiftCodec:
             interval,
             free_kw,
             detail,
+            None if line is None else self._get_interface_name(response.validation_error),
         )
+
+    def _get_interface_name(self, counter: int) -> str | None:
+        """Return the name of a limiting interface, which may be newer than this manifest."""
+        if not 0 < counter <= LAST_INTERFACE_COUNTER:
+            return None
+        interface = self.topology.find_interface(counter)
+        return interface.name if interface else f"interface{LAST_INTERFACE_COUNTER - counter}"
 
     def _encode_destinations(self, names: Sequence[str]) -> tuple[int, bytes]:
         if not 0 < len(set(names)) == len(names) <= MAX_DESTINATION_COUNT:
@@ -441,33 +451,34 @@ class ShiftCodec:
             return "the window has passed, so the shift can no longer be cancelled"
         if response.reason == Reason.INVALID:
             return _DETAIL_BY_FIELD.get(cast(InvalidField, response.validation_error))
+        interface = self._get_interface_name(response.validation_error)
         if response.reason in _LINE_REASONS:
+            subject = f"line {self.get_line_name(response.limiting_direction)}"
+            if interface is not None:
+                subject = f"interface {interface}"
             return _describe_limit(
-                response.reason,
-                self.get_line_name(response.limiting_direction),
-                response.limiting_interval,
-                response.free_kw,
+                response.reason, subject, response.limiting_interval, response.free_kw
             )
+        if response.reason == Reason.CURTAILED and interface:
+            return f"the limit of interface {interface} was lowered; stop the shift and acknowledge"
         return _STATUS_DETAILS.get(cast(Status, response.status)) or _REASON_DETAILS.get(
             cast(Reason, response.reason)
         )
 
 
 @functools.lru_cache(maxsize=4096)
-def _describe_limit(reason: int, line: str, interval: int, free_kw: int) -> str:
+def _describe_limit(reason: int, subject: str, interval: int, free_kw: int) -> str:
     moment = format_time(interval * INTERVAL_SECONDS)
     if reason == Reason.LINE_CLOSED:
-        return f"line {line} is closed at {moment}"
+        return f"{subject} is closed at {moment}"
     if reason == Reason.LINE_UNCONFIRMED:
         return (
-            f"line {line} takes no new shifts until its owner confirms its limits after a forced "
+            f"{subject} takes no new shifts until its owner confirms its limits after a forced "
             "recovery; try later with a new id"
         )
     if reason == Reason.QUOTA:
-        return (
-            f"the quota or default share on line {line} leaves {format_power(free_kw)} at {moment}"
-        )
-    description = f"line {line} has {format_power(free_kw)} free at {moment}"
+        return f"the quota or default share on {subject} leaves {format_power(free_kw)} at {moment}"
+    description = f"{subject} has {format_power(free_kw)} free at {moment}"
     if reason == Reason.CONTENDED:
         cause = "undecided requests were in the way, or not every option was tried"
         return f"{description}; {cause}, so a new request may fit"

@@ -148,6 +148,7 @@ class ShiftResponse(msgspec.Struct, frozen=True, gc=False):
     limiting_direction: int
     limiting_interval: int
     free_kw: int
+    # With a limiting direction, the interface or SINK_COUNTER that was the limit, or 0.
     validation_error: int
     revision: int
 

@@ -22,6 +22,7 @@ from cerise.reservations.apply.chunks import receive_chunk
 from cerise.reservations.apply.commands import apply_commands
 from cerise.reservations.apply.messages import apply_messages
 from cerise.reservations.apply.requests import apply_requests
+from cerise.reservations.capacity.counter_recount import add_counter_outcomes, add_counter_usage
 from cerise.reservations.capacity.hints import RUN_DTYPE, encode_runs
 from cerise.reservations.capacity.site_hints import encode_site_ranges
 from cerise.reservations.capacity.site_recount import add_site_usage, subtract_site_overlaps
@@ -134,6 +135,8 @@ def _load_query_kernels() -> None:
     compute_first_unfinished_interval(machine.register_array)
     add_site_usage(state, rows)
     subtract_site_overlaps(state, rows)
+    add_counter_usage(state, 0, rows, False)
+    add_counter_outcomes(state, 0, machine.unprotected.list_outcomes())
     protection.void_sequences(state, 0)
     protection.find_first_outcome(state, scanning.Selection(), False)
     protection.find_stalled_releases(state, 0, np.empty(0, KEY_DTYPE))

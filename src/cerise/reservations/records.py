@@ -26,6 +26,13 @@ from cerise.protocol.records import (
 )
 
 MAX_PUBLIC_REVISION = 255
+# The route of a shift into a sink has at most this many lines, and then NO_DIRECTION. Its last two
+# bytes are the complement of the sink's number, so every record and total of the shift has that.
+MAX_SINK_HOP_COUNT = MAX_ROUTE_LENGTH - 3
+# Above these bits, a `limiting_interval` has the byte of an interface or sink that was the limit.
+# The limiting direction is then the line by which the shift uses that counter.
+LIMITING_INTERVAL_BITS = 24
+LIMITING_INTERVAL_MASK = (1 << LIMITING_INTERVAL_BITS) - 1
 
 # 20 bytes, with which every other record starts. With a source region, they identify a shift.
 KEY_DTYPE = np.dtype(KEY_FIELDS)
@@ -33,7 +40,9 @@ BOOKING_DTYPE = np.dtype(BOOKING_FIELDS)
 
 # A shift that curtailment considers. The highest `rank` is revoked first, and `pair_index` is -1
 # unless its paired shift is a candidate too.
-VICTIM_DTYPE = np.dtype([*BOOKING_FIELDS, ("source", "u1"), ("pair_index", "<i4"), ("rank", "<u8")])
+VICTIM_DTYPE = np.dtype(
+    [*BOOKING_FIELDS, ("source", "u1"), ("weight", "<u2"), ("pair_index", "<i4"), ("rank", "<u8")]
+)
 
 # 144 bytes: a stored shift. `kind`, `tag` and `gateway_index` are those of the request that waits.
 ROW_DTYPE = np.dtype(
@@ -179,12 +188,32 @@ def join_rows(parts: Sequence[Records]) -> Records:
     return join_records(parts, ROW_DTYPE)
 
 
+def remove_sinks(routes: Records) -> Records:
+    """Leave only the lines in `routes`, and return the number of each route's sink, or 0."""
+    numbers = np.zeros(len(routes), np.uint16)
+    # Few routes have anything but padding in their last bytes.
+    indexes = np.flatnonzero(routes[:, -1] & routes[:, -2] != NO_DIRECTION)
+    indexes = indexes[routes[indexes, MAX_SINK_HOP_COUNT] == NO_DIRECTION]
+    numbers[indexes] = ~routes[indexes, -2:].view("<u2")[:, 0]
+    routes[indexes, -2:] = NO_DIRECTION
+    return numbers
+
+
+def mark_users(records: Records, directions: Sequence[int]) -> Records:
+    """Return which of `records` have one of `directions` on their route."""
+    routes = records["route"].copy()
+    remove_sinks(routes)
+    return np.asarray(np.isin(routes, directions).any(axis=1))
+
+
 def convert_to_public(rows: Records, dtype: np.dtype[Any]) -> Records:
     """Return contiguous `rows` as RESPONSE_DTYPE or SHIFT_DTYPE records."""
     records = copy_prefixes(rows, dtype)
-    records["reserved"] = records["validation_error"] = 0
+    records["reserved"] = remove_sinks(records["route"])
     records["free_kw"][rows["status"] == Status.REVOKED] = 0
     records["limiting_interval"][rows["limiting_direction"] == NO_DIRECTION] = 0
+    records["validation_error"] = records["limiting_interval"] >> LIMITING_INTERVAL_BITS
+    records["limiting_interval"] &= LIMITING_INTERVAL_MASK
     records["revision"] = np.minimum(rows["revision"], MAX_PUBLIC_REVISION)
     return records
 

@@ -60,6 +60,10 @@ class SiteShift:
         intervals = range(start, start + int(self.request["interval_count"][0]))
         return dict.fromkeys(itertools.product(self.route, intervals), power_kw)
 
+    def get_line(self, counter):
+        """Return the direction by which the shift uses `counter`."""
+        return counter
+
     @property
     def site_key(self):
         return self.request["site_key"].item()
@@ -173,12 +177,12 @@ class History:
         for shift in self.shifts.values():
             if shift.site_key == site_key and direction not in shift.attested_directions:
                 for cell, power_kw in shift.load_kw.items() if shift.is_running else ():
-                    self.load_kw[cell] -= power_kw * (cell[0] == direction)
+                    self.load_kw[cell] -= power_kw * (shift.get_line(cell[0]) == direction)
                 shift.attested_directions.add(direction)
 
     def _add_load(self, shift, sign):
         for cell, power_kw in shift.load_kw.items():
-            if cell[0] not in shift.attested_directions:
+            if shift.get_line(cell[0]) not in shift.attested_directions:
                 self.load_kw[cell] += sign * power_kw
         self._check_cells(shift.load_kw)
 

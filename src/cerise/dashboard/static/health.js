@@ -1,7 +1,7 @@
 // The state of each node, and one statement of the alliance's health.
 
 import { createHtml, createTable, replaceContent } from "./elements.js";
-import { describePeak, getLeader, isStreamUsable, listDirections } from "./loads.js";
+import { describePeak, getLeader, isStreamUsable, listDirections, listLimits } from "./loads.js";
 import { assessResponses } from "./responses.js";
 
 const REJECTION_CAUSES = {
@@ -82,7 +82,7 @@ function listOutages(state, responses) {
 }
 
 function listOverloadedLines(state) {
-  return listDirections(state).flatMap(({ title, line }) => {
+  return listLimits(state).flatMap(({ title, line }) => {
     const peak = line && describePeak(line);
     return peak?.isOverLimit ? [`${title} holds ${peak.power}, ${peak.period}, until its sites acknowledge`] : [];
   });

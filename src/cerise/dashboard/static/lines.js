@@ -1,7 +1,7 @@
-// Each line direction's coming hours, and its free capacity at a selected time.
+// The coming hours of each line direction and interface, and its free capacity at a selected time.
 
 import { createChart, createHtml, createLabel, createSvg, formatTime, replaceContent } from "./elements.js";
-import { HOUR_MS, describePeak, formatPeriod, formatPower, listDirections, mergePeriods } from "./loads.js";
+import { HOUR_MS, describePeak, formatPeriod, formatPower, listLimits, mergePeriods } from "./loads.js";
 
 const INTERVAL_MS = 300_000;
 const MAX_HORIZON_MS = 48 * HOUR_MS;
@@ -21,12 +21,12 @@ function getRange() {
 }
 
 // Says what a request at timeMs can get.
-function describeFreeCapacity({ line, obstacle }, timeMs) {
+function describeFreeCapacity({ line, obstacle, members }, timeMs) {
   if (obstacle) return createHtml("p", { class: "bad" }, `Takes no shifts: ${obstacle.cause}`);
   const period = line.periods.find((each) => timeMs < each.end_ms) ?? line.periods.at(-1);
   const { sharing, time_ms: nowMs } = shownState;
   const hasShares = timeMs > nowMs + sharing.beyond_hours * HOUR_MS;
-  const shares = [["an operator", sharing.operator_percent], ["a site", sharing.site_percent]]
+  const shares = [["an operator", sharing.operator_percent], ["a site", members ? 100 : sharing.site_percent]]
     .filter(([, percent]) => hasShares && percent < 100)
     .map(([holder, percent]) => `${holder}'s share is ${formatPower(Math.floor((period.limit_kw * percent) / 100))} MW`);
   const quotas = Object.entries(line.quota_kw_by_operator).map(([name, quotaKw]) => `${name}'s quota is ${formatPower(quotaKw)} MW`);
@@ -79,6 +79,8 @@ function drawHours(direction, { startMs, endMs, timeMs }) {
     if (Math.abs(getX(ms) - 50) < 41) ticks.push(createSvg("text", { x, y: 15 }, formatTime(ms, 0)));
   }
   figure.append(createSvg("svg", { class: "ticks", height: 17 }, ...ticks), ...(isTimeInvalid ? [] : [describeFreeCapacity(direction, timeMs)]), ...listNotes(line));
+  const terms = direction.members?.map((each) => `${each.weight === 1 ? "" : `${each.weight} × `}${each.line}`);
+  if (terms) figure.append(createHtml("p", { class: "muted" }, terms.join(" + ")));
   return figure;
 }
 
@@ -92,7 +94,7 @@ export function renderLines(state = shownState) {
   // Changing the field would discard what is being typed or picked.
   if (document.activeElement !== dateInput && !isTimeInvalid) Object.assign(dateInput, { min, max, value: formatField(range.timeMs) });
   replaceContent("time-error", isTimeInvalid ? `Choose a time from ${min} to ${max} UTC.`.replace(/(?<=\d)T/g, " ") : "");
-  replaceContent("lines", ...listDirections(state).map((direction) => drawHours(direction, range)));
+  replaceContent("lines", ...listLimits(state).map((direction) => drawHours(direction, range)));
 }
 
 function selectInterval(index) {

@@ -52,6 +52,16 @@ export function listDirections(state) {
   });
 }
 
+// Returns the directions, and then the interfaces in the same form.
+export function listLimits(state) {
+  const interfaces = state.interfaces.map(([name, source, members]) => {
+    const line = state.directions.find((each) => each.line === name);
+    const title = `${name} (interface ${members[0].source === source ? "from" : "into"} ${source})`;
+    return { name, source, title, line, members, obstacle: findObstacle(state, source, source, line) };
+  });
+  return [...listDirections(state), ...interfaces];
+}
+
 // Joins consecutive periods that agree in `fields`.
 export function mergePeriods(line, ...fields) {
   const merged = [];

@@ -95,7 +95,7 @@ class LineEndpoints:
         return Response(msgspec.json.encode(RegionList(self._services.region_name, regions)))
 
     async def list_lines(self, request: ApiRequest) -> Response:
-        """Read the limit and load of each line direction that leaves this region."""
+        """Read the limit and load of the directions that leave this region, and its interfaces."""
         query = request.parse_query(_LineQuery)
         start_interval = None
         if query.start is not None:
@@ -103,10 +103,10 @@ class LineEndpoints:
         call = control.ListLines(start_interval=start_interval, interval_count=query.interval_count)
         report = await self._execute_call(request, call, control.LineReport)
         statuses = lines.describe_lines(self._services.codec.topology, report)
-        return Response(msgspec.json.encode(lines.LineListing(statuses)))
+        return Response(msgspec.json.encode(lines.create_listing(statuses, {})))
 
     async def change_line(self, request: ApiRequest) -> Response:
-        """Change the direction that leaves this region, or attest that a load on it has stopped.
+        """Change the direction that leaves this region, or its interface, or attest a stopped load.
 
         It needs the owner's control token. 200 carries status `applied`, `pending` or `refused`.
         """

@@ -9,10 +9,7 @@ from cerise.native.buffers import view_records
 from cerise.native.stages import OK
 from cerise.protocol.codes import Kind, Reason
 from cerise.reservations.capacity.availability import CheckResult, find_excess_interval
-from cerise.reservations.capacity.ledger import (
-    find_owned_direction,
-    set_status,
-)
+from cerise.reservations.capacity.ledger import set_status
 from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.recovery.decisions import decide_confirmed_hold
 from cerise.reservations.recovery.markers import finish_resend
@@ -105,14 +102,13 @@ def _curtail(state: State, source: int, key: Record) -> None:
     if row_index < 0:
         return
     shift = state.table.rows[row_index]
-    direction = find_owned_direction(state.ledger, shift)
-    if direction < 0 or not is_holding(shift) or shift.flags & CURTAILING_FLAG:
+    if not is_holding(shift) or shift.flags & CURTAILING_FLAG:
         return
-    interval = find_excess_interval(state, direction, shift)
+    interval = find_excess_interval(state, shift)
     if interval < 0:
         return
     if source == state.registers[0].region:
-        curtail_shift(state, shift, direction, interval)
+        curtail_shift(state, shift, shift.route[0] + 0, interval)
     else:
         set_status(state, shift, shift.status, CURTAILING_FLAG)
         if attests_curtailing_shifts(state.registers[0].entry_version):

@@ -2,7 +2,8 @@
 
 from typing import Any
 
-from cerise.config.routes import MAX_ROUTE_LENGTH
+import numpy as np
+
 from cerise.config.version_rules import (
     accepts_at_hold_time,
     bounds_time_error,
@@ -15,13 +16,20 @@ from cerise.config.version_rules import (
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.native.buffers import view_records
 from cerise.native.stages import OK
-from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
+from cerise.protocol.codes import Kind, Reason, Status
 from cerise.reservations.capacity.availability import (
     CheckResult,
     check_capacity,
     find_unrestorable_interval,
 )
-from cerise.reservations.capacity.ledger import find_owned_direction, set_booking, set_status
+from cerise.reservations.capacity.counters import (
+    encode_limit,
+    find_further_counter,
+    find_limiting_direction,
+    find_owned_direction,
+    holds_counter_of,
+)
+from cerise.reservations.capacity.ledger import set_booking, set_status
 from cerise.reservations.capacity.quota_refusals import encode_excluded_starts
 from cerise.reservations.legacy.inheritance import (
     count_inherited_vote,
@@ -172,30 +180,33 @@ def _apply_recovery_message(state: State, peer: int, message: Record, kind: int)
 
 @compile_subroutine
 def _apply_prepare(state: State, source: int, prepare: Record) -> None:
-    """Record the shift, holding this region's line if it is in transit, and vote."""
+    """Record the shift, holding the counters that it uses in this region, and vote."""
     registers, options = state.registers[0], state.outboxes.received_options[source]
     version = registers.entry_version
     check_result = CheckResult(Reason.NONE.value, 0, 0, prepare.power_kw + 0)
     row_index, replaced_index = load_row(state, prepare, source), -1
     direction = find_owned_direction(state.ledger, prepare)
+    further_counter = find_further_counter(state, prepare)
+    is_transit = prepare.destination != registers.region
     if row_index >= 0:
         check_result = _repeat_vote(state, state.table.rows[row_index], prepare, direction)
     elif bounds_time_error(version) and registers.unreachable_mask >> registers.region & 1:
         check_result = CheckResult(Reason.REGION_UNREACHABLE.value, 0, 0, 0)
-    elif prepare.destination != registers.region or (
-        direction >= 0 and verifies_peer_messages(version)
-    ):
+    elif is_transit or further_counter >= 0 or (direction >= 0 and verifies_peer_messages(version)):
+        start = np.int64(prepare.start_interval)
+        if not is_transit and further_counter >= 0:
+            start = encode_limit(state, further_counter, start)
         # A resend may repeat a prepare, and a no vote must not turn into a hold.
         may_repeat = accepts_at_hold_time(version) and registers.unreported_mask >> source & 1 != 0
-        if direction < 0 or registers.rebuilding_mask != 0 or may_repeat:
+        if (is_transit and direction < 0) or registers.rebuilding_mask != 0 or may_repeat:
             # The line is missing from this region's topology, or its bookings are incomplete.
-            check_result = CheckResult(Reason.LINE_CLOSED.value, prepare.start_interval + 0, 0, 0)
+            check_result = CheckResult(Reason.LINE_CLOSED.value, start, 0, 0)
         elif bounds_time_error(version) and prepare.start_interval < registers.current_interval:
             # No limit change reaches that interval, although it may be to come for the source.
-            check_result = CheckResult(Reason.EXPIRED.value, prepare.start_interval + 0, 0, 0)
+            check_result = CheckResult(Reason.EXPIRED.value, start, 0, 0)
         else:
             if is_replacement(options):
-                replaced_index = _find_replaced_shift(state, source, prepare, direction)
+                replaced_index = _find_replaced_shift(state, source, prepare)
             required_kw = options.min_power_kw or prepare.power_kw
             check_result = check_capacity(state, direction, prepare, required_kw, replaced_index)
     if row_index < 0 and check_result.reason == Reason.NONE:
@@ -211,9 +222,7 @@ def _apply_prepare(state: State, source: int, prepare: Record) -> None:
     elif (reason == Reason.QUOTA or reason == Reason.CAPACITY) and remembers_quota_refusals(
         version
     ):
-        granted_kw = encode_excluded_starts(
-            state, direction, prepare, options, replaced_index, reason
-        )
+        granted_kw = encode_excluded_starts(state, prepare, options, replaced_index, check_result)
     check_result = CheckResult(reason, limiting_interval, free_kw, granted_kw)
     send_reply(state, source, prepare, Kind.VOTE.value, check_result)
 
@@ -232,17 +241,16 @@ def _repeat_vote(state: State, shift: Record, prepare: Record, direction: int) -
 
 
 @compile_cold_subroutine
-def _find_replaced_shift(state: State, source: int, prepare: Record, direction: int) -> Any:
-    """Return the row index of the replaced shift if the prepare can reuse its line, or else -1."""
+def _find_replaced_shift(state: State, source: int, prepare: Record) -> Any:
+    """Return the row index of the replaced shift if the prepare can reuse a counter, or else -1."""
     replaced_index = load_replaced_shift(state, state.outboxes.received_options[source], source)
     if replaced_index < 0:
         return -1
     replaced = state.table.rows[replaced_index]
     # An `id_high` of 0, which no UUIDv7 has, would read as having no paired shift.
     has_valid_ids = replaced.id_high != 0 and prepare.id_high != 0
-    is_on_line = find_owned_direction(state.ledger, replaced) == direction
-    can_lend = has_valid_ids and is_replaceable(state, replaced) and is_on_line
-    return replaced_index if can_lend else -1
+    can_lend = has_valid_ids and is_replaceable(state, replaced)
+    return replaced_index if can_lend and holds_counter_of(state, replaced, prepare) else -1
 
 
 @compile_subroutine
@@ -316,11 +324,9 @@ def _apply_source_record(state: State, source: int, message: Record) -> None:
 @compile_subroutine
 def _admit_restored_shift(state: State, source: int, message: Record) -> Any:
     """Return whether an unknown shift may be booked. If not, ask its source to revoke it."""
-    direction = find_owned_direction(state.ledger, message)
-    if direction < 0 or not verifies_peer_messages(state.registers[0].entry_version):
+    if not verifies_peer_messages(state.registers[0].entry_version):
         return True
-    window = unpack_window(view_as_outcome(message))
-    interval = find_unrestorable_interval(state, direction, window, message.power_kw + 0)
+    interval = find_unrestorable_interval(state, message, unpack_window(view_as_outcome(message)))
     if interval >= 0:
         check_result = CheckResult(Reason.CURTAILED.value, interval, 0, 0)
         send_reply(state, source, message, Kind.REVOKE.value, check_result)
@@ -352,7 +358,7 @@ def _apply_reply(state: State, participant: int, message: Record) -> None:
     hop = find_hop(state.routing.importers, shift.route, participant)
     if hop < 0:
         return
-    direction = shift.route[hop + 1] if hop + 1 < MAX_ROUTE_LENGTH else NO_DIRECTION
+    direction = find_limiting_direction(state, shift, hop, reply)
     if reply.kind == Kind.VOTE:
         _apply_vote(state, shift, reply, hop, direction)
     elif reply.kind == Kind.RELEASED:

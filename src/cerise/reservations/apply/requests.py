@@ -40,6 +40,7 @@ from cerise.reservations.table.shifts import (
     is_below_floors,
     is_inherited,
     is_replacement,
+    set_sink,
 )
 from cerise.reservations.transitions.effects import (
     announce_hold,
@@ -51,6 +52,7 @@ from cerise.reservations.transitions.effects import (
 from cerise.reservations.transitions.holds import record_hold_time
 from cerise.reservations.transitions.options import (
     find_choice_validation_error,
+    get_requested_sink,
     has_options,
     is_retry,
     record_options,
@@ -321,6 +323,7 @@ def _decide_new_shift(state: State, request: Record) -> None:
         return
     shift = insert_row(state.table, request, registers.region)
     set_requester(shift, request)
+    set_sink(shift.route, get_requested_sink(request))
     if has_options(request):
         record_options(shift, request)
         if is_replacement(request) and replaced_index < 0:

@@ -1,14 +1,29 @@
-"""Computes what a shift may take of a line direction that this region owns."""
+"""Computes what a shift may take of the counters that this region owns."""
 
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from cerise.config.sharing import UNLIMITED_PERCENT
+from cerise.config.topology import FULL_WEIGHT
 from cerise.jit import compile_cold_subroutine, compile_subroutine
-from cerise.protocol.codes import Reason
+from cerise.protocol.codes import SINK_COUNTER_BASE, Reason
+from cerise.reservations.capacity.counters import (
+    apply_weight,
+    count_further_charges,
+    encode_limit,
+    get_charge,
+    get_further_charge,
+    get_operator_kw,
+    get_weight,
+    is_charged,
+    is_line,
+    may_use_further_counters,
+    remove_weight,
+)
 from cerise.reservations.capacity.ledger import clip_to_ring
 from cerise.reservations.capacity.site_usage import find_site_row
+from cerise.reservations.records import MESSAGE_DTYPE
 from cerise.reservations.table.index import view_as_booking
 from cerise.reservations.table.layout import (
     CLOSED_BIT,
@@ -17,19 +32,20 @@ from cerise.reservations.table.layout import (
     UNCONFIRMED_BIT,
     State,
 )
-from cerise.reservations.table.memory import Record
+from cerise.reservations.table.memory import Record, create_record_cast
 from cerise.reservations.table.shifts import (
     CURTAILING_FLAG,
     get_end_interval,
     get_operator_index,
-    uses_direction,
 )
 
 _UNREACHED_INTERVAL = 2**62
+# A row starts like a message, so the cold checks are compiled only once for both.
+_view_as_message = create_record_cast(MESSAGE_DTYPE)
 
 
 class Credit(NamedTuple):
-    """The capacity of one direction that a replacement takes over from the shift it replaces."""
+    """The capacity of one counter that a replacement takes over from the shift it replaces."""
 
     start_interval: Any
     end_interval: Any
@@ -37,7 +53,7 @@ class Credit(NamedTuple):
 
 
 class Account(NamedTuple):
-    """What limits one site on one direction, and its usage there by ring position."""
+    """What limits one site on one counter, and its usage there by ring position."""
 
     cells: Any
     operator_kw: Any
@@ -62,14 +78,13 @@ class CheckResult(NamedTuple):
 
 
 @compile_subroutine
-def find_credit(state: State, replaced_index: int, direction: int) -> Credit:
+def find_credit(state: State, replaced_index: int, counter: int) -> Credit:
     """Return the credit from the replaced shift in row `replaced_index`, which is -1 for none."""
     if replaced_index >= 0:
         replaced = state.table.rows[replaced_index]
-        if uses_direction(replaced, direction) and not replaced.flags & CURTAILING_FLAG:
-            return Credit(
-                replaced.start_interval + 0, get_end_interval(replaced), replaced.power_kw + 0
-            )
+        power_kw = apply_weight(replaced.power_kw, get_weight(state, replaced, counter))
+        if power_kw != 0 and not replaced.flags & CURTAILING_FLAG:
+            return Credit(replaced.start_interval + 0, get_end_interval(replaced), power_kw)
     return Credit(0, 0, 0)
 
 
@@ -79,29 +94,30 @@ def get_credit_kw(credit: Credit, interval: int) -> Any:
 
 
 @compile_subroutine
-def find_account(state: State, direction: int, shift: Record, replaced_index: int) -> Account:
-    site_row = find_site_row(state.ledger, shift, direction)
-    credit = find_credit(state, replaced_index, direction)
-    return create_account(state, direction, get_operator_index(shift), site_row, credit)
+def find_account(state: State, counter: int, shift: Record, replaced_index: int) -> Account:
+    site_row = find_site_row(state.ledger, shift, counter) if is_line(state, counter) else -1
+    credit = find_credit(state, replaced_index, counter)
+    return create_account(state, counter, get_operator_index(shift), site_row, credit)
 
 
 @compile_subroutine
 def create_account(
-    state: State, direction: int, operator_index: Any, site_row: Any, credit: Credit
+    state: State, counter: int, operator_index: Any, site_row: Any, credit: Credit
 ) -> Account:
-    """`site_row` is -1 for a site that holds nothing."""
+    """`site_row` is -1 for a site that holds nothing. Only a line has site shares."""
     ledger, registers = state.ledger, state.registers[0]
-    owned_index = ledger.owned_indexes[direction]
+    owned_index = ledger.owned_indexes[counter]
     quota_kw = ledger.quota_kw[owned_index, operator_index]
+    has_shares = quota_kw == NO_QUOTA_KW and counter < SINK_COUNTER_BASE
     return Account(
         ledger.cells[owned_index],
-        ledger.operator_kw[owned_index, operator_index],
+        get_operator_kw(ledger, owned_index, operator_index),
         ledger.site_kw,
         np.int64(site_row),
         quota_kw,
-        registers.first_shared_interval if quota_kw == NO_QUOTA_KW else _UNREACHED_INTERVAL,
+        registers.first_shared_interval if has_shares else _UNREACHED_INTERVAL,
         registers.operator_share_percent,
-        registers.site_share_percent,
+        registers.site_share_percent if is_line(state, counter) else UNLIMITED_PERCENT,
         credit,
     )
 
@@ -173,50 +189,86 @@ def skip_full_intervals(
 def check_capacity(
     state: State, direction: int, shift: Record, required_kw: int, replaced_index: int
 ) -> CheckResult:
-    """Check the shift's window on `direction`, for its power or at least `required_kw`."""
+    """Check the shift's window, for its power or at least `required_kw`.
+
+    The check covers the owned `direction`, which is -1 in a destination, and the further counters.
+    """
     start, end = clip_to_ring(state, shift.start_interval, get_end_interval(shift))
     if end - start != shift.interval_count:
         return CheckResult(Reason.EXPIRED.value, shift.start_interval + 0, 0, 0)
-    if _compute_certain_capacity(state, direction, shift, start, end) >= shift.power_kw:
-        return CheckResult(Reason.NONE.value, 0, 0, shift.power_kw + 0)
-    return _check_intervals(
-        state, direction, view_as_booking(shift), required_kw + 0, replaced_index + 0
-    )
+    result = CheckResult(Reason.NONE.value, 0, 0, shift.power_kw + 0)
+    if direction >= 0 and not _fits_certainly(state, direction, shift, shift.power_kw + 0):
+        booking = view_as_booking(shift)
+        result = _check_intervals(
+            state, direction, FULL_WEIGHT + 0, booking, required_kw + 0, replaced_index + 0
+        )
+    if may_use_further_counters(state, shift):
+        return _check_further_counters(
+            state, _view_as_message(shift), required_kw + 0, replaced_index + 0, result
+        )
+    return result
+
+
+@compile_cold_subroutine
+def _check_further_counters(
+    state: State, shift: Record, required_kw: int, replaced_index: int, result: CheckResult
+) -> CheckResult:
+    """Add to the line's `result`. CONTENDED invites a retry, so any other refusal precedes it."""
+    for index in range(count_further_charges(state)):
+        charge = get_further_charge(state, shift, index)
+        counter, weight = charge.counter, charge.weight
+        if weight == 0 or (result.reason != Reason.NONE and result.reason != Reason.CONTENDED):
+            continue
+        if not is_charged(state, charge):
+            limiting_interval = encode_limit(state, counter, np.int64(shift.start_interval))
+            return CheckResult(Reason.SINK_CAPACITY.value, limiting_interval, 0, 0)
+        if _fits_certainly(state, counter, shift, apply_weight(shift.power_kw, weight)):
+            continue
+        reason, interval, free_kw, granted_kw = _check_intervals(
+            state, counter, weight, view_as_booking(shift), required_kw, replaced_index
+        )
+        if reason != Reason.NONE:
+            result = CheckResult(reason, encode_limit(state, counter, interval), free_kw, 0)
+        elif granted_kw < result.granted_kw:
+            result = CheckResult(reason, 0, 0, granted_kw)
+    return result
 
 
 @compile_subroutine
-def _compute_certain_capacity(
-    state: State, direction: int, shift: Record, start: int, end: int
-) -> Any:
-    """Return a lower bound of the window's room, which decides most acceptances cheaply."""
+def _fits_certainly(state: State, counter: int, shift: Record, power_kw: Any) -> Any:
+    """Test a lower bound of the window's room, which decides most acceptances cheaply."""
     ledger, registers = state.ledger, state.registers[0]
-    owned_index, operator_index = ledger.owned_indexes[direction], get_operator_index(shift)
-    cells, operator_kw = ledger.cells[owned_index], ledger.operator_kw[owned_index, operator_index]
-    free_kw = limit_kw = NO_QUOTA_KW
+    owned_index, operator_index = ledger.owned_indexes[counter], get_operator_index(shift)
+    cells = ledger.cells[owned_index]
+    operator_kw = get_operator_kw(ledger, owned_index, operator_index)
+    limit_kw, end = NO_QUOTA_KW, get_end_interval(shift)
     used_kw = closed_bits = 0
-    for interval in range(start, end):
+    for interval in range(np.int64(shift.start_interval), end):
         cell = cells[interval & RING_MASK]
-        free_kw = min(free_kw, cell.limit_kw - cell.booked_kw - cell.held_kw)
-        if free_kw < shift.power_kw:
-            return 0
+        if cell.limit_kw - cell.booked_kw - cell.held_kw < power_kw:
+            return False
         limit_kw = min(limit_kw, cell.limit_kw)
         used_kw = max(used_kw, operator_kw[interval & RING_MASK])
         closed_bits |= cell.closed
     quota_kw = ledger.quota_kw[owned_index, operator_index]
-    if end > registers.first_shared_interval:
+    if end > registers.first_shared_interval and counter < SINK_COUNTER_BASE:
         # A site holds no more than its operator.
         percent = min(registers.operator_share_percent, registers.site_share_percent)
         quota_kw = min(quota_kw, limit_kw * percent // 100)
-    return 0 if closed_bits else min(free_kw, quota_kw - used_kw)
+    return closed_bits == 0 and quota_kw - used_kw >= power_kw
 
 
 @compile_cold_subroutine
 def _check_intervals(
-    state: State, direction: int, shift: Record, required_kw: int, replaced_index: int
+    state: State, counter: int, weight: int, shift: Record, required_kw: int, replaced_index: int
 ) -> CheckResult:
+    """The powers of the result are those that the shift could have, without its `weight`."""
     start, end = shift.start_interval + 0, get_end_interval(shift)
-    account = find_account(state, direction, shift, replaced_index)
-    granted_kw = np.int64(shift.power_kw)
+    account = find_account(state, counter, shift, replaced_index)
+    granted_kw, required_kw = (
+        apply_weight(shift.power_kw, weight),
+        apply_weight(required_kw, weight),
+    )
     contended_interval = contended_kw = -1
     for interval in range(start, end):
         free_kw, unbooked_kw, allowed_kw = measure_free_capacity(account, interval)
@@ -229,43 +281,54 @@ def _check_intervals(
         if closed_bits and required_kw > allowed_kw:
             return CheckResult(Reason.LINE_UNCONFIRMED.value, interval, 0, 0)
         if required_kw > unbooked_kw:
-            return CheckResult(Reason.CAPACITY.value, interval, free_kw, 0)
+            return CheckResult(Reason.CAPACITY.value, interval, remove_weight(free_kw, weight), 0)
         if required_kw > allowed_kw:
-            return CheckResult(Reason.QUOTA.value, interval, allowed_kw, 0)
+            return CheckResult(Reason.QUOTA.value, interval, remove_weight(allowed_kw, weight), 0)
         if contended_interval < 0:
-            contended_interval, contended_kw = interval, free_kw
+            contended_interval, contended_kw = interval, remove_weight(free_kw, weight)
     if contended_interval >= 0:
         return CheckResult(Reason.CONTENDED.value, contended_interval, contended_kw, 0)
+    granted_kw = min(remove_weight(granted_kw, weight), np.int64(shift.power_kw))
     return CheckResult(Reason.NONE.value, 0, 0, granted_kw)
 
 
 @compile_subroutine
-def find_excess_interval(state: State, direction: int, shift: Record) -> Any:
-    """Return an interval of the shift that stays over its limit after all revocations, or -1."""
+def find_excess_interval(state: State, shift: Record) -> Any:
+    """Return the `limiting_interval` of a counter that stays overbooked after all revocations.
+
+    Return -1 if the shift uses no such interval.
+    """
     start, end = clip_to_ring(state, shift.start_interval, get_end_interval(shift))
-    owned_index = state.ledger.owned_indexes[direction]
-    for interval in range(max(start, state.registers[0].current_interval), end):
-        if _has_excess(state.ledger.cells[owned_index, interval & RING_MASK]):
-            return interval
+    for index in range(-1, count_further_charges(state)):
+        charge = get_charge(state, shift, index)
+        if is_charged(state, charge):
+            cells = state.ledger.cells[state.ledger.owned_indexes[charge.counter]]
+            for interval in range(max(start, state.registers[0].current_interval), end):
+                if _has_excess(cells[interval & RING_MASK]):
+                    return encode_limit(state, charge.counter, interval)
     return -1
 
 
-@compile_subroutine
-def find_unrestorable_interval(
-    state: State, direction: int, window: tuple[Any, Any], power_kw: int
-) -> Any:
-    """Return an interval in which a peer's unknown shift must not be booked, or -1.
+@compile_cold_subroutine
+def find_unrestorable_interval(state: State, message: Record, window: tuple[Any, Any]) -> Any:
+    """Return a `limiting_interval` in which a peer's unknown shift must not be booked, or -1.
 
-    Limits do not apply from this region's own forced recovery until `direction` is confirmed.
+    Limits do not apply from this region's own forced recovery until the counter is confirmed.
     """
     registers = state.registers[0]
     start, end = clip_to_ring(state, window[0], window[1])
-    if end < window[1]:
-        # Once the ring covers these intervals, a release would free what was never booked.
-        return end
-    for interval in range(max(start, registers.current_interval), end):
-        cell = state.ledger.cells[state.ledger.owned_indexes[direction], interval & RING_MASK]
-        is_recovering = registers.rebuilding_mask != 0 or cell.closed & UNCONFIRMED_BIT != 0
-        if not is_recovering and cell.booked_kw + cell.held_kw + power_kw > cell.limit_kw:
-            return interval
+    for index in range(-1, count_further_charges(state)):
+        charge = get_charge(state, message, index)
+        if not is_charged(state, charge):
+            continue
+        if end < window[1]:
+            # Once the ring covers these intervals, a release would free what was never booked.
+            return encode_limit(state, charge.counter, end)
+        power_kw = apply_weight(message.power_kw, charge.weight)
+        cells = state.ledger.cells[state.ledger.owned_indexes[charge.counter]]
+        for interval in range(max(start, registers.current_interval), end):
+            cell = cells[interval & RING_MASK]
+            is_recovering = registers.rebuilding_mask != 0 or cell.closed & UNCONFIRMED_BIT != 0
+            if not is_recovering and cell.booked_kw + cell.held_kw + power_kw > cell.limit_kw:
+                return encode_limit(state, charge.counter, interval)
     return -1

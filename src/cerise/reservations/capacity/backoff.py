@@ -30,6 +30,12 @@ def _get_level(state: State, direction: int) -> Any:
 
 
 @compile_subroutine
+def _get_first_hop(state: State) -> int:
+    """A collision on an interface counts for the line by which the shift would have used it."""
+    return 0 if len(state.routing.weights) > 0 else 1
+
+
+@compile_subroutine
 def record_collision(state: State, direction: int) -> None:
     backoff = state.routing.backoffs[direction]
     level = _get_level(state, direction) + _LEVELS_PER_COLLISION
@@ -39,17 +45,17 @@ def record_collision(state: State, direction: int) -> None:
 
 @compile_subroutine
 def record_success(state: State, shift: Record) -> None:
-    for hop in range(1, count_hops(shift.route)):
+    for hop in range(_get_first_hop(state), count_hops(shift.route)):
         backoff = state.routing.backoffs[shift.route[hop]]
         backoff.level = max(backoff.level - 1, 0)
 
 
 @compile_subroutine
-def draw_delay(state: State, shift: Record, lines: Any, max_interval_count: int) -> Any:
+def draw_delay(state: State, shift: Record, route: Any, max_interval_count: int) -> Any:
     """Return how many intervals to skip after the earliest start. The shift's ID is the seed."""
     level = 0
-    for hop in range(1, len(lines)):
-        level = max(level, _get_level(state, lines[hop] + 0) - _TOLERATED_LEVEL)
+    for hop in range(_get_first_hop(state), count_hops(route)):
+        level = max(level, _get_level(state, route[hop] + 0) - _TOLERATED_LEVEL)
     interval_count = min(level // _LEVELS_PER_INTERVAL, max_interval_count)
     draw = np.int64(mix_word(shift.id_high, shift.id_low) >> np.uint64(32))
     return interval_count - draw % (interval_count // 2 + 1)

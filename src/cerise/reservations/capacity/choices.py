@@ -1,6 +1,7 @@
 """Chooses a new shift's route and, if it is flexible, its power, destination and start.
 
-The source knows the first line of each route exactly, and the other lines from hints.
+The source knows the first line of each route and its interfaces exactly, and the other counters
+from hints. A sink has no hint.
 """
 
 from enum import IntEnum
@@ -8,7 +9,7 @@ from typing import Any, NamedTuple
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.version_rules import remembers_quota_refusals
-from cerise.jit import compile_cold_subroutine, compile_subroutine
+from cerise.jit import compile_cold_subroutine, compile_subroutine, compile_view_subroutine
 from cerise.protocol.codes import MAX_DESTINATION_COUNT, NO_DIRECTION, Reason
 from cerise.reservations.capacity.availability import CheckResult, check_capacity
 from cerise.reservations.capacity.backoff import draw_delay
@@ -18,8 +19,10 @@ from cerise.reservations.capacity.quota_refusals import (
     CAPACITY_VOTES,
     NO_VOTES,
     REASONS,
+    count_subjects,
     forget_outdated_line_refusals,
     forget_route_refusals,
+    get_subject,
     has_line_refusal,
     has_unrefused_start,
 )
@@ -29,15 +32,19 @@ from cerise.reservations.capacity.windows import (
     clear_cache,
     find_route_power,
     find_start,
+    find_subject_power,
     find_unrefused_power,
 )
+from cerise.reservations.records import MAX_SINK_HOP_COUNT
 from cerise.reservations.table.layout import State
 from cerise.reservations.table.memory import Record
 from cerise.reservations.table.shifts import (
     HINTED_START_FLAG,
     count_hops,
+    get_sink,
     has_direction,
     set_limiting_line,
+    set_sink,
 )
 
 _PREFIX_START_COUNTS = (1, 32)
@@ -85,9 +92,28 @@ def _is_reachable(state: State, route: Any) -> Any:
 
 @compile_subroutine
 def _set_route(state: State, shift: Record, destination: int, route_index: int) -> None:
-    shift.destination = destination
+    shift.destination, sink = destination, get_sink(shift.route)
     for hop in range(MAX_ROUTE_LENGTH):
         shift.route[hop] = state.routing.routes[destination, route_index, hop]
+    if sink != 0:
+        set_sink(shift.route, sink)
+
+
+@compile_subroutine
+def _count_routes(state: State, shift: Record, destination: Any) -> int:
+    """A shift into a sink cannot take the longest routes, which come last."""
+    routes = state.routing.routes[destination]
+    count = len(routes)
+    if get_sink(shift.route) != 0:
+        for route_index in range(len(routes) - 1, 0, -1):
+            if routes[route_index, MAX_SINK_HOP_COUNT] != NO_DIRECTION:
+                count = route_index
+    return count
+
+
+@compile_view_subroutine
+def _get_routes(state: State, shift: Record, destination: Any) -> Any:
+    return state.routing.routes[destination][: _count_routes(state, shift, destination)]
 
 
 @compile_subroutine
@@ -97,20 +123,23 @@ def choose_route(state: State, shift: Record, route_mask: int) -> int:
     The first reachable route whose first line has room, and whose other lines appeared to, wins.
     Otherwise the first reachable route decides: a hint alone never refuses a plain shift.
     """
-    routes = state.routing.routes[shift.destination]
-    chosen_index = -1
+    routes = _get_routes(state, shift, shift.destination)
+    chosen_index = checked_index = -1
     check_result = CheckResult(Reason.REGION_UNREACHABLE.value, 0, 0, 0)
     for route_index in range(len(routes)):
         route = routes[route_index]
         is_hinted = route_mask >> route_index & 1
         if (chosen_index < 0 or is_hinted) and _is_reachable(state, route):
+            checked_index = route_index
+            _set_route(state, shift, shift.destination + 0, route_index)
             route_check_result = check_capacity(state, route[0] + 0, shift, shift.power_kw, -1)
             fits = is_hinted and route_check_result.reason == Reason.NONE
             if chosen_index < 0 or fits:
                 chosen_index, check_result = route_index, route_check_result
             if fits:
                 break
-    _set_route(state, shift, shift.destination + 0, max(chosen_index, 0))
+    if checked_index != max(chosen_index, 0):
+        _set_route(state, shift, shift.destination + 0, max(chosen_index, 0))
     if chosen_index >= 0 and check_result.reason != Reason.NONE:
         set_limiting_line(
             shift, shift.route[0], check_result.limiting_interval, check_result.free_kw
@@ -176,7 +205,7 @@ def _is_prefix(windows: Windows) -> Any:
 def has_other_choice(state: State, shift: Record, full_direction: int) -> bool:
     """Return whether a flexible shift permits another start, or a route that avoids a line."""
     for rank in range(_count_destinations(state, shift)):
-        for route in state.routing.routes[shift.destinations[rank]]:
+        for route in _get_routes(state, shift, shift.destinations[rank]):
             if route[0] != NO_DIRECTION and not has_direction(route, full_direction):
                 return True
     return bool(shift.latest_start_interval > shift.earliest_start_interval)
@@ -186,7 +215,7 @@ def has_other_choice(state: State, shift: Record, full_direction: int) -> bool:
 def has_unrefused_choice(state: State, shift: Record, vote_mask: int) -> bool:
     """Return whether a flexible shift has a choice that no vote in `vote_mask` excludes."""
     for rank in range(_count_destinations(state, shift)):
-        for route in state.routing.routes[shift.destinations[rank]]:
+        for route in _get_routes(state, shift, shift.destinations[rank]):
             if route[0] != NO_DIRECTION and has_unrefused_start(state, shift, route, vote_mask):
                 return True
     return False
@@ -196,7 +225,7 @@ def has_unrefused_choice(state: State, shift: Record, vote_mask: int) -> bool:
 def forget_refusals(state: State, shift: Record) -> None:
     """Forget the votes on every route of a flexible shift."""
     for rank in range(_count_destinations(state, shift)):
-        for route in state.routing.routes[shift.destinations[rank]]:
+        for route in _get_routes(state, shift, shift.destinations[rank]):
             forget_route_refusals(state, shift, route)
 
 
@@ -207,18 +236,18 @@ def forget_outdated_refusals(state: State, shift: Record, replaced_index: int) -
     windows, has_forgotten = Windows(shift, replaced_index, start_count), False
     start_kw = state.routing.search.route_kw[:start_count]
     for rank in range(_count_destinations(state, shift)):
-        for route in state.routing.routes[shift.destinations[rank]]:
-            for hop in range(1, count_hops(route)):
+        for route in _get_routes(state, shift, shift.destinations[rank]):
+            for index in range(count_subjects(state, shift, route)):
+                subject = get_subject(state, shift, route, index)
                 for reason in REASONS:
-                    if not has_line_refusal(state, shift, route[hop], reason):
+                    if subject < 0 or not has_line_refusal(state, shift, subject, reason):
                         continue
                     is_quota = reason == Reason.QUOTA
                     measure = Measure.AVAILABLE.value if is_quota else Measure.UNBOOKED.value
                     clear_cache(state)
-                    lines, required_kw = route[hop : hop + 1], shift.min_power_kw + 0
-                    if find_route_power(state, windows, lines, measure, required_kw) > 0:
+                    if find_subject_power(state, windows, subject, measure) > 0:
                         has_forgotten |= forget_outdated_line_refusals(
-                            state, shift, route[hop], reason, start_kw
+                            state, shift, subject, reason, start_kw
                         )
     return has_forgotten
 
@@ -244,7 +273,7 @@ def _find_preferred_choice(state: State, shift: Record) -> _Choice:
     start_interval = shift.earliest_start_interval + 0
     for rank in range(_count_destinations(state, shift)):
         destination = shift.destinations[rank] + 0
-        for route_index, route in enumerate(state.routing.routes[destination]):
+        for route_index, route in enumerate(_get_routes(state, shift, destination)):
             if _is_reachable(state, route):
                 return _Choice(0, destination, route_index, start_interval)
     return _Choice(0, shift.destinations[0] + 0, 0, start_interval)
@@ -277,20 +306,20 @@ def _search_choices(state: State, windows: Windows, search: int) -> _Choice:
     measure = Measure.UNBOOKED.value if search == _Search.UNBOOKED else Measure.AVAILABLE.value
     for rank in range(_count_destinations(state, shift)):
         destination = shift.destinations[rank] + 0
-        for route_index, route in enumerate(state.routing.routes[destination]):
+        for route_index, route in enumerate(_get_routes(state, shift, destination)):
             is_considered = search == _Search.UNBOOKED or _is_reachable(state, route)
             if route[0] == NO_DIRECTION or not is_considered:
                 continue
             # Only a route to the same destination can win with the same power.
             required_kw = max(shift.min_power_kw, best.power_kw + (destination != best.destination))
-            lines = route[: count_hops(route) if search == _Search.HINTED else 1]
-            offered_kw = find_route_power(state, windows, lines, measure, required_kw)
+            is_hinted = search == _Search.HINTED
+            offered_kw = find_route_power(state, windows, route, is_hinted, measure, required_kw)
             if offered_kw > 0:
                 vote_mask = _VOTE_MASKS[search]
                 offered_kw = find_unrefused_power(state, windows, route, vote_mask, required_kw)
             if offered_kw > 0:
                 power_kw = min(offered_kw, shift.power_kw)
-                start = _choose_start(state, windows, lines, power_kw)
+                start = _choose_start(state, windows, route, is_hinted, power_kw)
                 if power_kw > best.power_kw or start < best.start_interval:
                     best = _Choice(power_kw, destination, route_index, start)
             is_unbeatable = (
@@ -306,14 +335,14 @@ def _search_choices(state: State, windows: Windows, search: int) -> _Choice:
 
 
 @compile_subroutine
-def _choose_start(state: State, windows: Windows, lines: Any, power_kw: Any) -> Any:
-    """Return the first start with `power_kw` on `lines`, after the backoff if there is one."""
+def _choose_start(state: State, windows: Windows, route: Any, is_hinted: Any, power_kw: Any) -> Any:
+    """Return the first start with `power_kw` on `route`, after the backoff if there is one."""
     shift, index = windows.shift, find_start(state, windows, power_kw, 0)
     start = shift.earliest_start_interval + index
     # Only requests that a full interval has displaced aim at the same start.
-    if index == 0 or len(lines) == 1:
+    if index == 0 or not is_hinted:
         return start
-    delay = draw_delay(state, shift, lines, shift.latest_start_interval - start)
+    delay = draw_delay(state, shift, route, shift.latest_start_interval - start)
     later_index = find_start(state, windows, power_kw, index + delay)
     if later_index >= 0:
         return shift.earliest_start_interval + later_index

@@ -1,4 +1,4 @@
-"""Encodes and loads hints: what a line's owner tells the other regions about its capacity.
+"""Encodes and loads hints: what a region tells the others about a line's or interface's capacity.
 
 A hint is an array of runs, sorted by `index`, over a table with one column for each ring position.
 Row 0 is the free capacity. Row `1 + operator_index` is what the operator's quota or share allows.
@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from cerise.config.topology import MAX_OPERATOR_COUNT
+from cerise.config.topology import LAST_INTERFACE_COUNTER, MAX_OPERATOR_COUNT
 from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, MAX_POWER_KW
 from cerise.protocol.records import Records
@@ -20,6 +20,7 @@ from cerise.reservations.capacity.availability import (
     get_credit_kw,
     measure_free_capacity,
 )
+from cerise.reservations.capacity.counters import apply_weight, get_interface_weight
 from cerise.reservations.capacity.site_hints import find_site_ranges, subtract_site_hold
 from cerise.reservations.table.layout import (
     HINTED_INTERVAL_COUNT,
@@ -97,21 +98,32 @@ def load_runs(free_kw: Any, has_allowance: Any, allowed_kw: Any, runs: Records) 
 
 
 @compile_subroutine
-def appears_to_fit(hints: Hints, route: Any, request: Record) -> bool:
-    """Return whether the hints leave room for a plain request on the remote lines of `route`."""
-    start, operator_index = np.int64(request.start_interval), get_operator_index(request)
+def appears_to_fit(hints: Hints, weights: Any, route: Any, request: Record) -> bool:
+    """Return whether the hints leave room for a plain request on the remote counters of `route`."""
+    start = np.int64(request.start_interval)
     end = min(get_end_interval(request), start + HORIZON_INTERVAL_COUNT + 1)
+    for index in range(len(weights)):
+        power_kw = apply_weight(request.power_kw, get_interface_weight(weights, index, route))
+        counter = LAST_INTERFACE_COUNTER - index
+        if power_kw != 0 and not _has_room(hints, counter, request, end, power_kw):
+            return False
     for hop in range(1, count_hops(route)):
-        free_kw, allowed_kw = get_hint_rows(hints, route[hop], operator_index)
-        for interval in range(start, end):
-            position = interval & RING_MASK
-            if request.power_kw > min(free_kw[position], allowed_kw[position]):
-                return False
+        if not _has_room(hints, route[hop] + 0, request, end, request.power_kw + 0):
+            return False
         for index in find_site_ranges(hints, route[hop], request):
             site_range = hints.site_ranges[route[hop], index]
             overlaps = site_range.start_interval < end and start < site_range.end_interval
             if overlaps and request.power_kw > site_range.allowed_kw:
                 return False
+    return True
+
+
+@compile_subroutine
+def _has_room(hints: Hints, counter: Any, request: Record, end: Any, power_kw: Any) -> bool:
+    free_kw, allowed_kw = get_hint_rows(hints, counter, get_operator_index(request))
+    for interval in range(np.int64(request.start_interval), end):
+        if power_kw > min(free_kw[interval & RING_MASK], allowed_kw[interval & RING_MASK]):
+            return False
     return True
 
 
@@ -127,13 +139,27 @@ def get_hint_rows(hints: Hints, direction: Any, operator_index: Any) -> tuple[An
 @compile_subroutine
 def subtract_hold(state: State, shift: Record, replaced_index: int, power_kw: Any) -> None:
     """Keep later requests from counting on the same remote capacity until the next hint."""
-    hints, operator_index = state.routing.hints, get_operator_index(shift)
+    hints, weights = state.routing.hints, state.routing.weights
     for hop in range(1, count_hops(shift.route)):
         direction = shift.route[hop] + 0
         credit = find_credit(state, replaced_index, direction)
         subtract_site_hold(hints, direction, shift, credit, power_kw)
-        for interval in range(shift.start_interval, get_end_interval(shift)):
-            added_kw = max(power_kw - get_credit_kw(credit, interval), 0)
-            hints.free_kw[direction, interval & RING_MASK] -= added_kw
-            if hints.has_allowance[direction, operator_index]:
-                hints.allowed_kw[direction, operator_index, interval & RING_MASK] -= added_kw
+        _subtract_power(hints, direction, shift, credit, power_kw)
+    for index in range(len(weights)):
+        counter = LAST_INTERFACE_COUNTER - index
+        weight = get_interface_weight(weights, index, shift.route)
+        if weight != 0 and state.ledger.owned_indexes[counter] < 0:
+            credit = find_credit(state, replaced_index, counter)
+            _subtract_power(hints, counter, shift, credit, apply_weight(power_kw, weight))
+
+
+@compile_subroutine
+def _subtract_power(
+    hints: Hints, counter: Any, shift: Record, credit: Credit, power_kw: Any
+) -> None:
+    operator_index = get_operator_index(shift)
+    for interval in range(shift.start_interval, get_end_interval(shift)):
+        added_kw = max(power_kw - get_credit_kw(credit, interval), 0)
+        hints.free_kw[counter, interval & RING_MASK] -= added_kw
+        if hints.has_allowance[counter, operator_index]:
+            hints.allowed_kw[counter, operator_index, interval & RING_MASK] -= added_kw

@@ -1,7 +1,7 @@
 """Books capacity. Only `set_booking` changes a shift's usage, so nothing is released twice.
 
 A shift and its replacement are paired shifts while both hold capacity. Their site runs only one of
-them, so together they count for the larger of the two in each interval of a line that both use.
+them, so together they count for the larger of the two in each interval of a counter that both use.
 """
 
 from typing import Any, NamedTuple
@@ -9,9 +9,24 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from cerise.config.sharing import UNLIMITED_PERCENT
+from cerise.config.topology import FULL_WEIGHT, LAST_INTERFACE_COUNTER
 from cerise.config.version_rules import maintains_pairs, tracks_site_shares
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Status
+from cerise.reservations.capacity.counters import (
+    Charge,
+    apply_weight,
+    count_further_charges,
+    find_owned_direction,
+    get_charge,
+    get_further_charge,
+    get_operator_kw,
+    get_weight,
+    holds_any_counter,
+    holds_charge,
+    is_charged,
+    may_use_further_counters,
+)
 from cerise.reservations.capacity.site_usage import allocate_site_row, find_site_row
 from cerise.reservations.table.index import load_row
 from cerise.reservations.table.layout import (
@@ -47,13 +62,12 @@ class Usage(NamedTuple):
     site_kw: Any
 
 
-@compile_subroutine
-def find_owned_direction(ledger: CapacityLedger, shift: Record) -> Any:
-    """Return the direction on the shift's route that this region owns, or -1."""
-    for hop in range(count_hops(shift.route)):
-        if ledger.owned_indexes[shift.route[hop]] >= 0:
-            return np.int64(shift.route[hop])
-    return -1
+class _Booking(NamedTuple):
+    """The fields of a row that `set_booking` changes."""
+
+    status: Any
+    flags: Any
+    power_kw: Any
 
 
 @compile_subroutine
@@ -94,7 +108,7 @@ def set_booking(state: State, shift: Record, status: Any, flags: Any, power_kw: 
     registers = state.registers[0]
     old_usage = _measure_usage(state, shift)
     registers.open_count -= is_open(shift)
-    old_status = shift.status
+    old_status, old_booking = shift.status, _Booking(shift.status, shift.flags, shift.power_kw)
     shift.status = status
     shift.flags = flags
     shift.power_kw = power_kw
@@ -107,6 +121,8 @@ def set_booking(state: State, shift: Record, status: Any, flags: Any, power_kw: 
         else:
             shift.ended_timestamp = take_timestamp(state)
 
+    if may_use_further_counters(state, shift):
+        _update_further_usage(state, shift, old_booking)
     direction = find_owned_direction(state.ledger, shift)
     if direction < 0 or _measure_usage(state, shift) == old_usage:
         if is_paired(shift) and maintains_pairs(registers.entry_version):
@@ -145,12 +161,24 @@ def _counts_for_site(state: State, shift: Record) -> Any:
 @compile_subroutine
 def _measure_usage(state: State, shift: Record) -> Usage:
     power_kw = np.int64(shift.power_kw) if holds_owned_line(shift) else 0
+    return _create_usage(shift, power_kw, power_kw if _counts_for_site(state, shift) else 0)
+
+
+@compile_subroutine
+def measure_charged_usage(shift: Any, charge: Charge) -> Usage:
+    """Return the usage of a row or a _Booking on a further counter."""
+    power_kw = apply_weight(shift.power_kw, charge.weight) if holds_charge(shift, charge) else 0
+    return _create_usage(shift, power_kw, 0)
+
+
+@compile_subroutine
+def _create_usage(shift: Any, power_kw: Any, site_kw: Any) -> Usage:
     return Usage(
         power_kw,
         0 if shift.status == Status.PENDING else power_kw,
         power_kw if shift.status == Status.ACCEPTED else 0,
         0 if shift.flags & CURTAILING_FLAG else power_kw,
-        power_kw if _counts_for_site(state, shift) else 0,
+        np.int64(site_kw),
     )
 
 
@@ -168,11 +196,11 @@ def _subtract_usage(new: Usage, old: Usage, paired_shift: Usage) -> Usage:
 
 @compile_subroutine
 def _add_usage(
-    ledger: CapacityLedger, shift: Record, direction: int, start: int, end: int, change: Usage
+    ledger: CapacityLedger, shift: Record, counter: int, start: int, end: int, change: Usage
 ) -> None:
-    owned_index = ledger.owned_indexes[direction]
+    owned_index = ledger.owned_indexes[counter]
     cells = ledger.cells[owned_index]
-    operator_kw = ledger.operator_kw[owned_index, get_operator_index(shift)]
+    operator_kw = get_operator_kw(ledger, owned_index, get_operator_index(shift))
     curtailing_kw = change.reserved_kw - change.retained_kw
     revoked_kw = change.decided_kw - change.accepted_kw
     for interval in range(start, end):
@@ -199,14 +227,13 @@ def load_paired_shift(state: State, shift: Record) -> Record:
 @compile_cold_subroutine
 def measure_freed_capacity(state: State, shift: Record, outcome: Record) -> None:
     """Record in the queued `outcome` what the release of `shift` will free."""
-    direction = find_owned_direction(state.ledger, shift)
-    if direction < 0 or not holds_owned_line(shift):
+    if find_owned_direction(state.ledger, shift) < 0 or not holds_owned_line(shift):
         return
     outcome.held_kw = shift.power_kw
     if is_paired(shift):
         other = load_paired_shift(state, shift)
-        if find_owned_direction(state.ledger, other) == direction and holds_owned_line(other):
-            outcome.overlap_kw = max(np.int64(shift.power_kw) - np.int64(other.power_kw), 0)
+        if holds_owned_line(other):
+            outcome.paired_kw, outcome.paired_direction = other.power_kw, other.route[0]
             outcome.overlap_start_interval = other.start_interval
             outcome.overlap_end_interval = get_end_interval(other)
 
@@ -214,20 +241,31 @@ def measure_freed_capacity(state: State, shift: Record, outcome: Record) -> None
 @compile_cold_subroutine
 def add_unprotected_usage(state: State, outcome: Record, sign: Any) -> None:
     """Hold the capacity of `outcome`, or free it with a `sign` of -1. No curtailment counts it."""
-    if outcome.held_kw == 0:
-        return
-    direction = find_owned_direction(state.ledger, outcome)
+    for index in range(-1, count_further_charges(state) if outcome.held_kw != 0 else -1):
+        charge = get_charge(state, outcome, index)
+        if is_charged(state, charge):
+            add_outcome_usage(state, outcome, charge, sign)
+
+
+@compile_subroutine
+def add_outcome_usage(state: State, outcome: Record, charge: Charge, sign: Any) -> None:
+    """The source has a shift only on its first line, and on the interfaces of that line."""
+    weights, index = state.routing.weights, LAST_INTERFACE_COUNTER - charge.counter
+    paired_weight = FULL_WEIGHT * (charge.counter == outcome.paired_direction)
+    if index < len(weights):
+        paired_weight = weights[index, outcome.paired_direction]
+    held_kw = apply_weight(outcome.held_kw, charge.weight)
+    overlap_kw = max(held_kw - apply_weight(outcome.paired_kw, paired_weight), 0)
     start, end = clip_to_ring(state, outcome.start_interval, get_end_interval(outcome))
     for interval in range(start, end):
         is_overlap = outcome.overlap_start_interval <= interval < outcome.overlap_end_interval
-        power_kw = sign * np.int64(outcome.overlap_kw if is_overlap else outcome.held_kw)
-        change = Usage(power_kw, 0, 0, 0, 0)
-        _add_usage(state.ledger, outcome, direction, interval, interval + 1, change)
+        change = Usage(sign * (overlap_kw if is_overlap else held_kw), 0, 0, 0, 0)
+        _add_usage(state.ledger, outcome, charge.counter, interval, interval + 1, change)
 
 
 @compile_cold_subroutine
 def _unpair_if_released(state: State, shift: Record) -> None:
-    """End the pair of `shift` once that holds no line which this region answers for."""
+    """End the pair of `shift` once that holds no counter which this region answers for."""
     registers = state.registers[0]
     # The source must admit no further replacement while another region may still have the pair.
     holds_other_line = (
@@ -236,7 +274,7 @@ def _unpair_if_released(state: State, shift: Record) -> None:
         and is_holding(shift)
         and get_attested_mask(shift) != (1 << count_hops(shift.route)) - 1
     )
-    if not (holds_owned_line(shift) or holds_other_line):
+    if not (holds_any_counter(state, shift) or holds_other_line):
         set_paired_shift(state, load_paired_shift(state, shift), np.uint64(0), np.uint64(0))
         set_paired_shift(state, shift, np.uint64(0), np.uint64(0))
 
@@ -265,3 +303,32 @@ def _update_shared_usage(state: State, shift: Record, direction: int, old_usage:
         _add_usage(state.ledger, shift, direction, interval, interval + 1, step)
         if site_row >= 0:
             state.ledger.site_kw[site_row, interval & RING_MASK] += step.site_kw
+
+
+@compile_cold_subroutine
+def _update_further_usage(state: State, shift: Record, old_booking: _Booking) -> None:
+    for index in range(count_further_charges(state)):
+        charge = get_further_charge(state, shift, index)
+        if is_charged(state, charge):
+            old_usage = measure_charged_usage(old_booking, charge)
+            if measure_charged_usage(shift, charge) != old_usage:
+                other = load_paired_shift(state, shift) if is_paired(shift) else shift
+                update_charged_usage(state, shift, charge, old_usage, other, is_paired(shift))
+
+
+@compile_subroutine
+def update_charged_usage(
+    state: State, shift: Record, charge: Charge, old_usage: Usage, other: Record, has_pair: Any
+) -> None:
+    """Book a shift's change on a further counter, which has `other` as its pair if `has_pair`."""
+    usage = measure_charged_usage(shift, charge)
+    start, end = clip_to_ring(state, shift.start_interval, get_end_interval(shift))
+    change = _subtract_usage(usage, old_usage, Usage(0, 0, 0, 0, 0))
+    _add_usage(state.ledger, shift, charge.counter, start, end, change)
+    if has_pair:
+        weight = get_weight(state, other, charge.counter)
+        other_usage = measure_charged_usage(other, Charge(charge.counter, weight, charge[2]))
+        a, b = _subtract_usage(usage, old_usage, other_usage), change
+        correction = Usage(a[0] - b[0], a[1] - b[1], a[2] - b[2], a[3] - b[3], 0)
+        start, end = max(start, other.start_interval + 0), min(end, get_end_interval(other))
+        _add_usage(state.ledger, shift, charge.counter, start, end, correction)

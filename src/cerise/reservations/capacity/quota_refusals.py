@@ -7,20 +7,33 @@ request. An acceptance or a final refusal ends the retries and forgets the votes
 A site may abandon its retries, so a vote can outlive its cause. A final refusal therefore relies
 only on votes that are recent, or that the line's hint confirms.
 
-A `vote_mask` has the bit `1 << reason` for each reason whose votes apply.
+A vote is about a *subject*: a remote counter in its low byte, and above that the weight on an
+interface or the number of a sink. A `vote_mask` has the bit `1 << reason` for each reason
+whose votes apply.
 """
 
 from typing import Any
 
 import numpy as np
 
+from cerise.config.topology import LAST_INTERFACE_COUNTER
 from cerise.jit import compile_cold_subroutine, compile_subroutine
-from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS, Reason
-from cerise.reservations.capacity.availability import Account, find_account, measure_free_capacity
+from cerise.protocol.codes import SINK_COUNTER, TIMESTAMP_COUNTER_BITS, Reason
+from cerise.reservations.capacity.availability import (
+    Account,
+    CheckResult,
+    find_account,
+    measure_free_capacity,
+)
+from cerise.reservations.capacity.counters import (
+    apply_weight,
+    find_limiting_charge,
+    get_interface_weight,
+)
 from cerise.reservations.capacity.ledger import clip_to_ring
 from cerise.reservations.table.layout import State
 from cerise.reservations.table.memory import Record, fill_slice, find_maximum, mix_word
-from cerise.reservations.table.shifts import count_hops
+from cerise.reservations.table.shifts import count_hops, get_limiting_counter, get_sink
 from cerise.reservations.table.source_times import convert_to_offset
 
 REASONS = (Reason.CAPACITY.value, Reason.QUOTA.value)
@@ -36,15 +49,16 @@ _COUNT_BITS = 16
 
 @compile_cold_subroutine
 def encode_excluded_starts(
-    state: State, direction: int, prepare: Record, options: Record, replaced_index: int, reason: int
+    state: State, prepare: Record, options: Record, replaced_index: int, result: CheckResult
 ) -> Any:
-    """Return the `granted_kw` of a vote on `prepare` whose `reason` is QUOTA or CAPACITY."""
-    account = find_account(state, direction, prepare, replaced_index)
+    """Return the `granted_kw` of a vote on `prepare` whose reason is QUOTA or CAPACITY."""
+    charge, reason = find_limiting_charge(state, prepare, result.limiting_interval), result.reason
+    account = find_account(state, charge.counter, prepare, replaced_index)
     start, duration = np.int64(prepare.start_interval), np.int64(prepare.interval_count)
     first, end = clip_to_ring(
         state, options.earliest_start_interval, np.int64(options.latest_start_interval) + duration
     )
-    required_kw = options.min_power_kw + 0
+    required_kw = apply_weight(options.min_power_kw, charge.weight)
     earlier = (start + duration - 2, first - 1, -1)
     earlier_count = _count_excluded_starts(account, earlier, duration, required_kw, reason)
     later_count = _count_excluded_starts(
@@ -70,10 +84,40 @@ def _count_excluded_starts(
 
 
 @compile_subroutine
-def _find_bucket(state: State, shift: Record, direction: Any, reason: Any) -> tuple[Any, Any]:
+def count_subjects(state: State, shift: Record, route: Any) -> Any:
+    return len(state.routing.weights) + count_hops(route) - (get_sink(shift.route) == 0)
+
+
+@compile_subroutine
+def get_subject(state: State, shift: Record, route: Any, index: int) -> Any:
+    """Return one subject of the votes on `shift` if it takes `route`, or -1."""
+    weights = state.routing.weights
+    if index < len(weights):
+        counter, weight = (
+            LAST_INTERFACE_COUNTER - index,
+            get_interface_weight(weights, index, route),
+        )
+        is_remote = weight != 0 and state.ledger.owned_indexes[counter] < 0
+        return weight << 8 | counter if is_remote else -1
+    hop = index + 1 - len(weights)
+    return route[hop] + 0 if hop < count_hops(route) else get_sink(shift.route) << 8 | SINK_COUNTER
+
+
+@compile_subroutine
+def _get_limiting_subject(state: State, shift: Record) -> Any:
+    counter = get_limiting_counter(shift)
+    for index in range(count_subjects(state, shift, shift.route)):
+        subject = get_subject(state, shift, shift.route, index)
+        if counter != 0 and subject & 0xFF == counter:
+            return subject
+    return shift.limiting_direction + 0
+
+
+@compile_subroutine
+def _find_bucket(state: State, shift: Record, subject: Any, reason: Any) -> tuple[Any, Any]:
     """Return the key of everything but the start that decides the vote, and the key's bucket."""
     key = mix_word(mix_word(shift.site_key, shift.min_power_kw), shift.replaced_id_low)
-    key = mix_word(mix_word(key, shift.interval_count), direction)
+    key = mix_word(mix_word(key, shift.interval_count), subject)
     buckets = state.routing.quota_refusals
     # The two reasons never share a bucket, where the votes on one request would evict each other.
     bucket = buckets[(np.int64(key >> np.uint64(32)) + reason) % len(buckets)]
@@ -106,7 +150,7 @@ def record_refusal(state: State, shift: Record, reason: int, excluded_starts: An
 
     Return False if the source already knew of just these starts when it chose one of them.
     """
-    key, bucket = _find_bucket(state, shift, shift.limiting_direction, reason)
+    key, bucket = _find_bucket(state, shift, _get_limiting_subject(state, shift), reason)
     start = np.int64(shift.start_interval) - (excluded_starts >> _COUNT_BITS)
     end = np.int64(shift.start_interval) + (excluded_starts & (1 << _COUNT_BITS) - 1) + 1
     earliest, latest = np.int64(shift.earliest_start_interval), shift.latest_start_interval
@@ -140,9 +184,12 @@ def record_refusal(state: State, shift: Record, reason: int, excluded_starts: An
 
 @compile_subroutine
 def forget_route_refusals(state: State, shift: Record, route: Any) -> None:
-    for hop in range(1, count_hops(route)):
+    for index in range(count_subjects(state, shift, route)):
+        subject = get_subject(state, shift, route, index)
+        if subject < 0:
+            continue
         for reason in REASONS:
-            key, bucket = _find_bucket(state, shift, route[hop], reason)
+            key, bucket = _find_bucket(state, shift, subject, reason)
             for refusal in bucket:
                 if _is_applicable(state, refusal, key, shift):
                     refusal.timestamp = 0
@@ -150,10 +197,10 @@ def forget_route_refusals(state: State, shift: Record, route: Any) -> None:
 
 @compile_subroutine
 def forget_outdated_line_refusals(
-    state: State, shift: Record, direction: Any, reason: Any, start_kw: Any
+    state: State, shift: Record, subject: Any, reason: Any, start_kw: Any
 ) -> bool:
     """Forget each older vote with a start that fits the hinted `start_kw`. Return if any had."""
-    key, bucket = _find_bucket(state, shift, direction, reason)
+    key, bucket = _find_bucket(state, shift, subject, reason)
     first, has_forgotten = np.int64(shift.earliest_start_interval), False
     for refusal in bucket:
         if _is_applicable(state, refusal, key, shift) and _get_age_ms(state, refusal) >= _RECENT_MS:
@@ -164,8 +211,8 @@ def forget_outdated_line_refusals(
 
 
 @compile_subroutine
-def has_line_refusal(state: State, shift: Record, direction: Any, reason: Any) -> bool:
-    key, bucket = _find_bucket(state, shift, direction, reason)
+def has_line_refusal(state: State, shift: Record, subject: Any, reason: Any) -> bool:
+    key, bucket = _find_bucket(state, shift, subject, reason)
     has_refusal = False
     for refusal in bucket:
         has_refusal |= _is_applicable(state, refusal, key, shift)
@@ -178,9 +225,12 @@ def clear_refused_starts(
 ) -> None:
     """Zero the elements of `start_kw`, indexed from the earliest start, that `route` refused."""
     first = np.int64(shift.earliest_start_interval)
-    for reason in REASONS:
-        for hop in range(1, count_hops(route) if vote_mask >> reason & 1 else 0):
-            key, bucket = _find_bucket(state, shift, route[hop], reason)
+    for index in range(count_subjects(state, shift, route)):
+        subject = get_subject(state, shift, route, index)
+        for reason in REASONS:
+            if subject < 0 or not vote_mask >> reason & 1:
+                continue
+            key, bucket = _find_bucket(state, shift, subject, reason)
             for refusal in bucket:
                 if _is_current(state, refusal, key):
                     start, end = refusal.start_interval - first, refusal.end_interval - first

@@ -1,10 +1,11 @@
-"""Adds stored shifts to the rows of site usage (`state/site_shares.py`)."""
+"""Adds stored shifts to the rows of site usage (`state/recounting.py`)."""
 
 from typing import Any
 
 from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.protocol.records import Records
-from cerise.reservations.capacity.ledger import clip_to_ring, find_owned_direction, holds_owned_line
+from cerise.reservations.capacity.counters import find_owned_direction
+from cerise.reservations.capacity.ledger import clip_to_ring, holds_owned_line
 from cerise.reservations.capacity.site_usage import allocate_site_row, find_site_row
 from cerise.reservations.table.layout import RING_MASK, State
 from cerise.reservations.table.memory import Record

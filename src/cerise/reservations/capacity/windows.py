@@ -1,4 +1,4 @@
-"""Computes, for every permitted start of a flexible shift at once, the power that a line offers.
+"""Computes, for every permitted start of a flexible shift at once, the power that a route offers.
 
 Most loops index contiguous int32 slices from 0 and have no early exit, so that they are vectorized.
 """
@@ -8,20 +8,22 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from cerise.config.topology import FULL_WEIGHT, LAST_INTERFACE_COUNTER
 from cerise.jit import compile_cold_subroutine, compile_subroutine
-from cerise.protocol.codes import MAX_POWER_KW
+from cerise.protocol.codes import MAX_POWER_KW, SINK_COUNTER
 from cerise.reservations.capacity.availability import (
     find_account,
     find_credit,
     measure_free_capacity,
     skip_full_intervals,
 )
+from cerise.reservations.capacity.counters import get_interface_weight, is_line, remove_weight
 from cerise.reservations.capacity.hints import get_hint_rows
 from cerise.reservations.capacity.quota_refusals import clear_refused_starts
 from cerise.reservations.capacity.site_hints import find_site_ranges
 from cerise.reservations.table.layout import RING_LENGTH, RING_MASK, State
 from cerise.reservations.table.memory import Record, fill_slice, find_maximum
-from cerise.reservations.table.shifts import get_operator_index
+from cerise.reservations.table.shifts import count_hops, get_operator_index
 
 _NOT_COMPUTED = -1
 # A loop whose length is a multiple of this has no scalar remainder. The rows are long enough.
@@ -54,24 +56,78 @@ def clear_cache(state: State) -> None:
 
 @compile_subroutine
 def find_route_power(
-    state: State, windows: Windows, route: Any, measure: int, required_kw: Any
+    state: State, windows: Windows, route: Any, is_hinted: Any, measure: int, required_kw: Any
 ) -> Any:
-    """Return the most power that `route` offers at any start, or 0 if it is below `required_kw`."""
-    search = state.routing.search
-    for hop in range(len(route)):
-        if search.max_kw[measure, route[hop]] == _NOT_COMPUTED:
-            _compute_line_windows(state, windows, route[hop] + 0, measure)
-        if search.max_kw[measure, route[hop]] < required_kw:
+    """Return the most power that `route` offers at any start, or 0 if it is below `required_kw`.
+
+    Remote counters limit it only if `is_hinted`.
+    """
+    search, hop_count = state.routing.search, count_hops(route) if is_hinted else 1
+    for hop in range(hop_count):
+        if _find_counter_maximum(state, windows, route[hop] + 0, measure) < required_kw:
             return 0
+    for interface_index in range(len(state.routing.weights)):
+        weight = _get_searched_weight(state, interface_index, route, is_hinted)
+        if weight != 0:
+            counter = LAST_INTERFACE_COUNTER - interface_index
+            max_kw = _find_counter_maximum(state, windows, counter, measure)
+            if remove_weight(max_kw, weight) < required_kw:
+                return 0
     route_kw, count = search.route_kw, _round_up(windows.start_count)
     other_kw = search.line_kw[measure, route[0]]
     for index in range(count):
         route_kw[index] = other_kw[index]
-    for hop in range(1, len(route)):
-        other_kw = search.line_kw[measure, route[hop]]
-        for index in range(count):
-            route_kw[index] = min(route_kw[index], other_kw[index])
+    for hop in range(1, hop_count):
+        _limit_route_power(state, windows, route[hop] + 0, FULL_WEIGHT + 0, measure)
+    for interface_index in range(len(state.routing.weights)):
+        weight = _get_searched_weight(state, interface_index, route, is_hinted)
+        if weight != 0:
+            counter = LAST_INTERFACE_COUNTER - interface_index
+            _limit_route_power(state, windows, counter, weight, measure)
     return _find_max_power(state, windows, required_kw)
+
+
+@compile_subroutine
+def find_subject_power(state: State, windows: Windows, subject: Any, measure: int) -> Any:
+    """Like `find_route_power`, for the hint of one vote's subject. A sink has no hint."""
+    counter = subject & 0xFF
+    if counter != SINK_COUNTER:
+        _find_counter_maximum(state, windows, counter, measure)
+    fill_slice(state.routing.search.route_kw, MAX_POWER_KW)
+    if counter != SINK_COUNTER:
+        _limit_route_power(state, windows, counter, subject >> 8 or FULL_WEIGHT, measure)
+    return _find_max_power(state, windows, windows.shift.min_power_kw)
+
+
+@compile_subroutine
+def _get_searched_weight(state: State, interface_index: int, route: Any, is_hinted: Any) -> Any:
+    if is_hinted or state.ledger.owned_indexes[LAST_INTERFACE_COUNTER - interface_index] >= 0:
+        return get_interface_weight(state.routing.weights, interface_index, route)
+    return 0
+
+
+@compile_subroutine
+def _find_counter_maximum(state: State, windows: Windows, counter: Any, measure: int) -> Any:
+    """Return the counter's most power at any start. It may overwrite `route_kw`."""
+    if state.routing.search.max_kw[measure, counter] == _NOT_COMPUTED:
+        _compute_line_windows(state, windows, counter, measure)
+    return state.routing.search.max_kw[measure, counter]
+
+
+@compile_subroutine
+def _limit_route_power(
+    state: State, windows: Windows, counter: Any, weight: Any, measure: int
+) -> None:
+    route_kw, other_kw = (
+        state.routing.search.route_kw,
+        state.routing.search.line_kw[measure, counter],
+    )
+    if weight == FULL_WEIGHT:
+        for index in range(_round_up(windows.start_count)):
+            route_kw[index] = min(route_kw[index], other_kw[index])
+    else:
+        for index in range(windows.start_count):
+            route_kw[index] = min(route_kw[index], remove_weight(other_kw[index], weight))
 
 
 @compile_subroutine
@@ -142,7 +198,9 @@ def _read_ledger(
     account = find_account(state, direction, shift, windows.replaced_index)
     first, duration = shift.earliest_start_interval + 0, shift.interval_count + 0
     end, read_end, probe = first + len(free_capacity_kw), first, first + duration - 1
-    is_booked_only, min_kw = measure == Measure.UNBOOKED, shift.min_power_kw + 0
+    is_booked_only = measure == Measure.UNBOOKED
+    # The result of an interface serves routes of any weight.
+    min_kw = shift.min_power_kw + 0 if is_line(state, direction) else 1
     fill_slice(free_capacity_kw, 0)
     while True:
         probe = skip_full_intervals(account, (probe, end, duration), min_kw, is_booked_only)

@@ -26,6 +26,7 @@ from cerise.reservations.records import (
     NO_WITNESS_CODE,
     TOTAL_MESSAGE_DTYPE,
     WITNESSED_ROW_DTYPE,
+    mark_users,
 )
 from cerise.reservations.recovery.watermarks import AWAITED_TIMESTAMP
 from cerise.reservations.state.batch import LeaderCommand
@@ -229,7 +230,7 @@ class BackgroundScans:
             self._resend_positions[peer] = (epochs, next_key or 0)
             is_own = (rows["status"] != Status.REFUSED) | _mark_protected_refusals(rows)
             is_own &= rows["source"] == region
-            is_own &= np.isin(rows["route"], directions).any(axis=1)
+            is_own &= mark_users(rows, directions)
             commands = []
             for kind, is_resent in (
                 (Kind.RESEND_AS_SOURCE, is_own | mark_witnessed_rows(rows, region, peer)),
@@ -267,7 +268,7 @@ class BackgroundScans:
             totals, next_interval = next(view.iterate_ranges())
             self._resend_positions[peer] = (epochs, next_interval)
             is_sent = (totals["interval"] < lost_end_interval) | (totals["source"] == region)
-            shared = totals.compress(is_sent & np.isin(totals["route"], directions).any(axis=1))
+            shared = totals.compress(is_sent & mark_users(totals, directions))
             messages = convert_totals(resolve_imports(shared), TOTAL_MESSAGE_DTYPE)
             messages["kind"] = Kind.TOTAL
             messages["has_rows"] = messages["interval"] + 1 >= floor_interval

@@ -6,16 +6,18 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from cerise.config.topology import FULL_WEIGHT
 from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,
     INTERVAL_MS,
+    NO_DIRECTION,
     TIMESTAMP_COUNTER_BITS,
     Flag,
     Status,
 )
 from cerise.protocol.records import Records, copy_prefixes, join_records
 from cerise.reservations.leader.planning import exclude_fitting_shifts, select_victims
-from cerise.reservations.records import VICTIM_DTYPE, join_rows
+from cerise.reservations.records import VICTIM_DTYPE, join_rows, remove_sinks
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.view import StoreView
 from cerise.reservations.table.scanning import MAX_INTEGER, REFUSED_MASK, Selection
@@ -28,6 +30,8 @@ _MAX_SPAN_ROW_COUNT = 200_000
 
 # (id_high, id_low, site_key, source)
 _Key = tuple[int, int, int, int]
+# By direction, its weight on the curtailed interface. All are 0 for another counter.
+_Weights = NDArray[np.uint16]
 
 
 def create_victim_scan(
@@ -43,6 +47,7 @@ def create_victim_scan(
         return None
     selection = machine.select_retained()._replace(
         direction=direction,
+        direction_masks=machine.select_counter(direction).direction_masks,
         start_interval=int(intervals[0]),
         end_interval=int(intervals[-1]) + 1,
         status_mask=~REFUSED_MASK,
@@ -52,11 +57,14 @@ def create_victim_scan(
     window_ms = 1000 * machine.configuration.admission_window_seconds
     oldest_ms = log_time_ms - (HORIZON_INTERVAL_COUNT + 2) * INTERVAL_MS - 2 * window_ms
     open_view = create_current_open_view(machine, selection._replace(include_settled=False), view)
+    weights = np.zeros(NO_DIRECTION + 1, np.uint16)
+    if interface := machine.configuration.list_interfaces(machine.region).get(direction):
+        weights[list(interface.directions)] = interface.weights
 
     def find_victims() -> Records:
-        pairs, index_by_key = _read_pairs(open_view)
+        pairs, index_by_key = _read_pairs(open_view, weights)
         groups, waiting = [], np.empty(0, VICTIM_DTYPE)
-        spans = _iterate_candidates(view, index_by_key, log_time_ms, max(oldest_ms, 0))
+        spans = _iterate_candidates(view, index_by_key, weights, log_time_ms, max(oldest_ms, 0))
         for start_ms, pages in spans:
             waiting = join_records([waiting, *pages], VICTIM_DTYPE)
             # A shift with an unread ID arrived within the admission window, and was decided soon.
@@ -104,7 +112,7 @@ def _list_keys(rows: Records, prefix: str = "") -> list[_Key]:
     return keys
 
 
-def _read_pairs(view: StoreView) -> tuple[Records, dict[_Key, int]]:
+def _read_pairs(view: StoreView, weights: _Weights) -> tuple[Records, dict[_Key, int]]:
     """Return the candidates that are paired with each other, side by side, and their indexes."""
     pages = (rows.compress(rows["paired_id_high"] != 0) for rows in view.iterate_pages())
     rows = join_rows([rows.compress(_mark_candidates(rows)) for rows in pages])
@@ -114,13 +122,22 @@ def _read_pairs(view: StoreView) -> tuple[Records, dict[_Key, int]]:
         if row_index_by_key.get(paired_key, -1) > index:
             order += [index, row_index_by_key[paired_key]]
     rows = rows.take(order)
-    return _convert_to_victims(rows, {}), {key: i for i, key in enumerate(_list_keys(rows))}
+    return _convert_to_victims(rows, {}, weights), {
+        key: i for i, key in enumerate(_list_keys(rows))
+    }
 
 
-def _convert_to_victims(rows: Records, pair_index_by_key: dict[_Key, int]) -> Records:
+def _convert_to_victims(
+    rows: Records, pair_index_by_key: dict[_Key, int], weights: _Weights
+) -> Records:
     move_times_to_timestamps(rows)
     victims = copy_prefixes(rows, VICTIM_DTYPE)
     victims["source"], victims["pair_index"] = rows["source"], -1
+    victims["weight"] = FULL_WEIGHT
+    if weights.any():
+        routes = rows["route"].copy()
+        remove_sinks(routes)
+        victims["weight"] = weights[routes].max(axis=1)
     # Subtracting wraps the 0 of an undecided shift around to the highest value.
     victims["rank"] = rows["decided_timestamp"] - np.uint64(1)
     if pair_index_by_key:
@@ -131,7 +148,11 @@ def _convert_to_victims(rows: Records, pair_index_by_key: dict[_Key, int]) -> Re
 
 
 def _iterate_candidates(
-    view: StoreView, pair_index_by_key: dict[_Key, int], log_time_ms: int, oldest_ms: int
+    view: StoreView,
+    pair_index_by_key: dict[_Key, int],
+    weights: _Weights,
+    log_time_ms: int,
+    oldest_ms: int,
 ) -> Iterator[tuple[int, list[Records]]]:
     """Yield ever earlier times, each with the remaining candidates whose IDs are not older."""
     end_ms, span_ms = MAX_INTEGER, _FIRST_SPAN_MS
@@ -140,7 +161,7 @@ def _iterate_candidates(
         selection = view.selection._replace(min_id_time_ms=start_ms, max_id_time_ms=end_ms)
         max_row_count = _MAX_SPAN_ROW_COUNT if span_ms > _FIRST_SPAN_MS else MAX_INTEGER
         span_view = replace(view, selection=selection)
-        pages = _read_candidates(span_view, pair_index_by_key, max_row_count)
+        pages = _read_candidates(span_view, pair_index_by_key, weights, max_row_count)
         if pages is None:
             span_ms //= 2
             continue
@@ -158,13 +179,14 @@ def _mark_candidates(rows: Records) -> NDArray[np.bool_]:
 
 
 def _read_candidates(
-    view: StoreView, pair_index_by_key: dict[_Key, int], max_row_count: int
+    view: StoreView, pair_index_by_key: dict[_Key, int], weights: _Weights, max_row_count: int
 ) -> list[Records] | None:
     """Return pages of VICTIM_DTYPE records, or None if there are more than `max_row_count`."""
     pages, row_count = [], 0
     for rows in view.iterate_pages():
         # A victim has a third of a row's bytes, so every further copy follows the conversion.
-        pages.append(_convert_to_victims(rows, pair_index_by_key).compress(_mark_candidates(rows)))
+        victims = _convert_to_victims(rows, pair_index_by_key, weights)
+        pages.append(victims.compress(_mark_candidates(rows)))
         row_count += len(pages[-1])
         if row_count > max_row_count:
             return None

@@ -28,7 +28,8 @@ _MAX_OFFSET_MS = 2 * MAX_TIME_ERROR_MS
 def select_open_shifts(machine: StateMachine, direction: int) -> Selection:
     lines = machine.lines
     start_interval = min(lines.current_interval, lines.first_unfinished_interval)
-    return Selection(direction=direction, start_interval=start_interval, include_settled=False)
+    selection = machine.select_counter(direction)
+    return selection._replace(start_interval=start_interval, include_settled=False)
 
 
 def _get_termination_times_ms(rows: Records) -> NDArray[np.int64]:

@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from cerise.jit import compile_kernel, compile_subroutine
 from cerise.protocol.records import Records
+from cerise.reservations.capacity.counters import apply_weight
 from cerise.reservations.table.memory import Record
 from cerise.reservations.table.shifts import get_end_interval
 
@@ -19,12 +20,12 @@ def _get_window(shift: Record, first_interval: int, interval_count: int) -> rang
 
 @compile_subroutine
 def _get_added_kw(shift: Record, pairs: Records, interval: int) -> Any:
-    """Return what `shift` adds to the line in `interval`, beside its paired shift if that stays."""
-    power_kw = np.int64(shift.power_kw)
+    """Return what `shift` adds to the counter in `interval`, beside a paired shift that stays."""
+    power_kw = apply_weight(shift.power_kw, shift.weight)
     if shift.pair_index >= 0:
         other = pairs[shift.pair_index ^ 1]
         if other.start_interval <= interval < get_end_interval(other):
-            return max(power_kw - np.int64(other.power_kw), 0)
+            return max(power_kw - apply_weight(other.power_kw, other.weight), 0)
     return power_kw
 
 

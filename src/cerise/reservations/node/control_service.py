@@ -137,7 +137,7 @@ def get_status(replica: Replica) -> control.ReplicaStatus:
         unconfirmed_lines=[
             topology.get_direction(direction).line_name
             for direction in machine.lines.initial_limits_kw
-            if direction < topology.direction_count and machine.lines.is_unconfirmed(direction)
+            if topology.has_counter(direction) and machine.lines.is_unconfirmed(direction)
         ],
     )
 

@@ -34,7 +34,6 @@ from cerise.reservations.state.limit_rows import is_cap, is_refusable
 from cerise.reservations.state.refused_limits import INVALID_EXCESS
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.validation import check_change, check_texts
-from cerise.reservations.table.scanning import Selection
 
 # No caller's ID equals it, because it is not printable.
 _PREVIEW_CHANGE_ID = "\n"
@@ -121,13 +120,14 @@ def _commit_change(
         # The scans read the shifts as of this entry, before the leader revokes more for it.
         excess_kw = machine.lines.compute_excess_kw(change.direction)
         list_victims = _create_victim_listing(machine, change.direction, excess_kw, result)
-        selection = Selection(direction=change.direction, include_settled=False)
+        selection = machine.select_counter(change.direction)._replace(include_settled=False)
+        attested_flag = machine.get_attested_flag(change.direction)
         view = create_current_open_view(machine, selection) if is_repetition else None
 
         def count_shifts() -> control.ChangeResult:
             shift_count = len(list_victims())
             for rows in view.iterate_pages() if view else ():
-                flags = rows["flags"] & (Flag.CURTAILING | Flag.ATTESTED).value
+                flags = rows["flags"] & (Flag.CURTAILING | attested_flag).value
                 is_curtailed = (flags == Flag.CURTAILING.value) & (
                     rows["reason"] != Reason.REPLACED
                 )

@@ -126,10 +126,10 @@ class ReplicaCollector(Collector):
             labels=["line", "source"],
         )
         regions = topology.regions
-        for direction, line in enumerate(topology.list_directions()):
-            if direction in machine.lines.initial_limits_kw:
-                labels = [line.line_name, regions[line.source].name]
-                utilization.add_metric(labels, machine.lines.compute_utilization(direction))
+        for direction in filter(topology.has_counter, machine.lines.initial_limits_kw):
+            line = topology.get_direction(direction)
+            labels = [line.line_name, regions[line.source].name]
+            utilization.add_metric(labels, machine.lines.compute_utilization(direction))
         yield utilization
 
         for name, field, description in (

@@ -55,7 +55,7 @@ def add_protected_query(
     def create_checked_job() -> Job:
         job = create_job()
         if not isinstance(call, control.ReadEvents):
-            selection = create_selection(machine.region, call.filter)
+            selection = create_selection(machine, call.filter)
             checks.append(
                 create_protection_check(machine, selection, includes_revocations=is_export)
             )
@@ -79,7 +79,7 @@ def add_protected_query(
     checks: list[Callable[[], bool]] = []
     is_export = not isinstance(call, control.ListShifts | control.ReadEvents)
     if is_export and not call.cursor:
-        is_decided = create_decision_check(machine, create_selection(machine.region, call.filter))
+        is_decided = create_decision_check(machine, create_selection(machine, call.filter))
         wait_for_protection(leader, is_decided, _MAX_QUERY_TICK_COUNT, start_query)
     else:
         start_query(is_decided=True)

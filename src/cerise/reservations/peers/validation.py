@@ -5,7 +5,7 @@ from typing import Any
 
 from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.native.buffers import view_bytes, view_record
-from cerise.protocol.codes import NO_DIRECTION, Kind
+from cerise.protocol.codes import NO_DIRECTION, NO_REGION, Kind
 from cerise.protocol.records import Records
 from cerise.reservations.capacity.received_hints import is_valid_hint
 from cerise.reservations.peers.frame import (
@@ -26,6 +26,7 @@ from cerise.reservations.peers.frame import (
 from cerise.reservations.peers.layout import Peers
 from cerise.reservations.table.memory import Record
 from cerise.reservations.table.packing import Bytes, unpack_into
+from cerise.reservations.table.shifts import count_hops
 
 # Far above any real epoch, term or sequence, and far from an overflow.
 _MAX_POSITION = 2**60
@@ -110,8 +111,7 @@ def _are_valid_hints(peers: Peers, data: Bytes, peer: int, version: int) -> bool
         offset = start + int(hint.size)
         if direction >= NO_DIRECTION or not is_valid_hint(data[start:offset], version):
             return False
-        # A direction starts where the other direction of its line ends.
-        if direction < len(routing.hints.free_kw) and routing.importers[direction ^ 1] != peer:
+        if routing.owners[direction] != peer and routing.owners[direction] != NO_REGION:
             return False
     return offset == len(data)
 
@@ -121,7 +121,7 @@ def restores_unknown_direction(messages: Records, direction_count: int) -> bool:
     """Return whether one of `messages` restores a shift or total on a line beyond the manifest."""
     for message in messages:
         if int(message.kind) in _RESTORING_KINDS:
-            for direction in message.route:
-                if direction >= direction_count and direction != NO_DIRECTION:
+            for hop in range(count_hops(message.route)):
+                if message.route[hop] >= direction_count:
                     return True
     return False

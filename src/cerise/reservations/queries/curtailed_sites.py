@@ -17,7 +17,6 @@ from cerise.reservations.state.step_function import Step
 from cerise.reservations.store.sealed_file import run_file_job
 from cerise.reservations.store.view import StoreView, select_rows
 from cerise.reservations.table.layout import PAST_INTERVAL_COUNT
-from cerise.reservations.table.scanning import Selection
 
 UNREADABLE_REVOCATIONS = "a file of revocations is unreadable; repeat the call"
 _ENDED_MASK = 1 << Status.CANCELLED | 1 << Status.REVOKED
@@ -29,10 +28,12 @@ class _Holders(NamedTuple):
     power_kw_by_window: Counter[tuple[int, int]]
 
 
-def _find_holders(pages: Iterable[Records], first_cell_interval: int) -> _Holders:
+def _find_holders(
+    pages: Iterable[Records], first_cell_interval: int, attested_flag: Flag
+) -> _Holders:
     holders = _Holders(set(), Counter())
     for page in pages:
-        flags = page["flags"] & (Flag.CURTAILING | Flag.ATTESTED).value
+        flags = page["flags"] & (Flag.CURTAILING | attested_flag).value
         rows = page.compress(flags == Flag.CURTAILING.value)
         holders.site_keys.update(np.unique(rows["site_key"]).tolist())
         rows = rows.compress(rows["start_interval"] < first_cell_interval)
@@ -86,8 +87,9 @@ class CurtailedSites:
             return no_holders
         if store.has_sealed_open_rows:
             return self._scanned_holders.get(direction, no_holders)
-        view = store.create_open_view(Selection(direction=direction))
-        return _find_holders([view.live_rows], self._get_first_cell_interval())
+        view = store.create_open_view(self._machine.select_counter(direction))
+        flag = self._machine.get_attested_flag(direction)
+        return _find_holders([view.live_rows], self._get_first_cell_interval(), flag)
 
     def _get_first_cell_interval(self) -> int:
         return self._machine.lines.current_interval - PAST_INTERVAL_COUNT
@@ -99,9 +101,9 @@ class CurtailedSites:
 
     def _create_view(self, direction: int) -> StoreView:
         """Add the live rows that supersede a curtailed one, but not all accepted shifts."""
-        store = self._machine.store
-        view = store.create_open_view(Selection(direction=direction))
-        ended = Selection(direction=direction, status_mask=_ENDED_MASK, include_open=False)
+        store, selection = self._machine.store, self._machine.select_counter(direction)
+        view = store.create_open_view(selection)
+        ended = selection._replace(status_mask=_ENDED_MASK, include_open=False)
         live_rows = join_rows([view.live_rows, select_rows(store.live_rows, ended)])
         return replace(view, live_rows=live_rows)
 
@@ -114,12 +116,14 @@ class CurtailedSites:
             for direction in self._machine.lines.initial_limits_kw
             if self._machine.store.has_sealed_open_rows and self._has_curtailment(direction)
         }
-
+        flags = {direction: self._machine.get_attested_flag(direction) for direction in views}
         first_cell_interval = self._get_first_cell_interval()
 
         def scan_files() -> dict[int, _Holders]:
             return {
-                direction: _find_holders(view.iterate_pages(), first_cell_interval)
+                direction: _find_holders(
+                    view.iterate_pages(), first_cell_interval, flags[direction]
+                )
                 for direction, view in views.items()
             }
 

@@ -4,7 +4,7 @@ A read that deleted data would match is refused, so that no result is silently i
 """
 
 import dataclasses
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from datetime import UTC, datetime
 from functools import partial
 
@@ -46,7 +46,7 @@ Query = control.ScanShifts | control.ReadEvents | control.ReadTotals
 
 def create_job(machine: StateMachine, call: Query) -> Job:
     """Return a function that computes the result as of now, or raise InputError."""
-    selection = create_selection(machine.region, call.filter)
+    selection = create_selection(machine, call.filter)
     if isinstance(call, control.ScanShifts):
         return _create_scan_job(machine, call, selection)
     check_range("cursor", call.cursor, 0, MAX_INTEGER)
@@ -67,7 +67,7 @@ def create_job(machine: StateMachine, call: Query) -> Job:
 
 def select_undecided_shifts(machine: StateMachine, shift_filter: control.ShiftFilter) -> Records:
     """Return the shifts of `shift_filter` whose outcome this region awaits from their source."""
-    selection = create_selection(machine.region, shift_filter)
+    selection = create_selection(machine, shift_filter)
     selection = selection._replace(status_mask=1 << Status.PENDING, after_timestamp=ANY)
     rows = select_rows(machine.store.live_rows, selection)
     return rows.compress(rows["source"] != machine.region)
@@ -81,7 +81,7 @@ def create_holder_check(
     It covers the IDs from `call.cursor` to its argument, the page's `next_cursor`. It ignores
     `after_timestamp`, which the termination of any such shift would match.
     """
-    selection = create_selection(machine.region, call.filter)
+    selection = create_selection(machine, call.filter)
     selection = selection._replace(
         source=source,
         min_id_time_ms=_get_cursor_time_ms(call.cursor) if call.cursor else 0,
@@ -104,7 +104,7 @@ def _get_cursor_time_ms(cursor: bytes) -> int:
     return int(control.SCAN_CURSOR.unpack(cursor)[0] >> 16)
 
 
-def create_selection(region: int, shift_filter: control.ShiftFilter) -> Selection:
+def create_selection(machine: StateMachine, shift_filter: control.ShiftFilter) -> Selection:
     conditions = {}
     for name in ("operator_index", "site_key", "direction", "start_interval", "end_interval"):
         value = getattr(shift_filter, name)
@@ -112,8 +112,8 @@ def create_selection(region: int, shift_filter: control.ShiftFilter) -> Selectio
         if value is not None:
             conditions[name] = value
     check_range("after_timestamp", shift_filter.after_timestamp, 0, MAX_INTEGER)
-    return Selection(
-        source=region if shift_filter.direction is None else ANY,
+    return machine.select_counter(conditions.pop("direction", ANY))._replace(
+        source=machine.region if shift_filter.direction is None else ANY,
         status_mask=ANY if shift_filter.include_refused else ~REFUSED_MASK,
         after_timestamp=shift_filter.after_timestamp or ANY,
         **conditions,
@@ -150,11 +150,15 @@ def _create_scan_job(machine: StateMachine, call: control.ScanShifts, selection:
             f"from {_format_time_after(zone.max_timestamp)}, so pass at least that time as --since"
         )
     read_page = machine.store.create_page_reader(selection, start_key)
-    return partial(_read_shift_page, read_page, selection.direction)
+    directions = machine.list_members(selection.direction) or [selection.direction]
+    attested_flag = machine.get_attested_flag(selection.direction)
+    return partial(_read_shift_page, read_page, directions, attested_flag)
 
 
 def _read_shift_page(
-    read_page: Callable[[], tuple[Records, Key | None]], direction: int
+    read_page: Callable[[], tuple[Records, Key | None]],
+    directions: Sequence[int],
+    attested_flag: Flag,
 ) -> control.ShiftPage:
     rows, next_key = read_page()
     move_times_to_timestamps(rows)
@@ -168,17 +172,22 @@ def _read_shift_page(
         next_key is not None,
         encode_terms(rows),
         encode_release_times(rows),
-        b"" if direction == ANY else _encode_attestation_times(rows, records, direction),
+        b""
+        if ANY in directions
+        else _encode_attestation_times(rows, records, directions, attested_flag),
         encode_overlaps(rows),
     )
 
 
-def _encode_attestation_times(rows: Records, records: Records, direction: int) -> bytes:
-    is_attested = rows["flags"] & Flag.ATTESTED.value != 0
+def _encode_attestation_times(
+    rows: Records, records: Records, directions: Sequence[int], attested_flag: Flag
+) -> bytes:
+    is_attested = rows["flags"] & attested_flag.value != 0
     if len(records) == 0 and not is_attested.any():
         return b""
-    _, directions = convert_records_to_revocations(records)
-    records, key_fields = records.compress(directions == direction), list(KEY_DTYPE.names or ())
+    _, attested_directions = convert_records_to_revocations(records)
+    records = records.compress(np.isin(attested_directions, directions))
+    key_fields = list(KEY_DTYPE.names or ())
     timestamp_by_key = dict(
         zip(records[key_fields].tolist(), records["ended_timestamp"].tolist(), strict=True)
     )

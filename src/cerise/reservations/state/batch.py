@@ -8,6 +8,7 @@ from cerise.config.cluster_version import MAX_CLUSTER_VERSION
 from cerise.config.reservations import MIN_VOTE_DELAY_BOUND_MS
 from cerise.config.routes import Route, compute_routes
 from cerise.config.sharing import SharingSettings
+from cerise.config.topology import LAST_INTERFACE_COUNTER, Interface
 from cerise.config.version_rules import takes_epochs_from_manifest
 from cerise.protocol.control import LineChange
 from cerise.protocol.records import (
@@ -41,6 +42,18 @@ class Configuration(msgspec.Struct, frozen=True, array_like=True):
     # By region, the epoch below which its groups are replaced.
     epochs: tuple[int, ...] = ()
     max_vote_delay_ms: int = MIN_VOTE_DELAY_BOUND_MS
+    interfaces: tuple[Interface, ...] = ()
+
+    def list_interfaces(self, region: int) -> dict[int, Interface]:
+        """Return the interfaces that `region` books, by counter."""
+        return {
+            LAST_INTERFACE_COUNTER - index: interface
+            for index, interface in enumerate(self.interfaces)
+            if interface.region_index == region
+        }
+
+    def is_import(self, interface: Interface) -> bool:
+        return self.directions[interface.directions[0]][0] != interface.region_index
 
 
 def create_configuration(alliance: Alliance, region: int) -> Configuration:
@@ -62,6 +75,7 @@ def create_configuration(alliance: Alliance, region: int) -> Configuration:
         configuration,
         epochs=tuple(map(alliance.get_region_epoch, range(len(topology.regions)))),
         max_vote_delay_ms=topology.reservations.max_vote_delay_ms,
+        interfaces=topology.interfaces,
     )
 
 

@@ -1,4 +1,4 @@
-"""The limits, closures and quotas of the line directions that a region owns."""
+"""The limits, closures and quotas of the counters that a region owns."""
 
 from collections.abc import Callable, Iterable
 
@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
-from cerise.protocol.codes import INTERVAL_MS, NO_DIRECTION, TIMESTAMP_COUNTER_BITS
+from cerise.protocol.codes import INTERVAL_MS, NO_DIRECTION, TIMESTAMP_COUNTER_BITS, Flag
 from cerise.protocol.control import (
     AcknowledgeSite,
     AttestStopped,
@@ -29,6 +29,7 @@ from cerise.reservations.capacity.site_usage import (
 from cerise.reservations.state.audit_trail import VersionedRecord, get_range
 from cerise.reservations.state.batch import Configuration
 from cerise.reservations.state.limit_rows import (
+    ANY_LOAD_KW,
     NO_LIMIT_KW,
     LimitRow,
     expand_rows,
@@ -52,6 +53,7 @@ from cerise.reservations.table.layout import (
     CELL_DTYPE,
     CLOSED_BIT,
     NO_QUOTA_KW,
+    OWNED_INTERFACE_DTYPE,
     PAST_INTERVAL_COUNT,
     RING_LENGTH,
     RING_MASK,
@@ -78,8 +80,9 @@ class OwnedLines:
         self.get_recovery_epoch = get_recovery_epoch
         self._register_array = register_array
         self.current_interval = 0
-        # By direction, in the order of the ledger's arrays.
+        # By line direction or interface, in the order of the ledger's arrays.
         self.initial_limits_kw: dict[int, int] = {}
+        self._interfaces = np.zeros(0, OWNED_INTERFACE_DTYPE)
         self.settings = LineSettings()
         # False until `settings` are first sent to the peers, in cluster version 6. Until then the
         # audit trail has every effective change, and any recovery may have lost some.
@@ -100,6 +103,13 @@ class OwnedLines:
     def records(self) -> dict[str, VersionedRecord]:
         return self.settings.trail.records
 
+    def is_line(self, counter: int) -> bool:
+        return counter in self.initial_limits_kw and counter not in self._interfaces["counter"]
+
+    def _get_tolerance(self, counter: int) -> int:
+        """Return the `tolerated_kw` of an initial limit. A new interface revokes no shift."""
+        return 0 if self.is_line(counter) else ANY_LOAD_KW
+
     def _create_ledger(self) -> CapacityLedger:
         count = len(self.initial_limits_kw)
         owned_indexes = np.full(NO_DIRECTION + 1, -1, np.int64)
@@ -111,13 +121,20 @@ class OwnedLines:
             np.zeros((count, MAX_OPERATOR_COUNT), np.int64),
             np.zeros(0, np.int64),
             np.zeros((1, RING_LENGTH), np.int32),
+            self._interfaces,
         )
 
     def add_directions(self, configuration: Configuration) -> None:
-        """Take on the new directions of `configuration`. It does not alter existing limits."""
+        """Take on the new directions and interfaces of `configuration`. Existing limits stay."""
         for direction, (source, _, limit_kw) in enumerate(configuration.directions):
             if source == self._region:
                 self.initial_limits_kw.setdefault(direction, limit_kw)
+        interfaces = []
+        for counter, interface in configuration.list_interfaces(self._region).items():
+            self.initial_limits_kw.setdefault(counter, interface.limit_kw)
+            is_import = configuration.is_import(interface)
+            interfaces.append((counter, Flag.IMPORT_ATTESTED if is_import else Flag.ATTESTED))
+        self._interfaces = np.array(interfaces, OWNED_INTERFACE_DTYPE)
         previous = self.ledger
         self.ledger = load_site_rows(self._create_ledger(), dump_site_rows(previous))
         self.ledger.cells[: len(previous.cells)] = previous.cells
@@ -350,8 +367,8 @@ class OwnedLines:
         # With the lowest version, it fills only intervals that have no limit yet.
         step = Step(self.current_interval, UNBOUNDED_INTERVAL, 0, NO_VERSION)
         functions = [
-            (direction, LIMIT_SUBJECT, [replace(step, value=limit_kw)])
-            for direction, limit_kw in self.initial_limits_kw.items()
+            (each, LIMIT_SUBJECT, [replace(step, value=kw, tolerated_kw=self._get_tolerance(each))])
+            for each, kw in self.initial_limits_kw.items()
         ]
         self.settings.merge_update(LineUpdate(NO_VERSION, functions))
 
@@ -402,7 +419,7 @@ class OwnedLines:
         )
         for name in ("limit_kw", "closed"):
             self.ledger.cells[name][self.ledger.owned_indexes[direction], positions] = cells[name]
-        tolerated_kw = np.zeros(end - start, np.int64)
+        tolerated_kw = np.full(end - start, self._get_tolerance(direction))
         for step in self.settings.list_steps(direction, LIMIT_SUBJECT, start, end):
             tolerated_kw[max(step.start - start, 0) : step.end - start] = step.tolerated_kw
         if direction not in self._tolerated_kw:

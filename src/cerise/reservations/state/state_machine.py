@@ -5,12 +5,12 @@ Applying reads nothing but the batch and its log time, so every replica reaches 
 
 import math
 from collections import Counter
+from collections.abc import Sequence
 from functools import cached_property
 
 import numpy as np
 
 from cerise.config.cluster_version import MIN_CLUSTER_VERSION
-from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.sharing import UNLIMITED_PERCENT
 from cerise.config.topology import MAX_REGION_COUNT
 from cerise.config.version_rules import (
@@ -26,9 +26,10 @@ from cerise.native.reference import create_reference, update_reference
 from cerise.native.stages import NO_DATA, OK, Stage, StageTable, is_stage_bound
 from cerise.protocol.codes import (
     INTERVAL_MS,
-    NO_DIRECTION,
     NO_REGION,
+    SINK_COUNTER_BASE,
     TIMESTAMP_COUNTER_BITS,
+    Flag,
     Kind,
     Status,
 )
@@ -57,7 +58,6 @@ from cerise.reservations.apply.entries import (
 from cerise.reservations.apply.messages import apply_messages
 from cerise.reservations.apply.requests import apply_requests
 from cerise.reservations.apply.room import Shortage, find_shortages, lacks_rows
-from cerise.reservations.capacity.windows import Measure
 from cerise.reservations.entry.layout import (
     ENTRY_MARKER,
     EPOCHS_DTYPE,
@@ -82,12 +82,13 @@ from cerise.reservations.state.batch import (
     LeaderCommand,
 )
 from cerise.reservations.state.entry_codec import create_chunk_record
-from cerise.reservations.state.hints import create_hints, load_hints
+from cerise.reservations.state.hints import load_hints
 from cerise.reservations.state.line_replication import LineReplication
 from cerise.reservations.state.lines import OwnedLines
 from cerise.reservations.state.outcome_queue import UnprotectedOutcomes
+from cerise.reservations.state.recounting import recount_counter, recount_site_usage
 from cerise.reservations.state.refused_limits import INVALID_EXCESS
-from cerise.reservations.state.site_shares import recount_site_usage
+from cerise.reservations.state.routing import create_routing
 from cerise.reservations.state.streams import Streams
 from cerise.reservations.store.file_set import FileSet
 from cerise.reservations.store.retention import StoreTimes
@@ -101,20 +102,13 @@ from cerise.reservations.store.table_pool import create_table
 from cerise.reservations.store.view import select_rows
 from cerise.reservations.table.clock import advance_log_time
 from cerise.reservations.table.layout import (
-    BACKOFF_DTYPE,
     OUTPUT_COUNTS_DTYPE,
     PAST_INTERVAL_COUNT,
-    QUOTA_REFUSAL_DTYPE,
-    QUOTA_REFUSALS_SHAPE,
     REGISTERS_DTYPE,
-    RING_LENGTH,
-    SETTINGS_DTYPE,
     Outputs,
-    Routing,
-    SearchCache,
     State,
 )
-from cerise.reservations.table.scanning import Selection
+from cerise.reservations.table.scanning import Selection, create_direction_masks
 
 _REGISTER_INDEXES = {name: field[1] // 8 for name, field in (REGISTERS_DTYPE.fields or {}).items()}
 
@@ -135,35 +129,6 @@ def _create_outputs(gateway_count: int, capacity: int = _MIN_OUTPUT_CAPACITY) ->
         np.zeros(gateway_count, np.int64),
         np.zeros(1, OUTPUT_COUNTS_DTYPE),
     )
-
-
-def _create_routing(configuration: Configuration) -> Routing:
-    importers = np.zeros(NO_DIRECTION + 1, np.uint8)
-    importers[: len(configuration.directions)] = [item[1] for item in configuration.directions]
-    route_count = max([1, *map(len, configuration.routes)])
-    routes = np.full(
-        (len(configuration.routes), route_count, MAX_ROUTE_LENGTH), NO_DIRECTION, np.uint8
-    )
-    for destination, candidates in enumerate(configuration.routes):
-        for route_index, route in enumerate(candidates):
-            routes[destination, route_index, : len(route)] = route
-    direction_count = len(configuration.directions)
-    search = SearchCache(
-        np.zeros((len(Measure), direction_count, RING_LENGTH), np.int32),
-        np.zeros((len(Measure), direction_count), np.int32),
-        np.zeros(RING_LENGTH, np.int32),
-    )
-    backoffs = np.zeros(len(importers), BACKOFF_DTYPE)
-    refusals = np.zeros(QUOTA_REFUSALS_SHAPE, QUOTA_REFUSAL_DTYPE)
-    settings = np.zeros(1, SETTINGS_DTYPE)
-    settings[0] = (
-        configuration.admission_window_seconds,
-        configuration.refusal_retention_seconds,
-        configuration.retention_seconds,
-        round(3_600_000 * configuration.sharing.beyond_hours),
-    )
-    hints = create_hints(direction_count)
-    return Routing(importers, routes, hints, backoffs, refusals, search, settings)
 
 
 class StateMachine:
@@ -190,7 +155,7 @@ class StateMachine:
         # The bound on the messages to one peer that the current entry has reserved room for.
         self._operation_count = 0
         self.store = ShiftStore(np.empty(0, ROW_DTYPE), FileSet())
-        self.routing = _create_routing(self.configuration)
+        self.routing = create_routing(self.configuration)
         self.outputs = _create_outputs(0)
         self.recovery = Recovery(self)
         self.arrays = create_reference(self._collect_arrays())
@@ -303,6 +268,25 @@ class StateMachine:
             retention_floor_interval=self.get_register("retention_floor_interval"),
         )
 
+    def select_counter(self, counter: int) -> Selection:
+        """Return the selection of the shifts that use a line, or an own interface or sink."""
+        masks = create_direction_masks(self.list_members(counter))
+        return Selection(direction=counter, direction_masks=masks)
+
+    def get_attested_flag(self, counter: int) -> Flag:
+        """Return the flag of the revoked shifts that no longer hold the owned `counter`."""
+        directions = self.configuration.directions
+        is_import = any(directions[each][1] == self.region for each in self.list_members(counter))
+        return Flag.IMPORT_ATTESTED if is_import else Flag.ATTESTED
+
+    def list_members(self, counter: int) -> Sequence[int]:
+        """Return the lines by which shifts use an own interface or sink, or else nothing."""
+        if counter >= SINK_COUNTER_BASE:
+            directions = enumerate(self.configuration.directions)
+            return [direction for direction, item in directions if item[1] == self.region]
+        interface = self.configuration.list_interfaces(self.region).get(counter)
+        return interface.directions if interface else ()
+
     @property
     def warm_timestamp(self) -> int:
         """Every replica has the rows with a later timestamp in memory, even if they are sealed."""
@@ -343,7 +327,7 @@ class StateMachine:
     def apply_configuration(self, configuration: Configuration) -> None:
         if configuration.revision > self.configuration.revision:
             self.configuration = configuration
-            self.routing = _create_routing(configuration)
+            self.routing = create_routing(configuration)
             self.lines.add_directions(configuration)
             self.streams.add_regions(len(configuration.routes))
             self._set_register("operator_share_percent", configuration.sharing.operator_percent)
@@ -403,11 +387,12 @@ class StateMachine:
         inherits_holds = batch.starts_term and not answers_after_commit(self.entry_version)
         first_counted_interval = self._get_first_counted_interval()
         self._set_register("entry_version", batch.format_version)
+        known_count = len(self.lines.initial_limits_kw)
         if batch.configuration is not None:
-            direction_count = len(self.lines.initial_limits_kw)
             self.apply_configuration(batch.configuration)
-            if len(self.lines.initial_limits_kw) > direction_count:
-                self.line_replication.resend_settings()
+        new_counters = list(self.lines.initial_limits_kw)[known_count:]
+        if new_counters:
+            self.line_replication.resend_settings()
         if accepts_at_hold_time(batch.format_version):
             self._set_register("max_vote_delay_ms", self.configuration.max_vote_delay_ms)
         if resends_incrementally(batch.format_version):
@@ -415,11 +400,13 @@ class StateMachine:
         if inherits_holds:
             inherit_holds(self.arrays)
         self.advance_time(time_ms)
-        if self._get_first_counted_interval() < first_counted_interval:
-            try:
+        try:
+            if self._get_first_counted_interval() < first_counted_interval:
                 recount_site_usage(self)
-            except UnreadableFileError as error:
-                error.file.discard_corrupt()
+            for counter in filter(self.list_members, new_counters):
+                recount_counter(self, counter)
+        except UnreadableFileError as error:
+            error.file.discard_corrupt()
         self.recovery.start_entry(
             previous_registers, known_region_count, batch.epoch, self.configuration.epochs
         )

@@ -96,6 +96,11 @@ def check_change(change: LineChange, lines: OwnedLines) -> None:
             f"direction={change.direction} is not exported by this region; "
             "send the change to the region at the start of the direction"
         )
+    if isinstance(change, AcknowledgeSite | AttestStopped) and not lines.is_line(change.direction):
+        raise InputError(
+            "only a line takes an attestation or acknowledgement; make it on the shift's line, "
+            "which frees that line's interfaces too"
+        )
     if isinstance(change, ConfirmLimits) and change.recovery_epoch != lines.get_recovery_epoch():
         raise InputError(
             f"recovery_epoch={change.recovery_epoch} is not the region's latest recovery; check "

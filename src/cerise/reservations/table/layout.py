@@ -117,6 +117,9 @@ CELL_DTYPE = np.dtype(
     ]
 )
 
+# An interface that the region books. A shift with `attested_flag` no longer holds it.
+OWNED_INTERFACE_DTYPE = np.dtype([("counter", "<i8"), ("attested_flag", "<i8")])
+
 STREAM_DTYPE = np.dtype(
     [
         # The outbox holds the messages from `acknowledged_sequence` up to `next_sequence`.
@@ -216,10 +219,12 @@ OUTCOME_DTYPE = np.dtype(
         # 1 if a participant's reply has shown that it has the outcome.
         ("is_confirmed", "u1"),
         # A region, or NO_REGION.
-        ("witness", "<u2"),
-        # What the record holds of the first line: outside and inside the paired shift's window.
+        ("witness", "u1"),
+        ("paired_direction", "u1"),
+        # The power that the record holds. In the window of its paired shift, which has the first
+        # line `paired_direction`, it holds only the excess on the counters that both use.
         ("held_kw", "<u4"),
-        ("overlap_kw", "<u4"),
+        ("paired_kw", "<u4"),
         ("overlap_start_interval", "<u4"),
         ("overlap_end_interval", "<u4"),
         # The region's last timestamp before the outcome.
@@ -275,16 +280,19 @@ class Table(NamedTuple):
 
 
 class CapacityLedger(NamedTuple):
-    """Capacity and use of the line directions that the region owns."""
+    """Capacity and use of the counters that the region owns. Its sinks have the last rows."""
 
-    # direction -> index into the three arrays below, or -1 if another region owns it.
+    # counter -> index into the three arrays below, or -1. It has no elements for sinks until the
+    # region has one.
     owned_indexes: NDArray[np.int64]
     cells: Records  # [owned index, ring position]
+    # Sinks have no shares, so all of them use the last row.
     operator_kw: NDArray[np.int64]  # [owned index, operator, ring position]
     quota_kw: NDArray[np.int64]  # [owned index, operator]
     # These two are unused unless sites have a share. `capacity/site_usage.py` describes them.
     site_entries: NDArray[np.int64]
     site_kw: NDArray[np.int32]  # [site row, ring position]
+    interfaces: Records
 
 
 class Hints(NamedTuple):
@@ -311,6 +319,8 @@ class Routing(NamedTuple):
     """The region's view of the topology."""
 
     importers: NDArray[np.uint8]  # direction -> the region at its end
+    owners: NDArray[np.uint8]  # direction or interface -> the region that books it, or NO_REGION
+    weights: NDArray[np.int32]  # [interface index, direction], for every region's interfaces
     routes: NDArray[np.uint8]  # [destination, route index, hop], padded with NO_DIRECTION
     # The hints that the log has carried, less what flexible shifts have taken since.
     hints: Hints
@@ -347,7 +357,7 @@ class OutcomeQueue(NamedTuple):
     # The index of each bucket's last outcome, and of the one before each outcome, or -1.
     buckets: NDArray[np.int32]
     links: NDArray[np.int32]
-    # By the hash of a site and line, the last sweep that has left a paired release of theirs.
+    # By the hash of a site, the last sweep that has left a paired release of that site.
     blocking_sweeps: NDArray[np.int64]
     # By peer, the latest `Chunk.applied_sequence` in the log.
     applied_sequences: NDArray[np.int64]

@@ -1,24 +1,27 @@
 """Bulk work on arrays of rows, for sealing, merging and queries."""
 
+from collections.abc import Iterable
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from cerise.jit import compile_kernel, compile_subroutine
-from cerise.protocol.codes import SITE_INDEX_BITS, Status
+from cerise.protocol.codes import SINK_COUNTER_BASE, SITE_INDEX_BITS, Status
 from cerise.protocol.records import Records
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.table.index import compare_key, is_newer
 from cerise.reservations.table.memory import Record, get_address, get_record_at, prefetch
 from cerise.reservations.table.shifts import (
+    count_hops,
     get_end_interval,
     get_id_time_ms,
     get_last_timestamp,
+    get_sink,
+    has_direction,
     is_forgotten,
     is_holding,
     is_open,
-    uses_direction,
 )
 
 GATHER_DISTANCE = 8
@@ -39,6 +42,8 @@ class Selection(NamedTuple):
     after_timestamp: int = ANY
     last_timestamp: int = MAX_INTEGER
     source: int = ANY
+    # A counter. For an interface or a sink, the route must have one of the directions whose bits
+    # are set in `direction_masks`. That is the last line to a sink.
     direction: int = ANY
     operator_index: int = ANY
     site_key: int = ANY
@@ -51,6 +56,35 @@ class Selection(NamedTuple):
     include_released: bool = True
     refusal_floor_ms: int = 0
     retention_floor_interval: int = 0
+    direction_masks: tuple[int, int, int, int] = (0, 0, 0, 0)
+
+
+def create_direction_masks(directions: Iterable[int]) -> tuple[int, int, int, int]:
+    bits = np.zeros(256, np.bool_)
+    bits[list(directions)] = True
+    return tuple(np.packbits(bits, bitorder="little").view("<i8").tolist())
+
+
+@compile_subroutine
+def merge_direction_masks(selection: Selection) -> Any:
+    """Return the bit `direction % 64` of each of the selection's `direction_masks`."""
+    masks = selection.direction_masks
+    return masks[0] | masks[1] | masks[2] | masks[3]
+
+
+@compile_subroutine
+def is_route_selected(route: Any, selection: Selection) -> Any:
+    if selection.direction == ANY or merge_direction_masks(selection) == 0:
+        return selection.direction == ANY or has_direction(route, selection.direction)
+    first_hop, hop_count = 0, count_hops(route)
+    if selection.direction >= SINK_COUNTER_BASE:
+        if get_sink(route) != selection.direction - SINK_COUNTER_BASE:
+            return False
+        first_hop = hop_count - 1
+    for hop in range(first_hop, hop_count):
+        if selection.direction_masks[route[hop] >> 6] >> (route[hop] & 63) & 1:
+            return True
+    return False
 
 
 @compile_subroutine
@@ -71,7 +105,7 @@ def is_selected(row: Record, selection: Selection) -> Any:
         )
         and get_end_interval(row) > selection.start_interval
         and row.start_interval < selection.end_interval
-        and (selection.direction == ANY or uses_direction(row, selection.direction))
+        and is_route_selected(row.route, selection)
         and not is_forgotten(row, selection.refusal_floor_ms, selection.retention_floor_interval)
     )
 

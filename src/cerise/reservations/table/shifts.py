@@ -10,6 +10,8 @@ from cerise.jit import compile_subroutine
 from cerise.protocol.codes import NO_DIRECTION, SITE_INDEX_BITS, Flag, Status
 from cerise.reservations.records import (
     ATTESTATION_STATUS,
+    LIMITING_INTERVAL_BITS,
+    MAX_SINK_HOP_COUNT,
     NO_WITNESS_CODE,
     REVOKED_ROW_DTYPE,
     WITNESSED_ROW_DTYPE,
@@ -22,6 +24,7 @@ UNACKNOWLEDGED_FLAG = int(Flag.UNACKNOWLEDGED)
 CURTAILING_FLAG = int(Flag.CURTAILING)
 HINTED_START_FLAG = int(Flag.HINTED_START)
 ATTESTED_FLAG = int(Flag.ATTESTED)
+IMPORT_ATTESTED_FLAG = int(Flag.IMPORT_ATTESTED)
 REVOKING_FLAGS = UNACKNOWLEDGED_FLAG | CURTAILING_FLAG
 # In a PENDING shift's `awaited_mask`, after the bits of its participants.
 CONFIRMATION_BIT = 1 << MAX_ROUTE_LENGTH
@@ -73,6 +76,26 @@ def has_direction(route: Any, direction: int) -> bool:
 @compile_subroutine
 def uses_direction(shift: Record, direction: int) -> bool:
     return has_direction(shift.route, direction)
+
+
+@compile_subroutine
+def get_sink(route: Any) -> Any:
+    """Return the number of the sink at the end of `route`, or 0."""
+    if route[MAX_SINK_HOP_COUNT] != NO_DIRECTION:
+        return 0
+    return 0xFFFF ^ (route[MAX_ROUTE_LENGTH - 2] | np.int64(route[MAX_ROUTE_LENGTH - 1]) << 8)
+
+
+@compile_subroutine
+def set_sink(route: Any, sink: Any) -> None:
+    """End a route of at most MAX_SINK_HOP_COUNT lines in the sink numbered `sink`. 0 is none."""
+    route[MAX_ROUTE_LENGTH - 2], route[MAX_ROUTE_LENGTH - 1] = ~sink & 0xFF, ~sink >> 8 & 0xFF
+
+
+@compile_subroutine
+def get_limiting_counter(record: Record) -> Any:
+    """Return the interface or SINK_COUNTER that `limiting_interval` names, or 0 for a line."""
+    return np.int64(record.limiting_interval) >> LIMITING_INTERVAL_BITS
 
 
 @compile_subroutine

@@ -20,7 +20,8 @@ from cerise.config.version_rules import (
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Kind, Status
 from cerise.protocol.records import Records
-from cerise.reservations.capacity.ledger import find_owned_direction, set_status, take_timestamp
+from cerise.reservations.capacity.counters import find_owned_direction
+from cerise.reservations.capacity.ledger import set_status, take_timestamp
 from cerise.reservations.records import ATTESTATION_STATUS
 from cerise.reservations.table.index import allocate_row, insert_row, load_row
 from cerise.reservations.table.layout import Key, State

@@ -8,10 +8,11 @@ from cerise.config.version_rules import (
     withholds_terminations_in_rebuild,
 )
 from cerise.jit import compile_cold_subroutine, compile_subroutine
-from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.reservations.capacity.availability import CheckResult
 from cerise.reservations.records import (
     INHERITED_OUTCOME_FLAG,
+    LIMITING_INTERVAL_MASK,
     MAX_PUBLIC_REVISION,
     MESSAGE_DTYPE,
     OPTIONS_MESSAGE_DTYPE,
@@ -34,6 +35,8 @@ from cerise.reservations.table.overlaps import has_overlap, pack_overlap
 from cerise.reservations.table.shifts import (
     count_hops,
     get_attested_mask,
+    get_limiting_counter,
+    get_sink,
     has_release_offset,
     is_below_floors,
     is_flexible,
@@ -41,6 +44,7 @@ from cerise.reservations.table.shifts import (
     is_holding,
     is_inherited,
     is_unacknowledged,
+    set_sink,
     view_as_revoked,
 )
 from cerise.reservations.table.source_times import attach_times
@@ -105,7 +109,7 @@ def send_message(state: State, peer: int, shift: Record, kind: int, reason: int)
 def send_reply(
     state: State, source: int, shift: Record, kind: int, check_result: CheckResult
 ) -> None:
-    """Send `source` a VOTE or REVOKE about this region's line."""
+    """Send `source` a VOTE or REVOKE about one of this region's counters."""
     message = start_message_about(state, source, shift, kind, check_result.reason)
     reply = view_as_reply(message)
     reply.limiting_interval = check_result.limiting_interval
@@ -208,6 +212,13 @@ def copy_to_response(response: Record, shift: Record) -> None:
         response.free_kw = 0
         if has_overlap(shift):
             response.limiting_interval = 0
+    if shift.limiting_direction != NO_DIRECTION:
+        response.validation_error = get_limiting_counter(shift)
+        response.limiting_interval &= LIMITING_INTERVAL_MASK
+    sink = get_sink(shift.route)
+    if sink != 0:
+        response.reserved = sink
+        set_sink(response.route, 0)
     response.revision = min(shift.revision, MAX_PUBLIC_REVISION)
 
 

@@ -4,11 +4,19 @@ from typing import Any
 
 import numpy as np
 
+from cerise.config.version_rules import has_further_counters
 from cerise.jit import compile_subroutine
-from cerise.protocol.codes import MAX_DESTINATION_COUNT, NO_DIRECTION, NO_REGION, InvalidField
+from cerise.protocol.codes import (
+    MAX_DESTINATION_COUNT,
+    NO_DIRECTION,
+    NO_REGION,
+    SINK_REQUEST_MARK,
+    InvalidField,
+)
+from cerise.reservations.records import MAX_SINK_HOP_COUNT
 from cerise.reservations.table.layout import State
 from cerise.reservations.table.memory import Record
-from cerise.reservations.table.shifts import is_flexible, is_replacement
+from cerise.reservations.table.shifts import get_sink, is_flexible, is_replacement
 
 
 @compile_subroutine
@@ -17,8 +25,21 @@ def _get_min_power_kw(request: Record) -> Any:
 
 
 @compile_subroutine
+def count_alternatives(request: Record) -> Any:
+    return 0 if request.alternative_count == SINK_REQUEST_MARK else request.alternative_count + 0
+
+
+@compile_subroutine
+def get_requested_sink(request: Record) -> Any:
+    """Return the number of the sink that `request` names, or 0."""
+    if request.alternative_count != SINK_REQUEST_MARK:
+        return 0
+    return request.alternative_destinations[0] | np.int64(request.alternative_destinations[1]) << 8
+
+
+@compile_subroutine
 def get_destination(request: Record, rank: int) -> Any:
-    if rank > request.alternative_count:
+    if rank > count_alternatives(request):
         return NO_REGION
     return request.alternative_destinations[rank - 1] if rank > 0 else request.destination
 
@@ -27,7 +48,7 @@ def get_destination(request: Record, rank: int) -> Any:
 def has_options(request: Record) -> Any:
     return (
         request.max_delay_intervals != 0
-        or request.alternative_count != 0
+        or count_alternatives(request) != 0
         or _get_min_power_kw(request) != request.power_kw
         or is_replacement(request)
     )
@@ -40,9 +61,11 @@ def find_choice_validation_error(state: State, request: Record) -> int:
         return InvalidField.MIN_POWER.value
     if request.max_delay_intervals < 0:
         return InvalidField.LATEST_START.value
-    if request.alternative_count >= MAX_DESTINATION_COUNT:
+    has_sink = request.alternative_count == SINK_REQUEST_MARK
+    has_sink = has_sink and has_further_counters(state.registers[0].entry_version)
+    if request.alternative_count >= MAX_DESTINATION_COUNT and not has_sink:
         return InvalidField.DESTINATIONS.value
-    for rank in range(request.alternative_count + 1):
+    for rank in range(count_alternatives(request) + 1):
         destination = get_destination(request, rank)
         if destination >= len(state.routing.routes):
             return InvalidField.UNKNOWN_REGION.value
@@ -53,6 +76,11 @@ def find_choice_validation_error(state: State, request: Record) -> int:
         for earlier_rank in range(rank):
             if get_destination(request, earlier_rank) == destination:
                 return InvalidField.DESTINATIONS.value
+    if has_sink and (
+        get_requested_sink(request) == 0
+        or state.routing.routes[request.destination, 0, MAX_SINK_HOP_COUNT] != NO_DIRECTION
+    ):
+        return InvalidField.SINK.value
     return InvalidField.NONE.value
 
 
@@ -84,7 +112,8 @@ def copy_options(target: Record, source: Record) -> None:
 @compile_subroutine
 def is_retry(request: Record, shift: Record) -> Any:
     """Return whether `request` asks for what the shift's did, whatever was granted."""
-    if request.interval_count != shift.interval_count:
+    is_same_sink = get_requested_sink(request) == get_sink(shift.route)
+    if request.interval_count != shift.interval_count or not is_same_sink:
         return False
     if not is_flexible(shift):
         return (

@@ -12,7 +12,7 @@ from cerise.config.version_rules import (
     remembers_quota_refusals,
 )
 from cerise.jit import compile_cold_subroutine, compile_subroutine
-from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.codes import SINK_COUNTER, Kind, Reason, Status
 from cerise.reservations.capacity.backoff import record_collision, record_success
 from cerise.reservations.capacity.choices import (
     forget_outdated_refusals,
@@ -36,6 +36,7 @@ from cerise.reservations.table.shifts import (
     REVOKING_FLAGS,
     awaits_confirmation,
     count_hops,
+    get_limiting_counter,
     is_flexible,
     is_in_doubt,
     is_inherited,
@@ -124,7 +125,9 @@ def is_refusable(shift: Record) -> Any:
 @compile_subroutine
 def refuse_shift(state: State, shift: Record, reason: int) -> None:
     """Refuse a new shift, or a PENDING one that some participant does not hold."""
-    shift.reason = reason
+    is_full = reason == Reason.CAPACITY or reason == Reason.QUOTA
+    is_sink_full = is_full and get_limiting_counter(shift) == SINK_COUNTER
+    shift.reason = Reason.SINK_CAPACITY.value if is_sink_full else reason
     shift.awaited_mask = 0
     if shift.status == Status.PENDING:
         send_to_participants(state, shift, Kind.ABORT.value)

@@ -20,12 +20,11 @@ from cerise.reservations.capacity.ledger import add_unprotected_usage, measure_f
 from cerise.reservations.table.index import hash_key, view_as_booking, view_as_key
 from cerise.reservations.table.layout import VOID_SEQUENCE, Key, OutcomeQueue, State
 from cerise.reservations.table.memory import Record, clear_record, copy_prefix, mix_word
-from cerise.reservations.table.scanning import ANY, Selection
+from cerise.reservations.table.scanning import ANY, Selection, is_route_selected
 from cerise.reservations.table.shifts import (
     count_hops,
     get_end_interval,
     is_replacement,
-    uses_direction,
 )
 
 # The index of the witness in `sequences`, after those of the route's regions.
@@ -133,7 +132,7 @@ def remove_protected_outcomes(state: State) -> None:
     """Remove the outcomes that a receiver has applied, and free their capacity.
 
     The release of a paired shift holds only its excess over the other one. That is too little once
-    the other one is free, so the site's later releases on that line wait for it.
+    the other one is free, so the site's later releases wait for it.
     """
     queue, header = state.queue, state.queue.header[0]
     header.is_sweep_due = 0
@@ -141,7 +140,7 @@ def remove_protected_outcomes(state: State) -> None:
     for index in range(header.first_index, header.end_index):
         outcome = queue.outcomes[index]
         if outcome.status != 0:
-            digest = mix_word(mix_word(0, outcome.site_key), outcome.route[0])
+            digest = mix_word(0, outcome.site_key)
             site_index = np.int64(digest >> np.uint64(32)) & (len(queue.blocking_sweeps) - 1)
             is_blocked = queue.blocking_sweeps[site_index] == header.sweep_count
             if _is_applied(state, outcome) and not is_blocked:
@@ -184,7 +183,7 @@ def _is_selected(outcome: Record, selection: Selection) -> Any:
     is_in_range = (
         get_end_interval(outcome) > selection.start_interval
         and outcome.start_interval < selection.end_interval
-        and (selection.direction == ANY or uses_direction(outcome, selection.direction))
+        and is_route_selected(outcome.route, selection)
     )
     return (
         outcome.status != 0

@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from cerise.config.version_rules import records_release_times
+from cerise.config.version_rules import has_further_counters, records_release_times
 from cerise.jit import compile_subroutine
 from cerise.reservations.capacity.ledger import take_timestamp
 from cerise.reservations.records import NO_RELEASE_OFFSET
@@ -12,6 +12,7 @@ from cerise.reservations.table.layout import State
 from cerise.reservations.table.memory import Record
 from cerise.reservations.table.shifts import (
     ATTESTED_FLAG,
+    IMPORT_ATTESTED_FLAG,
     count_hops,
     get_released_timestamp,
     has_release_offset,
@@ -23,11 +24,15 @@ from cerise.reservations.table.source_times import convert_to_offset
 
 @compile_subroutine
 def get_attested_flag(state: State, shift: Record, attested_mask: int) -> Any:
-    """Return ATTESTED_FLAG if `attested_mask` covers this region's line, and otherwise 0."""
+    """Return the flags of the lines in `attested_mask` that leave or enter this region."""
+    registers, flags = state.registers[0], 0
     for hop in range(count_hops(shift.route)):
-        if attested_mask >> hop & 1 and state.ledger.owned_indexes[shift.route[hop]] >= 0:
-            return ATTESTED_FLAG
-    return 0
+        if attested_mask >> hop & 1:
+            flags |= ATTESTED_FLAG * (state.ledger.owned_indexes[shift.route[hop]] >= 0)
+            if has_further_counters(registers.entry_version):
+                is_import = state.routing.importers[shift.route[hop]] == registers.region
+                flags |= IMPORT_ATTESTED_FLAG * is_import
+    return flags
 
 
 @compile_subroutine

@@ -11,13 +11,8 @@ from cerise.config.version_rules import (
 )
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import InvalidField, Reason, Status
-from cerise.reservations.capacity.ledger import (
-    find_owned_direction,
-    holds_owned_line,
-    load_paired_shift,
-    set_booking,
-    set_paired_shift,
-)
+from cerise.reservations.capacity.counters import holds_any_counter, holds_counter_of
+from cerise.reservations.capacity.ledger import load_paired_shift, set_booking, set_paired_shift
 from cerise.reservations.table.index import find_live_row, load_row
 from cerise.reservations.table.layout import Key, State
 from cerise.reservations.table.memory import Record
@@ -101,11 +96,9 @@ def pair_shifts(state: State, replaced: Record, replacement: Record) -> None:
 
 
 @compile_subroutine
-def _find_pairable_direction(state: State, shift: Record) -> Any:
-    """Return the owned direction that `shift` holds, or -1 if it cannot be paired."""
+def _is_pairable(state: State, shift: Record, other: Record) -> Any:
     # An `id_high` of 0 would read as having no paired shift.
-    may_pair = holds_owned_line(shift) and shift.id_high != 0
-    return find_owned_direction(state.ledger, shift) if may_pair else -1
+    return shift.id_high != 0 and holds_counter_of(state, shift, other)
 
 
 @compile_subroutine
@@ -127,18 +120,18 @@ def _is_pair_obsolete(state: State, replaced: Record, replacement: Record) -> An
 
 @compile_cold_subroutine
 def restore_pair(state: State, message: Record, source: int) -> None:
-    """Pair the shift that `message` restored with the one it replaces, if both hold one line."""
+    """Pair the shift that `message` restored with the one it replaces, if both hold a counter."""
     row_index = find_live_row(state.table, message, source)
     if row_index < 0 or not maintains_pairs(state.registers[0].entry_version):
         return
     shift = state.table.rows[row_index]
-    direction = -1 if is_paired(shift) else _find_pairable_direction(state, shift)
-    replaced_index = load_replaced_shift(state, shift, source) if direction >= 0 else -1
+    may_pair = not is_paired(shift) and shift.id_high != 0 and holds_any_counter(state, shift)
+    replaced_index = load_replaced_shift(state, shift, source) if may_pair else -1
     if replaced_index < 0 or replaced_index == row_index:
         return
     replaced = state.table.rows[replaced_index]
-    is_on_line = _find_pairable_direction(state, replaced) == direction
-    if is_on_line and (not is_paired(replaced) or _is_pair_obsolete(state, replaced, shift)):
+    is_pairable = _is_pairable(state, shift, replaced) and _is_pairable(state, replaced, shift)
+    if is_pairable and (not is_paired(replaced) or _is_pair_obsolete(state, replaced, shift)):
         status, flags, power_kw = replaced.status + 0, replaced.flags + 0, replaced.power_kw + 0
         set_booking(state, replaced, status, flags, np.int64(0))
         if is_paired(replaced):

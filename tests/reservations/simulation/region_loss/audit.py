@@ -80,7 +80,7 @@ class Audit:
             self._control_room.confirm_direction(report)
         self._run.wait_for_clients()
         self._record.unconfirmed_directions.clear()
-        for direction in range(self._run.topology.direction_count):
+        for direction in self._record.counter_regions:
             self._record.update_limit(direction)
         self._workload.fill_lines()
         self._run.wait_for_clients()
@@ -89,7 +89,12 @@ class Audit:
     def _probe_lines(self):
         """Request a shift on each open line. It must be accepted."""
         reports, directions = self._list_lines(), self._run.topology.list_directions()
-        lines = [directions[x.direction] for x in reports if x.limit_kw[-1] and not x.closed[-1]]
+        open_counters = {x.direction for x in reports if x.limit_kw[-1] and not x.closed[-1]}
+        lines = [
+            line
+            for direction, line in enumerate(directions)
+            if open_counters.issuperset(self._record.list_charges([direction]))
+        ]
         shifts = [self._sites.create_shift(x.source, x.destination, 1, END_INTERVAL) for x in lines]
         for shift in shifts:
             self._sites.submit(shift, repeat_probability=1)
@@ -111,13 +116,14 @@ class Audit:
         self._release_revoked_shifts()
         self._probe_lines()
         checker.check_answers()
+        if self._run.topology.interfaces:
+            # The probes hold their destinations' counters until the decisions arrive there.
+            self._run.simulation.run_for(0.1)
         # The listing takes simulated time, in which the next interval may begin.
         start_interval = self._run.get_current_interval()
         checker.check_ledgers(self._list_lines(), start_interval)
         owners = [(region, None) for region in self._run.regions]
-        owners += [
-            (x.source, index) for index, x in enumerate(self._run.topology.list_directions())
-        ]
+        owners += [(region, counter) for counter, region in self._record.counter_regions.items()]
         calls = [
             (region, call)
             for region, direction in owners

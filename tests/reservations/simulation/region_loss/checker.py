@@ -118,7 +118,9 @@ class Checker:
         may_be_lost = self._faults.is_lost(earlier.group) and earlier.group is not later.group
         if earlier.status == Status.REFUSED:
             # A participant stores no timeout if it has voted no, or a loss took the prepare.
-            is_stored = earlier.reason == Reason.TIMEOUT and len(earlier.route) == 1
+            is_stored = earlier.reason == Reason.TIMEOUT and not self._may_get_no_vote(
+                shift, earlier
+            )
             is_stored = is_stored and shift.reserving_groups == {earlier.group}
             is_stored = is_stored and not self._faults.has_outage(earlier.grant[2])
             self._counts["restored_timeouts"] += is_stored and may_be_lost
@@ -157,6 +159,11 @@ class Checker:
                 return "a revocation is lost"
         return None
 
+    def _may_get_no_vote(self, shift, answer):
+        """Return whether a region other than the source books a counter of the shift."""
+        counters = self._record.list_charges(answer.route)
+        return {self._record.counter_regions[each] for each in counters} != {shift.source}
+
     def _find_unfounded_answer(self, shift, answer):
         """Return why no request or line change explains `answer`, or None."""
         if answer.status in CANCELLATIONS and answer.received_seconds < shift.cancellation_seconds:
@@ -164,14 +171,16 @@ class Checker:
         if answer.reason in (Reason.REGION_RECOVERED, Reason.LINE_UNCONFIRMED):
             return "the recovery was not exact"
         period = shift.start_seconds, answer.received_seconds
+        charges = self._record.list_charges(answer.route)
         if answer.reason == Reason.CURTAILED and not any(
-            self._was_lowered(direction, *period) for direction in answer.route
+            self._was_lowered(counter, *period) for counter in charges
         ):
             return "curtailed without a lower limit"
         if answer.status == Status.ACCEPTED and shift.base is None:
             subjects = LIMIT, CLOSURE, shift.site_key >> SITE_INDEX_BITS
-            for key in itertools.product(answer.route, subjects):
-                if answer.grant[0] > max(self._record.list_possible_values(key, *period)):
+            for key in itertools.product(charges, subjects):
+                allowed_kw = max(self._record.list_possible_values(key, *period))
+                if answer.grant[0] * charges[key[0]][1] > allowed_kw:
                     return f"accepted against the applied setting {key}"
         return None
 
@@ -191,6 +200,9 @@ class Checker:
             self._counts["acceptances_by_replaced_groups"] += is_outdated
         if (first := shift.find_answer(Status.REFUSED)) is not None:
             self._counts[f"refusals_{first.reason.name.lower()}"] += 1
+            if first.limiting_counter:
+                is_at_end = self._record.counter_regions[first.limiting_counter] == first.grant[2]
+                self._counts[f"{first.reason.name.lower()}_in_destinations"] += is_at_end
         self._counts[f"{last.status.name.lower()}_shifts"] += 1
 
     def check_exports(self, final_exports):
@@ -202,7 +214,7 @@ class Checker:
         self._check_final_rows(final_rows)
         for export in scans:
             if (direction := export.call.filter.direction) is not None:
-                expected = {k: x for k, x in final_rows.items() if direction in x.acceptance[2]}
+                expected = {k: x for k, x in final_rows.items() if self._uses(x, direction)}
                 assert read_rows(export) == expected, f"line {direction} exports other rows"
         final_totals = {(x.region, x.call): x for x in final_exports if x not in scans}
         for export in final_totals.values():
@@ -212,6 +224,9 @@ class Checker:
                 self._check_rows(export, final_rows)
             elif not any(self._faults.is_lost(x, export.received_seconds) for x in export.groups):
                 self._check_totals(export, final_totals[export.region, export.call])
+
+    def _uses(self, row, counter):
+        return counter in self._record.list_charges(row.acceptance[2])
 
     def _check_final_rows(self, final_rows):
         replaced_ids = []
@@ -268,7 +283,7 @@ class Checker:
             decided_ms, (power_kw, start, _), route = row.acceptance
             end = min(start + shift.request["interval_count"].item(), shift_filter.end_interval)
             is_own = shift_filter.direction is None and shift.source == export.region
-            if (is_own or shift_filter.direction in route) and start < end:
+            if (is_own or self._uses(row, shift_filter.direction)) and start < end:
                 end_ms = min(end * INTERVAL_MS, row.termination[0] if row.termination else math.inf)
                 energy_kw_ms = power_kw * max(end_ms - max(start * INTERVAL_MS, decided_ms), 0)
                 key = shift.site_key >> SITE_INDEX_BITS, route

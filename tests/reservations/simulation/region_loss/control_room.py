@@ -19,7 +19,6 @@ class ControlRoom:
     def __init__(self, deployment, record):
         self._deployment, self._record = deployment, record
         self._simulation, self._generator = deployment.simulation, deployment.generator
-        self._topology = deployment.manifest.alliance.topology
         self._change_ids = map(str, itertools.count())
         self._busy_keys = set()
         self.open_count = 0
@@ -90,7 +89,7 @@ class ControlRoom:
                 self._record.update_limit(change.call.direction)
                 self.handle_result(region)
 
-        region = self._topology.get_direction(change.call.direction).source
+        region = self._record.counter_regions[change.call.direction]
         self.open_count += 1
         send_call()
 

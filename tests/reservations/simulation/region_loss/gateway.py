@@ -131,4 +131,5 @@ class Gateway:
             bool(response["flags"] & Flag.UNACKNOWLEDGED),
             response[["power_kw", "start_interval", "destination"]].item(),
             tuple(each for each in response["route"].tolist() if each != NO_DIRECTION),
+            response["validation_error"].item(),
         )

@@ -3,6 +3,7 @@
 import math
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from fractions import Fraction
 from typing import NamedTuple
 
 from cerise.protocol.codes import Reason, Status
@@ -23,6 +24,8 @@ class Answer(NamedTuple):
     # (power_kw, start_interval, destination)
     grant: tuple
     route: tuple
+    # The interface that a refusal or revocation names, or 0.
+    limiting_counter: int
 
     @property
     def is_release(self):
@@ -44,6 +47,20 @@ class RecordedShift(SiteShift):
     reserving_groups: set = field(default_factory=set)
     cancelling_groups: set = field(default_factory=set)
     cancellation_seconds: float = math.inf
+    # The result of `Record.list_charges` for the accepted route.
+    charges: dict = field(default_factory=dict)
+
+    @property
+    def load_kw(self):
+        power_kw, start, _ = self.grant
+        return {
+            (counter, interval): math.ceil(power_kw * weight)
+            for counter, (_, weight) in self.charges.items()
+            for interval in range(start, start + self.request["interval_count"].item())
+        }
+
+    def get_line(self, counter):
+        return self.charges[counter][0]
 
     @property
     def id_low(self):
@@ -74,8 +91,12 @@ class Export(NamedTuple):
 
 
 class Record(History):
-    def __init__(self, limit_kw, get_current_interval):
+    def __init__(self, limit_kw, get_current_interval, topology):
         super().__init__(limit_kw, get_current_interval)
+        self._interfaces = {253 - index: x for index, x in enumerate(topology.interfaces)}
+        # The region of each line direction and interface.
+        self.counter_regions = {x: y.source for x, y in enumerate(topology.list_directions())}
+        self.counter_regions |= {x: y.region_index for x, y in self._interfaces.items()}
         # By (direction, subject), oldest first. A quota's subject is the operator's index.
         self.changes = defaultdict(list)
         # Attestations and operators' acknowledgements.
@@ -86,6 +107,15 @@ class Record(History):
         self.counts = Counter()
         # Sites may run shifts on these that no region knows, until their owners have asked them.
         self.unconfirmed_directions = set()
+
+    def list_charges(self, route):
+        """Return (line direction, weight) for each counter that a shift on `route` uses."""
+        return {direction: (direction, 1) for direction in route} | {
+            counter: (direction, Fraction(weight, 1000))
+            for counter, interface in self._interfaces.items()
+            for direction, weight in zip(interface.directions, interface.weights, strict=True)
+            if direction in route
+        }
 
     def list_possible_values(self, key, start_seconds, end_seconds=math.inf):
         """Return each `allowed_kw` that the setting can have had between the two times."""
@@ -108,6 +138,7 @@ class Record(History):
         if shift.is_running:
             self._add_load(shift, -1)
         shift.grant, shift.route = answer.grant, answer.route
+        shift.charges = self.list_charges(answer.route)
         if shift.base is not None:
             self.stop_load(shift.base)
         if not shift.has_stopped:

@@ -3,10 +3,14 @@
 Where a kernel has the rule, a wrapper changes the state that the kernel reads.
 """
 
-from cerise.protocol.codes import NO_DIRECTION, Status
+import numpy as np
+
+from cerise.protocol.codes import NO_DIRECTION, Kind, Status
 from cerise.reservations.node import protected_replies
 from cerise.reservations.peers.peer_streams import PeerStreams
+from cerise.reservations.records import MESSAGE_DTYPE
 from cerise.reservations.recovery import phases
+from cerise.reservations.state import state_machine
 from cerise.reservations.state.line_replication import LineReplication
 from cerise.reservations.state.state_machine import StateMachine
 from tests.reservations.protection_bugs import plant_missing_witnesses
@@ -99,3 +103,42 @@ def remove_overlap_detection(monkeypatch):
 
 def remove_cold_start(monkeypatch):
     monkeypatch.setattr(phases.Recovery, "begin_cold_start", lambda _: None)
+
+
+def remove_guard_of_rebuilding_destinations(monkeypatch):
+    """A region votes on prepares as if its rebuild had ended."""
+    apply_messages = state_machine.apply_received_messages
+    apply_chunk, machines = StateMachine._apply_chunk, []
+
+    def apply_as_rebuilt(applier, peer, data, deferrals):
+        registers = machines[-1].registers
+        rebuilding_mask = registers["rebuilding_mask"].item()
+        has_only_prepares = set(data.view(MESSAGE_DTYPE)["kind"]) <= {Kind.PREPARE, Kind.WATERMARK}
+        registers["rebuilding_mask"] = 0 if has_only_prepares else rebuilding_mask
+        apply_messages(applier, peer, data, deferrals)
+        registers["rebuilding_mask"] |= rebuilding_mask * has_only_prepares
+
+    def remember_machine(machine, *arguments):
+        machines[:] = [machine]
+        apply_chunk(machine, *arguments)
+
+    disable_apply_stage(monkeypatch)
+    monkeypatch.setattr(state_machine, "apply_received_messages", apply_as_rebuilt)
+    monkeypatch.setattr(StateMachine, "_apply_chunk", remember_machine)
+
+
+def remove_held_releases_of_interfaces(monkeypatch):
+    """While a region votes, its unprotected releases hold their lines but no interface."""
+    apply_chunk = StateMachine._apply_chunk
+
+    def apply_without_releases(machine, *arguments):
+        ledger = machine.lines.ledger
+        cells, rows = ledger.cells, ledger.owned_indexes[ledger.interfaces["counter"]]
+        held_kw = np.zeros_like(cells["held_kw"])
+        held_kw[rows] = (cells["curtailing_kw"] - cells["revoked_kw"])[rows]
+        cells["held_kw"] -= held_kw
+        apply_chunk(machine, *arguments)
+        cells["held_kw"] += held_kw
+
+    disable_apply_stage(monkeypatch)
+    monkeypatch.setattr(StateMachine, "_apply_chunk", apply_without_releases)

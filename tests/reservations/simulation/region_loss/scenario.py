@@ -8,7 +8,7 @@ from unittest.mock import patch
 
 from msgspec.structs import replace
 
-from cerise.config.topology import Operator
+from cerise.config.topology import Interface, Operator
 from cerise.protocol.codes import INTERVAL_SECONDS, Kind, Reason, Status
 from cerise.reservations.recovery import watermarks
 from cerise.reservations.state import outcome_queue, streams
@@ -58,7 +58,7 @@ class _NodeFaults(RandomFaults):
 
 
 class RegionLossScenario:
-    def __init__(self, seed, lines=None):
+    def __init__(self, seed, lines=None, create_interfaces=lambda _topology, _generator: ()):
         self.simulation = simulation = Simulation(seed)
         self.generator = generator = simulation.random
         # Most runs cross into the next interval, which settles the first.
@@ -70,10 +70,11 @@ class RegionLossScenario:
             snapshot_interval_seconds=generator.choice([0.4, 1.5]),
         )
         operators = tuple(Operator(f"operator{index}") for index in range(OPERATOR_COUNT))
-        self.topology = replace(alliance.topology, operators=operators)
+        interfaces = tuple(create_interfaces(alliance.topology, generator))
+        self.topology = replace(alliance.topology, operators=operators, interfaces=interfaces)
         self.deployment = Deployment(simulation, replace(alliance, topology=self.topology))
         self.regions = self.deployment.regions
-        self.record = Record(LIMIT_KW, self.get_current_interval)
+        self.record = Record(LIMIT_KW, self.get_current_interval, self.topology)
         self.counts = self.record.counts
         self.checker = Checker(self.record, self.deployment.fault_log)
         self.sites = Sites(self.deployment, self.record)
@@ -360,9 +361,9 @@ class RegionLossScenario:
     def record_overlap(self, *regions):
         """Call before the losses of `regions` overlap."""
         self.counts["overlapping_losses"] += 1
-        for index, line in enumerate(self.topology.list_directions()):
-            if line.source in regions:
-                self.record.unconfirmed_directions.add(index)
+        for counter, region in self.record.counter_regions.items():
+            if region in regions:
+                self.record.unconfirmed_directions.add(counter)
 
     def _stop_faults(self):
         self.node_faults_per_second = 0
@@ -378,7 +379,19 @@ class RegionLossScenario:
         self.wait_for_clients()
 
 
-def run_random_scenario(seed):
+def _draw_interfaces(topology, generator):
+    """Yield an interface on the imports of most regions, and on the exports of many."""
+    lines = list(enumerate(topology.list_directions()))
+    for region in range(len(topology.regions)):
+        imports = [index for index, line in lines if line.destination == region]
+        exports = [index for index, line in lines if line.source == region]
+        for directions, probability in (imports, 0.8), (exports, 0.5):
+            if generator.random() < probability:
+                weights = tuple(generator.choice([1000, 1000, 333, 1500]) for _ in directions)
+                yield Interface("interface", region, tuple(directions), weights, LIMIT_KW)
+
+
+def run_random_scenario(seed, has_further_counters=False):
     """Raise AssertionError on a violation, and otherwise return counts of what happened."""
     with (
         patch.object(table_pool, "MIN_TABLE_CAPACITY", 8),
@@ -388,4 +401,5 @@ def run_random_scenario(seed):
         patch.object(outcome_queue, "MIN_QUEUE_CAPACITY", 4),
         shrink_store((100, 2, 0)[seed % 3]) if seed % 8 == 7 else contextlib.nullcontext(),
     ):
-        return RegionLossScenario(seed).run()
+        options = {"create_interfaces": _draw_interfaces} if has_further_counters else {}
+        return RegionLossScenario(seed, **options).run()

@@ -1,10 +1,12 @@
 """Scripted runs, each of which depends on a rule of the recovery whatever its seed.
 
-They have the random scenario's clients and checks. The regions form the chain 0 - 1 - 2.
+They have the random scenario's clients and checks. The regions form the chain 0 - 1 - 2 or, for the
+scripts in `_INTERFACES`, a star around region 1.
 """
 
 import itertools
 
+from cerise.config.topology import Interface
 from cerise.protocol import control
 from cerise.protocol.codes import Kind, Status
 from tests.reservations.simulation.region_loss.deployment import DiskCopy
@@ -20,7 +22,10 @@ from tests.reservations.support import CHAIN
 
 def run_script(script, seed):
     """Raise AssertionError on a violation."""
-    run = RegionLossScenario(seed, CHAIN)
+    if script in _INTERFACES:
+        run = RegionLossScenario(seed, (*CHAIN, (1, 3)), lambda *_: [_INTERFACES[script]])
+    else:
+        run = RegionLossScenario(seed, CHAIN)
     run.wait_until_serving()
     # The checker requires no timely answer within 1 s of an election.
     run.simulation.run_for(1.2)
@@ -50,6 +55,11 @@ def _book_line(run, source, destination, interval=SPARE_INTERVAL):
 def _wait_for_hold(run, region, shift):
     machine = run.deployment.groups[region].get_leader().application.machine
     run.simulation.run_until(lambda: shift.id_low in machine.store.live_rows["id_low"].tolist())
+
+
+def _get_unreported_mask(run, region):
+    leader = run.deployment.groups[region].get_leader()
+    return leader and leader.application.machine.get_register("unreported_mask")
 
 
 def _drop_frames(run, sender, *receivers):
@@ -160,3 +170,43 @@ def roll_back_transit_region(run):
     deployment.lose_group(deployment.groups[1], keeps_running=True)
     deployment.recover_region(1, DiskCopy())
     run.wait_until_serving()
+
+
+def lose_importing_region(run):
+    """The destination gets a prepare while the source of its only shift has yet to report."""
+    _book_line(run, 2, 1)
+    _drop_frames(run, 2, 1)
+    run.deployment.lose_group(run.deployment.groups[1])
+    run.deployment.recover_region(1, DiskCopy())
+    run.wait_until(lambda: _get_unreported_mask(run, 1) == 1 << 2, "the other regions' reports")
+    run.simulation.run_for(0.2)
+    _request_line(run, 0, 1)
+    run.wait_for_clients()
+    run.deployment.heal_links([(2, 1)])
+    run.wait_until_serving()
+
+
+def lose_interface_release(run):
+    """The vote on one line of an interface could depend on a release that no peer has."""
+    # The initial limit is a cap, which would tolerate the excess.
+    run.control_room.change_setting(253, LIMIT, LIMIT_KW, repeat_probability=1)
+    shift = _book_line(run, 1, 2)
+    _drop_frames(run, 1, 2)
+    run.sites.submit(shift, Kind.CANCEL, repeat_probability=0)
+    next_shift = _request_line(run, 0, 3)
+    run.simulation.run_until(lambda: next_shift.answers)
+    _lose_regions(run, 1)
+
+
+def lose_import_limit(run):
+    run.control_room.change_setting(253, LIMIT, LIMIT_KW // 2, repeat_probability=0)
+    run.wait_for_clients()
+    _lose_regions(run, 1)
+
+
+_IMPORTS = Interface("imports", 1, (0, 3), (1000, 1000), LIMIT_KW)
+_INTERFACES = {
+    lose_importing_region: _IMPORTS,
+    lose_interface_release: Interface("exports", 1, (2, 4), (1000, 1000), LIMIT_KW),
+    lose_import_limit: _IMPORTS,
+}

@@ -8,7 +8,12 @@ from tests.reservations import protection_bugs
 from tests.reservations.simulation.region_loss import removals, scenario, scripts
 
 _SEED_COUNT = 35
+_COUNTER_SEED_COUNT = 6
 _SCRIPT_SEED_COUNT = 3
+_COUNTER_EVENTS = """
+    capacity_in_destinations line_closed_in_destinations running_shifts_of_lost_destinations
+    replacements partial_grants revoked_shifts overlapping_losses
+"""
 _EXPECTED_EVENTS = """
     runs_with_2_regions runs_with_3_regions runs_with_4_regions runs_with_5_regions
     recoveries_from_empty_disk recoveries_from_backup recoveries_from_survivor
@@ -38,6 +43,13 @@ def test_no_answer_is_lost_and_no_line_is_overloaded():
     assert _list_missing_events(counts) == []
 
 
+def test_no_interface_is_overloaded():
+    seeds = range(_COUNTER_SEED_COUNT)
+    counts = sum((scenario.run_random_scenario(seed, True) for seed in seeds), Counter())
+
+    assert [event for event in _COUNTER_EVENTS.split() if counts[event] == 0] == []
+
+
 _LOST_CHANGE = "applied (setting|change) is lost"
 _RULES = [
     (removals.remove_line_copies, scripts.lose_applied_limit, _LOST_CHANGE),
@@ -56,6 +68,17 @@ _RULES = [
     ),
     (removals.remove_overlap_detection, scripts.lose_both_ends, "overloaded line"),
     (removals.remove_cold_start, scripts.roll_back_transit_region, "overloaded line"),
+    (
+        removals.remove_guard_of_rebuilding_destinations,
+        scripts.lose_importing_region,
+        r"overloaded line: \(253",
+    ),
+    (
+        removals.remove_held_releases_of_interfaces,
+        scripts.lose_interface_release,
+        "without a lower limit",
+    ),
+    (removals.remove_line_copies, scripts.lose_import_limit, _LOST_CHANGE),
 ]
 
 

@@ -53,9 +53,9 @@ class Workload:
         return [each.destination for each in self._directions if each.source == region]
 
     def _choose_direction(self):
-        indexes = range(len(self._directions))
-        owned = [index for index in indexes if self._directions[index].source == self.target]
-        return self._generator.choice(owned if self._generator.random() < 0.8 else indexes)
+        regions = self._record.counter_regions
+        owned = [counter for counter, region in regions.items() if region == self.target]
+        return self._generator.choice(owned if self._generator.random() < 0.8 else list(regions))
 
     def _choose_regions(self):
         """Return a source and a destination, often with the target as source or between them."""
@@ -64,6 +64,9 @@ class Workload:
         draw = generator.random()
         if draw < 0.3 and len(neighbors) > 1:
             return generator.sample(neighbors, 2)
+        if draw > 0.6 and len(self._record.counter_regions) > len(self._directions):
+            # As a destination, the target has capacity to guard.
+            return generator.choice([x for x in self._regions if x != self.target]), self.target
         source = self.target if draw < 0.75 else generator.choice(self._regions)
         return source, generator.choice([each for each in self._regions if each != source])
 
@@ -157,7 +160,7 @@ class Workload:
                 create_totals_call(shift_filter.direction, end_interval),
             ]
         )
-        region = self._directions[direction].source
+        region = self._record.counter_regions[direction]
         self._control_room.read_export(region, call, self._record.exports)
 
 

@@ -11,6 +11,7 @@ import numpy as np
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import Records
+from cerise.reservations.capacity.counters import may_use_further_counters
 from cerise.reservations.leader.cold.deferred_keys import add_key, find_key_slot, remove_key
 from cerise.reservations.leader.cold.layout import (
     ANYWHERE,
@@ -72,10 +73,12 @@ def _attach_message(
     row_count, region = cold.header[0].row_count, state.registers[0].region
     source = peer if message.kind < Kind.VOTE else region
     row_state = attach_shift(cold, state, message, source, permission)
-    # A replaced shift lends its line to a PREPARE or RESTORE, and is ended by a report.
+    # A replaced shift lends its counters to a PREPARE or RESTORE, and is ended by a report.
     may_pair = message.kind == Kind.PREPARE or message.kind == Kind.RESTORE
-    is_transit = may_pair and message.destination != region
-    if options.kind == Kind.OPTIONS and options.id_high != 0 and (is_transit or source == region):
+    may_pair = may_pair and (
+        message.destination != region or may_use_further_counters(state, message)
+    )
+    if options.kind == Kind.OPTIONS and options.id_high != 0 and (may_pair or source == region):
         row_state = max(row_state, attach_shift(cold, state, options, source, permission))
     if row_state != READY:
         cold.header[0].row_count = row_count

@@ -41,6 +41,11 @@ from cerise.reservations.table.layout import Key, State
 from cerise.reservations.table.memory import Record, copy_prefix
 from cerise.reservations.table.prefetching import prefetch_stored_lookups
 from cerise.reservations.table.shifts import count_hops, get_id_time_ms, has_waiter, is_open
+from cerise.reservations.transitions.options import (
+    count_alternatives,
+    get_destination,
+    get_requested_sink,
+)
 
 
 @compile_subroutine
@@ -58,13 +63,14 @@ def _attach_request(cold: Cold, state: State, request: Record, permission: Any) 
 
 @compile_subroutine
 def _find_transit_mask(state: State, request: Record) -> Any:
-    """Return the regions that own a later line of a route that `request` may take."""
+    """Return the regions that may own a later counter of a route that `request` may take."""
     routes, mask = state.routing.routes, np.int64(0)
-    for rank in range(min(request.alternative_count + 1, MAX_DESTINATION_COUNT)):
-        index = request.alternative_destinations[rank - 1] if rank > 0 else request.destination
+    omits_destination = len(state.routing.weights) == 0 and get_requested_sink(request) == 0
+    for rank in range(min(count_alternatives(request) + 1, MAX_DESTINATION_COUNT)):
+        index = get_destination(request, rank)
         for route_index in range(routes.shape[1] if index < len(routes) else 0):
             route = routes[index, route_index]
-            for hop in range(count_hops(route) - 1):
+            for hop in range(count_hops(route) - omits_destination):
                 mask |= 1 << np.int64(state.routing.importers[route[hop]])
     return mask
 

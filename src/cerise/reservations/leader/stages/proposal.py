@@ -121,7 +121,9 @@ def begin_proposal(sources: Sources, entry: Bytes, now: float) -> None:
 
 
 @compile_loop_kernel
-def add_route_hints(routes: NDArray[np.uint8], hints: Hints, requests: Records) -> bool:
+def add_route_hints(
+    routes: NDArray[np.uint8], weights: NDArray[np.int32], hints: Hints, requests: Records
+) -> bool:
     """Set each request's `route_mask`. Return whether one is flexible, and needs whole hints."""
     needs_hints = False
     for request in requests:
@@ -130,7 +132,7 @@ def add_route_hints(routes: NDArray[np.uint8], hints: Hints, requests: Records) 
         if request.kind == Kind.RESERVE and request.destination < len(routes):
             for route_index in range(routes.shape[1]):
                 route = routes[request.destination, route_index]
-                if route[0] != NO_DIRECTION and appears_to_fit(hints, route, request):
+                if route[0] != NO_DIRECTION and appears_to_fit(hints, weights, route, request):
                     request.route_mask |= 1 << route_index
     return needs_hints
 
@@ -163,7 +165,8 @@ def end_proposal(sources: Sources, entry: Bytes, has_content: bool, now: float) 
     max_count = max(MAX_RECORD_COUNT - header.record_count, _MIN_REQUEST_COUNT)
     count, arrival_seconds = _select_requests(sources, max_count, now)
     requests = leader.queues.entry_requests[:count]
-    needs_hints = add_route_hints(leader.machine.routing.routes, sources.peers.hints, requests)
+    routing = leader.machine.routing
+    needs_hints = add_route_hints(routing.routes, routing.weights, sources.peers.hints, requests)
     if count > 0:
         _check_room(writer.add_requests(entry, view_bytes(requests)))
         record_proposal(leader, count, arrival_seconds, now)

@@ -25,7 +25,7 @@ from cerise.reservations.leader.stages.responses import reject_queued_request
 from cerise.reservations.leader.stages.state import MAX_SEARCH_COUNT, LeaderState
 from cerise.reservations.table.layout import RING_LENGTH
 from cerise.reservations.table.memory import Record, copy_prefix, fill_slice, mix_word
-from cerise.reservations.transitions.options import get_destination
+from cerise.reservations.transitions.options import count_alternatives, get_destination
 
 # A token bucket of estimated CPU time. It refills in one tick, and its size bounds an entry.
 MAX_WORK_NS = 3_000_000
@@ -41,7 +41,7 @@ _BOOKING_NS = 12
 def estimate_work_ns(routes: NDArray[np.uint8], request: Record) -> Any:
     """Return the most CPU time that the intervals of `request`, which is not validated, cost."""
     route_count = 0
-    for rank in range(min(request.alternative_count + 1, MAX_DESTINATION_COUNT)):
+    for rank in range(min(count_alternatives(request) + 1, MAX_DESTINATION_COUNT)):
         destination = get_destination(request, rank)
         if request.kind == Kind.RESERVE and destination < len(routes):
             for route_index in range(routes.shape[1]):

@@ -32,11 +32,10 @@ from cerise.reservations.table.memory import (
     prefetch_record,
 )
 from cerise.reservations.table.overlaps import get_overlap_booking, has_overlap
-from cerise.reservations.table.scanning import ANY, MAX_INTEGER, Selection
+from cerise.reservations.table.scanning import ANY, MAX_INTEGER, Selection, is_route_selected
 from cerise.reservations.table.shifts import (
     get_end_interval,
     get_released_timestamp,
-    has_direction,
     has_release_offset,
     was_accepted,
 )
@@ -359,7 +358,7 @@ def select_totals(totals: Records, selection: Selection) -> Records:
             selection.start_interval <= total.interval < selection.end_interval
             and selection.operator_index in (ANY, np.int64(total.operator_index))
             and selection.source in (ANY, np.int64(total.source))
-            and (selection.direction == ANY or has_direction(total.route, selection.direction))
+            and is_route_selected(total.route, selection)
         ):
             output[count] = total
             count += 1

@@ -9,7 +9,7 @@ from cerise.jit import compile_kernel, compile_subroutine
 from cerise.protocol.codes import SITE_INDEX_BITS
 from cerise.protocol.records import Records
 from cerise.reservations.table.memory import Record
-from cerise.reservations.table.scanning import ANY, MAX_INTEGER, Selection
+from cerise.reservations.table.scanning import ANY, MAX_INTEGER, Selection, merge_direction_masks
 from cerise.reservations.table.shifts import (
     count_hops,
     get_end_interval,
@@ -91,6 +91,12 @@ def _has_bit(mask: Any, value: Any) -> Any:
 
 
 @compile_subroutine
+def _has_direction(mask: Any, selection: Selection) -> Any:
+    selected_mask = merge_direction_masks(selection)
+    return mask & selected_mask != 0 if selected_mask else _has_bit(mask, selection.direction)
+
+
+@compile_subroutine
 def _has_timestamp(selection: Selection, min_timestamp: Any, max_timestamp: Any) -> Any:
     return max_timestamp > selection.after_timestamp and min_timestamp <= selection.last_timestamp
 
@@ -107,7 +113,7 @@ def may_match(zone: Record, selection: Selection) -> Any:
         and _has_bit(zone.operator_mask, selection.operator_index)
         and _has_bit(zone.operator_mask, selection.site_key >> SITE_INDEX_BITS)
         and _has_bit(zone.source_mask, selection.source)
-        and _has_bit(zone.direction_mask, selection.direction)
+        and _has_direction(zone.direction_mask, selection)
         and (
             selection.after_timestamp == ANY
             or _has_timestamp(selection, zone.min_decided_timestamp, zone.max_decided_timestamp)

@@ -1,4 +1,4 @@
-"""Recounts each site's usage from the store, when a site share starts to cover more intervals."""
+"""Counts the stored shifts toward a new site share or counter, with blocking reads."""
 
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 import numpy as np
 
 from cerise.protocol.records import Records
+from cerise.reservations.capacity.counter_recount import add_counter_outcomes, add_counter_usage
 from cerise.reservations.capacity.site_recount import add_site_usage, subtract_site_overlaps
 from cerise.reservations.capacity.site_usage import load_site_rows
 from cerise.reservations.records import join_rows
@@ -18,24 +19,38 @@ if TYPE_CHECKING:
 
 
 def recount_site_usage(machine: "StateMachine") -> None:
-    """Make `site_kw` exact from `first_shared_interval` on. It blocks on reads of sealed files."""
+    """Make `site_kw` exact from `first_shared_interval` on."""
     lines, paired_parts = machine.lines, []
     lines.ledger = load_site_rows(lines.ledger, (b"", b""))
     machine.refresh_arrays()
-    for rows in _iterate_holding_rows(machine.store, machine.get_register("first_shared_interval")):
+    selection = Selection(start_interval=machine.get_register("first_shared_interval"))
+    for rows in _iterate_holding_rows(machine.store, selection):
         site_count = len(np.unique(rows["site_key"]))
         if lines.reserve_site_rows(min(len(rows), site_count * len(lines.initial_limits_kw))):
             machine.refresh_arrays()
         add_site_usage(machine.arrays, rows)
         paired_parts.append(rows.compress(rows["paired_id_high"] != 0))
-    subtract_site_overlaps(machine.arrays, _select_pairs(join_rows(paired_parts)))
+    subtract_site_overlaps(machine.arrays, _split_pairs(join_rows(paired_parts))[0])
 
 
-def _iterate_holding_rows(store: ShiftStore, start_interval: int) -> Iterator[Records]:
-    """Yield the shifts that hold capacity in `start_interval` or later."""
-    selection = Selection(
-        start_interval=start_interval, status_mask=~REFUSED_MASK, include_released=False
-    )
+def recount_counter(machine: "StateMachine", counter: int) -> None:
+    """Give the empty `counter` the shifts that have not finished."""
+    lines, paired_parts = machine.lines, []
+    start_interval = min(lines.current_interval, lines.first_unfinished_interval)
+    selection = machine.select_counter(counter)._replace(start_interval=start_interval)
+    for rows in _iterate_holding_rows(machine.store, selection):
+        is_paired = rows["paired_id_high"] != 0
+        add_counter_usage(machine.arrays, counter, rows.compress(~is_paired), False)
+        paired_parts.append(rows.compress(is_paired))
+    pairs, others = _split_pairs(join_rows(paired_parts))
+    add_counter_usage(machine.arrays, counter, pairs, True)
+    add_counter_usage(machine.arrays, counter, others, False)
+    add_counter_outcomes(machine.arrays, counter, machine.unprotected.list_outcomes())
+
+
+def _iterate_holding_rows(store: ShiftStore, selection: Selection) -> Iterator[Records]:
+    """Yield the shifts of `selection` that hold capacity."""
+    selection = selection._replace(status_mask=~REFUSED_MASK, include_released=False)
     id_times_ms: list[int] = []
     for rows in store.create_view(selection).iterate_pages():
         was_accepted = rows["decided_timestamp"] != 0
@@ -49,8 +64,8 @@ def _iterate_holding_rows(store: ShiftStore, start_interval: int) -> Iterator[Re
             yield select_rows(rows.compress(rows["decided_timestamp"] == 0), selection)
 
 
-def _select_pairs(rows: Records) -> Records:
-    """Return those `rows` whose paired shift is among them, with the two of a pair adjacent."""
+def _split_pairs(rows: Records) -> tuple[Records, Records]:
+    """Return the `rows` whose paired shift is among them, side by side, and the other rows."""
     names = ["source", "site_key", "id_high", "id_low", "paired_id_high", "paired_id_low"]
     index_by_key: dict[tuple[int, ...], int] = {}
     indexes: list[int] = []
@@ -58,4 +73,4 @@ def _select_pairs(rows: Records) -> Records:
         if (paired_index := index_by_key.get(fields[:2] + fields[4:])) is not None:
             indexes += [paired_index, index]
         index_by_key[fields[:4]] = index
-    return rows.take(indexes)
+    return rows.take(indexes), np.delete(rows, indexes)
