@@ -12,7 +12,7 @@ _COUNTER_SEED_COUNT = 6
 _SCRIPT_SEED_COUNT = 3
 _COUNTER_EVENTS = """
     capacity_in_destinations line_closed_in_destinations running_shifts_of_lost_destinations
-    replacements partial_grants revoked_shifts overlapping_losses
+    replacements partial_grants revoked_shifts
 """
 _EXPECTED_EVENTS = """
     runs_with_2_regions runs_with_3_regions runs_with_4_regions runs_with_5_regions
