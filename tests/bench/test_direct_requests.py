@@ -5,6 +5,7 @@ import random
 import numpy as np
 import pytest
 
+from cerise.bench.load.direct_layout import MAX_START_COUNT, RING_SIZE
 from cerise.bench.load.direct_requests import DirectRequests
 from cerise.bench.load.exchange_log import ExchangeLog
 from cerise.bench.load.record import REQUEST_DTYPE, RESPONSE_DTYPE, Origin, read_exchanges
@@ -106,6 +107,28 @@ def test_request_that_was_handed_over_is_no_longer_open():
     assert encode_frame(frames[0].kind, frames[0].records) == sites.frames[0][1]
     assert sites.direct.take_frames([0, 4, 5, 2**31]) == []
     assert sites.list_expired_sites(18.0) == [1]
+
+
+def test_acknowledgement_that_left_together_with_a_reservation_has_no_timeout():
+    sites = Sites()
+    for kind in (Kind.RESERVE, Kind.ACKNOWLEDGE_REVOCATION):
+        sites.send_message(0, 10.0, [kind])
+
+    frames = sites.direct.take_frames([0, 1])
+
+    assert [(each.list_tags(), each.deadline) for each in frames] == [([0], 15), ([1], np.inf)]
+
+
+def test_messages_wait_while_the_ring_is_full_of_open_ones():
+    sites, rows = Sites(), np.zeros(RING_SIZE + 1, REQUEST_DTYPE)
+    rows["kind"] = Kind.RESERVE
+    sites.log.append_requests(rows)
+    sites.direct.queue_messages(np.zeros(len(rows), int), rows["tag"], np.ones(len(rows), int))
+
+    for _ in range(len(rows) // MAX_START_COUNT + 1):
+        sites.direct.start_messages(lambda *_: None, 10.0)
+
+    assert sites.log.get_requests()["copy_count"][-2:].tolist() == [1, 0]
 
 
 def test_revocations_are_passed_on_and_the_answers_beside_them_taken():

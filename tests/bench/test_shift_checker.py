@@ -10,7 +10,15 @@ from cerise.bench.checker.arbiter import compute_serial_energy
 from cerise.bench.checker.checks import find_violations
 from cerise.bench.checker.history import ShiftHistory
 from cerise.bench.checker.statistics import Outcomes
-from cerise.bench.load.record import STORED_DTYPE, Action, Fault, LineUpdate, Record, select_rows
+from cerise.bench.load.record import (
+    STORED_DTYPE,
+    Action,
+    Fault,
+    GeneratorStatus,
+    LineUpdate,
+    Record,
+    select_rows,
+)
 from cerise.bench.shifts.report import merge_shards
 from cerise.protocol.codes import InvalidField, Reason, Status
 from tests.bench.histories import (
@@ -217,6 +225,28 @@ def test_valid_history_has_no_violation(name: str) -> None:
 @pytest.mark.parametrize(("violation", "requests"), INVALID_HISTORIES)
 def test_planted_violation_is_found(violation: str, requests: list[Any]) -> None:
     assert count_violations(create_record(*requests)) == dict.fromkeys(violation.split(), 1)
+
+
+@pytest.mark.parametrize(
+    ("status", "later_requests", "is_due_to_unread_answers", "violation"),
+    [
+        (Status.UNKNOWN, [create_request(500, Status.REVOKED, **REPLACED)], True, "by_nothing"),
+        (Status.REJECTED, [create_request(500, Status.REVOKED, **REPLACED)], False, "by_nothing"),
+        (Status.ACCEPTED, [], True, "shift_kept"),
+        (Status.ACCEPTED, [create_request(500, **LOOKUP)], False, "shift_kept"),
+    ],
+)
+@pytest.mark.parametrize("unresolved_count", [0, 1])
+def test_run_that_ends_with_open_requests_excuses_only_unread_answers(
+    status, later_requests, is_due_to_unread_answers, violation, unresolved_count
+) -> None:
+    reason = Reason.OVERLOADED if status is Status.REJECTED else Reason.NONE
+    replacement = create_request(50, status, replaces=0, reason=reason)
+    generators = [GeneratorStatus(False, 1, unresolved_count=unresolved_count)]
+    record = create_record(create_request(0), replacement, *later_requests, generators=generators)
+
+    is_excused = is_due_to_unread_answers and unresolved_count
+    assert count_violations(record) == ({} if is_excused else {f"replaced_{violation}": 1})
 
 
 def test_overload_is_found_across_shards() -> None:

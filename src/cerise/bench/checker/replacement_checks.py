@@ -6,7 +6,17 @@ import numpy as np
 
 from cerise.bench.checker.history import ENDED_STATUSES, ShiftHistory, is_any
 from cerise.bench.checker.violations import Violation, report_shifts
-from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS, Reason, Status
+from cerise.bench.load.record import Rows, select_rows
+from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS, Kind, Reason, Status
+
+
+def _find_last_accepted_query_times(history: ShiftHistory) -> Rows:
+    """Return by shift number when the last request was due whose answer is `accepted`."""
+    rows = select_rows(history.responses, history.responses["status"] == Status.ACCEPTED)
+    times = np.full(history.size, -np.inf)
+    request_times = history.record.requests["time"].take(rows["request"], mode="clip")
+    np.maximum.at(times, rows["number"], request_times)
+    return times
 
 
 def check_replacements(history: ShiftHistory) -> Iterator[Violation]:
@@ -15,12 +25,23 @@ def check_replacements(history: ShiftHistory) -> Iterator[Violation]:
     is_accepted |= history.final_status[new] == Status.ACCEPTED
     yield from report_shifts("replaced_twice", np.flatnonzero(np.bincount(old[is_accepted]) > 1))
     is_kept = is_accepted & (history.final_status[old] == Status.ACCEPTED)
+    # The run may have ended before a starved load generator had read everything.
+    is_cut_short = history.record.stored is None and any(
+        each.unresolved_count for each in history.observations.generators
+    )
+    if is_cut_short:
+        is_kept &= _find_last_accepted_query_times(history)[old] > history.accept_time[new]
     yield from report_shifts("replaced_shift_kept", old[is_kept])
 
     is_replaced = np.zeros(history.size, bool)
     is_replaced[stored["number"]] = stored["reason"] == Reason.REPLACED
     # A replacement may have ended before its site heard of the acceptance.
     may_be_accepted = is_accepted | is_any(history.final_status[new], *ENDED_STATUSES)
+    if is_cut_short:
+        requests, is_open = history.record.requests, np.zeros(history.size, bool)
+        is_unanswered = (history.result_indexes < 0) & (requests["kind"] == Kind.RESERVE)
+        is_open[requests["number"][is_unanswered & (requests["copy_count"] > 0)]] = True
+        may_be_accepted |= is_open[new] & (history.final_status[new] == 0)
     is_lost = is_replaced.copy()
     is_lost[old[may_be_accepted]] = False
     yield from report_shifts("replaced_by_nothing", np.flatnonzero(is_lost))

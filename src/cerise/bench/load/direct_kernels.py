@@ -18,6 +18,7 @@ from cerise.bench.load.direct_layout import (
     MAX_START_COUNT,
     MAX_START_REQUEST_COUNT,
     RING_MASK,
+    RING_SIZE,
 )
 from cerise.client.async_client import DEFAULT_TIMEOUT_SECONDS
 from cerise.client.throttle import MAX_WAIT_SECONDS
@@ -200,7 +201,8 @@ def start_messages(
     """
     state, request_count, first_index = states[0], 0, states[0].next_index
     state.segment_count = state.other_count = state.result_word_count = 0
-    for _ in range(MAX_START_COUNT):
+    # After a long stall, the overdue messages may exceed the ring.
+    for _ in range(min(MAX_START_COUNT, state.oldest_index + RING_SIZE - state.next_index)):
         due_time = queue[state.position].due_time if state.position < len(queue) else math.inf
         is_deferred = state.deferred_count > 0 and state.deferred[0].due_time < due_time
         if not is_deferred and due_time > now:

@@ -27,6 +27,7 @@ from cerise.transport.batch.segments import NO_DESCRIPTOR, SEGMENT_DTYPE
 
 SegmentWriter = Callable[[Any, Any, int], None]
 _REQUESTS, _FLEXIBLE_REQUESTS = SiteFrame.REQUESTS.value, SiteFrame.FLEXIBLE_REQUESTS.value
+_ACKNOWLEDGE = Kind.ACKNOWLEDGE_REVOCATION.value
 _GATEWAY, _RESULT = Origin.GATEWAY.value, Origin.RESULT.value
 
 
@@ -160,22 +161,23 @@ class DirectRequests:
             self._states, self._log.request_words, np.array(tags, np.int64)
         )
         records = self._output[:word_count].tobytes()
-        is_endless = records[KIND_OFFSET] == Kind.ACKNOWLEDGE_REVOCATION
+        is_endless = records[KIND_OFFSET] == _ACKNOWLEDGE
         deadline = math.inf if is_endless else send_time + DEFAULT_TIMEOUT_SECONDS
         kind = _FLEXIBLE_REQUESTS if is_flexible else _REQUESTS
         return SentFrame(kind, records, send_time, deadline)
 
     def take_frames(self, tags: Iterable[int]) -> list[SentFrame]:
         """Close and return those of these requests that are open."""
-        send_times = self._send_times
-        tags_by_time: dict[float, list[int]] = {}
+        send_times, kinds = self._send_times, self._log.requests["kind"]
+        # A frame has one timeout, so acknowledgements get their own.
+        groups: dict[tuple[float, bool], list[int]] = {}
         for tag in tags:
             if tag < len(send_times) and (send_time := send_times[tag]) != layout.CLOSED:
                 send_times[tag] = layout.CLOSED
-                tags_by_time.setdefault(send_time, []).append(tag)
+                groups.setdefault((send_time, kinds.item(tag) == _ACKNOWLEDGE), []).append(tag)
         return [
             self.create_frame(group[start : start + MAX_RECORDS_PER_FRAME], send_time)
-            for send_time, group in tags_by_time.items()
+            for (send_time, _), group in groups.items()
             for start in range(0, len(group), MAX_RECORDS_PER_FRAME)
         ]
 
