@@ -1,7 +1,7 @@
 """What the nodes and the disk did during the slow periods of a long run (journal/aged-store.md).
 
 Usage: python experiments/stall_trace/run.py record DIRECTORY [OPTIONS OF `cerise bench shifts`]
-       python experiments/stall_trace/run.py minutes|periods|calls DIRECTORY
+       python experiments/stall_trace/run.py minutes|periods|calls|iterations DIRECTORY
        python experiments/stall_trace/run.py events DIRECTORY START_SECONDS END_SECONDS [MIN_MS]
 """
 
@@ -108,7 +108,7 @@ def _read_events(directory: Path) -> list[tuple]:
 def print_minutes(directory: Path, period_seconds: str = "60") -> None:
     requests, events = dict(np.load(directory / "requests.npz")), _read_events(directory)
     period = float(period_seconds)
-    print("start p50 p99 p99.9 | busiest: loop, process, MiB, write ms, iterations >5ms, longest")
+    print("start p50 p99 p99.9 | loop process MiB write_ms over_5_ms longest rows/s search")
     for start in np.arange(0, requests["times"].max() - period / 2, period):
         is_selected = requests["is_accepted"] & (requests["times"] // period == start // period)
         percentiles = 1000 * np.percentile(requests["durations"][is_selected], [50, 99, 99.9])
@@ -128,6 +128,7 @@ def print_minutes(directory: Path, period_seconds: str = "60") -> None:
             *(f"{change[key] / change['time']:.2f}" for key in ("loop", "process")),
             f"{last['mib']:.0f} {1000 * change['write'] / max(change['writes'], 1):.2f}"
             f" {len(lengths)} {max(lengths, default=0):.0f}",
+            f"{change['loop_row_count'] / period:.0f} {change['loop_ns'] / period / 1e9:.3f}",
         )
 
 
@@ -158,6 +159,27 @@ def print_calls(directory: Path, count: str = "12") -> None:
         print(f"{len(values)} x {np.median(values):.1f} max {max(values):.1f} {name}")
 
 
+def print_iterations(directory: Path, count: str = "12") -> None:
+    """Print the iterations over 5 ms by the role, and by what overlaps most of each."""
+    events, lengths_ms = _read_events(directory), defaultdict(list)
+    events_by_node = defaultdict(list)
+    for event in events:
+        if event[3] not in ("sample", "iteration") and "segments" not in event[4]:
+            events_by_node[event[2]].append(event)
+    for start, seconds, node, kind, *_ in events:
+        if kind == "iteration" and start > 0 and seconds > 0.005:
+            # An iteration is recorded at the next return to Python, up to 50 ms after its end.
+            causes = [
+                (x[3] != "job", x[1], x[4][-26:] or x[3])
+                for x in events_by_node[node] + events_by_node["host"]
+                if start - 0.05 < x[0] + x[1] and x[0] < start + seconds
+            ]
+            role = "gateway" if node.startswith("gateway") else "replica"
+            lengths_ms[role, max(causes, default=(0, 0, "unknown"))[2]].append(1000 * seconds)
+    for key, values in sorted(lengths_ms.items(), key=lambda x: -len(x[1]))[: int(count)]:
+        print(f"{len(values)} x {np.median(values):.1f} max {max(values):.0f}", *key)
+
+
 def print_events(directory: Path, start: str, end: str, min_ms: str = "10") -> None:
     for event in _read_events(directory):
         is_inside = float(start) < event[0] + event[1] and event[0] < float(end)
@@ -177,6 +199,7 @@ if __name__ == "__main__":
         "minutes": print_minutes,
         "periods": print_periods,
         "calls": print_calls,
+        "iterations": print_iterations,
         "events": print_events,
     }
     commands[sys.argv[1]](Path(sys.argv[2]), *sys.argv[3:])

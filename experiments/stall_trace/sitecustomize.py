@@ -61,7 +61,7 @@ def _start_trace(engine):
             phases[phase] = partial(_time_call, "phase", partial(_get_name, handler), handler)
             phases[phase].__name__ = handler.__name__
         _wrap_method(type(raft_loop._application._snapshotter), "start_snapshot")
-        _node["member"] = raft_loop.member
+        _node.update(member=raft_loop.member, reads=raft_loop._application.row_reader.header)
     path = Path(os.environ["TRACE_DIRECTORY"], name)
     _node.update(engine=engine, file=path.open("a"), sample_time=0.0)
     gc.callbacks.append(_record_collection)
@@ -91,6 +91,7 @@ def _write_sample(now):
         state = member.state
         sample |= {"leads": state.is_leader, "term": state.term, "applied": state.applied_index}
         sample |= {"writes": state.log.durable_write_count, "write": state.step.write_seconds}
+        sample |= {name: int(_node["reads"][name]) for name in ("loop_row_count", "loop_ns")}
     lines = [*_events, (now, 0, "sample", "", sample)]
     del _events[: len(lines) - 1]
     _node["file"].write("".join(json.dumps(line) + "\n" for line in lines))
