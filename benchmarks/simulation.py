@@ -31,6 +31,7 @@ MODULE_BY_SCENARIO = {
     "lost-votes": "tests.reservations.simulation.early_response_scenario",
     "region-loss": "tests.reservations.simulation.region_loss.scenario",
     "region-loss-counters": "tests.reservations.simulation.region_loss.scenario",
+    "region-loss-schedules": "tests.reservations.simulation.region_loss.schedules",
     "rounds": "tests.rounds.simulated_log",
     "operators": "tests.rounds.simulation.scenario",
 }

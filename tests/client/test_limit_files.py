@@ -187,7 +187,7 @@ _ROW = HEADER + "fr-es,fr,2091-01-31T10:00Z,2091-01-31T11:00Z,5\n"
         (_ROW.replace(",fr,", ",,"), "line 2: from is empty"),
         (_ROW.replace(",5", ","), "line 2: the limit is missing"),
         (_ROW.replace(",5", ",-5"), "line 2: the limit is missing or out of range"),
-        (_ROW.replace(",5", ",five"), "line 2, column 'limit_mw'.* not a number"),
+        (_ROW.replace(",5", ",5 or 6"), "line 2, column 'limit_mw'.*'5 or 6' is not a number"),
         (_ROW.replace(",5", ",5,5"), "line 2 has 6 cells"),
         (_ROW.replace(",5", ',"1,200"'), "ambiguous.*--decimal"),
         (_ROW.replace(",5", ',"5'), "line 2 is not valid CSV"),

@@ -2,7 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from cerise.bench.checker import line_checks, operator_checks, shift_checks
+from cerise.bench.checker import cap_checks, line_checks, operator_checks, shift_checks
 from cerise.bench.checker.attestation_checks import check_attestation_events
 from cerise.bench.checker.history import ShiftHistory
 from cerise.bench.checker.model_checks import check_models
@@ -26,6 +26,9 @@ _HISTORY_CHECKS = (
     line_checks.check_line_readings,
     line_checks.check_line_updates,
     line_checks.check_refusals,
+    cap_checks.check_cap_admissions,
+    cap_checks.check_cap_revocations,
+    cap_checks.check_schedules,
 )
 _THREAD_COUNT = 4
 

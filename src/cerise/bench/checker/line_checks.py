@@ -138,7 +138,7 @@ def check_closures_and_quotas(history: ShiftHistory) -> Iterator[Violation]:
         rows = select_rows(grants, is_bound)
         is_affected = (rows["route"] == update.direction).any(axis=1)
         if update.kind == "closure":
-            numbers = rows["number"][is_affected & _overlaps_update(rows, update)]
+            numbers = rows["number"][is_affected & mark_overlapping_rows(rows, update)]
             yield from report_shifts("closure_ignored", numbers)
         else:
             is_affected &= rows["site_key"] >> SITE_INDEX_BITS == update.operator_index
@@ -147,7 +147,7 @@ def check_closures_and_quotas(history: ShiftHistory) -> Iterator[Violation]:
             yield from _find_overloads("quota_exceeded", history, is_bound, quota_kw)
 
 
-def _overlaps_update(rows: Rows, update: LineUpdate) -> Rows:
+def mark_overlapping_rows(rows: Rows, update: LineUpdate) -> Rows:
     is_early = rows["start"] + rows["interval_count"] <= update.start
     return np.asarray(~is_early & (rows["start"] < update.start + update.interval_count))
 
@@ -218,9 +218,14 @@ def check_line_updates(history: ShiftHistory) -> Iterator[Violation]:
         setting = _get_setting(update)
         values = values_by_setting.get(setting, {_get_initial_value(observations, update)})
         region = observations.topology.get_direction(update.direction).source
-        may_be_lost = (update.status, update.in_force_time) == ("pending", None) and any(
-            fault.regions[0] == region and history.may_be_unstored(fault, update.sent_time)
-            for fault in history.recoveries
+        is_unstored = update.in_force_time is None and update.stored_time is None
+        may_be_lost = (
+            update.status == "pending"
+            and is_unstored
+            and any(
+                fault.regions[0] == region and history.may_be_unstored(fault, update.sent_time)
+                for fault in history.recoveries
+            )
         )
         if update.status != "refused":
             values = {update.value} | (values if may_be_lost else set())
@@ -301,7 +306,7 @@ def check_refusals(history: ShiftHistory) -> Iterator[Violation]:
     rows = select_rows(rows, ~is_any(rows["reason"], Reason.REPLACED, Reason.REGION_RECOVERED))
     limit_updates = {each.start: each for each in observations.line_updates if each.kind == "limit"}
     for update in limit_updates.values():
-        rows = select_rows(rows, ~_overlaps_update(rows, update))
+        rows = select_rows(rows, ~mark_overlapping_rows(rows, update))
     numbers = recovered["number"][~_is_revoked_by_recovery(history, recovered)]
     yield from report_shifts("unfounded_revocation", np.append(rows["number"], numbers))
 

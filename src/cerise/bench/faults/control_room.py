@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import random
 import time
 from collections.abc import Awaitable, Callable
@@ -15,14 +16,17 @@ from cerise.bench.load.line_state import get_interval_time
 from cerise.bench.load.record import Attestation, LineReading, LineUpdate, Observations
 from cerise.client import AsyncClient
 from cerise.config.alliance import load_alliance
+from cerise.config.version_rules import stores_line_changes_at_peers
 from cerise.errors import UnavailableError
 from cerise.identity.credentials import load_default_token
 from cerise.identity.principal import TokenRole
 from cerise.protocol.changes import (
     ClosureChange,
     LimitChange,
+    LimitStep,
     LineChange,
     QuotaChange,
+    ScheduleChange,
     SiteAttestation,
 )
 from cerise.protocol.codes import INTERVAL_SECONDS
@@ -39,6 +43,8 @@ MAX_RUN_SECONDS = (_LEAD_INTERVAL_COUNT - 12) * INTERVAL_SECONDS
 # Offsets in the window, and interval counts. A closure affects both large and small shifts.
 _CLOSED_INTERVALS = CONTENDED_INTERVAL_COUNT - 1, 4
 _CLEARED_INTERVALS = WINDOW_INTERVAL_COUNT // 2, WINDOW_INTERVAL_COUNT // 2
+# A cap's schedule also has this many steps of one interval, this far beyond its window.
+_MARKED_STEP_COUNT, _MARKED_OFFSET = 24, 10_000
 
 
 def locate_window(window_index: int) -> range:
@@ -106,7 +112,8 @@ class ControlRoom:
             initial = self._create_initial_limit(direction)
             key = "limit", initial.start, 0
             latest = self._get_latest_updates(direction).get(key, initial)
-            await self._send_update(client, replace(latest, in_force_time=None), True)
+            repetition = replace(latest, in_force_time=None, is_cap=False, stored_time=None)
+            await self._send_update(client, repetition, True)
 
     async def raise_limits(self, region: int, interval: int) -> None:
         """Add 1 kW in `interval` to each direction that leaves `region`."""
@@ -125,6 +132,8 @@ class ControlRoom:
                         client, direction, update.start, update.interval_count
                     )
                     update.recovered_values.append(self._get_value(line, update))
+                    if update.is_cap:
+                        await self._read_schedule(client, update)
 
         await asyncio.gather(*map(read_settings, self._list_directions(region)))
 
@@ -141,6 +150,7 @@ class ControlRoom:
         if first % (WINDOW_COUNT * WINDOW_INTERVAL_COUNT) == 0:
             restrictions.append((quota, initial_kw // 20))
         releases: list[LineUpdate] = []
+        cap_generator = random.Random(f"{seed}-{direction}-caps")
         async with self._connect_owner(direction) as client:
             while await self._wait_unless_ended(generator.uniform(0, 2 * gap_seconds)):
                 update = replace(limit, value=int(initial_kw * generator.uniform(0.1, 1)))
@@ -152,6 +162,10 @@ class ControlRoom:
                     release, value = generator.choice(restrictions)
                     releases.append(replace(release))
                     await self._apply_update(client, replace(release, value=value))
+                has_caps = stores_line_changes_at_peers(client.alliance.active_version)
+                if has_caps and cap_generator.random() < 0.5:
+                    value = int(initial_kw * cap_generator.uniform(0.05, 1))
+                    await self._apply_update(client, replace(limit, value=value, is_cap=True))
             for update in (limit, *releases):
                 await self._apply_update(client, update, curtail=False)
 
@@ -248,13 +262,35 @@ class ControlRoom:
                 operator=operator, quota_kw=None if update.value < 0 else update.value
             ),
         }
+        if update.is_cap:
+            first = update.start + _MARKED_OFFSET
+            times = map(get_interval_time, range(first, first + _MARKED_STEP_COUNT + 1))
+            steps = [LimitStep(*each, update.value) for each in itertools.pairwise(times)]
+            changes["limit"] = ScheduleChange(steps=[LimitStep(start, end, update.value), *steps])
         update.sent_time, update.recovered_values = time.monotonic(), []
         self._observations.line_updates.append(update)
         result = await self._change_line(client, update.direction, changes[update.kind])
         update.status = result.status
         if update.status == "applied":
             update.in_force_time = time.monotonic()
-        await self._poll_update(client, update, poll_count)
+        if result.stored:
+            update.stored_time = time.monotonic()
+        # Only cancellations end a cap's wait.
+        await self._poll_update(client, update, 1 if update.is_cap else poll_count)
+        if update.is_cap:
+            await self._read_schedule(client, update)
+
+    async def _read_schedule(self, client: AsyncClient, update: LineUpdate) -> None:
+        """Record if the cap of `update` and the marked steps come from different changes."""
+        first = update.start + _MARKED_OFFSET
+        start, marked_start, end = map(
+            get_interval_time, (update.start, first, first + _MARKED_STEP_COUNT)
+        )
+        names = self._get_names(update.direction)
+        steps = (await retry_call(lambda: client.read_schedule(*names, start, end))).steps
+        marked = [(each.limit_kw, each.changed_at) for each in steps if each.start >= marked_start]
+        expected = [(steps[0].limit_kw, steps[0].changed_at)] * _MARKED_STEP_COUNT
+        update.was_incomplete |= steps[0].cap and marked != expected
 
     def _get_value(self, line: LineStatus, update: LineUpdate) -> int:
         operator = self._topology.operators[update.operator_index].name

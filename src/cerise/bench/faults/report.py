@@ -53,6 +53,7 @@ def _count_coverage(history: ShiftHistory) -> dict[str, int]:
         "events": sum(map(len, observations.events_by_operator.values())),
         "settlement_totals": int(np.count_nonzero(observations.settled_mwh)),
         "limit_changes": len(observations.line_updates),
+        "caps": sum(update.is_cap for update in observations.line_updates),
         "line_readings": len(observations.line_readings),
         "attestations": len(observations.attested_numbers),
         "exports_before_a_loss": len(history.exported),

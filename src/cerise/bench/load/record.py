@@ -147,6 +147,12 @@ class LineUpdate(msgspec.Struct):
     in_force_time: float | None = None
     # The values that reads after recoveries of its region returned, while it was the latest change.
     recovered_values: list[int] = []
+    # A cap is sent as a schedule, and revokes nothing.
+    is_cap: bool = False
+    # When the control room learned that other regions store the cap.
+    stored_time: float | None = None
+    # Whether a read showed only some of the schedule's steps.
+    was_incomplete: bool = False
 
 
 class Attestation(msgspec.Struct):

@@ -41,13 +41,12 @@ def read_csv_limits(source: Source, topology: Topology, options: FileOptions) ->
             directions.append(find_direction(line_name, source_name))
         except InputError as error:
             raise type(error)(f"line {number}: {error}") from None
-    parser = NumberParser(options.decimal, "point" if separator == "," else None)
+    parser = NumberParser(
+        options.decimal, "point" if separator == "," else None, has_readings=False
+    )
     column = pa.array(limit_texts, pa.string())
     parser.infer_decimal([column])
-    try:
-        limits_mw = parser.parse_column("limit_mw", column, np.array(numbers)).tolist()
-    except InputError as error:
-        raise InputError(str(error).removesuffix(" or leave the cell empty")) from None
+    limits_mw = parser.parse_column("limit_mw", column, np.array(numbers)).tolist()
     texts = list(itertools.chain.from_iterable(zip(start_texts, end_texts, strict=True)))
     times = _parse_times(texts, numbers, directions, options)
     locations = [f"line {number}" for number in numbers]

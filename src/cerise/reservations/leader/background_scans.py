@@ -145,7 +145,7 @@ class BackgroundScans:
         if self._is_scanning or self._commands:
             return
         scans = []
-        for direction in machine.lines.initial_limits_kw:
+        for direction in machine.lines.list_exceeded_directions():
             excess_kw = machine.lines.compute_excess_kw(direction)
             if scan := create_victim_scan(machine, direction, excess_kw):
                 scans.append(scan)

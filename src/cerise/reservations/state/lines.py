@@ -211,6 +211,13 @@ class OwnedLines:
         cells = self.read_cells(direction, start, start + 3_600_000 // INTERVAL_MS)
         return float(np.max((cells["booked_kw"] + cells["held_kw"]) / cells["limit_kw"].clip(1)))
 
+    def list_exceeded_directions(self) -> list[int]:
+        """Return the directions with a cell that would be over its limit after all revocations."""
+        cells, indexes = self.ledger.cells, self.ledger.owned_indexes
+        retained_kw = cells["booked_kw"] + cells["held_kw"] - cells["curtailing_kw"]
+        is_exceeded = (retained_kw > cells["limit_kw"]).any(axis=1)
+        return [each for each in self.initial_limits_kw if is_exceeded[indexes[each]]]
+
     def compute_excess_kw(
         self, direction: int, previewed: ChangeRecord | None = None
     ) -> NDArray[np.int64]:

@@ -58,6 +58,9 @@ class _NodeFaults(RandomFaults):
 
 
 class RegionLossScenario:
+    record_type, control_room_type = Record, ControlRoom
+    checker_type, audit_type = Checker, Audit
+
     def __init__(self, seed, lines=None, create_interfaces=lambda _topology, _generator: ()):
         self.simulation = simulation = Simulation(seed)
         self.generator = generator = simulation.random
@@ -74,11 +77,11 @@ class RegionLossScenario:
         self.topology = replace(alliance.topology, operators=operators, interfaces=interfaces)
         self.deployment = Deployment(simulation, replace(alliance, topology=self.topology))
         self.regions = self.deployment.regions
-        self.record = Record(LIMIT_KW, self.get_current_interval, self.topology)
+        self.record = self.record_type(LIMIT_KW, self.get_current_interval, self.topology)
         self.counts = self.record.counts
-        self.checker = Checker(self.record, self.deployment.fault_log)
+        self.checker = self.checker_type(self.record, self.deployment.fault_log)
         self.sites = Sites(self.deployment, self.record)
-        self.control_room = ControlRoom(self.deployment, self.record)
+        self.control_room = self.control_room_type(self.deployment, self.record)
         self.sites.handle_silent_site = self.control_room.declare_stopped
         for region, index in itertools.product(self.regions, range(2)):
             gateway = Gateway(self.deployment, region, index, self.sites.handle_revocation)
@@ -119,9 +122,9 @@ class RegionLossScenario:
         self.checker.check_latencies(self.regions)
         self._stop_faults()
         if self.counts["overlapping_losses"]:
-            Audit(self).confirm_lines()
+            self.audit_type(self).confirm_lines()
         else:
-            Audit(self).check_record()
+            self.audit_type(self).check_record()
         return +(self.counts + self.faults.counts)
 
     def get_current_interval(self):
@@ -391,7 +394,7 @@ def _draw_interfaces(topology, generator):
                 yield Interface("interface", region, tuple(directions), weights, LIMIT_KW)
 
 
-def run_random_scenario(seed, has_further_counters=False):
+def run_random_scenario(seed, has_further_counters=False, scenario_type=RegionLossScenario):
     """Raise AssertionError on a violation, and otherwise return counts of what happened."""
     with (
         patch.object(table_pool, "MIN_TABLE_CAPACITY", 8),
@@ -402,4 +405,4 @@ def run_random_scenario(seed, has_further_counters=False):
         shrink_store((100, 2, 0)[seed % 3]) if seed % 8 == 7 else contextlib.nullcontext(),
     ):
         options = {"create_interfaces": _draw_interfaces} if has_further_counters else {}
-        return RegionLossScenario(seed, **options).run()
+        return scenario_type(seed, **options).run()

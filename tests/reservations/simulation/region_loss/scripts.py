@@ -20,12 +20,12 @@ from tests.reservations.simulation.region_loss.workload import LIMIT_KW, SPARE_I
 from tests.reservations.support import CHAIN
 
 
-def run_script(script, seed):
+def run_script(script, seed, scenario_type=RegionLossScenario):
     """Raise AssertionError on a violation."""
     if script in _INTERFACES:
         run = RegionLossScenario(seed, (*CHAIN, (1, 3)), lambda *_: [_INTERFACES[script]])
     else:
-        run = RegionLossScenario(seed, CHAIN)
+        run = scenario_type(seed, CHAIN)
     run.wait_until_serving()
     # The checker requires no timely answer within 1 s of an election.
     run.simulation.run_for(1.2)

@@ -27,9 +27,14 @@ class NumberParser:
 
     `decimal` fixes the mark. Otherwise the first number that is valid under only one mark does,
     and `default_decimal` applies if a number such as 1.234 comes before any that does.
+    Errors quote a number in full only without `has_readings`.
     """
 
-    def __init__(self, decimal: str | None, default_decimal: str | None) -> None:
+    def __init__(
+        self, decimal: str | None, default_decimal: str | None, *, has_readings: bool = True
+    ) -> None:
+        self._describe_text = _mask_digits if has_readings else lambda text: text[:40]
+        self._correction = "correct it or leave the cell empty" if has_readings else "correct it"
         self._decimal = decimal
         self._default_decimal = default_decimal
 
@@ -57,8 +62,9 @@ class NumberParser:
             mark = _MARKS[self._default_decimal][0] if self._default_decimal else None
             if mark is None or mark not in ambiguous_text:
                 raise InputError(
-                    f"numbers of the form {_mask_digits(ambiguous_text)!r} are ambiguous: the mark "
-                    "may start the decimals or group thousands; pass --decimal point or comma"
+                    f"numbers of the form {self._describe_text(ambiguous_text)!r} are ambiguous: "
+                    "the mark may start the decimals or group thousands; "
+                    "pass --decimal point or comma"
                 )
             self._decimal = self._default_decimal
 
@@ -76,8 +82,8 @@ class NumberParser:
                 if index >= 0:
                     raise InputError(
                         f"line {line_numbers[index]}, column {header!r}: text of the form "
-                        f"{_mask_digits(column[index].as_py())!r} is not a number with the "
-                        f"decimal mark {mark!r}; correct it or leave the cell empty"
+                        f"{self._describe_text(column[index].as_py())!r} is not a number with "
+                        f"the decimal mark {mark!r}; {self._correction}"
                     ) from None
                 for character in (separator, "'", " "):
                     texts = pc.replace_substring(texts, character, "")
