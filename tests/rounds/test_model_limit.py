@@ -6,7 +6,7 @@ import pytest
 from click.testing import CliRunner
 
 from cerise.cli import init
-from cerise.config.training import MAX_HOLDER_COUNT, THRESHOLD, TrainingSettings
+from cerise.config.training import COMMITTEE_SIZE, MAX_HOLDER_COUNT, THRESHOLD, TrainingSettings
 from cerise.crypto import PARAMETER_SETS
 from cerise.crypto.chunks import RESERVED_COUNT
 from cerise.crypto.parameters import derive_noise_budget
@@ -15,10 +15,12 @@ from cerise.learning.model.layout import MAX_HIDDEN_WIDTH, ModelLayout
 from tests.support.clusters import format_topology
 
 
-@pytest.mark.parametrize("operator_count", range(THRESHOLD, MAX_HOLDER_COUNT + 1))
+@pytest.mark.parametrize("operator_count", [*range(THRESHOLD, MAX_HOLDER_COUNT + 1), 32])
 def test_width_limit_of_the_direct_layout_is_that_of_the_noise_budget(operator_count: int) -> None:
     parameters = PARAMETER_SETS["secure"]
-    block_count = derive_noise_budget(parameters, operator_count, THRESHOLD).max_block_count
+    holder_count = operator_count if operator_count <= MAX_HOLDER_COUNT else COMMITTEE_SIZE
+    budget = derive_noise_budget(parameters, holder_count, THRESHOLD, operator_count)
+    block_count = budget.max_block_count
     max_width = max(
         width
         for width in range(1, MAX_HIDDEN_WIDTH + 1)

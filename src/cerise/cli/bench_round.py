@@ -6,6 +6,7 @@ import click
 
 from cerise.bench.rounds.run import RoundBenchmarkResult, run_round_benchmark
 from cerise.cli.common import format_option, format_table, print_result
+from cerise.config.training import MAX_TRAINING_OPERATOR_COUNT, THRESHOLD
 from cerise.crypto import Layout
 
 
@@ -20,6 +21,14 @@ from cerise.crypto import Layout
 )
 @click.option(
     "--layout", type=click.Choice(["hybrid", "direct"]), default="hybrid", show_default=True
+)
+@click.option(
+    "--operators",
+    "operator_count",
+    type=click.IntRange(THRESHOLD, MAX_TRAINING_OPERATOR_COUNT),
+    default=14,
+    show_default=True,
+    help="Training operators. Above 18, a committee holds the key.",
 )
 @click.option(
     "--paused",
@@ -41,13 +50,20 @@ from cerise.crypto import Layout
 )
 @format_option
 def command(
-    parameter_count: int, layout: Layout, paused_count: int, round_count: int, round_trip_ms: float
+    parameter_count: int,
+    layout: Layout,
+    operator_count: int,
+    paused_count: int,
+    round_count: int,
+    round_trip_ms: float,
 ) -> None:
-    """Time rounds of 14 operator and 5 aggregator processes, and check the published bytes.
+    """Time rounds of operator and aggregator processes, and check the published bytes.
 
     Exits with 1 if a published model is not exactly the expected one.
     """
-    result = run_round_benchmark(parameter_count, layout, paused_count, round_count, round_trip_ms)
+    result = run_round_benchmark(
+        parameter_count, layout, paused_count, round_count, round_trip_ms, operator_count
+    )
     print_result(result, lambda: _format_result(result))
     if not result.exact and any(summary.phase == "published" for summary in result.rounds):
         sys.exit(1)

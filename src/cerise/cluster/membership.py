@@ -37,7 +37,8 @@ from cerise.config.changes import check_topology_change
 from cerise.config.cluster_version import check_known_version
 from cerise.config.layout import ClusterDirectory
 from cerise.config.topology import Topology
-from cerise.config.version_rules import has_further_counters, has_learners
+from cerise.config.training import MAX_HOLDER_COUNT
+from cerise.config.version_rules import has_further_counters, has_key_committees, has_learners
 from cerise.errors import AuthorizationError, InputError, StorageError
 from cerise.identity.authority import (
     CERTIFICATE_LIFETIME,
@@ -124,6 +125,10 @@ def apply_topology(directory: ClusterDirectory, topology: Topology) -> Alliance:
         check_topology_change(alliance.topology, topology)
         if topology.interfaces and not has_further_counters(alliance.active_version):
             raise _create_version_error(alliance, "an interface")
+        training_count = sum(operator.active for operator in topology.operators)
+        is_large = topology.training.enabled and training_count > MAX_HOLDER_COUNT
+        if is_large and not has_key_committees(alliance.active_version):
+            raise _create_version_error(alliance, f"training with {training_count} operators")
         if topology != alliance.topology and alliance.moves:
             raise _create_move_error(alliance.moves[0])
         growths = (*alliance.growths, *_list_new_growths(alliance, topology))

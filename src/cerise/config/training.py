@@ -10,9 +10,13 @@ from cerise.errors import InputError
 THRESHOLD = 10
 # The cost of the key sharing grows with the number of subsets of the key holders.
 MAX_HOLDER_COUNT = 18
+# A larger alliance has a committee of key holders. The noise of more updates would not decrypt.
+COMMITTEE_SIZE = 14
+MAX_TRAINING_OPERATOR_COUNT = 32
 # The widest model whose blocks the secure set's flooding noise covers in the direct layout. Fewer
 # holders have no limit. This layer cannot import `derive_noise_budget`, so a test compares the two.
 _MAX_DIRECT_WIDTH_BY_HOLDER_COUNT = {14: 4707, 15: 2508, 16: 1952, 17: 1063, 18: 850}
+_MAX_DIRECT_WIDTH_WITH_COMMITTEE = 3077
 
 # What a running alliance may change. Aggregators and operators adopt these without a restart.
 ADJUSTABLE_FIELDS = frozenset(
@@ -83,13 +87,15 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
 
     def check_operator_count(self, operator_count: int) -> None:
         """Raise InputError if enabled training cannot run with `operator_count` operators."""
-        if not THRESHOLD <= operator_count <= MAX_HOLDER_COUNT:
+        if not THRESHOLD <= operator_count <= MAX_TRAINING_OPERATOR_COUNT:
             raise InputError(
-                f"training needs {THRESHOLD} to {MAX_HOLDER_COUNT} operators, but "
+                f"training needs {THRESHOLD} to {MAX_TRAINING_OPERATOR_COUNT} operators, but "
                 f"operator_count={operator_count}; change the operators, or set enabled = false "
                 "in [training]"
             )
         max_width = _MAX_DIRECT_WIDTH_BY_HOLDER_COUNT.get(operator_count, self.hidden_width)
+        if operator_count > MAX_HOLDER_COUNT:
+            max_width = _MAX_DIRECT_WIDTH_WITH_COMMITTEE
         if self.layout == "direct" and self.is_secure and self.hidden_width > max_width:
             raise InputError(
                 f'[training] hidden_width={self.hidden_width} is too large for layout="direct" '

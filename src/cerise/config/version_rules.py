@@ -58,6 +58,11 @@ def records_overlaps(version: int) -> bool:
     return version >= 6
 
 
+def has_key_committees(version: int) -> bool:
+    """Over 18 operators can train, of which a committee holds the key."""
+    return version >= 6
+
+
 def names_only_proven_faults(version: int) -> bool:
     """A fault search names an operator only if no other was in every failed sum."""
     return version >= 6

@@ -28,7 +28,7 @@ MAX_CHUNK_BYTES = 4 << 20
 # The tag, then the number of saturated coordinates.
 RESERVED_COUNT = TAG_LENGTH + 1
 _MAGIC = b"CRSC"
-# Magic, version, kind, chunk index, holder mask, epoch, round number, round digest.
+# Magic, version, kind, chunk index, member mask, epoch, round number, round digest.
 HEADER = struct.Struct("<4sHHIIQQ32s")
 
 
@@ -103,7 +103,8 @@ class ChunkCodec:
         return size
 
     def encode_header(self, kind: ChunkKind, chunk_index: int, operators: Iterable[int]) -> bytes:
-        mask = sum(1 << self._public_key.holders.index(operator) for operator in operators)
+        members = self._public_key.members
+        mask = sum(1 << members.index(operator) for operator in operators)
         fields = (kind, chunk_index, mask, self._public_key.epoch, self._round_number)
         return HEADER.pack(_MAGIC, FORMAT_VERSION, *fields, self.round_digest)
 
@@ -127,9 +128,9 @@ class ChunkCodec:
                 raise CiphertextError(f"{description} has {name}={actual}, expected {expected}")
         if round_digest != self.round_digest:
             raise CiphertextError(f"{description} is for another key, parent or update format")
-        holders = self._public_key.holders
-        operators = frozenset(holder for i, holder in enumerate(holders) if mask >> i & 1)
-        if mask >> len(holders) or (kind is not ChunkKind.SUM and len(operators) != 1):
+        members = self._public_key.members
+        operators = frozenset(member for i, member in enumerate(members) if mask >> i & 1)
+        if mask >> len(members) or (kind is not ChunkKind.SUM and len(operators) != 1):
             raise CiphertextError(f"{description} has an invalid holder mask {mask:#x}")
         if kind is ChunkKind.SUM and len(operators) < self._public_key.threshold:
             raise CiphertextError(

@@ -39,7 +39,7 @@ class RoundCipher:
         self._parameters = public_key.context.parameters
         self.codec = ChunkCodec(public_key, update_format, round_number, parent_digest)
         self.grid = FixedPointGrid(
-            update_format, self._parameters.sum_bound, len(public_key.holders)
+            update_format, self._parameters.sum_bound, len(public_key.members)
         )
         self.chunk_count = self.codec.chunk_count
         self.threshold_chunk_count = self.codec.threshold_chunk_count
@@ -67,8 +67,8 @@ class RoundCipher:
             table = build_gaussian_table(parameters.encryption_sigma)
             payload = RandomStream().sample_symmetric((parameters.body_degree,), table)
 
-        # The cap keeps the total of all holders below half of the plaintext modulus.
-        count_limit = parameters.primes[0] // (2 * len(self.public_key.holders))
+        # The cap keeps the total of all members below half of the plaintext modulus.
+        count_limit = parameters.primes[0] // (2 * len(self.public_key.members))
         saturated_count = min(update.saturated_count, count_limit)
         message = np.zeros(codec.block_count * codec.block_width, np.int32)
         message[:TAG_LENGTH] = compute_round_tag(
@@ -150,6 +150,8 @@ class RoundCipher:
         anything else can reveal an update or the key.
         """
         self._check_key_share(key_share)
+        if not key_share.is_holder:
+            raise InputError(f"operator_index={key_share.operator_index} is not a key holder")
         blocks = self.codec.get_block_slice(chunk_index)
         self.codec.decode_header(ChunkKind.SUM, chunk_index, own_sum)
         ciphertext = self.codec.decode_ciphertext(chunk_index, own_sum)

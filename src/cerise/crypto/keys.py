@@ -36,7 +36,9 @@ Seed = Annotated[bytes, msgspec.Meta(min_length=SEED_BYTES, max_length=SEED_BYTE
 Unsigned = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 
 
-class KeyContext(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+class KeyContext(
+    msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, omit_defaults=True
+):
     """What the holders fix before they generate a key. It determines the polynomial `a`."""
 
     parameter_set_name: str
@@ -46,11 +48,20 @@ class KeyContext(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fi
     threshold: int
     # A digest of the alliance, the roster and this attempt at key generation.
     attempt_digest: Seed
+    # The members without a share, if the holders are a committee. They only contribute and sign.
+    non_holders: tuple[Unsigned, ...] = ()
 
     def __post_init__(self) -> None:
-        derive_noise_budget(self.parameters, len(self.holders), self.threshold)
+        derive_noise_budget(self.parameters, len(self.holders), self.threshold, len(self.members))
         if list(self.holders) != sorted(set(self.holders)):
             raise InputError(f"holders={self.holders} must be distinct and in increasing order")
+        if list(self.non_holders) != sorted(set(self.non_holders) - set(self.holders)):
+            raise InputError(f"non_holders={self.non_holders} must be other operators, in order")
+
+    @property
+    def members(self) -> tuple[int, ...]:
+        """The operators that may contribute, in increasing order."""
+        return tuple(sorted(self.holders + self.non_holders))
 
     @property
     def parameters(self) -> ParameterSet:
@@ -62,7 +73,8 @@ class KeyContext(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fi
 
     @property
     def budget(self) -> NoiseBudget:
-        return derive_noise_budget(self.parameters, len(self.holders), self.threshold)
+        counts = len(self.holders), self.threshold, len(self.members)
+        return derive_noise_budget(self.parameters, *counts)
 
     def derive_label(self, purpose: str, *parts: bytes | int) -> bytes:
         """Return a label that is unique to this context, `purpose` and `parts`."""
@@ -93,14 +105,18 @@ class PublicKey:
         return self.context.holders
 
     @property
+    def members(self) -> tuple[int, ...]:
+        return self.context.members
+
+    @property
     def threshold(self) -> int:
         return self.context.threshold
 
     @property
     def endorsement_quorum(self) -> int:
-        """The size at which two quorums share more holders than may deviate (4 of threshold 10)."""
+        """The size at which two quorums share more members than may deviate (4 of threshold 10)."""
         deviating_count = (self.threshold - 1) // 2
-        return max(self.threshold, (len(self.holders) + deviating_count) // 2 + 1)
+        return max(self.threshold, (len(self.members) + deviating_count) // 2 + 1)
 
     @cached_property
     def digest(self) -> bytes:
@@ -126,12 +142,16 @@ class PublicKey:
 
 @dataclass(frozen=True)
 class KeyShare:
-    """One holder's secrets. `tag_seed` is common to all holders and unknown to aggregators."""
+    """One member's secrets. Only a holder has `seeds`. No aggregator knows `tag_seed`."""
 
     public_key: PublicKey
     operator_index: int
     seeds: bytes = field(repr=False)
     tag_seed: bytes = field(repr=False)
+
+    @property
+    def is_holder(self) -> bool:
+        return self.operator_index in self.public_key.holders
 
     @property
     def seed_share(self) -> SeedShare:
@@ -157,7 +177,8 @@ class KeyShare:
         )
         public_key = PublicKey.from_bytes(encoded_key)
         seed_count = math.comb(len(public_key.holders) - 1, public_key.threshold - 1)
-        if operator_index not in public_key.holders or len(seeds) != seed_count * SEED_BYTES:
+        seed_count *= operator_index in public_key.holders
+        if operator_index not in public_key.members or len(seeds) != seed_count * SEED_BYTES:
             raise CiphertextError("key share does not match the holders of its public key")
         return cls(public_key, operator_index, seeds, tag_seed)
 
@@ -220,11 +241,20 @@ def _find_outliers(context: KeyContext, shares: Mapping[int, Residues]) -> list[
 
 
 def generate_local_key_shares(
-    holders: Iterable[int], threshold: int, parameter_set_name: str, epoch: int = 1
+    holders: Iterable[int],
+    threshold: int,
+    parameter_set_name: str,
+    epoch: int = 1,
+    non_holders: tuple[int, ...] = (),
 ) -> dict[int, KeyShare]:
     """Generate every share in this process, which makes it a dealer: for tests and benchmarks."""
     context = KeyContext(
-        parameter_set_name, epoch, tuple(sorted(holders)), threshold, os.urandom(SEED_BYTES)
+        parameter_set_name,
+        epoch,
+        tuple(sorted(holders)),
+        threshold,
+        os.urandom(SEED_BYTES),
+        non_holders,
     )
     holder_count = len(context.holders)
     seed_by_set = {
@@ -241,4 +271,4 @@ def generate_local_key_shares(
     }
     public_key = combine_public_key_shares(context, shares)
     tag_seed = os.urandom(SEED_BYTES)
-    return {holder: KeyShare(public_key, holder, seeds[holder], tag_seed) for holder in seeds}
+    return {i: KeyShare(public_key, i, seeds.get(i, b""), tag_seed) for i in context.members}

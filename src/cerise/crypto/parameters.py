@@ -85,7 +85,7 @@ def get_parameter_set(name: str) -> ParameterSet:
 
 @dataclass(frozen=True)
 class NoiseBudget:
-    """Bounds on the sum of one ciphertext from every holder."""
+    """Bounds on the sum of one ciphertext from every member."""
 
     # Bound on the L2 norm of the witness that a valid proof implies for the doubled ciphertext.
     proof_slack_bits: float
@@ -102,12 +102,22 @@ class NoiseBudget:
 
 
 @cache
-def derive_noise_budget(parameters: ParameterSet, holder_count: int, threshold: int) -> NoiseBudget:
-    """Derive the flooding width, or raise `InputError` if any requirement is missed."""
-    set_count = _count_seed_sets(holder_count, threshold)
+def derive_noise_budget(
+    parameters: ParameterSet, holder_count: int, threshold: int, member_count: int = 0
+) -> NoiseBudget:
+    """Derive the flooding width, or raise `InputError` if any requirement is missed.
+
+    `member_count` operators may contribute. By default those are the holders.
+    """
+    set_count, member_count = (
+        _count_seed_sets(holder_count, threshold),
+        member_count or holder_count,
+    )
+    if member_count > MAX_HOLDER_COUNT:
+        raise InputError(f"member_count={member_count} is above {MAX_HOLDER_COUNT}")
     if "insecure" not in parameters.name:
         _check_security(parameters)
-    _check_correctness(parameters, holder_count)
+    _check_correctness(parameters, member_count)
     degree = parameters.ring_degree
 
     # The extractor multiplies a difference of two responses by 2 / (X**i - X**j).
@@ -116,7 +126,7 @@ def derive_noise_budget(parameters: ParameterSet, holder_count: int, threshold: 
     # Operator norms of the secret and the key error, each exceeded with probability below 2**-64.
     key_sigma = math.sqrt(set_count) * (math.sqrt(2 / 3) + parameters.key_error_sigma)
     key_norm = key_sigma * math.sqrt(2 * degree * math.log(4 * degree * 2**64))
-    hidden_noise = holder_count * slack * key_norm
+    hidden_noise = member_count * slack * key_norm
 
     # A sum of uniform values of half-width 1 is at most this factor, by either bound.
     flooding_factor = 1.001 * min(set_count, TAIL_FACTOR * math.sqrt(set_count / 3))
@@ -185,12 +195,12 @@ def _check_security(parameters: ParameterSet) -> None:
         )
 
 
-def _check_correctness(parameters: ParameterSet, holder_count: int) -> None:
+def _check_correctness(parameters: ParameterSet, member_count: int) -> None:
     prefix = f"parameter set {parameters.name!r}"
-    body_noise = TAIL_FACTOR * parameters.encryption_sigma * math.sqrt(holder_count)
+    body_noise = TAIL_FACTOR * parameters.encryption_sigma * math.sqrt(member_count)
     if body_noise >= 2 ** (parameters.body_scale_bits - 1):
         raise InputError(
-            f"{prefix}: the body noise of {holder_count} contributors reaches {body_noise:.0f}, "
+            f"{prefix}: the body noise of {member_count} contributors reaches {body_noise:.0f}, "
             f"over half of the scale; raise body_scale_bits={parameters.body_scale_bits}"
         )
     response_count = 2 * parameters.proof_repetition_count * parameters.ring_degree

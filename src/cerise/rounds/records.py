@@ -38,12 +38,18 @@ class RoundSummary(msgspec.Struct, frozen=True, kw_only=True):
     restore_votes: dict[int, str] = {}
 
 
-class KeySummary(msgspec.Struct, frozen=True):
+class KeySummary(msgspec.Struct, frozen=True, omit_defaults=True):
     """An activated key epoch."""
 
     epoch: int
     first_round: int
     holder_indexes: tuple[int, ...]
+    # The members outside the committee, in an alliance of over 18 training operators.
+    non_holder_indexes: tuple[int, ...] = ()
+
+    @property
+    def member_indexes(self) -> tuple[int, ...]:
+        return self.holder_indexes + self.non_holder_indexes
 
 
 class RoundReport(msgspec.Struct, frozen=True):

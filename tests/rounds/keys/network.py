@@ -24,7 +24,7 @@ class KeyNetwork:
     def __init__(self, directory: Path, member_count: int = 14, seed: int = 0) -> None:
         self.directory = directory
         self.generator = random.Random(seed)
-        self.signers = {i: Signer("test", i, Ed25519PrivateKey.generate()) for i in range(18)}
+        self.signers = {i: Signer("test", i, Ed25519PrivateKey.generate()) for i in range(32)}
         self.now_seconds = 0.0
         self.loss_rate = 0.0
         self.paused: set[int] = set()

@@ -148,11 +148,15 @@ def _create_manifest(
         for role, count in ((Role.AGGREGATOR, aggregator_count), (Role.OPERATOR, len(signing_keys)))
         for index in range(count)
     ]
+    topology = load_topology()
+    added_indexes = range(len(topology.operators), len(signing_keys))
+    added = [msgspec.structs.replace(topology.operators[0], name=f"op{i}") for i in added_indexes]
+    operators = (*topology.operators, *added)
     return Alliance(
         cluster_id="simulated",
         revision=1,
         start_time_seconds=START_WALL_TIME_MS // 1000,
-        topology=msgspec.structs.replace(load_topology(), training=settings),
+        topology=msgspec.structs.replace(topology, training=settings, operators=operators),
         nodes=tuple(nodes),
         ca_certificate_pem="",
         operator_public_keys=tuple(key.public_key().public_bytes_raw() for key in signing_keys),

@@ -62,7 +62,7 @@ class PromiseChecker(RoundChecker):
         self.served_round_by_operator: dict[int, int] = {}
         # Every ciphertext chunk that an operator has sent.
         self.chunk_by_digest: dict[bytes, bytes] = {}
-        self._holder_count_by_epoch: dict[int, int] = {}
+        self._member_count_by_epoch: dict[int, int] = {}
         # By (what, operator index, round, ...): the only value that the operator may send.
         self._choices: dict[tuple[Any, ...], bytes] = {}
         self._endorsers_by_manifest: defaultdict[tuple[int, bytes], set[int]] = defaultdict(set)
@@ -99,7 +99,7 @@ class PromiseChecker(RoundChecker):
     def check_state(self, state: LogState) -> None:
         super().check_state(state)
         for epoch in state.epochs:
-            self._holder_count_by_epoch[epoch.summary.epoch] = len(epoch.summary.holder_indexes)
+            self._member_count_by_epoch[epoch.summary.epoch] = len(epoch.summary.member_indexes)
         # The simulated operators are honest, so only a late contribution may be refused.
         for index, reason in state.active.summary.refusals.items() if state.active else ():
             require(
@@ -203,19 +203,21 @@ class PromiseChecker(RoundChecker):
         require(data in self._input_by_partial, f"operator {operator_index} sends an unknown chunk")
         cipher, ciphertext = self._input_by_partial[data]
         mask = HEADER.unpack_from(ciphertext)[4]
-        contributors = [item for i, item in enumerate(cipher.public_key.holders) if mask >> i & 1]
+        contributors = [item for i, item in enumerate(cipher.public_key.members) if mask >> i & 1]
         prefix = f"operator {operator_index} decrypts, in round {round_number},"
         require(len(contributors) >= QUORUM, f"{prefix} a sum of {len(contributors)} updates")
         require(
             self._contributors_by_round.setdefault(round_number, contributors) == contributors,
             f"{prefix} a second sum",
         )
+        # Two such sets share one more operator than the four that may deviate.
+        endorser_count = max(QUORUM, (len(cipher.public_key.members) + 6) // 2)
         require(
             any(
-                key[0] == round_number and len(endorsers) >= QUORUM
+                key[0] == round_number and len(endorsers) >= endorser_count
                 for key, endorsers in self._endorsers_by_manifest.items()
             ),
-            f"{prefix} a sum without {QUORUM} endorsements",
+            f"{prefix} a sum without {endorser_count} endorsements",
         )
         self._check_choice(f"partial decryptions {chunk_index}", operator_index, round_number, data)
         # A partial decryption depends only on c1, so c1 must be the sum that the header claims.
@@ -250,7 +252,7 @@ class PromiseChecker(RoundChecker):
             f"{prefix} has other contributors than its manifest",
         )
         require(round_number > max(self.model_by_round, default=-1), f"{prefix} is not the newest")
-        grid = create_grid(self._settings, self._holder_count_by_epoch[statement.epoch])
+        grid = create_grid(self._settings, self._member_count_by_epoch[statement.epoch])
         state = compute_expected_state(self._expected_state, round_number, contributors, grid)
         files = encode_state(state), encode_compact_model(state)
         require(

@@ -42,6 +42,7 @@ MINORITY_SECONDS = 30.0
 _CHECK_INTERVAL_SECONDS = 0.25
 # A key share has 10 seeds with 11 operators, 55 with 12 and 715 with 14.
 _OPERATOR_COUNTS = (11, 12, 12, 14)
+_COMMITTEE_OPERATOR_COUNT = 20
 
 
 async def run_administrator(alliance: SimulatedAlliance, mean_gap_seconds: float) -> None:
@@ -164,12 +165,14 @@ def run_seed(seed: int, fault_seconds: float = FAULT_SECONDS) -> tuple[Counter[s
     """Return the counts of faults and outcomes, and a digest of all calls with their times.
 
     Odd seeds have 5 aggregators and even ones 3. One seed in 7 uses the direct layout, and one in
-    5 rotates its key every third round.
+    5 rotates its key every third round. One in 50 has a committee.
     """
     settings = msgspec.structs.replace(SETTINGS, layout="direct" if seed % 7 == 6 else "hybrid")
     if seed % 5 == 4:
         settings = msgspec.structs.replace(settings, key_rotation_round_count=3)
     operator_count = _OPERATOR_COUNTS[seed // 2 % len(_OPERATOR_COUNTS)]
+    if seed % 50 == 49:
+        operator_count = _COMMITTEE_OPERATOR_COUNT
     with simulate_alliance(seed, 3 + seed % 2 * 2, operator_count, settings) as alliance:
         counts = run_faults(alliance, fault_seconds)
         wait_for_recovery(alliance)

@@ -3,20 +3,18 @@
 import pytest
 from msgspec.structs import replace
 
-from cerise.config.topology_file import load_topology
 from cerise.rounds.operator import certifier
 from tests.rounds.simulation.alliance import simulate_alliance
 from tests.rounds.simulation.test_model_recovery import disable_history_checks
 
 
-@pytest.mark.parametrize(("misled_count", "expected_count"), [(5, 11), (6, 0)])
+@pytest.mark.parametrize(
+    ("operator_count", "misled_count", "expected_count"),
+    [(16, 5, 11), (16, 6, 0), (19, 7, 12), (19, 8, 0)],
+)
 def test_holders_sign_only_a_model_that_a_quorum_computed(
-    monkeypatch, misled_count, expected_count
+    monkeypatch, operator_count, misled_count, expected_count
 ):
-    topology = load_topology()
-    operators = tuple(replace(topology.operators[0], name=f"op{index}") for index in range(16))
-    topology = replace(topology, operators=operators)
-    monkeypatch.setattr("tests.rounds.simulation.alliance.load_topology", lambda: topology)
     compute_candidate, signer_indexes = certifier.compute_candidate, set()
     add_certification = certifier.AddCertification
 
@@ -33,8 +31,8 @@ def test_holders_sign_only_a_model_that_a_quorum_computed(
 
     monkeypatch.setattr(certifier, "compute_candidate", compute_other_candidate)
     monkeypatch.setattr(certifier, "AddCertification", record_certification)
-    with simulate_alliance(0, 3, 16) as alliance:
-        alliance.manifest = replace(alliance.manifest, active_version=5)
+    with simulate_alliance(0, 3, operator_count) as alliance:
+        alliance.manifest = replace(alliance.manifest, active_version=5 + (operator_count > 18))
         disable_history_checks(alliance)
 
         alliance.simulation.run_until(lambda: alliance.get_leader_state().finished)

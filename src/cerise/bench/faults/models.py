@@ -50,7 +50,7 @@ class ModelObserver:
         keys = [(index << SITE_INDEX_BITS | _SITE_INDEX) << 8 for index in operators]
         self._tokens = list(issue_site_tokens(cluster_directory, keys).values())
         self._site_directory = site_directory
-        self._holder_counts: dict[int, int] = {}
+        self._member_counts: dict[int, int] = {}
         self._downloaded_rounds: set[int] = set()
         self._last_training_file = b""
         self._last_uses: dict[int, ModelUse] = {}
@@ -82,7 +82,7 @@ class ModelObserver:
             # InputError: the aggregators no longer retain a model that they listed.
             with contextlib.suppress(UnavailableError, InputError):
                 report = await self._client.list_rounds(100)
-                self._holder_counts |= {key.epoch: len(key.holder_indexes) for key in report.epochs}
+                self._member_counts |= {key.epoch: len(key.member_indexes) for key in report.epochs}
                 for summary in report.rounds:
                     self._note_summary(summary)
                 published = [
@@ -132,7 +132,7 @@ class ModelObserver:
         if (
             self._settings.trainer == "regression"
             and blake3(self._last_training_file).digest() == statement["parent_digest"]
-            and statement["epoch"] in self._holder_counts
+            and statement["epoch"] in self._member_counts
         ):
             observation.recomputed_digest = await asyncio.to_thread(self._recompute, statement)
         self._last_training_file = data
@@ -143,7 +143,7 @@ class ModelObserver:
             decode_state(self._last_training_file),
             statement["round_number"],
             set(statement["contributor_indexes"]),
-            create_grid(self._settings, self._holder_counts[statement["epoch"]]),
+            create_grid(self._settings, self._member_counts[statement["epoch"]]),
         )
         return blake3(encode_state(state)).hexdigest()
 

@@ -17,6 +17,7 @@ from cerise.cluster.local import LocalCluster
 from cerise.cluster.provisioning import initialize_cluster
 from cerise.cluster.roles import TRAINING_ROLES
 from cerise.config.alliance import Role
+from cerise.config.topology import Operator, Topology
 from cerise.config.topology_file import load_topology
 from cerise.config.training import TrainingSettings
 from cerise.crypto import Layout
@@ -51,14 +52,19 @@ class RoundBenchmarkResult(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def run_round_benchmark(
-    parameter_count: int, layout: Layout, paused_count: int, round_count: int, round_trip_ms: float
+    parameter_count: int,
+    layout: Layout,
+    paused_count: int,
+    round_count: int,
+    round_trip_ms: float,
+    operator_count: int = 14,
 ) -> RoundBenchmarkResult:
     """Run `round_count` rounds of the default alliance with secure parameters."""
     model_layout = ModelLayout.from_parameter_count(parameter_count)
     settings = _create_settings(model_layout, layout, paused_count)
     with ExitStack() as stack:
         path = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="cerise-round-")))
-        initialize_cluster(path, msgspec.structs.replace(load_topology(), training=settings))
+        initialize_cluster(path, _create_topology(settings, operator_count))
         if round_trip_ms:
             stack.enter_context(WideAreaNetwork(path, round_trip_ms))
         cluster = stack.enter_context(LocalCluster(path))
@@ -83,6 +89,15 @@ def run_round_benchmark(
         usage_by_role=usage_by_role,
         rounds=rounds,
     )
+
+
+def _create_topology(settings: TrainingSettings, operator_count: int) -> Topology:
+    topology = load_topology()
+    operators = tuple(
+        Operator(f"operator{index}", region_index=index % len(topology.regions))
+        for index in range(operator_count)
+    )
+    return msgspec.structs.replace(topology, training=settings, operators=operators)
 
 
 def _create_settings(
@@ -155,7 +170,7 @@ def _measure_rounds(
 def _are_models_exact(cluster: LocalCluster, published: list[RoundSummary]) -> bool:
     settings = cluster.alliance.topology.training
     report = _wait_for_report(cluster, lambda _: True)
-    grid = create_grid(settings, len(report.epochs[0].holder_indexes))
+    grid = create_grid(settings, len(report.epochs[0].member_indexes))
 
     def fetch_model(round_number: int) -> bytes:
         return call_aggregators(cluster.path, lambda client: client.fetch_model(round_number))[2]

@@ -37,7 +37,8 @@ class KeyService:
         if (encoded := relay.take_certificate()) is not None:
             certificate = EpochCertificate.decode(encoded, replica.roster)
             public_key = certificate.public_key
-            summary = KeySummary(certificate.epoch, certificate.first_round, public_key.holders)
+            groups = public_key.holders, public_key.context.non_holders
+            summary = KeySummary(certificate.epoch, certificate.first_round, *groups)
             await replica.commit_command(
                 ActivateEpoch(summary, public_key.endorsement_quorum, encoded)
             )

@@ -3,7 +3,12 @@
 from dataclasses import dataclass, field
 
 from cerise.crypto import CiphertextError, PublicKey
-from cerise.rounds.keys.messages import EpochStatement, KeyGenerationError, decode_message
+from cerise.rounds.keys.messages import (
+    EncryptedTagSeeds,
+    EpochStatement,
+    KeyGenerationError,
+    decode_message,
+)
 from cerise.rounds.signing import (
     THRESHOLD,
     Certificate,
@@ -21,6 +26,7 @@ class EpochCertificate:
     roster_digest: bytes
     public_key: PublicKey
     encoded: bytes = field(repr=False)
+    tag_seeds: EncryptedTagSeeds | None = field(default=None, repr=False)
 
     @property
     def epoch(self) -> int:
@@ -51,4 +57,6 @@ class EpochCertificate:
             )
         except (VerificationError, CiphertextError) as error:
             raise KeyGenerationError(f"invalid epoch certificate: {error}") from None
-        return cls(statement.first_round, statement.roster_digest, public_key, data)
+        return cls(
+            statement.first_round, statement.roster_digest, public_key, data, statement.tag_seeds
+        )

@@ -24,6 +24,7 @@ from cerise.rounds.keys.messages import (
 )
 from cerise.rounds.keys.participant import Participant
 from cerise.rounds.keys.store import KeyStore
+from cerise.rounds.keys.tag_seeds import decrypt_tag_seed
 from cerise.rounds.signing import Roster, Signer
 
 IDLE_POLL_INTERVAL_SECONDS = 0.5
@@ -53,7 +54,8 @@ class KeyManager:
     def get_key_share(self, round_number: int) -> KeyShare | None:
         """Return the share for `round_number`, or None if this operator cannot take part in it.
 
-        A share exists only if this operator checked the share list, the shares and `b` itself.
+        A holder has checked the share list, the shares and `b` itself. Any other member relies on
+        the honest holders among those that certified the key.
         """
         return self._store.get_key_share(round_number)
 
@@ -104,6 +106,11 @@ class KeyManager:
     def _accept_certificate(self, certificate: EpochCertificate) -> None:
         if certificate.epoch <= self._get_known_epoch():
             return
+        public_key, index = certificate.public_key, self._signer.operator_index
+        if certificate.tag_seeds is not None and index in public_key.context.non_holders:
+            seed = decrypt_tag_seed(public_key.context, certificate.tag_seeds, self._exchange_key)
+            if seed is not None:
+                self._store.save_share(KeyShare(public_key, index, b"", seed))
         self._store.save_certificate(certificate)
         if self._participant is None or self._participant.context.epoch <= certificate.epoch:
             self._participant = self._progress = None

@@ -6,6 +6,7 @@ from typing import Annotated, TypeVar
 
 import msgspec
 
+from cerise.config import training
 from cerise.crypto.errors import CiphertextError
 from cerise.crypto.parameters import MAX_HOLDER_COUNT
 from cerise.crypto.sampling import derive_seed
@@ -39,7 +40,7 @@ class Phase(IntEnum):
 
 
 class ExchangeKeyStatement(Statement, frozen=True, kw_only=True):
-    """An X25519 public key that its owner uses for at most one attempt."""
+    """An X25519 public key that its owner uses as a holder in at most one attempt."""
 
     roster_digest: Digest
     exchange_key: Digest
@@ -76,19 +77,29 @@ class RevealStatement(AttemptStatement, frozen=True, kw_only=True):
     share: bytes
 
 
-class EpochStatement(Statement, frozen=True, kw_only=True):
+class EncryptedTagSeeds(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The tag seed for the members outside a committee, each after its exchange key."""
+
+    sender_key: Digest
+    ciphertexts: PerHolder[tuple[Digest, Digest]]
+
+
+class EpochStatement(Statement, frozen=True, kw_only=True, omit_defaults=True):
     """The result. The encoded public key names the epoch, the holders and the attempt."""
 
     first_round: Count
     roster_digest: Digest
     public_key: bytes
+    tag_seeds: EncryptedTagSeeds | None = None
 
 
-class Proposal(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Proposal(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """The start of an attempt: one `ExchangeKeyStatement` per holder, by increasing index."""
 
     epoch: Count
     exchange_keys: PerHolder[Signed]
+    # With a committee, those of the other members that are present.
+    recipient_keys: PerHolder[Signed] = ()
 
 
 class Delivery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -141,6 +152,11 @@ def decode_message(data: bytes, message_type: type[Item]) -> Item:
         return decode_record(data, message_type, message_type.__name__)
     except CiphertextError as error:
         raise KeyGenerationError(str(error)) from None
+
+
+def needs_committee(roster: Roster) -> bool:
+    """Return whether there are too many members for each to hold a share."""
+    return len(roster.active_indexes) > training.MAX_HOLDER_COUNT
 
 
 def compute_roster_digest(roster: Roster) -> bytes:

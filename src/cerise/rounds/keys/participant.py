@@ -28,8 +28,10 @@ from cerise.rounds.keys.messages import (
     ShareListStatement,
     compute_attempt_digest,
     compute_roster_digest,
+    needs_committee,
 )
 from cerise.rounds.keys.seeds import SeedExchange
+from cerise.rounds.keys.tag_seeds import encrypt_tag_seed
 from cerise.rounds.signing import (
     THRESHOLD,
     Roster,
@@ -62,9 +64,17 @@ class Participant:
         self._roster_digest = compute_roster_digest(roster)
         self.attempt_digest = compute_attempt_digest(proposal)
         holders = tuple(signed.operator_index for signed in proposal.exchange_keys)
+        # Absent members count too, or two committees could each certify a model of one round.
+        members = roster.active_indexes if needs_committee(roster) else holders
+        non_holders = tuple(index for index in members if index not in holders)
         try:
             self.context = KeyContext(
-                parameter_set_name, proposal.epoch, holders, THRESHOLD, self.attempt_digest
+                parameter_set_name,
+                proposal.epoch,
+                holders,
+                THRESHOLD,
+                self.attempt_digest,
+                non_holders,
             )
         except InputError as error:
             raise KeyGenerationError(f"invalid proposal: {error}") from None
@@ -72,6 +82,7 @@ class Participant:
         self._require_all(
             [key.roster_digest == self._roster_digest for key in keys], "has another roster"
         )
+        self._recipient_keys = list(map(self._read_recipient_key, proposal.recipient_keys))
         self._position = holders.index(signer.operator_index)
         self._exchange = SeedExchange(
             self.context, self._position, exchange_key, [key.exchange_key for key in keys]
@@ -113,6 +124,12 @@ class Participant:
                 return
         self.outbox = (self._signer.sign_statement(statement),)
         self.phase = Phase(self.phase + 1)
+
+    def _read_recipient_key(self, signed: Signed) -> bytes:
+        try:
+            return self._roster.verify_signed(signed, ExchangeKeyStatement).exchange_key
+        except VerificationError as error:
+            raise KeyGenerationError(str(error)) from None
 
     def _commit_to_share(self, statements: Sequence[SeedStatement]) -> CommitmentStatement:
         self._seeds, self._tag_seed, self._seed_digests = self._exchange.derive_seeds(
@@ -160,10 +177,14 @@ class Participant:
         self.key_share = KeyShare(
             public_key, self._signer.operator_index, self._seeds, self._tag_seed
         )
+        tag_seeds = None
+        if self.context.non_holders:
+            tag_seeds = encrypt_tag_seed(self.context, self._tag_seed, self._recipient_keys)
         return EpochStatement(
             first_round=first_round,
             roster_digest=self._roster_digest,
             public_key=public_key.to_bytes(),
+            tag_seeds=tag_seeds,
         )
 
     def _check_commitments(self, shares: dict[int, bytes]) -> None:

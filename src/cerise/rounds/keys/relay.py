@@ -10,6 +10,8 @@ from collections import Counter
 
 import structlog
 
+from cerise.config.training import COMMITTEE_SIZE
+from cerise.crypto.sampling import derive_seed
 from cerise.crypto.serialization import encode_record
 from cerise.rounds.keys.attempt import Attempt
 from cerise.rounds.keys.certificate import EpochCertificate
@@ -21,6 +23,7 @@ from cerise.rounds.keys.messages import (
     Proposal,
     compute_roster_digest,
     decode_message,
+    needs_committee,
 )
 from cerise.rounds.signing import MAX_DISHONEST_COUNT, THRESHOLD, Roster, VerificationError
 
@@ -180,8 +183,18 @@ class KeyRelay:
         # Operators are ahead of a round log that lost its disks. Dishonest ones cannot raise this.
         known_epochs = sorted(self._candidates[holder].known_epoch for holder in holders)
         epoch = max(self._latest_epoch, known_epochs[-1 - MAX_DISHONEST_COUNT]) + 1
-        exchange_keys = tuple(self._candidates[holder].exchange_key for holder in holders)
-        self._attempt = Attempt(self._roster, Proposal(epoch, exchange_keys), now_seconds)
+        recipients = []
+        if needs_committee(self._roster):
+            # Each epoch has another order, so that no group holds the key for long.
+            holders.sort(key=lambda index: derive_seed("committee", epoch, index))
+            holders = sorted(holders[:COMMITTEE_SIZE])
+            recipients = sorted(self._candidates.keys() - holders)
+        proposal = Proposal(
+            epoch,
+            tuple(self._candidates[index].exchange_key for index in holders),
+            tuple(self._candidates[index].exchange_key for index in recipients),
+        )
+        self._attempt = Attempt(self._roster, proposal, now_seconds)
         self._candidates.clear()
         self._quorum_seconds = None
         logger.info("key_generation_started", epoch=epoch, holders=holders)

@@ -52,9 +52,9 @@ def find_next_deadline(
         if len(endorsers) < state.get_active_epoch().endorsement_quorum:
             due_seconds = min(due_seconds, _get_period_end(active, schedule, active.resumed_ms))
         return Deadline(due_seconds, commands.ExpireRound(round_number))
-    holder_count = len(state.get_active_epoch().summary.holder_indexes)
+    member_count = len(state.get_active_epoch().summary.member_indexes)
     return Deadline(
-        _compute_seal_seconds(active, schedule, settings, holder_count),
+        _compute_seal_seconds(active, schedule, settings, member_count),
         commands.SealRound(round_number),
     )
 
@@ -76,12 +76,12 @@ def _find_clock_correction(
 
 
 def _compute_seal_seconds(
-    active: ActiveRound, schedule: RoundSchedule, settings: TrainingSettings, holder_count: int
+    active: ActiveRound, schedule: RoundSchedule, settings: TrainingSettings, member_count: int
 ) -> float:
     retried_ms = active.collection_retried_ms
     start_ms = active.summary.opened_ms if retried_ms is None else retried_ms
     due_seconds = start_ms / 1000 + settings.collection_timeout_seconds
-    if len(active.headers.keys() | active.summary.refusals.keys()) >= holder_count:
+    if len(active.headers.keys() | active.summary.refusals.keys()) >= member_count:
         return 0.0
     if active.quorum_ms is not None:
         return min(due_seconds, active.quorum_ms / 1000 + settings.grace_seconds)

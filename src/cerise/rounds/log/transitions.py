@@ -136,14 +136,14 @@ def _get_active(state: LogState, round_number: int) -> ActiveRound:
 
 
 def _get_sealed(
-    state: LogState, round_number: int, manifest_digest: bytes, holder_index: int
+    state: LogState, round_number: int, manifest_digest: bytes, signer_index: int
 ) -> ActiveRound:
     active = _get_active(state, round_number)
     if manifest_digest != active.manifest_digest:
         raise RefusedError(f"{manifest_digest.hex()} is not the manifest of round {round_number}")
-    if holder_index not in state.get_active_epoch().summary.holder_indexes:
+    if signer_index not in state.get_active_epoch().summary.member_indexes:
         raise RefusedError(
-            f"operator_index={holder_index} holds no share of epoch {active.summary.epoch}"
+            f"operator_index={signer_index} holds no share of epoch {active.summary.epoch}"
         )
     return active
 
@@ -267,6 +267,8 @@ def _add_partial_decryption(state: LogState, signed: Signed, time_ms: int) -> No
     active = _get_sealed(
         state, statement.round_number, statement.manifest_digest, signed.operator_index
     )
+    if signed.operator_index in state.get_active_epoch().summary.non_holder_indexes:
+        raise RefusedError(f"operator_index={signed.operator_index} is not in the committee")
     if active.summary.phase == "endorsing":
         raise RefusedError(f"the manifest of round {statement.round_number} is not endorsed")
     active.partial_decryptions.setdefault(signed.operator_index, signed)

@@ -1,4 +1,4 @@
-"""Steps 6 and 7 of a round: a key holder opens the sum, signs the model and helps to store it."""
+"""Steps 6 and 7 of a round: a member opens the sum, signs the model and helps to store it."""
 
 import asyncio
 import contextlib
@@ -27,7 +27,7 @@ from cerise.rounds.log.commands import (
 )
 from cerise.rounds.log.state import ActiveRound
 from cerise.rounds.operator.checkpoints import find_elected_digest
-from cerise.rounds.operator.checks import select_holder_statements
+from cerise.rounds.operator.checks import select_statements
 from cerise.rounds.operator.holder import VerifiedManifest
 from cerise.rounds.operator.model_recovery import load_voted_state
 from cerise.rounds.operator.models import Model, compute_next_model, convert_sum, encode_model
@@ -85,7 +85,7 @@ async def fetch_partial_decryptions(
     active = await session.wait_for_round(
         lambda active: len(active.partial_decryptions) >= THRESHOLD
     )
-    statements = select_holder_statements(
+    statements = select_statements(
         (
             item
             for item in active.partial_decryptions.values()
@@ -246,8 +246,8 @@ async def _agree_on_model(
         signed = active.model_endorsements.values()
         if len(signed) < public_key.endorsement_quorum:
             return False
-        statements = select_holder_statements(
-            signed, ModelEndorsement, services.mirror.roster, public_key.holders
+        statements = select_statements(
+            signed, ModelEndorsement, services.mirror.roster, public_key.members
         )
         return list(statements.values()).count(expected) >= public_key.endorsement_quorum
 

@@ -1,4 +1,4 @@
-"""Steps 4 and 5 of a round: a key holder verifies and endorses the manifest, and decrypts."""
+"""Steps 4 and 5 of a round: a member verifies and endorses the manifest, and a holder decrypts."""
 
 import asyncio
 import contextlib
@@ -11,7 +11,7 @@ from cerise.rounds.certificates import compute_digest
 from cerise.rounds.chunk_client import WINDOW_CHUNK_COUNT, fetch_chunk, upload_chunks
 from cerise.rounds.log.commands import AddEndorsement, AddPartialDecryption
 from cerise.rounds.log.state import ActiveRound
-from cerise.rounds.operator.checks import select_holder_statements, verify_header, verify_manifest
+from cerise.rounds.operator.checks import select_statements, verify_header, verify_manifest
 from cerise.rounds.operator.services import RoundSession
 from cerise.rounds.signing import Signed, VerificationError
 from cerise.rounds.statements import (
@@ -66,7 +66,7 @@ async def collect_first_chunks(session: RoundSession) -> dict[Header, bytes]:
             )
             chunk_by_header[header] = await fetch_verified_chunk(session, header, 0)
 
-    while len(seen) < len(session.cipher.public_key.holders):
+    while len(seen) < len(session.cipher.public_key.members):
         active = await session.wait_for_round(
             lambda active: active.manifest_digest or not seen.issuperset(active.headers.values())
         )
@@ -146,15 +146,15 @@ async def endorse_manifest(session: RoundSession, manifest: VerifiedManifest) ->
 
 
 def is_endorsed(session: RoundSession, manifest: VerifiedManifest, active: ActiveRound) -> bool:
-    """Return whether a quorum of holders has validly endorsed `manifest`."""
+    """Return whether a quorum of members has validly endorsed `manifest`."""
     public_key = session.cipher.public_key
     if len(active.endorsements) < public_key.endorsement_quorum:
         return False
-    endorsements = select_holder_statements(
+    endorsements = select_statements(
         active.endorsements.values(),
         Endorsement,
         session.services.mirror.roster,
-        public_key.holders,
+        public_key.members,
     )
     matching_count = list(endorsements.values()).count(_create_endorsement(session, manifest))
     return matching_count >= public_key.endorsement_quorum
@@ -163,6 +163,8 @@ def is_endorsed(session: RoundSession, manifest: VerifiedManifest, active: Activ
 async def release_partial_decryption(session: RoundSession, manifest: VerifiedManifest) -> None:
     """Upload this holder's partial decryption once a quorum has endorsed the manifest."""
     services = session.services
+    if not session.key_share.is_holder:
+        return
     # Computed while the endorsements arrive. It leaves the process only after them.
     chunks = [
         await asyncio.to_thread(session.cipher.decrypt_partially, session.key_share, *item)
