@@ -93,3 +93,26 @@ def test_trust_expires_and_covers_other_keys_only_with_the_latest_manifest(clust
     assert trust.is_trusted(new.alliance, "b" * 64)
     monkeypatch.setattr(key_trust, "get_boot_seconds", lambda: key_trust.TRUST_SECONDS + 1)
     assert not trust.is_trusted(new.alliance, "a" * 64)
+
+
+@pytest.mark.parametrize(
+    ("revision_by_name", "age_seconds", "is_trusted"),
+    [
+        ({"north-gateway-0": 0, "south-gateway-0": 0}, 0, True),
+        ({"north-gateway-0": 0, "south-gateway-0": -1}, 0, True),
+        ({"north-gateway-0": 0, "south-gateway-0": 0}, key_trust.TRUST_SECONDS, False),
+        ({"north-gateway-0": 0}, 0, False),
+        ({"north-gateway-0": 0, "south-gateway-0": 0, "central-gateway-0": 1}, 0, False),
+    ],
+)
+def test_gateways_of_most_regions_confirm_the_manifest(
+    clusters, monkeypatch, revision_by_name, age_seconds, is_trusted
+):
+    alliance, trust = clusters[1].alliance, key_trust.KeyTrust()
+    monkeypatch.setattr(key_trust, "get_boot_seconds", lambda: age_seconds)
+
+    for name, offset in 2 * [*revision_by_name.items()]:
+        payload = msgspec.json.encode(KeyProof([], [], alliance.revision + offset))
+        trust.record_proof(alliance, alliance.get_node(name), "a" * 64, (NONCES[0], 0.0), payload)
+
+    assert trust.is_trusted(alliance, "a" * 64) == is_trusted

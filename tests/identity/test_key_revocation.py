@@ -394,3 +394,16 @@ async def test_gateway_without_replicas_gets_the_token_once_another_confirms_the
         cluster.stop_node("central-gateway-0")
 
     assert health.replicas == [None] * 3
+
+
+@run_in_loop
+async def test_health_is_readable_while_no_region_has_a_running_replica(tmp_path: Path) -> None:
+    names = "north-gateway-0", "south-gateway-0"
+    with create_cluster(tmp_path) as cluster:
+        for name in names:
+            cluster.start_node(name, wait=False)
+        token = issue_test_token(cluster, TokenRole.VIEWER)
+        async with AsyncClient(cluster.alliance, token, timeout_seconds=TIMEOUT_SECONDS) as client:
+            health = await client.get_health("north")
+
+    assert health.replicas == [None] * 3

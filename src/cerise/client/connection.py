@@ -36,7 +36,8 @@ class GatewayConnection(asyncio.Protocol):
     ) -> None:
         """`signal` is notified when the connection closes.
 
-        `ask_other_gateways` takes the name of this gateway, if it does not prove its key.
+        `ask_other_gateways` takes the name of this gateway, if it does not prove its key. Without
+        it, the connection closes once the gateway reports that it has no proof.
         """
         self._session = session
         self._link = link
@@ -45,7 +46,7 @@ class GatewayConnection(asyncio.Protocol):
         self._ask_other_gateways = ask_other_gateways
         # The nonce and its time, while a proof is awaited.
         self._proof_request: tuple[bytes, float] | None = None
-        self._has_proof = asyncio.Event()
+        self._has_reply = asyncio.Event()
         self._fingerprint = ""
         self._transport: asyncio.Transport | None = None
         self._is_aborted = False
@@ -95,7 +96,7 @@ class GatewayConnection(asyncio.Protocol):
                 if kind == SiteFrame.KEY_PROOF and tracker.key_trust.record_proof(
                     tracker.alliance, gateway, self._fingerprint, request, payload
                 ):
-                    self._has_proof.set()
+                    self._has_reply.set()
         except FrameError as error:
             self._report_failure(f"{gateway.name} sent an invalid frame ({error}); upgrade cerise")
 
@@ -113,18 +114,20 @@ class GatewayConnection(asyncio.Protocol):
         while not is_trusted():
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_POLL_SECONDS):
-                    await self._has_proof.wait()
-            self._has_proof.clear()
-            if (
-                not is_trusted()
-                and get_boot_seconds() > self._proof_request[1] + _PROOF_WAIT_SECONDS
-            ):
+                    await self._has_reply.wait()
+            has_reply = self._has_reply.is_set()
+            self._has_reply.clear()
+            is_overdue = get_boot_seconds() > self._proof_request[1] + _PROOF_WAIT_SECONDS
+            if not is_trusted() and (has_reply or is_overdue):
                 self._session.pool.error = self._link.timeout_error = UnavailableError(
                     f"{name} has not proven that most of its region's replicas accept its key; "
                     "check that they run, or get the latest alliance.json"
                 )
                 if self._ask_other_gateways is not None:
                     self._ask_other_gateways(name)
+                elif has_reply:
+                    self._report_failure(str(self._link.timeout_error))
+                    return
         self._proof_request = self._link.timeout_error = None
 
     async def _run_connection(self) -> None:

@@ -19,6 +19,8 @@ class KeyTrust:
         self._times_by_fingerprint: dict[str, float] = {}
         # The latest proof's revision and time.
         self._revision_proof = (0, -math.inf)
+        # By region, the same of its latest gateway that had no proof.
+        self._gateway_revisions: dict[int, tuple[int, float]] = {}
         self._search_time = -math.inf
 
     def is_trusted(self, alliance: Alliance, fingerprint: str) -> bool:
@@ -29,6 +31,7 @@ class KeyTrust:
             not requires_gateway_lease(alliance.active_version)
             or self._times_by_fingerprint.get(fingerprint, -math.inf) > min_time
             or (alliance.revision >= revision and revision_time > min_time)
+            or self._is_confirmed_by_gateways(alliance, min_time)
         )
 
     def record_proof(
@@ -39,7 +42,7 @@ class KeyTrust:
         request: tuple[bytes, float],
         payload: bytes,
     ) -> bool:
-        """Return whether `payload` is a valid proof for `request`: a nonce and its time."""
+        """Return whether `payload` is a valid reply to `request`: a nonce and its time."""
         # Imported on use: a command that connects to no gateway does not need `cryptography`.
         from cerise.identity.key_proofs import KeyProof, verify_proof
 
@@ -48,6 +51,9 @@ class KeyTrust:
             proof = msgspec.json.decode(payload, type=KeyProof)
         except msgspec.DecodeError:
             return False
+        if proof.gateway_revision is not None:
+            self._gateway_revisions[gateway.region_index] = proof.gateway_revision, request_time
+            return True
         if (revision := verify_proof(alliance, gateway, fingerprint, nonce, proof)) is None:
             return False
         self._times_by_fingerprint[fingerprint] = request_time
@@ -60,3 +66,12 @@ class KeyTrust:
             return False
         self._search_time = get_boot_seconds()
         return True
+
+    def _is_confirmed_by_gateways(self, alliance: Alliance, min_time: float) -> bool:
+        """Return whether gateways of most regions have replied, and no node has a later revision.
+
+        Like a proof, that takes the keys of several machines. It needs no running replica.
+        """
+        revisions = [each for each, time in self._gateway_revisions.values() if time > min_time]
+        has_majority = len(revisions) > max(len(alliance.topology.regions) // 2, 1)
+        return has_majority and alliance.revision >= max(self._revision_proof[0], *revisions)

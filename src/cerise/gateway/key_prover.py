@@ -21,22 +21,26 @@ _CALL_TIMEOUT_SECONDS = 0.5
 
 
 class KeyProver:
-    """A client gets its proof once most of the replicas at `links` respond."""
+    """A client gets its proof once most replicas at `links` respond, and until then a revision."""
 
-    def __init__(self, links: Sequence[Link]) -> None:
-        self._links = links
+    def __init__(self, links: Sequence[Link], get_revision: Callable[[], int]) -> None:
+        self._links, self._get_revision = links, get_revision
         # A client counts that many first replicas. One with an old manifest may miss a growth.
         self.voter_counts = {len(links)}
         self._nonces: dict[SendProof, bytes] = {}
+        # The waiting clients that have not been sent the revision.
+        self._new_clients: set[SendProof] = set()
         self._task: asyncio.Task[None] | None = None
 
     def request_proof(self, nonce: bytes, send_proof: SendProof) -> None:
         self._nonces[send_proof] = nonce
+        self._new_clients.add(send_proof)
         if self._task is None or self._task.done():
             self._task = asyncio.create_task(self._serve_requests())
 
     def discard_request(self, send_proof: SendProof) -> None:
         self._nonces.pop(send_proof, None)
+        self._new_clients.discard(send_proof)
 
     async def _serve_requests(self) -> None:
         while requests := dict(itertools.islice(self._nonces.items(), _MAX_NONCE_COUNT)):
@@ -44,8 +48,13 @@ class KeyProver:
             if endorsements := await self._collect_endorsements(hash_nonces(nonces)):
                 proof = msgspec.json.encode(KeyProof(nonces, endorsements))
                 for send_proof in requests:
-                    if self._nonces.pop(send_proof, None) is not None:
+                    if send_proof in self._nonces:
+                        self.discard_request(send_proof)
                         send_proof(proof)
+            else:
+                notice = msgspec.json.encode(KeyProof([], [], self._get_revision()))
+                while self._new_clients:
+                    self._new_clients.pop()(notice)
             await asyncio.sleep(_MIN_INTERVAL_SECONDS)
 
     async def _collect_endorsements(self, nonce_hash: bytes) -> list[Endorsement]:

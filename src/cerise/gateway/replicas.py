@@ -74,7 +74,7 @@ class ReplicaGroup:
         self._router = router
         # By slot.
         self._links: list[Link] = []
-        self.key_prover = KeyProver(self._links)
+        self.key_prover = KeyProver(self._links, lambda: context.alliance.revision)
         self._min_epoch = context.alliance.get_region_epoch(context.node.region_index)
         self._update_links(context.alliance)
         context.on_alliance_change(self._update_links)
