@@ -202,6 +202,36 @@ def test_long_steps_depose_only_a_leader_that_was_not_working(
     assert len(scenario.group.checker.leaders) == expected_leader_count
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_leader_that_waits_for_a_core_is_not_deposed(seed: int) -> None:
+    scenario = create_loaded_scenario(seed)
+    leader = scenario.get_leader()
+
+    # The longest wait has expired before the last, which the second longest must still cover.
+    for wait_seconds, gap_seconds in ((0.022, 0.1), (0.04, 0.8), (0.035, 0.3), (0.06, 0.1)):
+        leader.pause()
+        scenario.run_for(wait_seconds)
+        leader.queued_seconds += wait_seconds
+        leader.resume()
+        scenario.run_for(gap_seconds)
+
+    assert len(scenario.group.checker.leaders) == 1
+
+
+def test_short_waits_for_a_core_do_not_delay_a_failover() -> None:
+    scenario = create_loaded_scenario(0)
+    leader = scenario.get_leader()
+    leader.pause()
+    scenario.run_for(0.008)
+    leader.queued_seconds += 0.008
+    leader.resume()
+    scenario.run_for(0.01)
+
+    leader.pause()
+
+    scenario.run_until(lambda: len(scenario.group.checker.leaders) == 2, timeout_seconds=0.042)
+
+
 def test_failover_is_timely_again_soon_after_an_overload() -> None:
     scenario = create_loaded_scenario(0)
     run_longer_and_longer_steps(scenario, cpu_share=1.0)

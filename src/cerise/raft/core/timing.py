@@ -1,6 +1,6 @@
 """Timers and size limits of a group, and the failure detector with its election timeout."""
 
-import math
+from collections import deque
 from dataclasses import dataclass
 
 from cerise.config.failover import derive_failover_timers
@@ -19,9 +19,9 @@ TIMER_HORIZON_HEARTBEATS = 1.25
 # (journal/fixed-election-timeout.md).
 _BACKOFF_FACTOR = 1.5
 _MAX_BACKOFF_COUNT = 16
-# A leader whose own work has delayed its loop has the followers wait this many times as long, for
-# the given time (journal/bugs/replication/batches-delay-failover.md).
-_EXTENSION_FACTOR = 2
+# A leader whose loop was delayed by its work, or by the wait for a core, has the followers tolerate
+# this many times that delay, for the given time (journal/overload-elections.md).
+_EXTENSION_FACTOR = 3
 _EXTENSION_LIFETIME_SECONDS = 1.0
 # The longest extension, in election timeouts.
 _MAX_EXTENSION_FACTOR = 7
@@ -108,7 +108,8 @@ class FailureDetector:
         self._options = options
         # The terms that have ended without a commit, since the last one with a commit.
         self.failed_election_count = 0
-        self._overload_delay_seconds, self._overload_time = 0.0, -math.inf
+        # The time and length of each recent delay that no later one has exceeded.
+        self._overloads: deque[tuple[float, float]] = deque()
 
     def get_timeout_seconds(self) -> float:
         options = self._options
@@ -119,9 +120,11 @@ class FailureDetector:
         return min(timeout_seconds, max_seconds)
 
     def record_overload(self, now: float, delay_seconds: float) -> None:
-        """On the leader: record that its own work has delayed a step by `delay_seconds`."""
-        if delay_seconds >= self._overload_delay_seconds or not self.get_extension_ms(now):
-            self._overload_delay_seconds, self._overload_time = delay_seconds, now
+        """Record that the machine's load has delayed a step by `delay_seconds`."""
+        while self._overloads and self._overloads[-1][1] <= delay_seconds:
+            self._overloads.pop()
+        self._overloads.append((now, delay_seconds))
+        self._expire_overloads(now)
 
     def get_startup_extension_ms(self) -> int:
         """Return the extension until a new leader's application has started, which blocks its loop.
@@ -135,7 +138,13 @@ class FailureDetector:
 
         A successor would have the same load, and get every unanswered request again.
         """
-        if now - self._overload_time > _EXTENSION_LIFETIME_SECONDS:
-            return 0
-        max_seconds = _MAX_EXTENSION_FACTOR * self._options.election_timeout_seconds
-        return round(1000 * min(_EXTENSION_FACTOR * self._overload_delay_seconds, max_seconds))
+        self._expire_overloads(now)
+        options, delay_seconds = self._options, self._overloads[0][1] if self._overloads else 0.0
+        slack_seconds = options.election_timeout_seconds - options.heartbeat_seconds
+        extension_seconds = max(_EXTENSION_FACTOR * delay_seconds - slack_seconds, 0.0)
+        max_seconds = _MAX_EXTENSION_FACTOR * options.election_timeout_seconds
+        return round(1000 * min(extension_seconds, max_seconds))
+
+    def _expire_overloads(self, now: float) -> None:
+        while self._overloads and now - self._overloads[0][0] > _EXTENSION_LIFETIME_SECONDS:
+            self._overloads.popleft()

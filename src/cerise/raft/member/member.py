@@ -35,8 +35,8 @@ from cerise.raft.storage.startup import StoredState
 _MAX_UNAPPLIED_ENTRY_COUNT = 100
 # A member's silence begins at its last response, which precedes its stall.
 _FENCE_STALL_SHARE = 0.7
-# A delay is due to overload if the process has been on a processor for this share of the time.
-_MIN_OVERLOAD_CPU_SHARE = 0.75
+# A delay is due to overload if the process ran or awaited a core for this share of the time.
+_MIN_OVERLOAD_SHARE = 0.75
 # The share of `max_retained_bytes` for whose entries the log has slots before it first grows.
 _RESERVED_SLOT_SHARE = 1 / 8
 # An application that has bound one of these will bind `propose` when it leads.
@@ -80,9 +80,9 @@ class RaftMember:
         self.fence_stall_seconds = _FENCE_STALL_SHARE * self._options.fence_before_stop_seconds
         self._storage_effects: list[StorageEffect] = []
         self._slowdown = SlowdownDetector()
-        # The processor time at the last tick or stall, and when that was. Reading it at every step
-        # would invite a preemption.
-        self._cpu_seconds = self._cpu_time = 0.0
+        # The processor time and the wait for a core at the last tick or stall, and when that was.
+        # Reading them at every step would invite a preemption.
+        self._cpu_seconds = self._queued_seconds = self._cpu_time = 0.0
         self._tick_time = 0.0
         self._reads = ReadQueue()
         self._failed_reads: list[ReadResult] = []
@@ -317,11 +317,16 @@ class RaftMember:
 
         `cpu_seconds` is the processor time of the process since its start.
         """
-        now, detector, leader = self.state.now, self.state.detector, self.core.leader
+        now, leader = self.state.now, self.core.leader
         busy_seconds, elapsed_seconds = cpu_seconds - self._cpu_seconds, now - self._cpu_time
+        queued_seconds = times.queued_seconds - self._queued_seconds
         self._cpu_seconds, self._cpu_time = cpu_seconds, now
-        if leader is not None and busy_seconds >= _MIN_OVERLOAD_CPU_SHARE * elapsed_seconds:
-            detector.record_overload(now, delay_seconds)
+        self._queued_seconds = times.queued_seconds
+        is_overload = busy_seconds + queued_seconds >= _MIN_OVERLOAD_SHARE * elapsed_seconds
+        # A follower records it too, since a takeover only adds to its load.
+        overload_seconds = delay_seconds if is_overload else min(delay_seconds, queued_seconds)
+        self.state.detector.record_overload(now, overload_seconds)
+        if leader is not None:
             leader.update_extension()
         self._advance_tick()
         self.core.handle_local_stall(delay_seconds)
@@ -337,6 +342,7 @@ class RaftMember:
         """Run the checks that are too slow for every step. Call it from `next_tick_time` on."""
         now = self._tick_time = self._cpu_time = self.state.now
         self._cpu_seconds, self._step.needs_control = cpu_seconds, True
+        self._queued_seconds = times.queued_seconds
         self._slowdown.record_times(now, times)
         self._run_checks(has_free_disk)
         heartbeat_count = IDLE_TICK_HEARTBEATS if self._is_healthy() else TICK_HEARTBEATS
