@@ -52,8 +52,19 @@ and it is no worse toward any other region. It takes over when its advantages in
 
 A leader whose own timers are late compares nothing. A member that has handed over is no successor for 30 s, as after stops.
 
+## Another leader, and the gateways
+These took the connection lists' 5 s, because their connections carry load and were never pinged. A queue can delay a ping, but hardly all ten for over 150 ms while the leader's timers are
+punctual. So they are now pinged too, and only total loss counts there. The trigger for gateways is a ping of the leader's own every 0.2 s, since an idle gateway sends only a keepalive every 0.25 s.
+
+| Link blocked; real processes, three idle regions, one trial each | Handover before, s | After |
+| --- | --- | --- |
+| Leader and both gateways; one way | 5.0; 4.9 | 0.49; 0.42 |
+| Two leaders; one way | 4.2; 4.0 | 0.50; 0.45 |
+
+Considered: gateways that tell the followers of a silent leader. It needs a new message, and the followers' reports to reach a leader that may be the one that is deaf.
+
 ## Left
-- A fault between two leaders alone, or toward all gateways, still takes about 5 s, by the connection lists. So does any loss while followers run 0.4.0.
+- A new leader that never reached a gateway still takes about 5 s, by the connection lists. So does any loss while followers run 0.4.0.
 - A processor that is merely slower, or steal time that the guest books as CPU time, looks like overload.
 - Slow reads of sealed rows on the leader's disk move nothing. Followers read none, so there is nothing to compare.
 - The stalling machine's gateway stays in use while it answers within the sites' timeouts.

@@ -5,6 +5,7 @@ from functools import partial
 
 from cerise.reservations.node.path_comparison import PathComparison
 from cerise.transport.redundant_link import CHECK_SECONDS
+from tests.reservations.simulation.nodes import get_gateway_name
 
 _RETRANSMISSION_SECONDS = 0.05
 
@@ -57,6 +58,9 @@ class SimulatedProbes:
         self._check_streams()
 
     def send_ping(self, target, handle_reply):
+        if self._grid.groups[target[0]] is self._node.group:
+            self._ping_gateway(get_gateway_name(*target), handle_reply)
+            return
         self.ping_count += 1
         other = self._grid.groups[target[0]].nodes[target[1]]
         self._send(self._node, other, partial(self._send, other, self._node, handle_reply))
@@ -69,6 +73,11 @@ class SimulatedProbes:
             self._send(other, self._node, partial(handle_result, result))
 
         self._send(self._node, other, partial(comparison.serve_probe, request, reply))
+
+    def _ping_gateway(self, gateway_name, handle_reply):
+        network, names = self._grid.simulation.network, (self._node.name, gateway_name)
+        if network.is_reachable(*names) and network.is_reachable(*reversed(names)):
+            self.call_later(2 * network.local_latency_seconds, handle_reply)
 
     def _send(self, sender, receiver, callback):
         network = self._grid.simulation.network

@@ -4,6 +4,7 @@ import pytest
 
 from cerise.protocol.codes import Status
 from tests.reservations.simulation.grid import SimulatedGrid
+from tests.reservations.simulation.nodes import get_gateway_name
 from tests.reservations.simulation.paths import start_path_comparisons
 from tests.reservations.support import CENTRAL, NORTH, SOUTH
 
@@ -56,6 +57,36 @@ def test_leader_hands_over_to_the_only_follower_without_loss(
     assert count_handovers(grid) == [1, 0, 0]
     paths.probability_by_pair.clear()
     grid.check_final_state()
+
+
+@pytest.mark.parametrize("is_one_way", [False, True])
+@pytest.mark.parametrize("fault", ["gateways", "peer_leader"])
+def test_leader_that_is_cut_off_hands_over_within_a_second(fault, is_one_way):
+    grid, _, _ = create_grid(0)
+    run_load(grid, 0.3)
+    leader, names = grid.groups[NORTH].get_leader(), [get_gateway_name(NORTH, x) for x in (0, 1)]
+    if fault == "peer_leader":
+        names = [grid.groups[CENTRAL].get_leader().name]
+    grid.simulation.network.partition([leader.name], names, one_way=is_one_way)
+
+    run_load(grid, 0.8)
+
+    check_timely_acceptances(grid)
+    assert max(count_handovers(grid)) == 1
+
+
+@pytest.mark.parametrize(("replica_count", "gateway_count"), [(1, 1), (3, 2)])
+def test_leader_stays_if_it_reaches_a_gateway_or_no_follower_does(replica_count, gateway_count):
+    grid, _, _ = create_grid(0)
+    run_load(grid, 0.3)
+    grid.simulation.network.partition(
+        [node.name for node in list_nodes_leader_first(grid, NORTH)[:replica_count]],
+        [get_gateway_name(NORTH, index) for index in range(gateway_count)],
+    )
+
+    run_load(grid, 2)
+
+    assert count_handovers(grid) == [0, 0, 0]
 
 
 @pytest.mark.parametrize("probability", [0.05, 0.2, 0.5, 1])

@@ -1,7 +1,7 @@
-"""Moves the leadership off a replica whose paths to other regions lose packets.
+"""Moves the leadership off a replica whose paths to other regions, or to its gateways, are faulty.
 
-While one of the leader's streams is impaired, every member sends the same pings to the followers
-of the other regions. A fault that the members share changes nothing (journal/degraded-leader.md).
+While one of the leader's streams is impaired, or no gateway answers it, every member sends the same
+pings to them. A fault that the members share changes nothing (journal/degraded-leader.md).
 """
 
 import math
@@ -15,8 +15,8 @@ import numpy as np
 import structlog
 from numpy.typing import NDArray
 
+from cerise.config.alliance import Role
 from cerise.config.topology import MAX_REGION_COUNT
-from cerise.reservations.destinations import MAX_SLOT_COUNT
 from cerise.reservations.node.replica import Replica
 
 PING_COUNT = 10
@@ -30,14 +30,19 @@ _RETRY_SECONDS = 0.5
 _MIN_TOTAL_ADVANTAGE = 1.0
 # A follower may have this much more of its pings to a region delayed, and still count as equal.
 _MAX_DISADVANTAGE = 0.1
+# The leader pings its gateways this long after the last reply, and then at each check.
+_GATEWAY_PING_SECONDS = 0.2
+# They are impaired for this range of times since that reply. Later, the connection lists decide.
+_GATEWAY_SILENCE_SECONDS = (0.3, 5.0)
+_MAX_TARGET_COUNT = 1024
 
 _logger = structlog.get_logger(__name__)
 
-# A replica's region and slot.
+# The region and slot of another region's replica, or the region and index of an own gateway.
 Target = tuple[int, int]
 # In seconds, by [target, ping]. A ping without a reply has infinity.
 RoundTrips = NDArray[np.float64]
-_Targets = Annotated[list[Target], msgspec.Meta(max_length=MAX_REGION_COUNT * MAX_SLOT_COUNT)]
+_Targets = Annotated[list[Target], msgspec.Meta(max_length=_MAX_TARGET_COUNT)]
 
 
 class ProbeHost(Protocol):
@@ -48,7 +53,7 @@ class ProbeHost(Protocol):
     def call_later(self, delay_seconds: float, callback: Callable[[], None]) -> None: ...
 
     def send_ping(self, target: Target, handle_reply: Callable[[], None]) -> None:
-        """Use a connection that carries no stream, or the leader's load would delay its pings."""
+        """Use the connection that `target` has opened, on which a follower sends nothing else."""
 
     def request_probe(
         self, slot: int, request: bytes, handle_result: Callable[[bytes], None]
@@ -84,32 +89,41 @@ class Probe:
 def compute_advantage(
     leader: RoundTrips,
     follower: RoundTrips,
-    regions: NDArray[np.int64],
+    groups: NDArray[np.int64],
     impaired_regions: Collection[int],
     tolerance_seconds: float,
 ) -> float:
     """Return the share of the leader's pings to an impaired region that only it had delayed.
 
-    It is 0 if the follower is worse toward any region. `regions` has each target's region. A ping
-    is delayed if it took `tolerance_seconds` longer than the fastest one to its target.
+    It is 0 if the follower is worse toward any of the targets' `groups`. A ping is delayed if it
+    took `tolerance_seconds` longer than the fastest one to its target.
     """
     limits = np.minimum(leader, follower).min(axis=1, keepdims=True) + tolerance_seconds
     is_reached, advantage = np.isfinite(limits[:, 0]), 0.0
-    for region in set(regions[is_reached].tolist()):
-        is_selected = is_reached & (regions == region)
-        leader_share = float((leader > limits)[is_selected].mean())
-        follower_share = float((follower > limits)[is_selected].mean())
+    for group in set(groups[is_reached].tolist()):
+        is_selected = is_reached & (groups == group)
+        is_loaded, region = divmod(group, MAX_REGION_COUNT)
+        # A queue on a loaded connection looks like loss, so only total loss counts there.
+        leader_share, follower_share = (
+            float(
+                np.isinf(each[is_selected]).all()
+                if is_loaded
+                else (each > limits)[is_selected].mean()
+            )
+            for each in (leader, follower)
+        )
         if follower_share > leader_share + _MAX_DISADVANTAGE:
             return 0.0
         # If both lose packets, chance decides which of them loses more.
-        if region in impaired_regions and follower_share == 0:
+        if region in impaired_regions and not (follower > limits)[is_selected].any():
             advantage = max(advantage, leader_share)
     return advantage
 
 
 class _Comparison(NamedTuple):
     term: int
-    regions: NDArray[np.int64]
+    # Each target's region, plus MAX_REGION_COUNT if its connection to the leader carries load.
+    groups: NDArray[np.int64]
     impaired_regions: list[int]
     own_probe: Probe
     round_trips_by_slot: dict[int, RoundTrips]
@@ -123,14 +137,17 @@ class PathComparison:
         self._impaired_check_counts: Counter[int] = Counter()
         self._advantage_by_slot: dict[int, float] = {}
         self._next_comparison_seconds = 0.0
+        self._gateway_reply_seconds = -math.inf
 
     def check_streams(self) -> None:
-        """Start a comparison if a stream has been impaired for a while."""
+        """Start a comparison if a stream, or every gateway, has been impaired for a while."""
         replica, now = self._replica, self._host.get_monotonic_seconds()
         peers = [] if replica.leader is None else replica.peers.list_impaired_peers(now)
         counts = Counter({peer: self._impaired_check_counts[peer] + 1 for peer in peers})
         self._impaired_check_counts = counts
         regions = [peer for peer in peers if counts[peer] >= _MIN_IMPAIRED_CHECK_COUNT]
+        if self._check_gateways(now):
+            regions.append(replica.machine.region)
         if regions and now >= self._next_comparison_seconds:
             self._start_comparison(regions)
 
@@ -140,6 +157,24 @@ class PathComparison:
         self._host.call_later(
             self._get_probe_seconds(), lambda: reply(probe.round_trips.astype("<f8").tobytes())
         )
+
+    def _check_gateways(self, now: float) -> bool:
+        """Ping them if that is due, and return whether they are impaired."""
+        if self._replica.leader is None:
+            self._gateway_reply_seconds = -math.inf
+            return False
+        silence_seconds = now - self._gateway_reply_seconds
+        if silence_seconds >= _GATEWAY_PING_SECONDS:
+            for target in self._list_gateways():
+                self._host.send_ping(target, self._record_gateway_reply)
+        return _GATEWAY_SILENCE_SECONDS[0] < silence_seconds < _GATEWAY_SILENCE_SECONDS[1]
+
+    def _record_gateway_reply(self) -> None:
+        self._gateway_reply_seconds = self._host.get_monotonic_seconds()
+
+    def _list_gateways(self) -> list[Target]:
+        region = self._replica.machine.region
+        return [(region, x.index) for x in self._replica.alliance.list_nodes(Role.GATEWAY, region)]
 
     def _get_probe_seconds(self) -> float:
         """Return the time for which replies count: the last ping has as long as a vote."""
@@ -151,15 +186,15 @@ class PathComparison:
     def _start_comparison(self, impaired_regions: list[int]) -> None:
         replica, host = self._replica, self._host
         regions = replica.alliance.topology.regions
-        targets = [
-            (peer, slot)
+        group_by_target = {
+            (peer, slot): peer + MAX_REGION_COUNT * (slot == replica.peers.get_leader_slot(peer))
             for peer in replica.peers.channel_peers
             for slot in range(regions[peer].replica_count)
-            if slot != replica.peers.get_leader_slot(peer)
-        ]
+        } | dict.fromkeys(self._list_gateways(), replica.machine.region + MAX_REGION_COUNT)
+        targets = list(group_by_target)
         comparison = _Comparison(
             replica.raft.term,
-            np.array([peer for peer, _ in targets], np.int64),
+            np.array(list(group_by_target.values()), np.int64),
             impaired_regions,
             Probe(host, targets),
             {},
@@ -190,7 +225,7 @@ class PathComparison:
                 if advantage := compute_advantage(
                     probe.round_trips,
                     round_trips,
-                    comparison.regions,
+                    comparison.groups,
                     comparison.impaired_regions,
                     tolerance_seconds,
                 ):

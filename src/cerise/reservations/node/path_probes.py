@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 
 from cerise.config.alliance import Role
-from cerise.errors import AuthorizationError, CeriseError
+from cerise.errors import AuthorizationError, CeriseError, InputError
 from cerise.reservations.node.path_comparison import PathComparison, Target
 from cerise.reservations.node.replica import Replica
 from cerise.transport import Connection, Link, Router
@@ -18,10 +18,7 @@ _FOLLOWER_CHECK_SECONDS = 0.25
 
 
 class PathProbes:
-    """Implements `ProbeHost`. `router` belongs to the replica's listener.
-
-    A ping takes the connection that its target has opened, on which a follower sends no stream.
-    """
+    """Implements `ProbeHost`. `router` belongs to the replica's listener."""
 
     def __init__(
         self, replica: Replica, router: Router, get_member_link: Callable[[int], Link]
@@ -67,6 +64,9 @@ class PathProbes:
         async def perform_call() -> None:
             try:
                 result = await callee.call(method, request, timeout_seconds=_CALL_TIMEOUT_SECONDS)
+            except InputError:
+                # A gateway has no such method, and its error is as good a reply.
+                result = b""
             except CeriseError:
                 return
             handle_result(result)
@@ -80,7 +80,8 @@ class PathProbes:
 
     def _add_connection(self, connection: Connection) -> None:
         peer = connection.peer
-        if peer.role is Role.REPLICA and peer.region_index != self._replica.machine.region:
+        is_local = peer.region_index == self._replica.machine.region
+        if peer.role is (Role.GATEWAY if is_local else Role.REPLICA):
             target = peer.region_index, peer.index
             self._connections[target] = [*self._list_connections(target), connection]
 
