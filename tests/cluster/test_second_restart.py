@@ -5,8 +5,10 @@ from unittest import mock
 
 import pytest
 
+from cerise.client import Client
 from cerise.cluster.recovery import _call_member
 from cerise.errors import AuthorizationError
+from cerise.identity.tokens import TokenRole
 from cerise.raft.driver.administrator_calls import Resume
 from cerise.runtime.context import NodeContext
 from tests.cluster.shifts import (
@@ -17,6 +19,7 @@ from tests.cluster.shifts import (
 )
 from tests.support.clusters import (
     format_topology,
+    issue_test_token,
     run_cerise,
     run_cerise_json,
     run_cluster,
@@ -66,6 +69,10 @@ def test_operator_resumes_region_after_power_loss(cluster):
         cluster.start_node(REPLICAS[1], wait=False)
         action = wait_until(lambda: cluster.get_node_status(REPLICAS[0]).get("action"))
         assert "cerise node resume" in action
+        with Client(cluster.path, issue_test_token(cluster, TokenRole.VIEWER)) as viewer:
+            wait_until(
+                lambda: getattr(viewer.get_health("north").replicas[0], "action", "") == action
+            )
         assert b"cerise_raft_needs_resumption 1.0" in cluster.fetch_admin_page(
             REPLICAS[0], "/metrics"
         )

@@ -291,6 +291,8 @@ def test_banner_names_overload_wrong_clocks_and_a_rebuild(page):
         "leader.rejection_cause = 'overloaded'": f"{outage} its leader is overloaded",
         "leader.rejection_cause = 'clock'": f"{outage} its clocks disagree",
         "leader.rejection_cause = 'rebuilding'": f"{outage} it is rebuilding",
+        "leader.is_leader = false; leader.action = 'run X'": "north has no leader (run X)",
+        "leader.rejection_cause = 'clock'; leader.action = 'run X'": "clocks disagree (run X)",
         "gateway.reason_counts.overloaded++": "north-gateway-0 rejects some requests as overload",
         "gateway.answer_counts.unknown += 1": "north-gateway-0 gets no decision in time",
     }.items():

@@ -10,7 +10,7 @@ import pytest
 
 from cerise.raft.core import absence, fencing
 from cerise.raft.core.leader import Leader
-from cerise.raft.core.messages import Append, ChunkResponse
+from cerise.raft.core.messages import Append, ChunkResponse, VoteResponse
 from cerise.raft.core.resumption import attest_members
 from cerise.raft.driver.administrator_calls import describe_member
 from tests.raft.planted_bugs import SAFETY_VIOLATION, mutate_function
@@ -213,6 +213,21 @@ def test_fenced_member_rejoins_beside_a_hung_disk(hung_index, is_window_full):
     scenario.commit_payload(b"without the hung disk")
     running[hung_index].is_disk_stalled = False
     finish_scenario(scenario)
+
+
+def test_status_names_no_recovery_before_a_starting_member_has_reported_its_disk():
+    scenario = Scenario()
+    for node in scenario.nodes:
+        node.crash(is_power_loss=True)
+    first, second, _ = scenario.nodes
+    first.start()
+    scenario.run_for(3.0)
+    scenario.network.should_hold = lambda packet: isinstance(packet.message, VoteResponse)
+
+    second.start()
+    scenario.run_for(0.2)
+
+    assert describe_member(first.raft)["action"] is None
 
 
 def test_status_names_the_resumption_after_a_crash_beside_a_recently_silent_member():

@@ -423,6 +423,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     rejection_cause: str = ""
     # Whether this replica knows a leader.
     has_leader: bool = True
+    # What an administrator must do so that the region decides, with the command. Usually empty.
+    action: str = ""
 
 
 ControlCall = (

@@ -1,6 +1,7 @@
 """A recovered region decides nothing while any other region may have records that it lacks."""
 
 from cerise.protocol.codes import Kind, Status
+from cerise.reservations.node.control_service import get_status
 from cerise.reservations.node.metrics import describe_replica
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.test_simulation import isolate_region
@@ -24,6 +25,7 @@ def test_rebuild_awaits_an_unreachable_region_and_names_it():
     status = describe_replica(grid.groups[CENTRAL].get_leader().application)
 
     assert (status["rejection_cause"], status["awaited_regions"]) == ("rebuilding", ["region2"])
+    assert "region2" in get_status(grid.groups[CENTRAL].get_leader().application).action
     assert (shift.last_status, second_shift.last_status) == (Status.REJECTED, Status.REJECTED)
     grid.simulation.network.heal()
     grid.simulation.run_for(3)

@@ -6,11 +6,11 @@ import { assessResponses } from "./responses.js";
 
 const REJECTION_CAUSES = {
   clock: "its clocks disagree",
-  cold_start: "it has restarted, and awaits the other regions (see cerise node status)",
+  cold_start: "it has restarted, and awaits the other regions",
   disk_full: "its leader's disk is nearly full",
   overloaded: "its leader is overloaded",
   rebuilding: "it is rebuilding its bookings",
-  rolled_back: "it has lost log entries, and needs a recovery (see cerise node status)",
+  rolled_back: "it has lost log entries",
 };
 
 export function isDeciding(health) {
@@ -65,15 +65,20 @@ function describeMissingLeader(health) {
   return health.replicas.some(Boolean) ? "has no leader" : "has no gateway that reaches its replicas";
 }
 
+function describeAction(replicas) {
+  const action = replicas.find((replica) => replica?.action)?.action;
+  return action ? ` (${action})` : "";
+}
+
 function listOutages(state, responses) {
   return state.region_names.flatMap((name, index) => {
     const leader = getLeader(state.health[index]);
-    if (!leader) return [`${name} ${describeMissingLeader(state.health[index])}`];
+    if (!leader) return [`${name} ${describeMissingLeader(state.health[index])}${describeAction(state.health[index]?.replicas ?? [])}`];
     const peers = leader.streams.filter((stream) => !isStreamUsable(stream) && getLeader(state.health[stream.peer_region]));
     const hasUnconfirmedLine = state.directions.some((each) => each.source === name && each.unconfirmed);
     const cause = REJECTION_CAUSES[leader.rejection_cause] ?? leader.rejection_cause;
     return [
-      ...(cause ? [`${name} rejects requests, because ${cause}`] : []),
+      ...(cause ? [`${name} rejects requests, because ${cause}${describeAction([leader])}`] : []),
       ...(!cause && responses[index].isOutage ? [`${name} turns every request away`] : []),
       ...peers.map((stream) => `${name} cannot reach ${state.region_names[stream.peer_region]}`),
       ...(hasUnconfirmedLine ? [`${name} has unconfirmed lines`] : []),

@@ -105,6 +105,8 @@ class RaftCore:
             state.report_superseded_incarnation_id(message.slot, message.incarnation_id)
             return False
         contact = state.contact_by_slot[message.slot]
+        if message.incarnation_id != contact.incarnation_id:
+            contact.disk_state = None
         contact.contact_time, contact.incarnation_id = state.now, message.incarnation_id
         if message.term > state.hard_state.term:
             self._abandon_role()

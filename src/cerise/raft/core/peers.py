@@ -12,8 +12,8 @@ _MAX_SILENCE_BEFORE_RESET_SECONDS = 1.0
 class PeerContact(ContactRegisters):
     # When the peer's process was seen to end.
     reset_time = -math.inf
-    # From the peer's last answer to a vote request.
-    disk_state = DiskState.UNVERIFIED
+    # From the last answer of the peer's current incarnation to a vote request.
+    disk_state: DiskState | None = None
 
     def record_disconnect(self, now: float, idle_seconds: float) -> None:
         if idle_seconds < _MAX_SILENCE_BEFORE_RESET_SECONDS:

@@ -12,6 +12,7 @@ from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
 from cerise.protocol.codes import INTERVAL_MS
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS, UNUSABLE_CLOCK_STATES
+from cerise.raft.driver.administrator_calls import describe_member
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.node.line_exports import serve_line_export
 from cerise.reservations.node.line_reports import serve_line_report
@@ -111,9 +112,21 @@ def _find_rejection_cause(replica: Replica) -> str:
     return "rebuilding" if replica.machine.get_register("rebuilding_mask") != 0 else ""
 
 
+def _find_action(replica: Replica, rejection_cause: str) -> str:
+    if rejection_cause == "rolled_back":
+        return describe_rollback(replica.alliance, replica.machine.region)
+    if rejection_cause == "cold_start":
+        return describe_cold_start(replica)
+    if rejection_cause == "rebuilding" and (names := list_awaited_regions(replica)):
+        return f"the rebuild waits for {', '.join(names)}; if this lasts, start or reconnect them"
+    command = format_recovery_command(replica.alliance, replica.machine.region)
+    return str(describe_member(replica.raft, command)["action"] or "")
+
+
 def get_status(replica: Replica) -> control.ReplicaStatus:
     machine = replica.machine
     topology = replica.alliance.topology
+    rejection_cause = _find_rejection_cause(replica)
     return control.ReplicaStatus(
         is_leader=replica.leader is not None,
         is_recovering=replica.raft.is_recovering,
@@ -123,7 +136,8 @@ def get_status(replica: Replica) -> control.ReplicaStatus:
         accepted_count=machine.get_register("accepted_count"),
         refused_count=machine.get_register("refused_count"),
         open_count=machine.get_register("open_count"),
-        rejection_cause=_find_rejection_cause(replica),
+        rejection_cause=rejection_cause,
+        action=_find_action(replica, rejection_cause),
         has_leader=replica.raft.leader_slot is not None,
         streams=[
             control.StreamStatus(

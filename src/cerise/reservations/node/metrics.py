@@ -11,12 +11,7 @@ from prometheus_client.core import (
 )
 from prometheus_client.registry import Collector
 
-from cerise.reservations.node.control_service import (
-    describe_cold_start,
-    describe_rollback,
-    get_status,
-    list_awaited_regions,
-)
+from cerise.reservations.node.control_service import get_status, list_awaited_regions
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.statistics import BOUNDS_SECONDS, ORIGIN_NAMES, STAGE_NAMES, Statistics
 
@@ -50,15 +45,12 @@ def _collect_statistics(statistics: Statistics) -> Iterator[Metric]:
 
 def describe_replica(replica: Replica) -> dict[str, object]:
     status, machine = get_status(replica), replica.machine
-    rollback_action = describe_rollback(replica.alliance, machine.region)
+    fields = msgspec.to_builtins(status)
+    # In /status, any action of the role would replace Raft's, which may name a duplicate process.
+    if status.rejection_cause not in ("rolled_back", "cold_start"):
+        del fields["action"]
     return {
         **({} if replica.can_store_shifts() else {"action": _SEALING_ACTION}),
-        **({"action": rollback_action} if status.rejection_cause == "rolled_back" else {}),
-        **(
-            {"action": describe_cold_start(replica)}
-            if status.rejection_cause == "cold_start"
-            else {}
-        ),
         "leader": status.is_leader,
         "log_version": machine.log_version,
         "region_epochs": machine.streams.epochs,
@@ -66,7 +58,7 @@ def describe_replica(replica: Replica) -> dict[str, object]:
         # Whether a recovery may help although the group has a leader.
         "needs_recovery": bool(machine.streams.halted_regions or replica.host.files.corrupt_names)
         or replica.raft.get_clock_state() == "ahead",
-        **msgspec.to_builtins(status),
+        **fields,
     }
 
 
