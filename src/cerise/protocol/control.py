@@ -290,6 +290,9 @@ class ScanShifts(Call, frozen=True, kw_only=True):
 class ListShifts(ScanShifts, frozen=True, kw_only=True):
     """Like ScanShifts, for the shifts that hold capacity and whose window has not passed."""
 
+    # A page has at most this many shifts. 0 leaves that to the replica, as does release 0.4.0.
+    limit: int = 0
+
 
 class DeletionMark(NamedTuple):
     """Upper bounds of the deleted shifts and refusals that a reader of events started without.

@@ -245,7 +245,7 @@ class ShiftEndpoints:
         page, rows = ShiftPage(b"", cursor, has_more=True), b""
         max_size = MAX_BATCH_SIZE * ROW_RECORD.size
         while page.has_more and len(rows) < max_size:
-            call = ListShifts(cursor=page.next_cursor)
+            call = ListShifts(cursor=page.next_cursor, limit=MAX_BATCH_SIZE)
             result = await self._services.execute_call(request.principal, call)
             page = msgspec.msgpack.decode(result, type=ShiftPage)
             rows += page.rows[: max_size + ROW_RECORD.size - len(rows)]

@@ -135,7 +135,10 @@ def _create_scan_job(machine: StateMachine, call: control.ScanShifts, selection:
         )
     start_key: Key = control.SCAN_CURSOR.unpack(call.cursor) if call.cursor else MIN_KEY
     selection = selection._replace(min_id_time_ms=start_key[0] >> 16)
+    max_count = 0
     if isinstance(call, control.ListShifts):
+        check_range("limit", call.limit, 0, MAX_INTEGER)
+        max_count = min(call.limit, control.MAX_PAGE_ROW_COUNT)
         start_interval = max(selection.start_interval, machine.get_register("current_interval"))
         selection = selection._replace(include_released=False, start_interval=start_interval)
     if zone := machine.store.find_deleted_zone(selection._replace(status_mask=~REFUSED_MASK)):
@@ -149,7 +152,7 @@ def _create_scan_job(machine: StateMachine, call: control.ScanShifts, selection:
             "refusals for this period were deleted after refusal_retention_seconds; there is data "
             f"from {_format_time_after(zone.max_timestamp)}, so pass at least that time as --since"
         )
-    read_page = machine.store.create_page_reader(selection, start_key)
+    read_page = machine.store.create_page_reader(selection, start_key, max_count)
     directions = machine.list_members(selection.direction) or [selection.direction]
     attested_flag = machine.get_attested_flag(selection.direction)
     return partial(_read_shift_page, read_page, directions, attested_flag)

@@ -156,17 +156,18 @@ class ShiftStore:
         return StoreView(selection, self.file_set.rows, live_rows, frozen_rows)
 
     def create_page_reader(
-        self, selection: Selection, start_key: Key
+        self, selection: Selection, start_key: Key, max_count: int = 0
     ) -> Callable[[], tuple[Records, Key | None]]:
         """Return a job that reads a scan's page. A page of old IDs copies no recent live rows."""
         end_ms = self.file_set.max_unfiltered_id_time_ms + 1
         selection = selection._replace(min_id_time_ms=start_key[0] >> 16)
         if not self.has_many_live_rows or selection.min_id_time_ms >= end_ms:
-            return partial(self.create_view(selection).read_page_with_attestations, start_key)
+            view = self.create_view(selection)
+            return partial(view.read_page_with_attestations, start_key, max_count)
         view = self.create_view(selection._replace(max_id_time_ms=end_ms))
 
         def read_page() -> tuple[Records, Key]:
-            rows, next_key = view.read_page_with_attestations(start_key)
+            rows, next_key = view.read_page_with_attestations(start_key, max_count)
             return rows, next_key or (end_ms << 16, 0, 0, 0)
 
         return read_page

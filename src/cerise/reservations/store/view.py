@@ -118,13 +118,15 @@ class StoreView:
             return rows[:max_count], get_key(rows[max_count])
         return rows, end_key
 
-    def read_page_with_attestations(self, start_key: Key) -> tuple[Records, Key | None]:
+    def read_page_with_attestations(
+        self, start_key: Key, max_count: int = 0
+    ) -> tuple[Records, Key | None]:
         """Like `read_page`, but a line's page also has all attestation records of its shifts.
 
         A record has its shift's ID time, but all shifts of that millisecond may lie between them.
         The added records are out of key order, and may be duplicates.
         """
-        rows, next_key = self.read_page(start_key)
+        rows, next_key = self.read_page(start_key, max_count)
         if self.selection.direction == ANY:
             return rows, next_key
         revoked_times_ms = rows["id_high"][rows["status"] == Status.REVOKED] >> 16
