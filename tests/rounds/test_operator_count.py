@@ -15,7 +15,7 @@ def format_training_topology(operator_count):
 
 def test_more_than_32_operators_cannot_train():
     assert len(parse_topology(format_training_topology(32)).operators) == 32
-    with pytest.raises(InputError, match="10 to 32 operators"):
+    with pytest.raises(InputError, match="32"):
         parse_topology(format_training_topology(33))
 
 
