@@ -8,6 +8,7 @@ from click.testing import CliRunner
 from cerise.cli import init, member
 from cerise.config.alliance import ManifestFile, decode_alliance, encode_alliance, load_alliance
 from cerise.config.sharing import SharingSettings
+from tests.support.clusters import create_cluster, format_topology
 
 
 def test_revision_has_only_settings_of_the_first_release_in_its_tables(stored, tmp_path):
@@ -27,6 +28,16 @@ def test_revision_has_only_settings_of_the_first_release_in_its_tables(stored, t
     )
     for table in ("reservations", "raft", "training", "privacy"):
         assert revised[table].keys() <= original[table].keys()
+
+
+def test_standby_is_no_node_to_the_clients_of_earlier_releases(tmp_path):
+    topology = format_topology(standby_region="south")
+    names = [node.name for node in create_cluster(tmp_path, topology).alliance.nodes]
+
+    document = json.loads((tmp_path / "alliance.json").read_bytes())["alliance"]
+
+    assert names[-2:] == ["north-replica-standby", "north-gateway-standby"]
+    assert [node["name"] for node in document["nodes"]] == names[:-2]
 
 
 def test_alliance_of_the_first_release_has_no_share(stored):

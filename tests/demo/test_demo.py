@@ -66,6 +66,7 @@ def test_demo_keeps_the_promises_and_leaves_nothing() -> None:
     )
     assert later_start != first_start
     assert [check.status for check in report.promises] == ["held"] * 5
+    assert "a standby in south follows north" in narration
     assert "replica" in report.killed_leader
     assert sum(line.startswith("FAULT") for line in narration) == 2
     (path,) = (Path(line.rpartition(", in ")[2]) for line in narration if "processes" in line)

@@ -16,7 +16,7 @@ from cerise.runtime import context as context_module
 from cerise.runtime import lease
 from cerise.runtime.context import NodeContext
 from cerise.runtime.gossip import Update
-from tests.support.clusters import create_cluster
+from tests.support.clusters import create_cluster, format_topology
 from tests.support.event_loop import run_in_loop
 
 GATEWAY = "north-gateway-0"
@@ -88,6 +88,20 @@ async def test_gateway_needs_most_replicas_and_only_those_that_have_caught_up(
         assert context.has_lease
         clock.seconds += 0.2
         assert not context.has_lease
+
+
+@run_in_loop
+async def test_most_replicas_of_the_standby_region_renew_a_lease_too(tmp_path, clock):
+    cluster = create_cluster(tmp_path, format_topology(standby_region="south"))
+    async with keep_lease(cluster, GATEWAY) as (context, peers):
+        names = NORTH[0], "north-replica-standby", SOUTH[0], *CENTRAL
+        peers.has_lease_by_name = dict.fromkeys(names, True)
+        await run_pending_steps()
+        assert not context.has_lease
+
+        peers.has_lease_by_name[SOUTH[1]] = True
+        await run_pending_steps()
+        assert context.has_lease
 
 
 @run_in_loop
@@ -174,3 +188,9 @@ def test_replica_that_restarts_during_the_wait_does_not_count(stopped_cluster):
     confirm_without_gateway(stopped_cluster, restart_replica(SOUTH[0]))
     with pytest.raises(UnavailableError, match="NOT confirmed in north,"):
         confirm_without_gateway(stopped_cluster, restart_replica(NORTH[0]))
+
+
+def test_standby_region_must_keep_the_revocation_during_the_wait_too(tmp_path):
+    cluster = create_cluster(tmp_path, format_topology(standby_region="south"))
+    with pytest.raises(UnavailableError, match="NOT confirmed in south,"):
+        confirm_without_gateway(cluster, lambda name, seconds: name in SOUTH[:2] and seconds > 0)

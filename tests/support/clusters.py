@@ -34,10 +34,12 @@ def format_topology(
     limit_mw: int = 400,
     settings: str = "[training]\nenabled = false",
     has_long_timeouts: bool = True,
+    standby_region: str | None = None,
 ) -> str:
     """Return a topology file whose regions form a chain, with operators `op0`, `op1` and so on.
 
     Operator `i` is at home in region `i`, modulo the region count. `settings` is appended.
+    The first region has its standby, if any, in `standby_region`.
     With `has_long_timeouts`, it is merged with LONG_TIMEOUTS unless it sets `deadline_ms`.
     """
     if has_long_timeouts and "deadline_ms" not in settings:
@@ -45,6 +47,8 @@ def format_topology(
         settings = f"{before}\n{LONG_TIMEOUTS}{after}"
     names = list(region_names)
     tables = [f'[[region]]\nname = "{name}"\ngateway_count = {gateway_count}' for name in names]
+    if standby_region is not None:
+        tables[0] += f'\nstandby_region = "{standby_region}"'
     tables += [
         f'[[line]]\nname = "{first}-{second}"\nregions = ["{first}", "{second}"]\n'
         f"limit_mw = {limit_mw}"

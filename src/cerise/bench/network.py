@@ -42,7 +42,8 @@ class WideAreaNetwork:
     ) -> None:
         self._cluster = LocalCluster(cluster_directory)
         self._round_trip_ms = round_trip_ms
-        nodes = [*self._cluster.alliance.nodes, *future_nodes]
+        alliance = self._cluster.alliance
+        nodes = [*alliance.nodes, *future_nodes]
         self._overrides: dict[str, dict[str, tuple[str, int]]] = {node.name: {} for node in nodes}
         # The proxy's "regions" are only labels of a route's two ends. Here each node has its own.
         self._labels = {node.name: index for index, node in enumerate(nodes)}
@@ -53,7 +54,7 @@ class WideAreaNetwork:
         self._exit_stack = ExitStack()
         self._pairs_by_proxy: dict[tuple[int, bool, Role | None], list[NodePair]] = {}
         for source, target in itertools.product(nodes, nodes):
-            is_wide_area = source.region_index != target.region_index
+            is_wide_area = alliance.get_location(source) != alliance.get_location(target)
             if _is_dialed_by(target, source) and (is_wide_area or has_local_proxies):
                 # Separate processes keep a round's uploads from delaying the prepares and votes.
                 key = source.region_index, is_wide_area, None if has_local_proxies else target.role

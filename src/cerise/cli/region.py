@@ -39,7 +39,7 @@ def command() -> None:
     "--from",
     "source_name",
     metavar="NODE",
-    help="Start from this replica's disk. Default: the disk with the most committed entries.",
+    help="Start from this replica's disk. Default: the standby, or else the newest disk.",
 )
 @click.option("--discard-log", is_flag=True, help="Start from an empty log, and use no disk.")
 @click.option("--confirm", is_flag=True, help="Carry out the plan. Without it, nothing is changed.")
@@ -86,6 +86,8 @@ def recover_region(
     status, shifts = wait_until_serving(cluster, region_index, timeout_seconds, report_progress)
     rows = _describe_shifts(topology, shifts)
     lines = [f"Region {region_name} serves in epoch {status['epoch']}."]
+    if (standby := cluster.alliance.find_standby(region_index)) and status["name"] == standby.name:
+        lines.append(f"{standby.name} leads it until all of its replicas run and have caught up.")
     if status["unconfirmed_lines"]:
         lines.append(
             f"Changes to {', '.join(status['unconfirmed_lines'])} may be lost. These lines take no "
@@ -115,7 +117,7 @@ def recover_from_node(
     region_name = alliance.topology.regions[node.region_index].name
     command_line = f"{format_recovery_command(alliance, node.region_index)} --cluster AUTHORITY"
     authority = ClusterDirectory(directory.path.parent.parent)
-    if not authority.authority_key_path.exists() or node.host not in LOCAL_HOSTS:
+    if not authority.authority_key_path.exists() or node.host not in LOCAL_HOSTS or node.is_standby:
         raise InputError(
             f"the authority recovers a region; start its replicas, and run `{command_line}`"
         )

@@ -497,7 +497,7 @@ class AsyncClient:
         channel = self._channels.get(region_index)
         if channel is None:
             channel = self._channels[region_index] = RegionChannel(
-                self.alliance.list_nodes(Role.GATEWAY, region_index),
+                self.alliance.list_nodes(Role.GATEWAY, region_index, includes_standby=True),
                 self._tracker,
                 self._token,
                 self._revocations.handle_revocation,

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import random
 import threading
 import time
@@ -26,6 +27,8 @@ from cerise.protocol.wire import ShiftChange, ShiftResponse, SiteFrame, encode_f
 MANIFEST_CHECK_SECONDS = 300.0
 _REFUSAL_RETRY_SECONDS = 5.0
 _SEARCH_ATTEMPT_SECONDS = 1.0
+# If no gateway of the region has answered for this long, they may have been replaced.
+_OUTAGE_SECONDS = 2.0
 _MAX_CONCURRENT_CALL_COUNT = 4
 _TAG_MASK = (1 << 32) - 1
 
@@ -74,6 +77,8 @@ class RegionChannel:
         self._signal = ChangeSignal()
         self._is_closed = self._is_manifest_check = False
         self._search_task: asyncio.Task[None] | None = None
+        # The first attempt to connect, without a working link, since the last WELCOME.
+        self._outage_time = math.inf
         self._next_tag = self._call_number = 0
         self._exchanges_by_tag: dict[int, _Exchange] = {}
         self._call_results: dict[int, bytes | CeriseError | None] = {}
@@ -111,7 +116,9 @@ class RegionChannel:
 
     def handle_revision(self) -> None:
         """Follow the tracker's manifest."""
-        gateways = self._tracker.alliance.list_nodes(Role.GATEWAY, self._region_index)
+        gateways = self._tracker.alliance.list_nodes(
+            Role.GATEWAY, self._region_index, includes_standby=True
+        )
         self._pool.set_gateways(gateways, time.monotonic())
         for link in list(self._pool.links):
             cast(GatewayConnection, link.transport).close_if_revoked()
@@ -197,6 +204,10 @@ class RegionChannel:
 
     def open_connection(self, link: Link) -> GatewayConnection:
         ask = None if self._is_manifest_check else self._ask_other_gateways
+        now = time.monotonic()
+        self._outage_time = math.inf if self.is_connected else min(self._outage_time, now)
+        if ask is not None and now - self._outage_time > _OUTAGE_SECONDS:
+            ask(link.gateway.name)
         return GatewayConnection(self._session, link, self._tracker, self._signal, ask)
 
     def call_at(self, due_time: float, callback: Callable[[float], None]) -> None:
@@ -230,6 +241,7 @@ class RegionChannel:
             for shift in self._tracker.codec.decode_responses(payload):
                 self._handle_revocation(shift)
         elif kind == SiteFrame.WELCOME:
+            self._outage_time = math.inf
             welcome = msgspec.json.decode(payload, type=wire.Welcome)
             if welcome.manifest_revision > self._tracker.alliance.revision:
                 self._request_manifest(link)

@@ -14,7 +14,7 @@ from cerise.protocol.wire import SiteFrame, Welcome, encode_frame
 # Long enough for the handshake queue after a power loss. Other gateways are tried meanwhile.
 CONNECT_TIMEOUT_SECONDS = 8.0
 # The second connection follows the first after this long, whether or not that is open by then.
-_STANDBY_DELAY_SECONDS = 0.05
+_SECOND_LINK_DELAY_SECONDS = 0.05
 _MIN_RETRY_SECONDS = 0.005
 _MAX_RETRY_SECONDS = 0.5
 # While one connection works, the next is opened after 10% to 100% of this. That spreads the
@@ -54,8 +54,8 @@ class GatewayPool:
     """Prefers the gateways in its own random order, and returns to the first two that work.
 
     Without the return, successive failures collect every site on one gateway
-    (journal/gateway-balance.md). `handle_change(link, now)` follows the opening, recovery or
-    closing of a link.
+    (journal/gateway-balance.md). The standby's gateway is in another region, so it is used only
+    while no other works. `handle_change(link, now)` follows a link's opening, recovery or closing.
     """
 
     def __init__(
@@ -95,8 +95,10 @@ class GatewayPool:
     def set_gateways(self, gateways: Sequence[Node], now: float) -> None:
         """Follow a new manifest. Known gateways keep their order."""
         for gateway in gateways:
-            self._ranks.setdefault(gateway.name, self._random.random())
+            self._ranks.setdefault(gateway.name, gateway.is_standby + self._random.random())
         self._gateways = sorted(gateways, key=lambda gateway: self._ranks[gateway.name])
+        has_standby = len(gateways) > 1 and self._gateways[-1].is_standby
+        self._standby = self._gateways.pop() if has_standby else None
         addresses = {(each.name, each.host, each.port) for each in gateways}
         for link in self.links:
             if (link.gateway.name, link.gateway.host, link.gateway.port) not in addresses:
@@ -253,7 +255,8 @@ class GatewayPool:
     def _close_surplus_links(self, now: float) -> float:
         """Close those that await nothing, and return when to check the others again."""
         healthy = sorted((link for link in self.links if link.is_healthy), key=self._rank_link)
-        kept_names = [gateway.name for gateway in _select_pair([each.gateway for each in healthy])]
+        gateways = [link.gateway for link in healthy if not link.gateway.is_standby]
+        kept_names = [each.name for each in _select_pair(gateways or [x.gateway for x in healthy])]
         surplus = [link for link in healthy if link.gateway.name not in kept_names]
         leaving = [link for link in self.links if link.is_leaving]
         # A stopping gateway serves until it has a successor, or until there is none to try.
@@ -275,6 +278,13 @@ class GatewayPool:
             link.gateway.name: link.state is not LinkState.SILENT and not link.is_leaving
             for link in self.links
         }
+        if (
+            self._standby is not None
+            and self._standby.name not in (*is_usable, *excluded_names)
+            and not any(link.is_healthy for link in self.links)
+            and len(self._failed_names | is_usable.keys()) >= min(2, len(self._gateways))
+        ):
+            return self._standby
         candidates = [
             gateway
             for gateway in self._gateways
@@ -287,7 +297,7 @@ class GatewayPool:
         if not staying:
             return self._retry_time
         if self._attempt_count == 1:
-            return self._attempt_time + _STANDBY_DELAY_SECONDS
+            return self._attempt_time + _SECOND_LINK_DELAY_SECONDS
         healthy_count = sum(link.is_healthy for link in staying)
         if not healthy_count:
             times = [link.replace_time for link in staying if link.state is LinkState.SILENT]

@@ -219,7 +219,7 @@ class LocalCluster:
         self, region_index: int | None, role: Role = Role.REPLICA, timeout_seconds: float = 60.0
     ) -> str:
         """Return the name of the leader of a region, or of the aggregators with region None."""
-        nodes = self.alliance.list_nodes(role, region_index)
+        nodes = self.alliance.list_nodes(role, region_index, includes_standby=True)
         deadline = time.monotonic() + timeout_seconds
         while True:
             statuses = self._get_statuses(nodes)

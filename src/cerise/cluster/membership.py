@@ -131,6 +131,8 @@ def apply_topology(directory: ClusterDirectory, topology: Topology) -> Alliance:
             raise _create_version_error(alliance, f"training with {training_count} operators")
         if topology != alliance.topology and alliance.moves:
             raise _create_move_error(alliance.moves[0])
+        if any(region.standby_region_index is not None for region in topology.regions):
+            _check_learner_version(alliance, "standby_region")
         growths = (*alliance.growths, *_list_new_growths(alliance, topology))
         old_node_by_name = {node.name: node for node in alliance.nodes}
         nodes = []
@@ -349,6 +351,8 @@ def _add_successor(
         return alliance
     if node.role is not Role.REPLICA or not node.key_fingerprint:
         raise InputError(f"--move is for a replica that has joined, which {node.name} is not")
+    if node.is_standby:
+        raise InputError(f"no region waits for {node.name}; pass --replace instead of --move")
     for move in alliance.moves:
         if alliance.get_successor(move).region_index == node.region_index:
             raise _create_move_error(move)
@@ -379,7 +383,7 @@ def _approve_request(
             f"node {node.name} has already joined with another key; once its old machine is "
             "off for good, pass --replace"
             + ", or pass --move to move a running replica"
-            * (node.role is Role.REPLICA)
+            * (node.role is Role.REPLICA and not node.is_standby)
         )
     public_key = request.get_tls_public_key()
     if node.role is Role.OPERATOR:

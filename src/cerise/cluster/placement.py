@@ -4,8 +4,11 @@ import ipaddress
 from collections.abc import Container, Iterator, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from cerise.cluster.ports import allocate_ports
 from cerise.config.alliance import LOOPBACK_HOST, Node, Role
+from cerise.config.raft import STANDBY_SLOT
 from cerise.config.topology import Topology
 from cerise.config.topology_file import split_host
 from cerise.errors import InputError
@@ -20,6 +23,7 @@ class _Slot(NamedTuple):
     region_index: int
     node_index: int
     address: str | None
+    is_standby: bool = False
 
 
 def is_loopback(host: str) -> bool:
@@ -52,8 +56,8 @@ def place_nodes(topology: Topology, existing_nodes: Sequence[Node] = ()) -> tupl
     if 0 < len(local_names) < len(slots):
         raise InputError(
             f"node {local_names[0]} is on loopback, where nodes on other machines cannot reach "
-            "it; set replica_hosts and gateway_hosts in every [[region]], and host in every "
-            "[[operator]] and [[aggregator]]"
+            "it; set replica_hosts and gateway_hosts in every [[region]], standby_host beside "
+            "standby_region, and host in every [[operator]] and [[aggregator]]"
         )
     nodes: dict[str, Node] = {}
     users: dict[tuple[str, int], str] = {}
@@ -67,16 +71,19 @@ def place_nodes(topology: Topology, existing_nodes: Sequence[Node] = ()) -> tupl
                 )
         nodes[node.name] = node
 
+    # The index of a standby's gateway follows `gateway_count`.
+    index_by_name = {slot.name: slot.node_index for slot in slots}
     for node in existing_nodes:
         if addresses.get(node.name) in ((node.host, None), (node.host, node.port)):
-            add_node(node)
+            add_node(replace(node, index=index_by_name[node.name]))
     # Explicit ports go first, so that default ports avoid them.
     for slot in sorted(slots, key=lambda slot: addresses[slot.name][1] is None):
         if slot.name in nodes:
             continue
         host, first_port = addresses[slot.name]
         port, http_port, manifest_port, admin_port = _choose_ports(host, first_port, users)
-        add_node(Node(*slot[:4], host, port, http_port, manifest_port, admin_port))
+        node = Node(*slot[:4], host, port, http_port, manifest_port, admin_port)
+        add_node(replace(node, is_standby=slot.is_standby))
     return tuple(nodes[slot.name] for slot in slots)
 
 
@@ -136,3 +143,16 @@ def _iterate_slots(topology: Topology) -> Iterator[_Slot]:
         if operator.active and (topology.training.enabled or operator.host is not None):
             name = get_operator_node_name(operator.name)
             yield _Slot(name, Role.OPERATOR, operator.region_index, index, operator.host)
+    for region_index, region in enumerate(topology.regions):
+        if region.standby_region_index is not None:
+            address = region.standby_host
+            for role, index in ((Role.REPLICA, STANDBY_SLOT), (Role.GATEWAY, region.gateway_count)):
+                name = f"{region.name}-{role}-standby"
+                yield _Slot(name, role, region_index, index, address, is_standby=True)
+                address = address and _skip_ports(address)
+
+
+def _skip_ports(address: str) -> str:
+    """Return the address of the next node on the same host."""
+    _, port = split_host(address)
+    return address if port is None else f"{address.rpartition(':')[0]}:{port + PORTS_PER_NODE}"

@@ -8,7 +8,7 @@ from functools import partial
 import msgspec
 
 from cerise.cluster.admin_client import fetch_node_status
-from cerise.cluster.roles import RAFT_ROLES, get_group_key
+from cerise.cluster.roles import RAFT_ROLES
 from cerise.config.alliance import Node, Role
 from cerise.config.layout import NodeDirectory
 from cerise.config.version_rules import confirms_cold_start
@@ -135,7 +135,9 @@ def _list_members(context: NodeContext) -> list[Node]:
     node = context.node
     if node.role not in RAFT_ROLES:
         raise InputError(f"{node.name} has no Raft log; pass a replica or an aggregator")
-    return context.alliance.list_nodes(*get_group_key(node))
+    if node.role is Role.REPLICA:
+        return context.alliance.list_possible_leaders(node.region_index)
+    return context.alliance.list_nodes(node.role)
 
 
 async def _call_member(

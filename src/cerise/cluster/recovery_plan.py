@@ -10,8 +10,12 @@ from cerise.cluster.replica_access import NodeStatus, ReplicaAccess
 from cerise.config.alliance import Alliance, Node, RegionRecovery, Role
 from cerise.config.version_rules import takes_epochs_from_manifest
 from cerise.errors import InputError, UnavailableError
-from cerise.reservations.node.log_copies import DiskReport, LogCopy
-from cerise.reservations.node.recovery_service import InspectDisk, VerifyCopy
+from cerise.reservations.node.log_copies import DiskReport, FrozenCopy, LogCopy
+from cerise.reservations.node.recovery_service import InspectDisk, InspectStandby, VerifyCopy
+
+# A standby serves soonest, unless a replica's log is this much newer.
+_MAX_STANDBY_LAG_MS = 60_000
+_FORK_PROBLEM = "it extends past the starting point of an earlier recovery"
 
 
 class Candidate(msgspec.Struct, frozen=True):
@@ -36,6 +40,8 @@ class RecoveryPlan(msgspec.Struct, frozen=True):
     is_rolled_back: bool = False
     # By region, the epochs of `cerise node force-recover` that the manifest lacks.
     unrecorded_epochs: Mapping[int, int] = {}
+    # If the founder is the region's standby: its process's ID, and its log.
+    promotion: FrozenCopy | None = None
 
 
 def find_leader(
@@ -44,7 +50,7 @@ def find_leader(
     """Return the replica that leads the region's current group."""
     leaders = [
         node
-        for node in alliance.list_nodes(Role.REPLICA, region_index)
+        for node in alliance.list_possible_leaders(region_index)
         if statuses.get(node, {}).get("leader")
         and statuses[node]["epoch"] >= alliance.get_region_epoch(region_index)
     ]
@@ -68,13 +74,23 @@ def create_plan(
     """Choose the best copy, or that of the replica `source_name`, or none with `discard_log`."""
     alliance = access.alliance
     replicas = alliance.list_voters(region_index)
-    _check_arguments(alliance, replicas, source_name)
-    statuses = access.fetch_statuses(alliance.list_nodes(Role.REPLICA))
+    standby = alliance.find_standby(region_index)
+    _check_arguments(alliance, [*replicas, *filter(None, [standby])], source_name)
+    statuses = access.fetch_statuses(alliance.list_nodes(Role.REPLICA, includes_standby=True))
     leader = find_leader(alliance, region_index, statuses)
     if leader is not None and not statuses[leader]["needs_recovery"]:
         return RecoveryPlan("none")
+    is_rolled_back = leader is not None and statuses[leader]["rejection_cause"] == "rolled_back"
+    standby_plan = RecoveryPlan("recover")
+    if standby is not None and standby.key_fingerprint and not discard_log:
+        is_chosen = source_name == standby.name
+        if is_chosen or (source_name is None and leader is None):
+            standby_plan = _plan_promotion(access, standby, statuses, is_chosen)
+        if standby_plan.founder is not None:
+            return replace(standby_plan, is_rolled_back=is_rolled_back)
     disks = _inspect_disks(access, replicas, statuses)
     unreachable_names = [node.name for node in replicas if node.name not in disks]
+    unreachable_names += standby_plan.unreachable_names
     recoveries = alliance.list_recoveries(region_index)
     founder = _find_founder(disks, recoveries[-1]) if recoveries else None
     if founder is not None and source_name in (None, founder) and not discard_log:
@@ -83,13 +99,13 @@ def create_plan(
     epochs = _find_unrecorded_epochs(alliance, region_index, statuses, disks)
     if region_index in epochs:
         recoveries.append(RegionRecovery(region_index, epochs[region_index]))
-    candidates = _list_candidates(disks, recoveries)
+    candidates = [*_list_candidates(disks, recoveries), *standby_plan.candidates]
     plan = RecoveryPlan(
         "recover",
         candidates,
         unreachable_names,
         source_name or next(iter(disks), None),
-        is_rolled_back=leader is not None and statuses[leader]["rejection_cause"] == "rolled_back",
+        is_rolled_back=is_rolled_back,
         unrecorded_epochs=epochs,
     )
     if discard_log or source_name in unreachable_names:
@@ -112,6 +128,54 @@ def create_plan(
             "; choose another replica, or pass --discard-log to start from an empty log"
         )
     return plan
+
+
+def _plan_promotion(
+    access: ReplicaAccess, standby: Node, statuses: Mapping[Node, NodeStatus], is_chosen: bool
+) -> RecoveryPlan:
+    """Return a plan whose founder is `standby`, or else one that only says why it is not."""
+    alliance, region_index = access.alliance, standby.region_index
+    absence = RecoveryPlan("recover", (), [standby.name], standby.name if is_chosen else None)
+    if "epoch" not in statuses.get(standby, {}):
+        return absence
+    try:
+        frozen = access.call_replica(standby, InspectStandby(), FrozenCopy)
+    except UnavailableError:
+        return absence
+    copy, recoveries = frozen.copy, alliance.list_recoveries(region_index)
+    is_named = bool(recoveries) and recoveries[-1].founder_id == frozen.founder_id
+    if is_named and (copy.is_founder or copy.epoch < recoveries[-1].epoch):
+        return RecoveryPlan("continue", founder=standby.name, promotion=frozen)
+    disks = {standby.name: DiskReport([copy], [])}
+    epochs = _find_unrecorded_epochs(alliance, region_index, statuses, disks)
+    if region_index in epochs:
+        recoveries.append(RegionRecovery(region_index, epochs[region_index]))
+    problem = copy.problem or (None if is_committed_prefix(copy, recoveries) else _FORK_PROBLEM)
+    if not is_chosen:
+        problem = problem or _find_objection(alliance, standby, copy, statuses)
+    candidates = [Candidate(standby.name, replace(copy, problem=problem))]
+    if problem is None:
+        return RecoveryPlan(
+            "recover", candidates, (), standby.name, copy, False, epochs, promotion=frozen
+        )
+    if is_chosen:
+        raise InputError(f"{standby.name} has no usable copy of the log ({problem}); omit --from")
+    return RecoveryPlan("recover", candidates)
+
+
+def _find_objection(
+    alliance: Alliance, standby: Node, copy: LogCopy, statuses: Mapping[Node, NodeStatus]
+) -> str | None:
+    """Return why only `--from` promotes `standby`, although its log is usable."""
+    index = standby.region_index
+    if statuses[standby]["has_leader"]:
+        return "it still hears a leader"
+    if copy.epoch < alliance.get_region_epoch(index) and not alliance.is_promoted(index):
+        return "a later recovery has started from another copy"
+    for node in alliance.list_voters(index):
+        if statuses.get(node, {}).get("log_time_ms", 0) > copy.time_ms + _MAX_STANDBY_LAG_MS:
+            return f"it is far behind {node.name}"
+    return None
 
 
 def _check_arguments(alliance: Alliance, replicas: list[Node], source_name: str | None) -> None:
@@ -176,7 +240,7 @@ def _list_candidates(
         for copy in disk.copies:
             problem = copy.problem
             if problem is None and not is_committed_prefix(copy, recoveries):
-                problem = "it extends past the starting point of an earlier recovery"
+                problem = _FORK_PROBLEM
             if copy.log_index > 0 or copy.problem:
                 candidates.append(Candidate(name, replace(copy, problem=problem)))
     return sorted(candidates, key=lambda each: (-each.copy.epoch, -each.copy.log_index))

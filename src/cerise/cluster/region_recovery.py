@@ -4,6 +4,7 @@ The signed revision is the only step that changes the region. The replicas do th
 have it, so the command can be interrupted at any point.
 """
 
+import contextlib
 import time
 from collections.abc import Callable, Mapping
 
@@ -14,13 +15,19 @@ from cerise.cluster.membership import revise_manifest
 from cerise.cluster.publishing import publish_directory, synchronize_authority
 from cerise.cluster.recovery_plan import RecoveryPlan, create_plan, find_leader
 from cerise.cluster.replica_access import NodeStatus, ReplicaAccess
+from cerise.cluster.roles import RESERVATION_ROLES
 from cerise.config.alliance import Alliance, Node, RegionRecovery, Role
 from cerise.config.layout import ClusterDirectory
 from cerise.errors import CeriseError, StorageError, UnavailableError
 from cerise.identity.authority import Authority
 from cerise.raft.storage.force_recovery import choose_next_epoch
 from cerise.reservations.node.log_copies import FrozenCopy
-from cerise.reservations.node.recovery_service import AcceptedShift, FreezeCopy, ListAcceptedShifts
+from cerise.reservations.node.recovery_service import (
+    AcceptedShift,
+    FreezeCopy,
+    InspectStandby,
+    ListAcceptedShifts,
+)
 
 ProgressReporter = Callable[[str], None]
 
@@ -42,6 +49,10 @@ def start_recovery(
     directory = ClusterDirectory(cluster.path)
     synchronize_authority(directory)
     access = ReplicaAccess(cluster)
+    standby = access.alliance.find_standby(region_index)
+    may_promote = standby is not None and source_name in (None, standby.name) and not discard_log
+    if standby is not None and may_promote and access.get_stopped_directory(standby):
+        cluster.start_node(standby.name, wait=False)
     deadline = time.monotonic() + _REPLICA_TIMEOUT_SECONDS
     while True:
         plan = create_plan(access, region_index, source_name, discard_log)
@@ -52,7 +63,7 @@ def start_recovery(
             break
         # Unless the source is given, any replica may have a better copy.
         if not awaited_names or (is_choice_made and has_founder):
-            if (frozen := _freeze_source(access, plan)) is not None:
+            if (frozen := plan.promotion or _freeze_source(access, plan)) is not None:
                 _sign_recovery(access, directory, region_index, plan, frozen)
                 break
             awaited_names = [str(plan.founder)]
@@ -62,6 +73,8 @@ def start_recovery(
                 f"nothing was changed, because {names} did not answer on the manifest port; the "
                 "new group needs every replica, so start them, with empty disks if need be, or "
                 "replace their machines with `cerise member approve --replace`"
+                + "; --from or --discard-log decides whether the standby is used"
+                * may_promote
             )
         report_progress(f"Waiting for {names} to answer.")
         time.sleep(10 * _POLL_SECONDS)
@@ -108,6 +121,7 @@ def _sign_recovery(
             frozen.copy.epoch,
             # A copy from before a rollback has other entries at the same indexes.
             0 if plan.is_rolled_back else frozen.copy.log_index,
+            is_promotion=plan.promotion is not None,
         )
         return replace(alliance, recoveries=(*alliance.recoveries, recovery))
 
@@ -134,13 +148,19 @@ def wait_until_serving(
             access = ReplicaAccess(cluster)
         alliance = access.alliance
         statuses = access.fetch_statuses(
-            alliance.list_voters(region_index) + alliance.list_nodes(Role.GATEWAY, region_index)
+            node
+            for node in alliance.nodes
+            if node.region_index == region_index and node.role in RESERVATION_ROLES
         )
         leader = find_leader(alliance, region_index, statuses)
         # A leader can need the other regions to learn that.
         if leader is not None and statuses[leader]["rejection_cause"] == "rolled_back":
             raise UnavailableError(
                 "the region has found that it was rolled back; repeat the command"
+            )
+        if leader is None and _has_standby_restarted(access, region_index, statuses):
+            raise UnavailableError(
+                "the standby has restarted since its promotion; repeat the command"
             )
         obstacle = _describe_obstacle(alliance, region_index, statuses, leader)
         if obstacle is None and leader is not None:
@@ -163,11 +183,29 @@ def wait_until_serving(
         time.sleep(_POLL_SECONDS)
 
 
+def _has_standby_restarted(
+    access: ReplicaAccess, region_index: int, statuses: Mapping[Node, NodeStatus]
+) -> bool:
+    """Whether the standby has no leader, and is not the process that the promotion names."""
+    alliance = access.alliance
+    standby = alliance.find_standby(region_index)
+    if standby is None or not alliance.is_promoted(region_index):
+        return False
+    with contextlib.suppress(UnavailableError):
+        if statuses.get(standby, {}).get("has_leader") is False:
+            founder_id = access.call_replica(standby, InspectStandby(), FrozenCopy).founder_id
+            return founder_id != alliance.list_recoveries(region_index)[-1].founder_id
+    return False
+
+
 def _describe_obstacle(
     alliance: Alliance, region_index: int, statuses: Mapping[Node, NodeStatus], leader: Node | None
 ) -> str | None:
     """Return what the region waits for, or None if it serves."""
     if leader is None:
+        standby = alliance.find_standby(region_index)
+        if standby is not None and alliance.is_promoted(region_index):
+            return f"{standby.name} to run with manifest revision {alliance.revision}"
         absent_names = [
             node.name
             for node in alliance.list_voters(region_index)
@@ -185,7 +223,7 @@ def _describe_obstacle(
     # A stopped gateway delays nothing.
     gateway_names = [
         node.name
-        for node in alliance.list_nodes(Role.GATEWAY, region_index)
+        for node in alliance.list_nodes(Role.GATEWAY, region_index, includes_standby=True)
         if node in statuses
         and (not statuses[node]["ready"] or statuses[node].get("epoch", 0) < status["epoch"])
     ]

@@ -13,8 +13,8 @@ from cerise.errors import AuthorizationError, UnavailableError
 from cerise.identity.tls import create_admin_context
 from cerise.reservations.node.recovery_service import (
     RECOVERY_CALL_METHOD,
+    DiskCall,
     FreezeCopy,
-    ListAcceptedShifts,
     RecoveryCall,
     serve_disk_call,
 )
@@ -66,7 +66,7 @@ class ReplicaAccess:
     def call_replica(self, node: Node, call: RecoveryCall, result_type: type[Result]) -> Result:
         """Return the result of `call`, or raise UnavailableError."""
         directory = self.get_stopped_directory(node)
-        if directory is None or isinstance(call, ListAcceptedShifts):
+        if directory is None or not isinstance(call, DiskCall):
             reply = asyncio.run(
                 call_node(
                     self.alliance,

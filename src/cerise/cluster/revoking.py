@@ -25,7 +25,7 @@ from cerise.errors import CeriseError, InputError, UnavailableError
 from cerise.identity.authority import verify_manifest
 from cerise.identity.manifests import has_revoked_key
 from cerise.identity.tls import create_admin_context
-from cerise.runtime.lease import LEASE_SECONDS, has_majority
+from cerise.runtime.lease import LEASE_SECONDS, has_majority, list_lease_regions
 from cerise.runtime.lock import get_lock_holder
 
 # Covers a gateway's clock that runs slower than this machine's.
@@ -37,14 +37,17 @@ _STOPPED = -1
 
 
 def _list_joined_nodes(alliance: Alliance, role: Role) -> list[Node]:
-    return [node for node in alliance.list_nodes(role) if node.key_fingerprint]
+    return [
+        node for node in alliance.list_nodes(role, includes_standby=True) if node.key_fingerprint
+    ]
 
 
 def _describe_leases(alliance: Alliance) -> object:
     """Return what a confirmation assumes of the manifest."""
     nodes = _list_joined_nodes(alliance, Role.REPLICA) + _list_joined_nodes(alliance, Role.GATEWAY)
     keys = {(node.name, node.key_fingerprint) for node in nodes}
-    return requires_gateway_lease(alliance.active_version), keys, alliance.growths
+    regions = [list_lease_regions(alliance, node.region_index) for node in nodes]
+    return requires_gateway_lease(alliance.active_version), keys, alliance.growths, regions
 
 
 class _Holders:
@@ -113,11 +116,11 @@ def confirm_revocation(
     if not requires_gateway_lease(alliance.active_version):
         return
 
-    def check_regions(nodes: Collection[Node], names: Collection[str]) -> None:
+    def check_regions(region_indexes: Collection[int], names: Collection[str]) -> None:
         joined_names = {node.name for node in replicas}
         region_names = [
             alliance.topology.regions[index].name
-            for index in sorted({node.region_index for node in nodes})
+            for index in sorted(region_indexes)
             if has_majority(alliance, index, joined_names)
             and not has_majority(alliance, index, names)
         ]
@@ -134,7 +137,7 @@ def confirm_revocation(
         for name, start_id in start_ids.items()
         if start_id == _STOPPED or name in publication.updated_nodes
     }
-    check_regions(replicas, stored_names)
+    check_regions({node.region_index for node in replicas}, stored_names)
     deadline = time.monotonic() + LEASE_SECONDS + _MARGIN_SECONDS
     awaited = [node for node in gateways if node.name not in start_ids]
     if awaited:
@@ -145,11 +148,13 @@ def confirm_revocation(
         reached = holders.fetch_start_ids(awaited, _POLL_SECONDS)
         awaited = [node for node in awaited if node.name not in reached]
     # A replica that restarted meanwhile may have lost the entry, and then renewed such a lease.
-    region_indexes = {node.region_index for node in awaited}
+    region_indexes = {
+        x for node in awaited for x in list_lease_regions(alliance, node.region_index)
+    }
     rechecked = [
         node
         for node in replicas
         if node.region_index in region_indexes and node.name in stored_names
     ]
     unchanged = holders.fetch_start_ids(rechecked).items() & start_ids.items()
-    check_regions(awaited, dict(unchanged))
+    check_regions(region_indexes, dict(unchanged))

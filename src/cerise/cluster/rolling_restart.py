@@ -30,10 +30,17 @@ def restart_nodes(
     nodes = [node for node in cluster.list_nodes(roles) if cluster.get_pid(node.name) is not None]
     if not nodes:
         raise InputError(f"no such node is running in {cluster.path}; use `cerise cluster start`")
-    groups = {key: cluster.alliance.list_nodes(*key) for key in map(get_group_key, nodes)}
+    groups = {
+        key: cluster.alliance.list_nodes(*key, includes_standby=True)
+        for key in map(get_group_key, nodes)
+    }
     for (role, _), members in groups.items():
         for member in members:
-            if role in RAFT_ROLES and cluster.get_pid(member.name) is None:
+            if (
+                role in RAFT_ROLES
+                and not member.is_standby
+                and cluster.get_pid(member.name) is None
+            ):
                 raise UnavailableError(
                     f"{member.name} is not running, so a restart could cost its group the "
                     "majority; run `cerise cluster start` first"

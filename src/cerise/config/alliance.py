@@ -57,6 +57,8 @@ class Node(msgspec.Struct, frozen=True):
     certificate_pem: str = ""
     # False for a replacement, which must rejoin its Raft group instead of founding it.
     is_founder: bool = True
+    # True for a region's replica and gateway in another region, which serve once it is lost.
+    is_standby: bool = False
 
 
 class Revocation(msgspec.Struct, frozen=True, order=True):
@@ -85,6 +87,8 @@ class RegionRecovery(msgspec.Struct, frozen=True):
     # The new log continues the log of `source_epoch` after `source_index`, or is empty with 0.
     source_epoch: int = 0
     source_index: int = 0
+    # The founder is the process of the region's standby, which keeps that ID only in memory.
+    is_promotion: bool = False
 
 
 class Move(msgspec.Struct, frozen=True):
@@ -123,6 +127,7 @@ class Alliance(msgspec.Struct, frozen=True):
     # Unix time at which round 0 starts.
     start_time_seconds: int
     topology: Topology
+    # The standbys come last.
     nodes: tuple[Node, ...]
     ca_certificate_pem: str
     # Raw Ed25519 keys by operator index. Empty until the operator has joined.
@@ -147,13 +152,37 @@ class Alliance(msgspec.Struct, frozen=True):
     moves: tuple[Move, ...] = ()
     growths: tuple[Growth, ...] = ()
 
-    def list_nodes(self, role: Role, region_index: int | None = None) -> list[Node]:
+    def list_nodes(
+        self, role: Role, region_index: int | None = None, *, includes_standby: bool = False
+    ) -> list[Node]:
         """Return the nodes of `role` by region and index, optionally those of one region."""
         return [
             node
             for node in self.nodes
-            if node.role is role and region_index in (None, node.region_index)
+            if node.role is role
+            and region_index in (None, node.region_index)
+            and (includes_standby or not node.is_standby)
         ]
+
+    def find_standby(self, region_index: int) -> Node | None:
+        """Return the replica that follows a region's log from another region."""
+        replicas = self.list_nodes(Role.REPLICA, region_index, includes_standby=True)
+        return next((node for node in replicas if node.is_standby), None)
+
+    def is_promoted(self, region_index: int) -> bool:
+        """Whether the standby founds the region's epoch. It may have handed the log back since."""
+        recoveries = self.list_recoveries(region_index)
+        return bool(recoveries) and recoveries[-1].is_promotion
+
+    def list_possible_leaders(self, region_index: int) -> list[Node]:
+        """Return a region's replicas, and its standby if that is promoted."""
+        is_promoted = self.is_promoted(region_index)
+        return self.list_nodes(Role.REPLICA, region_index, includes_standby=is_promoted)
+
+    def get_location(self, node: Node) -> int:
+        """Return the index of the region in which the machine of `node` stands."""
+        index = self.topology.regions[node.region_index].standby_region_index
+        return index if node.is_standby and index is not None else node.region_index
 
     def get_node(self, name: str) -> Node:
         """Return the node called `name`, or raise InputError."""
@@ -224,6 +253,9 @@ def encode_alliance(alliance: Alliance) -> bytes:
     """Return the part of a manifest that the authority signs."""
     document = msgspec.to_builtins(msgspec.structs.replace(alliance, revoked_tokens=()))
     separate_added_settings(document["topology"])
+    # The clients of release 0.4.0 and earlier would take these for ordinary nodes.
+    document["standbys"] = [node for node in document["nodes"] if node["is_standby"]]
+    document["nodes"] = [node for node in document["nodes"] if not node["is_standby"]]
     return msgspec.json.format(msgspec.json.encode(document))
 
 
@@ -233,7 +265,9 @@ def decode_alliance(manifest_file: ManifestFile, source: object) -> Alliance:
         document = msgspec.json.decode(manifest_file.alliance, type=dict[str, Any])
         document["topology"] = msgspec.convert(document.get("topology"), dict[str, Any])
         merge_added_settings(document["topology"])
-        return msgspec.convert(document, Alliance, str_keys=True)
+        node_lists = document.get("nodes"), document.get("standbys", [])
+        nodes, standbys = msgspec.convert(node_lists, tuple[list[Any], list[Any]])
+        return msgspec.convert(document | {"nodes": nodes + standbys}, Alliance, str_keys=True)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise StorageError(f"{source}: {error}; replace it with an intact copy") from None
 

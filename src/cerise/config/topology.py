@@ -36,6 +36,9 @@ class Region(msgspec.Struct, frozen=True):
     gateway_hosts: tuple[str, ...] = ()
     # The Energy Identification Codes by which ENTSO-E's documents name the region.
     area_codes: tuple[str, ...] = ()
+    # The other region that has a replica and a gateway of this one, and their address.
+    standby_region_index: int | None = None
+    standby_host: str | None = None
 
 
 class Line(msgspec.Struct, frozen=True):

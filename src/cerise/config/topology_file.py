@@ -50,6 +50,8 @@ class _RegionTable(_Table):
     gateway_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_GATEWAY_COUNT)] | None = None
     replica_hosts: Annotated[tuple[str, ...], msgspec.Meta(max_length=5)] = ()
     gateway_hosts: Annotated[tuple[str, ...], msgspec.Meta(max_length=MAX_GATEWAY_COUNT)] = ()
+    standby_region: str | None = None
+    standby_host: str | None = None
     area_codes: Annotated[tuple[str, ...], msgspec.Meta(max_length=16)] = ()
 
 
@@ -169,7 +171,10 @@ def parse_topology(text: str, current: Topology | None = None) -> Topology:
     if training.enabled:
         training.check_operator_count(sum(operator.active for operator in operators))
     topology = Topology(
-        regions=tuple(map(_build_region, region_names, file.region)),
+        regions=tuple(
+            _build_region(name, table, region_names)
+            for name, table in zip(region_names, file.region, strict=True)
+        ),
         lines=tuple(
             _build_line(name, table, region_names, operators, current)
             for name, table in zip(line_names, file.line, strict=True)
@@ -258,7 +263,7 @@ def _check_host(field: str, address: str | None) -> str | None:
     return address
 
 
-def _build_region(name: str, table: _RegionTable) -> Region:
+def _build_region(name: str, table: _RegionTable, region_names: list[str]) -> Region:
     replica_count = table.replica_count
     if replica_count is None:
         replica_count = len(table.replica_hosts) or 3
@@ -284,9 +289,28 @@ def _build_region(name: str, table: _RegionTable) -> Region:
                 f"region {name!r}: area_codes has {code[:32]!r}; use Energy Identification Codes "
                 "of 16 characters, such as 10YFR-RTE------C"
             )
-    return Region(
+    region = Region(
         name, replica_count, gateway_count, table.replica_hosts, table.gateway_hosts, area_codes
     )
+    return _add_standby(region, table, region_names)
+
+
+def _add_standby(region: Region, table: _RegionTable, region_names: list[str]) -> Region:
+    prefix = f"region {region.name!r}:"
+    if table.standby_region is None:
+        if table.standby_host is not None:
+            raise InputError(f"{prefix} standby_host needs standby_region; name that host's region")
+        return region
+    index = find_name_index(f"{prefix} standby_region", table.standby_region, region_names)
+    if region_names[index] == region.name:
+        raise InputError(f"{prefix} standby_region names the region itself; name another")
+    if region.gateway_count == MAX_GATEWAY_COUNT:
+        raise InputError(
+            f"{prefix} gateway_count={region.gateway_count} leaves no room for the standby's "
+            "gateway; lower it"
+        )
+    host = _check_host(f"{prefix} standby_host", table.standby_host)
+    return msgspec.structs.replace(region, standby_region_index=index, standby_host=host)
 
 
 def _check_area_codes(topology: Topology) -> None:

@@ -30,7 +30,7 @@ _Report = RegionHealth | AuthorizationError | None
 class RegionView(msgspec.Struct, frozen=True):
     """A region of which at least one gateway responded."""
 
-    # By slot. None if no gateway got the replica's status.
+    # By slot, and last a promoted standby. None if no gateway got the replica's status.
     replicas: list[ReplicaStatus | None]
     # Whether a majority of the replicas runs. A leader takes seconds to notice its loss.
     has_majority: bool
@@ -78,7 +78,9 @@ def _classify_gateway(
         return "not answering"
     if isinstance(report, AuthorizationError):
         return "refusing your token"
-    missed = [each for each, own in zip(statuses, report.replicas, strict=True) if each and not own]
+    missed = [
+        each for each, own in zip(statuses, report.replicas, strict=False) if each and not own
+    ]
     if has_running_replica and not any(report.replicas):
         return "cut off from its replicas"
     if any(each.is_leader for each in missed):
@@ -112,16 +114,16 @@ class RegionReader:
 
     async def read_region(self, region_index: int) -> RegionReading:
         """Raise AuthorizationError if every gateway that responds refuses the token."""
-        gateways = self.alliance.list_nodes(Role.GATEWAY, region_index)
-        replicas = self.alliance.list_nodes(Role.REPLICA, region_index)
+        gateways = self.alliance.list_nodes(Role.GATEWAY, region_index, includes_standby=True)
+        replicas = self.alliance.list_possible_leaders(region_index)
         results = await asyncio.gather(*map(self._read_gateway, gateways))
         reports = [report for _, report in results if isinstance(report, RegionHealth)]
         for _, report in results:
             if isinstance(report, AuthorizationError) and not reports:
                 raise report
-        # A gateway's manifest may be on the other side of a growth.
+        # A gateway's manifest may be on the other side of a growth or a promotion.
         statuses = (_merge_statuses(reports) + [None] * len(replicas))[: len(replicas)]
-        silent_replicas = [node for node in replicas if statuses[node.index] is None]
+        silent_replicas = [node for node, each in zip(replicas, statuses, strict=True) if not each]
         probed_states = await asyncio.gather(*map(self._prober.get_state, silent_replicas))
         running_count = len(replicas) - len(silent_replicas) + probed_states.count("up")
         states: dict[Node, NodeState] = dict.fromkeys(replicas, "up")
@@ -133,6 +135,10 @@ class RegionReader:
                 _classify_gateway(report, statuses, running_count > 0) if is_up else state
             )
         has_majority = 2 * running_count > len(self.alliance.list_voters(region_index))
+        if (standby := self.alliance.find_standby(region_index)) in replicas:
+            has_majority |= bool(statuses[-1] and statuses[-1].is_leader)
+        elif standby is not None:
+            states[standby] = await self._prober.get_state(standby)
         view = RegionView(statuses, has_majority, reports) if reports else None
         # Without a majority, the call would occupy one of the operator's few call slots.
         lines = await self._read_lines(reports, statuses) if has_majority else []
@@ -143,7 +149,7 @@ class RegionReader:
     ) -> list[LineStatus]:
         """Ask a gateway that reaches the leader, if one does."""
         for report in reports:
-            pairs = zip(report.replicas, statuses, strict=True)
+            pairs = zip(report.replicas, statuses, strict=False)
             if report.has_lease and any(own and each and each.is_leader for own, each in pairs):
                 channel = self._get_channel(self.alliance.get_node(report.gateway_name))
                 lines = await _call_gateway(channel, _LIST_LINES, LineReport)

@@ -57,12 +57,14 @@ def choose_scale() -> Scale:
 
 
 def create_demo_cluster(path: Path, scale: Scale, duration_seconds: float) -> None:
-    """Create the cluster directory, and fill each operator's private history."""
+    """Create the cluster directory, with a standby for the first region, and fill each history."""
     period_seconds = scale.topology.training.period_seconds
     # The history's whole privacy budget is spent over the demonstration's few rounds.
     round_count = math.ceil((duration_seconds + _START_ALLOWANCE_SECONDS) / period_seconds)
     privacy = PrivacySettings(budget_period="lifetime", backlog_round_count=round_count)
-    topology = replace(scale.topology, privacy=privacy)
+    first, *others = scale.topology.regions
+    regions = replace(first, standby_region_index=1), *others
+    topology = replace(scale.topology, regions=regions, privacy=privacy)
     alliance = initialize_cluster(path, topology)
     for node in alliance.list_nodes(Role.OPERATOR):
         history = generate_history(

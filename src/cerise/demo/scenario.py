@@ -79,6 +79,7 @@ def run_demo(duration_seconds: float, scale: Scale, narrate: Narrate) -> report.
                 f"and {len(topology.operators)} operators, in {path}"
             )
             cluster.start()
+            narrate(f"a standby in {topology.regions[1].name} follows {topology.regions[0].name}")
             narrate(
                 f"training {ModelLayout(training.hidden_width).parameter_count:,} parameters "
                 f"with {training.parameter_set} encryption, a round every "

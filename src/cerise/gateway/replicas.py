@@ -6,7 +6,7 @@ import time
 
 import msgspec
 
-from cerise.config.alliance import Alliance, Role
+from cerise.config.alliance import Alliance, Node, Role
 from cerise.errors import UnavailableError
 from cerise.gateway.dispatcher import Dispatcher
 from cerise.gateway.key_prover import KeyProver
@@ -75,6 +75,8 @@ class ReplicaGroup:
         # By slot.
         self._links: list[Link] = []
         self.key_prover = KeyProver(self._links, lambda: context.alliance.revision)
+        # It exists while the region's standby is promoted.
+        self._standby_link: Link | None = None
         self._min_epoch = context.alliance.get_region_epoch(context.node.region_index)
         self._update_links(context.alliance)
         context.on_alliance_change(self._update_links)
@@ -137,13 +139,21 @@ class ReplicaGroup:
         raise UnavailableError(f"region {region.name} did not answer: {cause}; retry later")
 
     async def fetch_statuses(self) -> list[ReplicaStatus | None]:
-        """Return each replica's status by slot, or None for one that does not answer."""
-        return await asyncio.gather(*map(self._fetch_status, self._links))
+        """Return each replica's status by slot, and last a promoted standby's, or None."""
+        return await asyncio.gather(*map(self._fetch_status, self._list_links()))
 
     def close(self) -> None:
         self.watchers.set_leader(None)
-        for link in self._links:
+        for link in self._list_links():
             link.close()
+
+    def _list_links(self) -> list[Link]:
+        return [*self._links, *filter(None, [self._standby_link])]
+
+    def _create_link(self, node: Node) -> Link:
+        context = self._context
+        peer = *context.get_address(node), get_node_identity(context.alliance, node)
+        return Link(*peer, lambda: context.tls.peer_client, self._router)
 
     async def _call_until_leader_changes(
         self, leader: Connection, request: bytes, deadline: float
@@ -177,15 +187,19 @@ class ReplicaGroup:
             alliance.list_nodes(Role.REPLICA, region_index),
             alliance.find_growth(region_index),
         )
-        for node in nodes[len(self._links) :]:
-            peer = *context.get_address(node), get_node_identity(alliance, node)
-            self._links.append(Link(*peer, lambda: context.tls.peer_client, self._router))
+        self._links += map(self._create_link, nodes[len(self._links) :])
+        if standby := alliance.is_promoted(region_index) and alliance.find_standby(region_index):
+            nodes.append(standby)
+            self._standby_link = self._standby_link or self._create_link(standby)
+        elif self._standby_link is not None:
+            self._standby_link.close()
+            self._standby_link = None
         voter_count = len(alliance.list_voters(region_index))
         self.key_prover.voter_counts = {
             voter_count,
             growth.old_replica_count if growth else voter_count,
         }
-        for node, link in zip(nodes, self._links, strict=True):
+        for node, link in zip(nodes, self._list_links(), strict=True):
             link.host, link.port = context.get_address(node)
             if self._min_epoch > previous_epoch and link.connection is not None:
                 link.connection.close("the region has a new epoch")

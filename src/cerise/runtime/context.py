@@ -148,6 +148,9 @@ class NodeContext:
         node = alliance.get_node(self.settings.name) if self.is_learner else self.node
         if self.is_learner and node.key_fingerprint == self.key_fingerprint:
             self.node, self.identity = node, get_node_identity(alliance, node)
+        if any(x.name == self.node.name and x.index != self.node.index for x in alliance.nodes):
+            # The index of a standby's gateway follows `gateway_count`.
+            self.restart_process()
         self.logger.info(
             "alliance_changed",
             revision=alliance.revision,

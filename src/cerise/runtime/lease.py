@@ -33,6 +33,15 @@ def has_majority(alliance: Alliance, region_index: int, names: Collection[str]) 
     )
 
 
+def list_lease_regions(alliance: Alliance, region_index: int) -> list[int]:
+    """Return the regions of which each can renew the leases of the gateways of `region_index`.
+
+    A promoted standby serves without its region's replicas, and every region has each revocation.
+    """
+    standby_index = alliance.topology.regions[region_index].standby_region_index
+    return [region_index] if standby_index is None else [region_index, standby_index]
+
+
 class _Puller:
     """Pulls from each peer in its own task, so that a silent one delays no other."""
 
@@ -58,7 +67,7 @@ class _Puller:
 
 
 class GatewayLease:
-    """Ends LEASE_SECONDS after the gateway last began to pull from most of its replicas."""
+    """Ends LEASE_SECONDS after the gateway last began to pull from most of a region's replicas."""
 
     def __init__(self, context: NodeContext, pull: PullRevocations) -> None:
         self._context = context
@@ -84,16 +93,23 @@ class GatewayLease:
                     log("lease_acquired" if had_lease else "lease_expired")
 
     def _list_pull_times(self) -> dict[Node, float]:
-        replicas = self._context.alliance.list_nodes(Role.REPLICA, self._context.node.region_index)
-        return {node: self._pull_times.get(node.name, -math.inf) for node in replicas}
+        alliance = self._context.alliance
+        return {
+            node: self._pull_times.get(node.name, -math.inf)
+            for index in list_lease_regions(alliance, self._context.node.region_index)
+            for node in alliance.list_nodes(Role.REPLICA, index)
+        }
 
     def _record_pull(self, replica: Node, reply: Update, start_seconds: float) -> None:
         if reply.has_lease:
             self._pull_times[replica.name] = start_seconds
             context, times = self._context, self._list_pull_times()
-            expiry_seconds = LEASE_SECONDS + min(
-                sorted(times[node] for node in replicas)[len(replicas) // 2]
-                for replicas in context.alliance.list_voter_sets(context.node.region_index)
+            expiry_seconds = LEASE_SECONDS + max(
+                min(
+                    sorted(times[node] for node in replicas)[len(replicas) // 2]
+                    for replicas in context.alliance.list_voter_sets(index)
+                )
+                for index in list_lease_regions(context.alliance, context.node.region_index)
             )
             context.lease_expiry_seconds = max(context.lease_expiry_seconds, expiry_seconds)
 

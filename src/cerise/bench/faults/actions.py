@@ -8,7 +8,7 @@ import threading
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 import numpy as np
@@ -16,7 +16,8 @@ import numpy as np
 from cerise.bench.checker.disks import read_shift_numbers
 from cerise.bench.faults.budgets import import_history, list_trainers, record_budget
 from cerise.bench.faults.hooks import Switch, map_switches
-from cerise.bench.faults.membership import MembershipChanges
+from cerise.bench.faults.membership import Kill, MembershipChanges
+from cerise.bench.faults.promotion import Promotion
 from cerise.bench.faults.region_loss import RegionLoss
 from cerise.bench.faults.session import RECOVERY_TIMEOUT_SECONDS, ClientSession
 from cerise.bench.load.record import Rows
@@ -140,6 +141,12 @@ class FaultActions:
         restore_copy = self._copy_disk(group[0])
         yield
         self._region_loss.lose_and_recover(group, restore_copy, has_copy=True)
+
+    def promote_standby(self, standby: Node, kill: Kill | None) -> AbstractContextManager[None]:
+        observations = self._session.observations
+        return Promotion(
+            self._cluster, observations, self._region_loss, standby, kill
+        ).lose_region()
 
     @contextmanager
     def restart_second(self, group: list[Node], *, is_graceful: bool) -> Iterator[None]:

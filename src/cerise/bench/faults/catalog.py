@@ -9,8 +9,9 @@ from dataclasses import dataclass, replace
 from cerise.bench.faults.actions import FaultActions
 from cerise.bench.faults.hooks import Switch
 from cerise.bench.faults.membership import GROWTH_KILLS, MOVE_KILLS, list_future_replicas
+from cerise.bench.faults.promotion import PROMOTION_KILLS, list_lost_nodes
 from cerise.bench.faults.region_loss import RecoverySource
-from cerise.bench.load.record import REGION_LOSS_KINDS
+from cerise.bench.load.record import PROMOTION_KINDS, REGION_LOSS_KINDS
 from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import Node, Role
 
@@ -78,6 +79,7 @@ class FaultCatalog:
         self._actions = actions
         self._recovery_sources = itertools.cycle(RecoverySource)
         self._move_kills = itertools.cycle(MOVE_KILLS)
+        self._promotion_kills = itertools.cycle(PROMOTION_KILLS)
 
     def plan_fault(self, kind: str, generator: random.Random) -> PlannedFault:
         """Choose the target of a fault of `kind`. Leaders are those of this moment."""
@@ -89,6 +91,8 @@ class FaultCatalog:
             action = self._actions.membership.grow_region(group, kill)
             claims = _get_names(group + new_nodes)
             return PlannedFault(group, action, claims, f"{target}: {kill}" if kill else target)
+        if kind in PROMOTION_KINDS:
+            return self._plan_promotion(kind, generator)
         if kind == "retry-storm":
             nodes = self._alliance.list_nodes(Role.GATEWAY)
             return PlannedFault(nodes, self._actions.repeat_requests(), frozenset([kind]), "sites")
@@ -113,6 +117,19 @@ class FaultCatalog:
         ):
             return self._plan_role_fault(kind, generator)
         return self._plan_member_fault(kind, generator)
+
+    def _plan_promotion(self, kind: str, generator: random.Random) -> PlannedFault:
+        """Without a standby in the topology, a region is recovered from another source."""
+        alliance = self._alliance
+        replicas = alliance.list_nodes(Role.REPLICA, includes_standby=True)
+        if not (standbys := [node for node in replicas if node.is_standby]):
+            return self._plan_group_fault("destroy-region", generator)
+        standby = generator.choice(standbys)
+        kill = next(self._promotion_kills) if kind == "promote-and-kill" else None
+        action = self._actions.promote_standby(standby, kill)
+        target = f"{standby.name}: {kill}" if kill else standby.name
+        nodes = list_lost_nodes(self._cluster, standby)
+        return PlannedFault(nodes, action, _get_names(list(alliance.nodes)), target)
 
     def _plan_region_fault(self, kind: str, generator: random.Random) -> PlannedFault:
         regions = self._alliance.topology.regions

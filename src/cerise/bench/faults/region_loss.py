@@ -44,11 +44,20 @@ class _ListedShift(msgspec.Struct):
     id: str
 
 
-class _CommandResult(msgspec.Struct):
+class CommandResult(msgspec.Struct):
     error: str | None = None
+    step: str = ""
     source_node: str | None = None
     unconfirmed_lines: list[str] = []
     accepted_shifts: list[_ListedShift] = []
+
+
+def read_command_result(process: subprocess.Popen[bytes]) -> CommandResult:
+    """Wait for `cerise region recover`."""
+    output, error_output = process.communicate()
+    if not output:
+        return CommandResult(error_output.decode(errors="replace")[-3000:])
+    return msgspec.json.decode(output, type=CommandResult)
 
 
 class RegionLoss:
@@ -91,7 +100,7 @@ class RegionLoss:
     ) -> None:
         """Kill `group`, delete every disk but the first, and return once the region serves."""
         cluster, region = self._cluster, group[0].region_index
-        self._run_call(self._reader.record_export(region), CALL_TIMEOUT_SECONDS)
+        self.record_export(region)
         cluster.kill_node(*(node.name for node in group))
         replace_first_disk()
         for node in group[1:]:
@@ -99,33 +108,50 @@ class RegionLoss:
         # The command would start them in the background, where they would outlive a killed run.
         for node in group:
             cluster.start_node(node.name, wait=False)
-        result = self._run_call(self._recover_and_read_settings(region), CALL_TIMEOUT_SECONDS)
-        failures, name = self._observations.recovery_failures, group[0].name
+        name, options = group[0].name, []
+        if cluster.alliance.find_standby(region) is not None:
+            options = ["--from", name] if has_copy else ["--discard-log"]
+        result = self.recover_region(
+            region, lambda: read_command_result(self.start_command(region, *options))
+        )
+        if result.error is None and result.source_node != (name if has_copy else None):
+            failure = f"the recovery beside {name} started from {result.source_node}"
+            self._observations.recovery_failures.append(failure)
+
+    def record_export(self, region: int) -> None:
+        self._run_call(self._reader.record_export(region), CALL_TIMEOUT_SECONDS)
+
+    def recover_region(
+        self, region: int, run_command: Callable[[], CommandResult]
+    ) -> CommandResult:
+        """Call `run_command` while the control room reads its settings, and record the result."""
+        call = self._recover_and_read_settings(region, run_command)
+        result, observations = self._run_call(call, CALL_TIMEOUT_SECONDS), self._observations
+        failures, name = observations.recovery_failures, observations.topology.regions[region].name
         if result.error is not None:
-            failures.append(f"the recovery from {name} failed: {result.error}")
-        elif result.source_node != (name if has_copy else None):
-            failures.append(f"the recovery beside {name} started from {result.source_node}")
+            failures.append(f"the recovery of {name} failed: {result.error}")
         if result.unconfirmed_lines:
             failures.append(f"the recovery left {result.unconfirmed_lines} unconfirmed")
         for shift in result.accepted_shifts:
             marker, number = divmod(parse_shift_id(shift.id)[1], 2**32)
-            if marker == self._observations.marker:
-                self._observations.recovery_accepted_numbers.append(number)
+            if marker == observations.marker:
+                observations.recovery_accepted_numbers.append(number)
+        return result
 
-    async def _recover_and_read_settings(self, region: int) -> _CommandResult:
+    def start_command(self, region: int, *options: str) -> subprocess.Popen[bytes]:
+        name = self._observations.topology.regions[region].name
+        command = [sys.executable, "-P", "-m", "cerise", "region", "recover", name, "--confirm"]
+        command += ["--cluster", str(self._cluster.path), "--wait", _RECOVERY_TIMEOUT, *options]
+        pipe = subprocess.PIPE
+        return subprocess.Popen([*command, "--format", "json"], stdout=pipe, stderr=pipe)
+
+    async def _recover_and_read_settings(
+        self, region: int, run_command: Callable[[], CommandResult]
+    ) -> CommandResult:
         # It starts first, so that no later change overwrites a lost one before it is read.
         reading = asyncio.create_task(self._control_room.read_latest_settings(region))
-        result = await asyncio.to_thread(self._run_command, region)
+        result = await asyncio.to_thread(run_command)
         if result.error is None:
             await reading
         reading.cancel()
         return result
-
-    def _run_command(self, region: int) -> _CommandResult:
-        name = self._observations.topology.regions[region].name
-        command = [sys.executable, "-P", "-m", "cerise", "region", "recover", name, "--confirm"]
-        options = ["--cluster", str(self._cluster.path), "--wait", _RECOVERY_TIMEOUT]
-        process = subprocess.run([*command, *options, "--format", "json"], capture_output=True)
-        if not process.stdout:
-            return _CommandResult(process.stderr.decode(errors="replace")[-3000:])
-        return msgspec.json.decode(process.stdout, type=_CommandResult)

@@ -24,7 +24,8 @@ ROUTE_PADDING = 255
 # The reason of a rejection by the site itself, which reached no gateway before its timeout.
 NO_GATEWAY = 255
 # The kinds of fault that end with the recovery of `Fault.regions[0]`.
-REGION_LOSS_KINDS = ("destroy-region", "forced-recovery")
+PROMOTION_KINDS = ("promote-standby", "promote-and-kill")
+REGION_LOSS_KINDS = ("destroy-region", "forced-recovery", *PROMOTION_KINDS)
 
 Rows = NDArray[Any]
 

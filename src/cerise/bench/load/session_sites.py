@@ -90,7 +90,7 @@ class SessionGenerator(SiteGroup):
             site.session.pool
             for key, site in zip(self.tokens, self._sites, strict=True)
             if sum(link.is_healthy for link in site.session.pool.links)
-            < min(2, len(self.gateways[key & 255]))
+            < min(2, self.alliance.topology.regions[key & 255].gateway_count)
         ]
         self.status.disconnected_count = len(unready)
         self.status.connect_error = str(unready[-1].error) if unready else ""

@@ -47,7 +47,9 @@ class SiteGroup(Generator):
         self.tls_context = create_client_context(self.alliance.ca_certificate_pem)
         self.random = random.Random()
         regions = range(len(self.alliance.topology.regions))
-        self.gateways = [self.alliance.list_nodes(Role.GATEWAY, region) for region in regions]
+        self.gateways = [
+            self.alliance.list_nodes(Role.GATEWAY, x, includes_standby=True) for x in regions
+        ]
         self.uncertain_tags: set[int] = set()
         self.careless_flags = [
             key >> 8 + SITE_INDEX_BITS < plan.careless_operator_count for key in self.tokens

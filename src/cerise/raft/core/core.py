@@ -280,6 +280,7 @@ class RaftCore:
         """Found `epoch` as its sole voter (`promotion.py`)."""
         state = self.state
         self._abandon_role()
+        self.campaign_start_time = state.now
         enter_sole_epoch(state, epoch, commit_index)
         self.leader = Leader(state, ElectionResult(), {})
         self.leader_slot, state.has_leader_role = state.slot, True

@@ -5,6 +5,7 @@ from collections.abc import Collection
 import msgspec
 import structlog
 
+from cerise.config.raft import STANDBY_SLOT
 from cerise.config.recovery_command import FORCE_RECOVERY_COMMAND
 from cerise.config.units import format_time
 from cerise.errors import AuthorizationError, InputError, UnavailableError
@@ -72,7 +73,8 @@ def describe_member(
         if status.clock_state == "ahead" and not member.clock.has_peer_groups:
             # No group can rebuild the aggregators' log, and they resume without a command.
             action = None
-        is_rejoining = status.is_recovering and not member.state.is_learner
+        is_learner = member.state.is_learner or status.leader_slot == STANDBY_SLOT
+        is_rejoining = status.is_recovering and not is_learner
         if is_rejoining and status.commit_index < status.durable_index == status.last_index:
             action = _REJOIN_ACTION
     elif member.state.now - member.state.leader_contact_time > _LOST_DISKS_DELAY_SECONDS:

@@ -60,7 +60,7 @@ def create_driver(
     def update_peers(alliance: Alliance) -> None:
         members, learners = nodes, []
         if context.node.role is Role.REPLICA:
-            members = alliance.list_nodes(Role.REPLICA, region_index)
+            members = alliance.list_nodes(Role.REPLICA, region_index, includes_standby=True)
             learners = alliance.list_learners(region_index)
             driver.member.set_target_member_count(len(alliance.list_voters(region_index)))
         identities.update(get_node_identity(alliance, node) for node in members)

@@ -111,7 +111,7 @@ class RegionLeader:
         self._alliance = alliance
         self.status.update_alliance(alliance)
         self._slow_requests.region_names = [region.name for region in alliance.topology.regions]
-        gateways = alliance.list_nodes(Role.GATEWAY, self._machine.region)
+        gateways = alliance.list_nodes(Role.GATEWAY, self._machine.region, includes_standby=True)
         self._machine.set_gateway_count(len(gateways))
         self.proposer.update_alliance(alliance)
         self.status.refresh_registers()

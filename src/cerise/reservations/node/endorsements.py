@@ -19,7 +19,9 @@ def serve_endorsements(context: NodeContext, router: Router) -> None:
 
     async def handle_call(connection: Connection, nonce_hash: bytes) -> bytes:
         alliance, fingerprint = context.alliance, get_peer_fingerprint(connection.stream.tls)
-        gateways = alliance.list_nodes(Role.GATEWAY, context.node.region_index)
+        gateways = alliance.list_nodes(
+            Role.GATEWAY, context.node.region_index, includes_standby=True
+        )
         if all(gateway.key_fingerprint != fingerprint for gateway in gateways):
             raise AuthorizationError("only the current keys of the region's gateways are endorsed")
         if len(nonce_hash) != hashlib.sha256().digest_size:

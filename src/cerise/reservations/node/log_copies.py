@@ -110,7 +110,7 @@ def enter_epoch(directory: NodeDirectory, recovery: RegionRecovery) -> None:
                 write.hard_state, epoch=recovery.epoch, disk_state=DiskState.FORCED
             )
             append_write(founder.log_directory, replace(write, hard_state=hard_state))
-        previous_path = _set_log_aside(current, recovery.epoch)
+        previous_path = set_log_aside(current, recovery.epoch)
         if is_founder:
             founder.path.rename(current.path)
             sync_directory(directory.data_directory)
@@ -203,7 +203,8 @@ def _has_reached_epoch(directory: MemberDirectory, epoch: int) -> bool:
     return False
 
 
-def _set_log_aside(directory: MemberDirectory, epoch: int) -> Path | None:
+def set_log_aside(directory: MemberDirectory, epoch: int) -> Path | None:
+    """Rename the log in use, if there is one, and return its new path."""
     if not directory.path.exists():
         return None
     names = (f"{REPLACED_LOG_PREFIX}{epoch}-{number}" for number in itertools.count(1))

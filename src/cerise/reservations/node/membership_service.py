@@ -3,10 +3,14 @@
 import msgspec
 
 from cerise.config.alliance import Alliance, GrowthPhase, load_alliance
+from cerise.config.recovery_command import format_recovery_command
+from cerise.raft.core.state import MemberState
 from cerise.raft.driver.driver import RaftDriver
 from cerise.runtime.context import NodeContext
 
 MEMBERSHIP_STATUS_METHOD = 5
+# A standby without a leader asks for a recovery after this long.
+_SILENCE_SECONDS = 2.0
 
 
 class MembershipStatus(msgspec.Struct, frozen=True):
@@ -71,10 +75,25 @@ class MembershipService:
         if self.is_retired or context.is_learner:
             name = context.settings.name
             return f"{name} is moving; run `cerise member move {name}` to finish that"
+        if context.node.is_standby:
+            return self._get_standby_action(self._driver.member.state) if self._driver else None
         growth = context.alliance.find_growth(context.node.region_index)
         is_new = growth is not None and context.node.index >= growth.old_replica_count
         if growth is not None and is_new and growth.phase is not GrowthPhase.FINISHED:
             return "the region is growing; run `cerise member apply` to finish that"
+        return None
+
+    def _get_standby_action(self, state: MemberState) -> str | None:
+        alliance, region_index = self._context.alliance, self._context.node.region_index
+        if state.is_sole_voter:
+            names = ", ".join(node.name for node in alliance.list_voters(region_index))
+            return (
+                f"this standby serves alone until {names} have caught up; start or replace them, "
+                "and do not restart it meanwhile"
+            )
+        if not state.has_leader_role and state.now - state.leader_contact_time > _SILENCE_SECONDS:
+            command = format_recovery_command(alliance, region_index)
+            return f"this standby hears no leader; if the region does not serve, run `{command}`"
         return None
 
     async def _handle_status(self, _request: bytes) -> bytes:

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable
 from functools import partial
 
-from cerise.config.alliance import Alliance, Node, Role
+from cerise.config.alliance import Alliance, Node
 from cerise.reservations.destinations import get_peer_destination, get_spare_destination
 from cerise.reservations.node.path_probes import serve_pings
 from cerise.reservations.node.replica import Replica
@@ -43,12 +43,19 @@ class PeerLinks:
         self._second_router.add_connect_handler(self._handle_second_connect)
 
     def update_links(self, alliance: Alliance) -> None:
-        if self._context.is_learner:
+        own_node, regions = self._context.node, range(len(alliance.topology.regions))
+        if self._context.is_learner or (
+            own_node.is_standby and not alliance.is_promoted(own_node.region_index)
+        ):
             return
-        epochs = list(map(alliance.get_region_epoch, range(len(alliance.topology.regions))))
-        for node in alliance.list_nodes(Role.REPLICA):
+        epochs = list(map(alliance.get_region_epoch, regions))
+        nodes = [node for region in regions for node in alliance.list_possible_leaders(region)]
+        for key in self._links.keys() - {(node.region_index, node.index) for node in nodes}:
+            self._links.pop(key).close()
+            self._redundant_keys.discard(key)
+        for node in nodes:
             region = node.region_index
-            if region == self._context.node.region_index:
+            if region == own_node.region_index:
                 continue
             link = self._links.get((region, node.index))
             if link is not None and epochs[region] > self._epochs[region]:
@@ -102,7 +109,7 @@ class PeerLinks:
         for key in self._second_links.keys() - leader_keys:
             self._second_links.pop(key).close()
         for region, slot in leader_keys - self._second_links.keys():
-            replicas = self._context.alliance.list_nodes(Role.REPLICA, region)
+            replicas = self._context.alliance.list_possible_leaders(region)
             node = next(node for node in replicas if node.index == slot)
             self._second_links[region, slot] = self._create_link(node, self._second_router)
 

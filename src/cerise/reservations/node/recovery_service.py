@@ -1,15 +1,19 @@
-"""A replica's part in `cerise region recover`: its calls, and the restart in a new epoch."""
+"""A replica's part in `cerise region recover`: its calls, and its entry into a new epoch."""
 
 import asyncio
+import secrets
 
 import msgspec
 
 from cerise.config.alliance import Alliance, load_alliance
 from cerise.config.layout import NodeDirectory
-from cerise.errors import InputError, UnavailableError
+from cerise.errors import InputError, StorageError, UnavailableError
 from cerise.protocol.records import Records
+from cerise.raft.core.follower import ForkedLogError
+from cerise.raft.storage.directory import MemberDirectory
 from cerise.reservations.node import log_copies
 from cerise.reservations.node.replica import Replica
+from cerise.reservations.node.standby_log import describe_standby_log, find_commit_index
 from cerise.runtime.context import NodeContext
 from cerise.runtime.gossip import install_latest_manifest
 
@@ -35,6 +39,10 @@ class FreezeCopy(msgspec.Struct, tag=True, frozen=True):
     name: str | None
 
 
+class InspectStandby(msgspec.Struct, tag=True, frozen=True):
+    """Returns a FrozenCopy: the ID of the standby's process, and what it has committed."""
+
+
 class ListAcceptedShifts(msgspec.Struct, tag=True, frozen=True):
     """Returns the undecided shifts that the latest recovery accepted, as AcceptedShift."""
 
@@ -50,7 +58,7 @@ class AcceptedShift(msgspec.Struct, frozen=True, array_like=True):
 
 
 DiskCall = InspectDisk | VerifyCopy | FreezeCopy
-RecoveryCall = DiskCall | ListAcceptedShifts
+RecoveryCall = DiskCall | InspectStandby | ListAcceptedShifts
 
 
 def serve_disk_call(directory: NodeDirectory, call: DiskCall) -> bytes:
@@ -67,20 +75,23 @@ def serve_disk_call(directory: NodeDirectory, call: DiskCall) -> bytes:
 
 def enter_manifest_epoch(context: NodeContext) -> None:
     """Apply the region's latest recovery to the disk. Call it before the log is loaded."""
-    if recoveries := context.alliance.list_recoveries(context.node.region_index):
+    recoveries = context.alliance.list_recoveries(context.node.region_index)
+    # A standby that has restarted before its promotion keeps its log for the next one.
+    if recoveries and not (context.node.is_standby and recoveries[-1].is_promotion):
         log_copies.enter_epoch(context.directory, recoveries[-1])
 
 
 class RecoveryService:
-    """Restarts the process once the manifest has replaced its group."""
+    """Restarts the process, or promotes a standby, once the manifest has replaced its group."""
 
     def __init__(self, context: NodeContext, replica: Replica) -> None:
         self._context = context
         self._replica = replica
+        self._founder_id = secrets.token_hex(8)
         context.add_administrator_handler(RECOVERY_CALL_METHOD, self._handle_call)
-        context.on_alliance_change(self._schedule_restart)
+        context.on_alliance_change(self._follow_recovery)
         # Loading a corrupt log can lose its epoch.
-        self._schedule_restart(context.alliance)
+        self._follow_recovery(context.alliance)
 
     async def log_actions(self) -> None:
         """Until cancelled, log what the status asks of an administrator."""
@@ -95,27 +106,43 @@ class RecoveryService:
                     self._context.logger.warning("action_required", action=action)
             previous_action = action
 
-    async def restart_if_replaced(self) -> None:
+    async def restart_if_replaced(self, error: StorageError) -> None:
         """Call it when Raft has stopped, as it does on a message of a later epoch."""
-        await install_latest_manifest(self._context)
-        if self._is_replaced(load_alliance(self._context.directory.path)):
-            self._context.restart_process()
+        context = self._context
+        await install_latest_manifest(context)
+        is_replaced = self._is_replaced(load_alliance(context.directory.path))
+        if context.node.is_standby and (is_replaced or isinstance(error, ForkedLogError)):
+            log = MemberDirectory(context.directory.raft_directory)
+            path = log_copies.set_log_aside(log, self._replica.raft.epoch)
+            context.logger.warning("log_set_aside", reason=str(error), previous_log=str(path))
+            context.restart_process()
+        elif is_replaced:
+            context.restart_process()
 
     def _is_replaced(self, alliance: Alliance) -> bool:
         return self._replica.raft.epoch < alliance.get_region_epoch(self._context.node.region_index)
 
-    def _schedule_restart(self, alliance: Alliance) -> None:
-        # A replica with an empty log may adopt the epoch from a message meanwhile, which is safe.
-        if self._is_replaced(alliance):
-            self._context.logger.warning("group_replaced", epoch=self._replica.raft.epoch)
-            loop = asyncio.get_running_loop()
-            loop.call_later(_RESTART_DELAY_SECONDS, self._context.restart_process)
+    def _follow_recovery(self, alliance: Alliance) -> None:
+        context, raft = self._context, self._replica.raft
+        if not self._is_replaced(alliance):
+            return
+        recovery = alliance.list_recoveries(context.node.region_index)[-1]
+        if not (context.node.is_standby and recovery.is_promotion):
+            # A replica with an empty log may adopt the epoch from a message meanwhile.
+            context.logger.warning("group_replaced", epoch=raft.epoch)
+            asyncio.get_running_loop().call_later(_RESTART_DELAY_SECONDS, context.restart_process)
+        elif recovery.founder_id == self._founder_id:
+            context.logger.warning("standby_promoted", epoch=recovery.epoch)
+            raft.promote_standby(recovery.epoch, find_commit_index(raft))
 
     async def _handle_call(self, request: bytes) -> bytes:
         try:
             call: RecoveryCall = msgspec.msgpack.decode(request, type=RecoveryCall)
         except msgspec.DecodeError as error:
             raise InputError(f"invalid recovery call: {error}") from None
+        if isinstance(call, InspectStandby):
+            copy = describe_standby_log(self._replica)
+            return msgspec.msgpack.encode(log_copies.FrozenCopy(self._founder_id, copy))
         if not isinstance(call, ListAcceptedShifts):
             return await asyncio.to_thread(serve_disk_call, self._context.directory, call)
         machine = self._replica.machine

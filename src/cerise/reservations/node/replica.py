@@ -68,6 +68,11 @@ class Replica:
     def applied_index(self) -> int:
         return self.machine.applied_index
 
+    @property
+    def has_corrupt_files(self) -> bool:
+        """Whether a sealed file that is in use awaits its repair, as of the last entry."""
+        return bool(self._corrupt_names)
+
     def handle_requests(self, gateway_index: int, payload: bytes) -> None:
         """Take a gateway's frame. A replica that does not lead drops it."""
         if self.leader is not None and self.leader.admit_requests(gateway_index, payload) != OK:
@@ -210,7 +215,7 @@ class Replica:
         for peer in range(len(alliance.topology.regions)):
             if peer == self.machine.region:
                 continue
-            replicas = alliance.list_nodes(Role.REPLICA, peer)
+            replicas = alliance.list_possible_leaders(peer)
             names.update(node.name for node in replicas)
             slot = self.peers.get_leader_slot(peer)
             if now - self.peers.get_contact_seconds(peer) < _PEER_LEADER_TIMEOUT_SECONDS:
@@ -239,7 +244,8 @@ class Replica:
         self.raft.report_storage(not store.is_sealing_behind, is_degraded)
 
     def _list_gateway_indexes(self) -> list[int]:
-        return [node.index for node in self.alliance.list_nodes(Role.GATEWAY, self.machine.region)]
+        nodes = self.alliance.list_nodes(Role.GATEWAY, self.machine.region, includes_standby=True)
+        return [node.index for node in nodes]
 
     def _announce_leadership(self, gateway_index: int) -> None:
         time_ms = self.raft.clock.get_time_ms(self.host.get_monotonic_seconds())

@@ -14,6 +14,7 @@ import msgspec
 
 from cerise.concurrency import run_until_first
 from cerise.config.alliance import SUCCESSOR_SLOT, Node, Role
+from cerise.config.raft import STANDBY_SLOT
 from cerise.errors import (
     AuthorizationError,
     CeriseError,
@@ -21,7 +22,7 @@ from cerise.errors import (
     StorageError,
     UnavailableError,
 )
-from cerise.identity.tls import get_node_identity
+from cerise.identity.tls import PeerIdentity, get_node_identity
 from cerise.protocol.control import ControlCall
 from cerise.protocol.replica_wire import CONFIRM_LOG_METHOD, CONTROL_CALL_METHOD, FrameKind
 from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
@@ -156,8 +157,8 @@ class ReplicaServer:
                 self._peer_links.watch_losses(),
                 path_probes.watch_streams(),
             )
-        except StorageError:
-            await recovery_service.restart_if_replaced()
+        except StorageError as error:
+            await recovery_service.restart_if_replaced(error)
             raise
         finally:
             listener.close()
@@ -254,7 +255,7 @@ class ReplicaServer:
 
     def _update_connections(self, inbound_names: set[str]) -> None:
         """A stream pair needs a connection in each direction."""
-        replicas = self._context.alliance.list_nodes(Role.REPLICA)
+        replicas = self._context.alliance.list_nodes(Role.REPLICA, includes_standby=True)
         unlinked_names = {node.name for node in replicas if self._peer_links.is_down(node)}
         self._replica.update_connections(inbound_names - unlinked_names)
 
@@ -275,7 +276,7 @@ class ReplicaServer:
     def _handle_connect(self, connection: Connection) -> None:
         if connection.peer.role is Role.REPLICA:
             if connection.peer.region_index != self._region:
-                if connection.peer.index >= SUCCESSOR_SLOT:
+                if self._is_learner(connection.peer):
                     raise AuthorizationError(f"{connection.peer} is a learner of another region")
                 self._engine.attach_connection(connection, is_input=True)
                 source = get_peer_source(connection.peer.region_index, connection.peer.index)
@@ -290,6 +291,10 @@ class ReplicaServer:
         self._engine.set_destination(get_gateway_destination(connection.peer.index), connection)
         self._engine.set_source(connection, [FrameKind.REQUESTS], connection.peer.index)
         self._replica.synchronize_gateway(connection.peer.index)
+
+    def _is_learner(self, peer: PeerIdentity) -> bool:
+        is_promoted = self._context.alliance.is_promoted(peer.region_index)
+        return peer.index >= SUCCESSOR_SLOT and not (is_promoted and peer.index == STANDBY_SLOT)
 
     def _check_gateway(self, connection: Connection) -> None:
         if connection.peer.role is not Role.GATEWAY or connection.peer.region_index != self._region:

@@ -160,7 +160,8 @@ class PeerStreams:
         fields = FRAME_MARKER, FrameType.CLOCK, self._machine.region, *reading
         frame = np.array([fields], CLOCK_FRAME_DTYPE).view(np.uint8)
         for peer, region in enumerate(self._alliance.topology.regions):
-            for slot in range(region.replica_count) if peer != self._machine.region else ():
+            slot_count = max(region.replica_count, self.get_leader_slot(peer) + 1)
+            for slot in range(slot_count) if peer != self._machine.region else ():
                 sending.send_frame(self.arrays, get_peer_destination(peer, slot), frame)
         self._flush_frames()
 

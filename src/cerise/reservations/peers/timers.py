@@ -85,7 +85,8 @@ def _send_due_frames(peers: Peers, peer: int, now: float) -> None:
     idle_seconds = now - channel.send_seconds
     is_silent = now - inbox.last_contact_seconds >= peers.control.peer_silence_seconds
     overdue_sequence = _sample_outbox(peers, peer, now)
-    for slot in range(channel.replica_count):
+    # A promoted standby leads from a slot above the members'.
+    for slot in range(max(channel.replica_count, inbox.leader_slot + 1)):
         if is_silent or (slot == inbox.leader_slot and idle_seconds >= HEARTBEAT_SECONDS / 4):
             send_to_replica(peers, peer, slot, idle_seconds >= HEARTBEAT_SECONDS, now)
         elif slot != inbox.leader_slot and count_backlog(peers, peer) <= _MAX_COPIED_BACKLOG_COUNT:

@@ -1,0 +1,1 @@
+# A standby in another region

@@ -1,0 +1,78 @@
+"""A region loses every machine, serves from its standby, and returns to new replicas."""
+
+import shutil
+
+from cerise.cluster.membership import apply_topology
+from cerise.cluster.publishing import publish_directory
+from cerise.config.layout import ClusterDirectory
+from cerise.config.topology_file import parse_topology
+from tests.cluster.shifts import TWO_REGIONS, create_client, request_shift_after_outage
+from tests.cluster.test_lost_limits import run_line_command
+from tests.support.clusters import format_topology, run_cerise_json, run_cluster, wait_until
+from tests.support.recovery import NORTH_REPLICAS, recover_region
+
+STANDBY, STANDBY_GATEWAY = "north-replica-standby", "north-gateway-standby"
+NORTH_NODES = [*NORTH_REPLICAS, "north-gateway-0"]
+TOPOLOGY = format_topology(TWO_REGIONS, standby_region="south")
+
+
+def wait_for_action(cluster, text):
+    wait_until(lambda: text in (cluster.get_node_status(STANDBY).get("action") or ""))
+
+
+def book_shift(client):
+    shift = request_shift_after_outage(client)
+    assert shift.status == "accepted"
+    return shift
+
+
+def test_standby_serves_a_lost_region_and_hands_it_back(tmp_path):
+    with run_cluster(tmp_path / "grid", TOPOLOGY) as cluster, create_client(cluster.path) as client:
+        assert recover_region(cluster.path)["step"] == "none"
+        # The standby lacks this change and this shift.
+        cluster.kill_node(STANDBY, STANDBY_GATEWAY)
+        run_line_command(cluster, "set-limit", "north-south", "--limit", "321MW")
+        shifts = [book_shift(client)]
+        cluster.kill_node(*NORTH_NODES)
+        for name in NORTH_NODES:
+            shutil.rmtree(cluster.get_node_directory(name).data_directory)
+            cluster.get_node_directory(name).path.rename(tmp_path / name)
+        # This gateway gets its first lease without a replica of its region.
+        cluster.start_node(STANDBY_GATEWAY, wait=False)
+        cluster.start_node(STANDBY, wait=False)
+        wait_for_action(cluster, "`cerise region recover north`")
+
+        first = recover_region(cluster.path)
+
+        assert (first["source_node"], first["unconfirmed_lines"]) == (STANDBY, [])
+        assert client.get_shift(shifts[0].id, "north") == shifts[0]
+        # This command starts without a proof of the gateway's key.
+        assert "321 MW" in run_line_command(cluster, "show", "north-south")
+        shifts.append(book_shift(client))
+        wait_for_action(cluster, "serves alone until north-replica-0")
+
+        cluster.kill_node(STANDBY)
+        cluster.start_node(STANDBY, wait=False)
+        wait_for_action(cluster, "`cerise region recover north`")
+        plan = run_cerise_json("region", "recover", "north", "--cluster", cluster.path)
+        assert (plan["serving"], plan["copies"][0]["epoch"]) == (False, first["epoch"])
+        assert recover_region(cluster.path)["epoch"] > first["epoch"]
+        shifts.append(book_shift(client))
+
+        for name in NORTH_NODES:
+            shutil.copy(cluster.path / "alliance.json", tmp_path / name)
+            (tmp_path / name).rename(cluster.get_node_directory(name).path)
+        cluster.start()
+        wait_until(lambda: cluster.wait_for_leader(0) in NORTH_REPLICAS)
+        wait_until(lambda: not cluster.get_node_status(STANDBY)["action"])
+        cluster.kill_node(STANDBY, STANDBY_GATEWAY)
+        shifts.append(book_shift(client))
+        assert [client.get_shift(shift.id, "north") for shift in shifts] == shifts
+
+        # A client that knows only the lost gateways gets the manifest from another region.
+        cluster.kill_node("north-gateway-0")
+        topology = parse_topology(TOPOLOGY.replace("gateway_count = 1", "gateway_count = 2", 1))
+        apply_topology(ClusterDirectory(cluster.path), topology)
+        publish_directory(cluster.path)
+        cluster.start_node("north-gateway-1")
+        assert client.get_shift(shifts[0].id, "north") == shifts[0]
