@@ -34,10 +34,10 @@ EXPECTED = {
 
 @pytest.fixture
 def read_text(tmp_path):
-    def read_file(content, **options):
+    def read_file(content, topology_text=TOPOLOGY_TEXT, **options):
         path = tmp_path / "limits"
         path.write_bytes(content if isinstance(content, bytes) else content.encode())
-        schedules = read_limit_file(path, parse_topology(TOPOLOGY_TEXT), FileOptions(**options))
+        schedules = read_limit_file(path, parse_topology(topology_text), FileOptions(**options))
         read_file.schedules = schedules
         return {
             direction: [
@@ -162,6 +162,18 @@ def test_option_selects_one_of_parallel_lines(read_text):
     document = format_document(format_hour(areas=(PORTUGAL, SPAIN)))
 
     assert list(read_text(document, line="Tagus")) == [5]
+
+
+def test_interface_takes_the_capacity_of_its_border_and_rows_without_a_source(read_text):
+    topology_text = TOPOLOGY_TEXT + (
+        'interface = [{name = "iberia", limit_mw = 1, directions = '
+        '["douro from pt", "tagus from pt"]}]'
+    )
+    document = format_document(format_hour(areas=(PORTUGAL, SPAIN)))
+    counters = list(parse_topology(topology_text).list_interface_counters())
+
+    assert list(read_text(document, topology_text)) == counters
+    assert list(read_text(_ROW.replace("fr-es,fr", "iberia,"), topology_text)) == counters
 
 
 def test_archive_joins_its_documents(read_text, tmp_path):

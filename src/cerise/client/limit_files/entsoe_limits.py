@@ -6,7 +6,7 @@ from datetime import datetime, time, timedelta, tzinfo
 from xml.etree.ElementTree import Element
 
 from cerise.client.limit_files.rows import MAX_ROW_COUNT, FileOptions, FileRow, round_limit
-from cerise.config.topology import Topology
+from cerise.config.topology import FULL_WEIGHT, Topology
 from cerise.errors import InputError, UnknownNameError
 from cerise.learning.history.formats.entsoe import FIXED_BLOCKS, get_curve_type, get_time
 from cerise.learning.history.formats.source import Source
@@ -18,6 +18,7 @@ from cerise.learning.history.formats.xml_elements import (
     read_elements,
 )
 from cerise.protocol.changes import MAX_DOCUMENT_LENGTH, MAX_REVISION
+from cerise.protocol.lines import select_directions
 
 # The platform's areas count their days in one of these.
 _MARKET_TIMEZONES = ("Europe/Brussels", "Europe/Helsinki", "Europe/Lisbon", "UTC")
@@ -78,24 +79,32 @@ def _find_region(series: Element, path: str, topology: Topology) -> int:
 def _find_direction(series: Element, topology: Topology, line: str | None) -> int:
     """Power flows out of `out_Domain`, as it does out of a shift's source."""
     ends = tuple(_find_region(series, f"{side}_Domain.mRID", topology) for side in ("out", "in"))
-    candidates = {
-        direction: each.line_name
+    directions = {
+        direction
         for direction, each in enumerate(topology.list_directions())
         if (each.source, each.destination) == ends
     }
-    border = " and ".join(topology.regions[index].name for index in ends)
+    interfaces = zip(topology.list_interface_counters(), topology.interfaces, strict=True)
+    # A border's capacity is one limit on all of its lines.
+    totals = {
+        counter
+        for counter, each in interfaces
+        if set(each.directions) == directions and set(each.weights) == {FULL_WEIGHT}
+    }
+    candidates = totals if len(directions) > 1 and totals else directions
     if line is not None:
-        name = topology.lines[topology.get_line_index(line)].name
-        candidates = {direction: each for direction, each in candidates.items() if each == name}
+        candidates = (directions | totals).intersection(select_directions(topology, line, None))
+    border = " and ".join(topology.regions[index].name for index in ends)
     if not candidates:
         raise InputError(
             f"{'no line joins' if line is None else f'line {line} does not join'} {border}; "
             "remove the series, or correct the area_codes"
         )
     if len(candidates) > 1:
+        names = ", ".join(topology.get_direction(each).line_name for each in sorted(candidates))
         raise InputError(
-            f"the lines {', '.join(candidates.values())} all join {border}; pass --line with the "
-            "one that the capacity applies to"
+            f"{names} all join {border}; add an [[interface]] for each direction of the border, "
+            "or pass --line with the one that the capacity applies to"
         )
     return next(iter(candidates))
 

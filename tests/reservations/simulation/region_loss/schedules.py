@@ -103,7 +103,7 @@ class ScheduleControlRoom(ControlRoom):
                     self._record.update_limit(change.call.direction)
                 self.handle_result(region)
 
-        region = self._topology.get_direction(change.call.direction).source
+        region = self._record.counter_regions[change.call.direction]
         self.open_count += 1
         send_call()
 
@@ -162,10 +162,8 @@ class ScheduleAudit(Audit):
 
     def check_record(self):
         super().check_record()
-        for direction, line in enumerate(self._run.topology.list_directions()):
-            (export,) = self._read_exports(
-                [(line.source, control.ReadSchedule(direction=direction))]
-            )
+        for direction, region in self._record.counter_regions.items():
+            (export,) = self._read_exports([(region, control.ReadSchedule(direction=direction))])
             self._run.checker.check_schedule(direction, export.pages[0].steps)
 
 
@@ -177,8 +175,8 @@ class ScheduleScenario(scenario.RegionLossScenario):
         """Also cap lines of the region that is lost next."""
 
         def change_limit():
-            directions = enumerate(self.topology.list_directions())
-            owned = [index for index, each in directions if each.source == self.workload.target]
+            regions = self.record.counter_regions.items()
+            owned = [counter for counter, region in regions if region == self.workload.target]
             limit_kw = self.generator.choice([100, 400, LIMIT_KW, LIMIT_KW])
             self.control_room.change_setting(self.generator.choice(owned), LIMIT, limit_kw)
 
@@ -188,4 +186,4 @@ class ScheduleScenario(scenario.RegionLossScenario):
 
 
 def run_random_scenario(seed):
-    return scenario.run_random_scenario(seed, scenario_type=ScheduleScenario)
+    return scenario.run_random_scenario(seed, seed % 3 == 2, ScheduleScenario)
