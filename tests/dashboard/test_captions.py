@@ -232,7 +232,7 @@ def test_rounds_name_refused_and_faulty_operators(page):
     }
     changes = {
         "operator_names": ["alder", "birch", "cedar"],
-        "nodes": [{"role": "operator", "index": index} for index in range(3)],
+        "trainer_indexes": [0, 1, 2],
         "rounds": {"rounds": [summary], "last_learned_ms": 86_400_000, "last_learned_round": 5},
     }
 
@@ -247,7 +247,7 @@ def test_rounds_name_refused_and_faulty_operators(page):
 def test_round_without_any_contribution_blames_no_operator(page):
     summary = {"phase": "aborted", "opened_ms": 1000, "finished_ms": 2000}
     changes = {
-        "nodes": [{"role": "operator", "index": 0}],
+        "trainer_indexes": [0],
         "rounds": {"rounds": [summary | {"contributor_indexes": [], "refusals": {}}]},
     }
 

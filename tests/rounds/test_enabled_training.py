@@ -5,6 +5,7 @@ from unittest import mock
 
 from cerise.cluster import roles
 from cerise.config.alliance import Role
+from cerise.config.topology import Operator
 
 
 def test_token_issuer_becomes_an_operator(monkeypatch):
@@ -14,7 +15,8 @@ def test_token_issuer_becomes_an_operator(monkeypatch):
 async def check_role_change(monkeypatch):
     callbacks, is_issuing, run_operator = [], asyncio.Event(), mock.AsyncMock()
     context = mock.Mock(stop_event=asyncio.Event(), on_alliance_change=callbacks.append)
-    context.alliance.nodes = []
+    context.alliance.nodes, context.alliance.topology.operators = [], [Operator("a")]
+    context.node.index = 0
     context.node.role, context.alliance.topology.training.enabled = Role.OPERATOR, False
 
     async def run_issuer(_context):

@@ -262,7 +262,7 @@ def apply_topology_file(
     current = load_alliance(cluster_directory)
     topology = parse_topology_file(content, source_path, current.topology)
     changes = check_topology_change(current.topology, topology)
-    if topology.training.enabled and len(topology.operators) > len(current.topology.operators):
+    if max(topology.list_trainer_indexes(), default=0) >= len(current.topology.operators):
         click.echo(
             "If an added operator has trained under another name, set active = false for that name "
             "now, and copy its data/privacy/ledger.json to the new node before the first start.",

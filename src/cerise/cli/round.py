@@ -131,7 +131,7 @@ def _format_duration(start_ms: int | None, end_ms: int | None) -> str | None:
 
 def _format_rounds(summaries: Sequence[RoundSummary], cluster_directory: Path) -> str:
     operators = load_alliance(cluster_directory).topology.operators
-    name_by_index = {index: item.name for index, item in enumerate(operators) if item.active}
+    name_by_index = {index: item.name for index, item in enumerate(operators) if item.is_trainer}
     rows, notes = [], []
     for summary in summaries:
         margin_bits = summary.precision_margin_bits

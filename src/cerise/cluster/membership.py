@@ -23,6 +23,7 @@ from cerise.cluster.provisioning import (
 from cerise.cluster.versions import select_next_version
 from cerise.config.alliance import (
     LOOPBACK_HOST,
+    NEVER_TRAINED_ROUND,
     SUCCESSOR_SLOT,
     Alliance,
     Growth,
@@ -38,7 +39,12 @@ from cerise.config.cluster_version import check_known_version
 from cerise.config.layout import ClusterDirectory
 from cerise.config.topology import Topology
 from cerise.config.training import MAX_HOLDER_COUNT
-from cerise.config.version_rules import has_further_counters, has_key_committees, has_learners
+from cerise.config.version_rules import (
+    has_further_counters,
+    has_key_committees,
+    has_learners,
+    has_operators_without_training,
+)
 from cerise.errors import AuthorizationError, InputError, StorageError
 from cerise.identity.authority import (
     CERTIFICATE_LIFETIME,
@@ -125,9 +131,11 @@ def apply_topology(directory: ClusterDirectory, topology: Topology) -> Alliance:
         check_topology_change(alliance.topology, topology)
         if topology.interfaces and not has_further_counters(alliance.active_version):
             raise _create_version_error(alliance, "an interface")
-        training_count = sum(operator.active for operator in topology.operators)
-        is_large = topology.training.enabled and training_count > MAX_HOLDER_COUNT
-        if is_large and not has_key_committees(alliance.active_version):
+        all_train = all(operator.trains for operator in topology.operators)
+        if not (all_train or has_operators_without_training(alliance.active_version)):
+            raise _create_version_error(alliance, "trains = false")
+        training_count = len(topology.list_trainer_indexes())
+        if training_count > MAX_HOLDER_COUNT and not has_key_committees(alliance.active_version):
             raise _create_version_error(alliance, f"training with {training_count} operators")
         if topology != alliance.topology and alliance.moves:
             raise _create_move_error(alliance.moves[0])
@@ -239,7 +247,9 @@ def revise_manifest(
     """Sign and store the result of `revise` as the next revision, unless it changes nothing."""
     with lock_public_files(directory.path):
         authority, current = load_authority(directory)
-        revised = _record_additions(current, _record_departures(revise(authority, current)))
+        revised = _record_additions(
+            current, _record_departures(current, revise(authority, current))
+        )
         if admin_key is not None:
             fingerprint = compute_key_fingerprint(admin_key.public_key())
             revised = replace(revised, admin_key_fingerprint=fingerprint)
@@ -261,25 +271,26 @@ def revise_manifest(
         return revised
 
 
-def _record_departures(alliance: Alliance) -> Alliance:
-    """Keep the keys of inactive operators from certifying later rounds than the current one."""
-    round_number = create_schedule(alliance).get_round_number(time.time())
+def _record_departures(current: Alliance, revised: Alliance) -> Alliance:
+    """Keep the keys of operators that do not train from certifying rounds after the current one."""
+    round_number = create_schedule(revised).get_round_number(time.time())
+    trainer_indexes = current.topology.list_trainer_indexes()
     departure_rounds = {
-        index: alliance.departure_rounds.get(index, round_number)
-        for index, operator in enumerate(alliance.topology.operators)
-        if not operator.active
+        index: revised.departure_rounds.get(
+            index,
+            round_number if operator.trains or index in trainer_indexes else NEVER_TRAINED_ROUND,
+        )
+        for index, operator in enumerate(revised.topology.operators)
+        if not operator.is_trainer
     }
-    return replace(alliance, departure_rounds=departure_rounds)
+    return replace(revised, departure_rounds=departure_rounds)
 
 
 def _record_additions(current: Alliance, revised: Alliance) -> Alliance:
     """Note the new operators, whose meters may have trained under another operator's name."""
     if not current.topology.training.enabled:
         return revised
-    old_indexes, new_indexes = (
-        {index for index, operator in enumerate(each.topology.operators) if operator.active}
-        for each in (current, revised)
-    )
+    old_indexes, new_indexes = (set(x.topology.list_trainer_indexes()) for x in (current, revised))
     added_indexes = {*current.added_operator_indexes, *(new_indexes - old_indexes)}
     return replace(revised, added_operator_indexes=tuple(sorted(added_indexes)))
 

@@ -138,9 +138,10 @@ def _iterate_slots(topology: Topology) -> Iterator[_Slot]:
     for index, aggregator in enumerate(topology.aggregators):
         name = f"aggregator-{index}"
         yield _Slot(name, Role.AGGREGATOR, aggregator.region_index, index, aggregator.host)
+    trainer_indexes = topology.list_trainer_indexes()
     for index, operator in enumerate(topology.operators):
-        # Without training, an operator's node only keeps its signing key on its own machine.
-        if operator.active and (topology.training.enabled or operator.host is not None):
+        # The node of one that does not train only keeps its signing key on its own machine.
+        if index in trainer_indexes or (operator.active and operator.host is not None):
             name = get_operator_node_name(operator.name)
             yield _Slot(name, Role.OPERATOR, operator.region_index, index, operator.host)
     for region_index, region in enumerate(topology.regions):

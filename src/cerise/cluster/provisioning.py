@@ -19,7 +19,14 @@ from msgspec.structs import replace
 
 from cerise.cluster.placement import place_nodes
 from cerise.cluster.roles import RAFT_ROLES
-from cerise.config.alliance import LOCAL_HOSTS, MANIFEST_FILE_NAME, Alliance, Node, Role
+from cerise.config.alliance import (
+    LOCAL_HOSTS,
+    MANIFEST_FILE_NAME,
+    NEVER_TRAINED_ROUND,
+    Alliance,
+    Node,
+    Role,
+)
 from cerise.config.cluster_version import MAX_CLUSTER_VERSION
 from cerise.config.layout import (
     ClusterDirectory,
@@ -73,6 +80,11 @@ def initialize_cluster(
         operator_public_keys=(b"",) * len(topology.operators),
         admin_key_fingerprint=compute_key_fingerprint(admin_key.public_key()),
         active_version=MAX_CLUSTER_VERSION,
+        departure_rounds={
+            index: NEVER_TRAINED_ROUND
+            for index, operator in enumerate(topology.operators)
+            if not operator.trains
+        },
     )
     try:
         save_private_key(directory.authority_key_path, authority.key)

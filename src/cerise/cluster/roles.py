@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 
 from cerise.concurrency import ChangeSignal, run_until_first
 from cerise.config.alliance import Node, Role
+from cerise.errors import UnavailableError
 from cerise.imports import import_entry_point
 
 if TYPE_CHECKING:
@@ -68,20 +69,26 @@ def load_role(context: "NodeContext") -> "RoleFunction":
     hosts = {node.host.lower() for node in context.alliance.nodes if node.role in RESERVATION_ROLES}
     if context.node.host.lower() in hosts:
         os.nice(_TRAINING_NICENESS)
-    if not context.alliance.topology.training.enabled:
-        # Such an alliance has no aggregators.
+    if context.node.role is Role.OPERATOR and not _is_trainer(context):
         return _issue_tokens_then_train
     return _load_training_role(context)
 
 
-async def _issue_tokens_then_train(context: "NodeContext") -> None:
-    """Run the token issuer until a manifest enables training, and then the operator."""
-    run_issuer: RoleFunction = import_entry_point(_TOKEN_ISSUER_ENTRY_POINT)
+def _is_trainer(context: "NodeContext") -> bool:
+    topology = context.alliance.topology
+    return topology.training.enabled and topology.operators[context.node.index].trains
+
+
+async def _wait_for_trainer_state(context: "NodeContext", *, is_trainer: bool) -> None:
     changes = ChangeSignal()
     context.on_alliance_change(lambda _: changes.notify_waiters())
-    await run_until_first(
-        run_issuer(context), changes.wait_until(lambda: context.alliance.topology.training.enabled)
-    )
+    await changes.wait_until(lambda: _is_trainer(context) == is_trainer)
+
+
+async def _issue_tokens_then_train(context: "NodeContext") -> None:
+    """Run the token issuer until a manifest lets the operator train, and then the operator."""
+    run_issuer: RoleFunction = import_entry_point(_TOKEN_ISSUER_ENTRY_POINT)
+    await run_until_first(run_issuer(context), _wait_for_trainer_state(context, is_trainer=True))
     if not context.stop_event.is_set():
         context.set_readiness(lambda: False)
         await _load_training_role(context)(context)
@@ -89,4 +96,14 @@ async def _issue_tokens_then_train(context: "NodeContext") -> None:
 
 def _load_training_role(context: "NodeContext") -> "RoleFunction":
     run_on_spare_cores = import_entry_point(_CORE_LIMIT_ENTRY_POINT)
-    return functools.partial(run_on_spare_cores, _import_role(context.node.role))
+    run_role: RoleFunction = functools.partial(run_on_spare_cores, _import_role(context.node.role))
+    return functools.partial(_train, run_role) if context.node.role is Role.OPERATOR else run_role
+
+
+async def _train(run_operator: "RoleFunction", context: "NodeContext") -> None:
+    """Run the operator. Exit once it must not train, so that no key share stays in memory."""
+    await run_until_first(run_operator(context), _wait_for_trainer_state(context, is_trainer=False))
+    if not _is_trainer(context):
+        raise UnavailableError(
+            f"{context.node.name} now has trains = false; start it again, to serve only tokens"
+        )

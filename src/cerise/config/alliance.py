@@ -21,6 +21,9 @@ LOOPBACK_HOST = "127.0.0.1"
 LOCAL_HOSTS = (LOOPBACK_HOST, "localhost")
 # The Raft slot of the learner to which a replica of the region is moving.
 SUCCESSOR_SLOT = 5
+# The departure round of an operator that has never trained. Clients of release 0.4.0 do not know
+# `Operator.trains`, and would otherwise count its signatures toward a model's certificate.
+NEVER_TRAINED_ROUND = -1
 
 
 class Role(StrEnum):
@@ -137,9 +140,9 @@ class Alliance(msgspec.Struct, frozen=True):
     admin_key_fingerprint: str = ""
     # Every TLS key that an earlier revision listed and this one does not.
     revoked_key_fingerprints: tuple[str, ...] = ()
-    # The round in which each former operator left, by operator index.
+    # The round in which each operator that does not train left the rounds, by operator index.
     departure_rounds: dict[int, int] = {}
-    # The operators that became active after training was enabled.
+    # The operators that began to train after training was enabled.
     added_operator_indexes: tuple[int, ...] = ()
     # The cluster version whose formats and decision rules the nodes use. It never decreases.
     active_version: int = FIRST_CLUSTER_VERSION

@@ -75,6 +75,13 @@ class Operator(msgspec.Struct, frozen=True):
     host: str | None = None
     # False once the operator has left. It keeps its index, and has no node and no valid token.
     active: bool = True
+    # False for one that owns lines and issues tokens, but has no part in rounds.
+    trains: bool = True
+
+    @property
+    def is_trainer(self) -> bool:
+        """Whether it takes part in rounds once training is enabled."""
+        return self.active and self.trains
 
 
 class Aggregator(msgspec.Struct, frozen=True):
@@ -128,6 +135,11 @@ class Topology(msgspec.Struct, frozen=True):
     def get_operator_index(self, name: str) -> int:
         """Return the index of operator `name`, ignoring case, or raise InputError."""
         return find_name_index("operator", name, [operator.name for operator in self.operators])
+
+    def list_trainer_indexes(self) -> list[int]:
+        """Return the operators that take part in rounds. Without training there are none."""
+        operators = enumerate(self.operators if self.training.enabled else ())
+        return [index for index, operator in operators if operator.is_trainer]
 
     def list_interface_counters(self) -> range:
         """Return the counter of each of `interfaces`."""

@@ -79,6 +79,7 @@ class _OperatorTable(_Table):
     region: str | None = None
     host: str | None = None
     active: bool = True
+    trains: bool = True
 
 
 class _AggregatorTable(_Table):
@@ -169,7 +170,7 @@ def parse_topology(text: str, current: Topology | None = None) -> Topology:
     if not file.operator:
         training = msgspec.structs.replace(training, enabled=False)
     if training.enabled:
-        training.check_operator_count(sum(operator.active for operator in operators))
+        training.check_operator_count(sum(operator.is_trainer for operator in operators))
     topology = Topology(
         regions=tuple(
             _build_region(name, table, region_names)
@@ -334,7 +335,7 @@ def _build_operators(
         region = table.region or region_names[home_indexes.get(name, index) % len(region_names)]
         region_index = find_name_index(f"operator {name!r}: region", region, region_names)
         host = _check_host(f"operator {name!r}", table.host)
-        operators.append(Operator(name, region_index, host, table.active))
+        operators.append(Operator(name, region_index, host, table.active, table.trains))
     return tuple(operators) or (Operator(IMPLICIT_OPERATOR_NAME),)
 
 

@@ -90,8 +90,8 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
         if not THRESHOLD <= operator_count <= MAX_TRAINING_OPERATOR_COUNT:
             raise InputError(
                 f"training needs {THRESHOLD} to {MAX_TRAINING_OPERATOR_COUNT} operators, but "
-                f"operator_count={operator_count}; change the operators, or set enabled = false "
-                "in [training]"
+                f"operator_count={operator_count}; change the operators or their `trains`, or set "
+                "enabled = false in [training]"
             )
         max_width = _MAX_DIRECT_WIDTH_BY_HOLDER_COUNT.get(operator_count, self.hidden_width)
         if operator_count > MAX_HOLDER_COUNT:

@@ -83,6 +83,11 @@ def has_learners(version: int) -> bool:
     return version >= 6
 
 
+def has_operators_without_training(version: int) -> bool:
+    """Every node knows `Operator.trains`, so all count the same operators in a round."""
+    return version >= 6
+
+
 def has_further_counters(version: int) -> bool:
     """A region also books interfaces and sinks, so a destination may have capacity to guard."""
     return version >= 6

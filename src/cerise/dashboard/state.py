@@ -81,6 +81,8 @@ class DashboardState(msgspec.Struct, frozen=True):
     time_ms: int
     region_names: list[str]
     operator_names: list[str]
+    # The operators that each round expects.
+    trainer_indexes: list[int]
     # [line name, first region, second region], also for lines whose regions do not answer.
     line_ends: list[tuple[str, str, str]]
     # [name, the region that books it, its line directions]
@@ -190,6 +192,7 @@ class StateReader:
             time_ms=time.time_ns() // 1_000_000,
             region_names=names,
             operator_names=[operator.name for operator in topology.operators],
+            trainer_indexes=topology.list_trainer_indexes(),
             line_ends=[
                 (line.name, names[line.region_indexes[0]], names[line.region_indexes[1]])
                 for line in topology.lines

@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from cerise.config.alliance import Alliance
+from cerise.config.alliance import NEVER_TRAINED_ROUND, Alliance
 from cerise.rounds.signing import Roster, Signer
 
 if TYPE_CHECKING:
@@ -12,14 +12,14 @@ if TYPE_CHECKING:
 
 
 def create_roster(alliance: Alliance) -> Roster:
-    """Return the signature keys of the operators that have joined."""
+    """Return the signature keys of the operators that have joined, and train or have trained."""
     public_keys = {
         operator_index: Ed25519PublicKey.from_public_bytes(public_key)
         for operator_index, public_key in enumerate(alliance.operator_public_keys)
-        if public_key
+        if public_key and alliance.departure_rounds.get(operator_index) != NEVER_TRAINED_ROUND
     }
     operators = alliance.topology.operators
-    active_indexes = tuple(index for index in public_keys if operators[index].active)
+    active_indexes = tuple(index for index in public_keys if operators[index].is_trainer)
     return Roster(alliance.cluster_id, public_keys, active_indexes, alliance.departure_rounds)
 
 

@@ -106,7 +106,7 @@ async def serve_sites(context: NodeContext, routes: Sequence[Route[Principal]] =
 
 
 async def run_token_issuer(context: NodeContext) -> None:
-    """Run an operator node of an alliance without training, until `context.stop_event` is set."""
+    """Run the node of an operator that does not train, until `context.stop_event` is set."""
 
     async def wait_for_stop() -> None:
         context.set_readiness(lambda: True)

@@ -162,7 +162,7 @@ class Site:
         self._connect_client()
         first_read = self._tasks.start_task(self._log_time.read_first_time())
         waits: list[Awaitable[object]] = [asyncio.wait([first_read], timeout=timeout_seconds)]
-        if self._view.alliance.topology.training.enabled:
+        if self.follower.has_model_source():
             self._tasks.start_task(self.follower.run())
             waits.append(self.follower.wait_for_first_poll(timeout_seconds))
         await asyncio.gather(*waits)

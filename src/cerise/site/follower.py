@@ -66,6 +66,13 @@ class ModelFollower:
         """Use `token`, which must be of the same site, from the next request."""
         self._headers = {"authorization": f"Bearer {token}"}
 
+    def has_model_source(self) -> bool:
+        """Return whether the site's operator trains. Only then does it serve models."""
+        topology = self._view.alliance.topology
+        operators = topology.operators[self._operator_index : self._operator_index + 1]
+        # An operator that this manifest lacks has joined since.
+        return topology.training.enabled and all(operator.trains for operator in operators)
+
     async def run(self) -> None:
         """Follow the operator until cancelled. Failures are logged and retried."""
         retry_seconds = _MIN_RETRY_SECONDS

@@ -45,7 +45,7 @@ class SiteCollector(Collector):
                 "Whether a gateway of the home region accepts the token and has a leader.",
                 site.is_gateway_connected,
             )
-        if self._daemon.view.alliance.topology.training.enabled:
+        if site.follower.has_model_source():
             selection = site.follower.guard.select_model()
             yield GaugeMetricFamily(
                 "cerise_site_model_usable",

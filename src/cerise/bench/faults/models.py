@@ -46,7 +46,7 @@ class ModelObserver:
         self._client = RoundClient(
             alliance, create_admin_context(alliance, cluster_directory), timeout_seconds=3
         )
-        operators = range(len(alliance.topology.operators))
+        operators = alliance.topology.list_trainer_indexes()
         keys = [(index << SITE_INDEX_BITS | _SITE_INDEX) << 8 for index in operators]
         self._tokens = list(issue_site_tokens(cluster_directory, keys).values())
         self._site_directory = site_directory

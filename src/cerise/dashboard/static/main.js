@@ -6,7 +6,7 @@ import { renderLines } from "./lines.js";
 import { renderMap } from "./map.js";
 import { retainStates } from "./responses.js";
 import { formatResponseTime, renderService } from "./service.js";
-import { renderTraining } from "./training.js";
+import { isOwnOperatorTraining, renderTraining } from "./training.js";
 
 const REFRESH_MS = 1000;
 // Above the time of a refresh in which nodes time out.
@@ -55,7 +55,7 @@ function renderSummary(state, totals) {
   ];
   if (state.is_training_enabled) {
     figures.push(["Latest model", formatNumber(state.rounds?.latest_model_round)]);
-    figures.push(["Your sites on fallback", formatNumber(state.sites?.fallback_site_count)]);
+    if (isOwnOperatorTraining(state)) figures.push(["Your sites on fallback", formatNumber(state.sites?.fallback_site_count)]);
   }
   const createFigure = ([name, value]) => createHtml("div", {}, createLabel("muted", name), createHtml("strong", {}, value));
   replaceContent("summary", ...figures.map(createFigure));

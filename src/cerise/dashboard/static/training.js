@@ -21,8 +21,8 @@ function describeOperators(round, absentIndexes, state) {
   return labels.length ? labels : null;
 }
 
-function describeRound(round, operators, state) {
-  const absentIndexes = operators.map((node) => node.index).filter((index) => !round.contributor_indexes.includes(index));
+function describeRound(round, state) {
+  const absentIndexes = state.trainer_indexes.filter((index) => !round.contributor_indexes.includes(index));
   const isPublished = round.phase === "published";
   return [
     String(round.round_number),
@@ -54,13 +54,17 @@ function describeSites(counts, name) {
   ];
 }
 
+export function isOwnOperatorTraining(state) {
+  return state.trainer_indexes.includes(state.operator_names.indexOf(state.own_operator_name));
+}
+
 export function renderTraining(state) {
-  for (const id of ["rounds-panel", "sites-panel"]) document.getElementById(id).hidden = !state.is_training_enabled;
-  const operators = state.nodes.filter((node) => node.role === "operator");
+  document.getElementById("rounds-panel").hidden = !state.is_training_enabled;
+  document.getElementById("sites-panel").hidden = !isOwnOperatorTraining(state);
   replaceContent("aggregators", "Aggregators: ", ...describeNodes(state, "aggregator").flatMap((label) => [label, " "]));
   replaceContent("last-learned", state.rounds ? describeLearning(state) : "");
   const header = ["Round", "Opened", "State", "Contributors", "Notes", "Seal to model", "Precision margin", "Saturated"];
-  const rounds = state.rounds?.rounds.map((round) => describeRound(round, operators, state));
+  const rounds = state.rounds?.rounds.map((round) => describeRound(round, state));
   replaceContent("rounds", rounds ? createTable(header, rounds) : createLabel("bad", "No gateway can read the rounds."));
   const siteHeader = ["Operator", "Latest", "Older", "Fallback", "Silent"];
   replaceContent("sites", createTable(siteHeader, [describeSites(state.sites, state.own_operator_name)]));

@@ -5,7 +5,7 @@ from typing import Protocol
 
 import numpy as np
 
-from cerise.config.alliance import LOCAL_HOSTS, Alliance, Role
+from cerise.config.alliance import LOCAL_HOSTS, NEVER_TRAINED_ROUND, Alliance, Role
 from cerise.errors import InputError
 from cerise.learning.model.layout import FloatArray
 from cerise.learning.privacy.accounts import Membership
@@ -86,7 +86,10 @@ def create_trainer(
     membership = Membership(
         f"{alliance.cluster_id}/{operator_index}",
         operator_index in alliance.added_operator_indexes,
-        any(alliance.operator_public_keys[index] for index in alliance.departure_rounds),
+        any(
+            alliance.operator_public_keys[index] and round_number != NEVER_TRAINED_ROUND
+            for index, round_number in alliance.departure_rounds.items()
+        ),
     )
     schedule = create_privacy_schedule(alliance)
     return UpdateProducer(data_directory, schedule, confirmation, membership)
