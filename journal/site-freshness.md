@@ -19,6 +19,10 @@ The first version trusted the operator's view. If a site with an old disk and it
 
 No model exists before its round, so nothing served before the start can be higher. The linearizable read is kept as well: a lower version now takes an old disk at the site, a restart of the operator with a clock in an earlier round, and a dishonest aggregator, all at once.
 
+Later, other operators' [restart attestations](round-protocol.md) got the highest round whose model their signer may have certified: its record's, or its own start round, since its disk may be old too.
+A certificate's signers include an honest one of any nine others, so the ninth lowest value bounds every earlier model, and the operator announces a model of that round at once.
+Without nine attestations the rule above applies, so no site depends on them.
+
 ## How long to remember a high time
 
 | Option | Flaw |

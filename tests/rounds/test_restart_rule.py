@@ -2,11 +2,13 @@
 
 import dataclasses
 from pathlib import Path
+from types import SimpleNamespace
 
+import msgspec
 import pytest
 
 from cerise.rounds.operator.restart_rule import RestartRule
-from tests.rounds.scripted_aggregator import OPERATORS, ROSTER, ScriptedAggregator
+from tests.rounds.scripted_aggregator import OPERATORS, ROSTER, SIGNERS, ScriptedAggregator
 from tests.rounds.scripts import (
     ROUND,
     VICTIM,
@@ -155,3 +157,33 @@ def test_added_operators_do_not_revoke_a_confirmed_restart(tmp_path: Path) -> No
         assert not rule.is_round_permitted(ROUND - 1, ROSTER)
 
     run_script(tmp_path, script)
+
+
+@pytest.mark.parametrize(
+    ("start_rounds", "certified_rounds", "expected_round"),
+    [
+        ([0] * 9, [99] * 9, 99),
+        ([0] * 8, [99] * 8, None),
+        ([0] * 9, [None] * 9, None),
+        # Four dishonest signers deny model 100, and the four that did not sign it are heard first.
+        ([0] * 9, [99] * 8 + [100], 100),
+        # The honest signer has restarted with an old disk.
+        ([0] * 8 + [100], [99] * 9, 100),
+        # Four dishonest operators cannot raise the bound.
+        ([0] * 13, [500] * 4 + [99] * 9, 99),
+    ],
+)
+def test_attestations_bound_the_models_before_a_start(
+    start_rounds, certified_rounds, expected_round
+):
+    rules = [RestartRule(SIGNERS[index], each) for index, each in enumerate([100, *start_rounds])]
+    view = SimpleNamespace(challenges={}, attestations={})
+    for index, rule in enumerate(rules):
+        view.challenges[index] = rule.find_command(view, 100, -1).nonce
+    for index, certified_round in enumerate(certified_rounds, 1):
+        command = rules[index].find_command(view, 100, -1, None, certified_round)
+        (view.attestations[index],) = msgspec.structs.astuple(command)
+
+    rules[0].collect_attestations(view, ROSTER)
+
+    assert rules[0].find_max_model_round(ROSTER) == expected_round

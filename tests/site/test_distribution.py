@@ -313,13 +313,16 @@ async def test_operator_that_starts_with_a_slow_clock_confirms_no_lower_version(
     assert (select_version(follower), select_version(restored)) == (99, "unconfirmed")
 
 
-@pytest.mark.xfail(reason="aggregators may hide a later model", raises=AssertionError, strict=True)
+@pytest.mark.parametrize(("max_version", "expected"), [(99, 99), (100, "unconfirmed")])
 @run_in_loop
 async def test_site_that_starts_with_its_operator_uses_the_previous_model(
-    idle_cluster: LocalCluster,
+    idle_cluster: LocalCluster, max_version, expected
 ) -> None:
     follower = create_follower(idle_cluster)
     async with serve_models(idle_cluster, start_round=100) as server:
         await publish_model(idle_cluster, server, 99)
         await follower.poll_operator()
-    assert select_version(follower) == 99
+        assert select_version(follower) == "unconfirmed"
+        server.limit_earlier_versions(max_version)
+        await follower.poll_operator()
+    assert select_version(follower) == expected

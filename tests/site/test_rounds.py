@@ -8,7 +8,7 @@ from cerise.rounds.blocking import call_aggregators
 from cerise.site.controller import Decision
 from cerise.site.simulator import SiteSimulator
 from tests.site.support import get_current_round
-from tests.support.clusters import format_topology, run_cluster
+from tests.support.clusters import format_topology, run_cerise, run_cluster
 from tests.support.event_loop import run_in_loop, wait_until_true
 
 TRAINING = """[training]
@@ -20,12 +20,23 @@ parameter_set = "insecure-test"
 hidden_width = 8
 trainer = "regression"
 """
+DAILY_ROUND_COUNT = 43_200
 
 
 def list_phases(directory: Path) -> list[str]:
     """Return the outcomes of the last two finished rounds."""
     report = call_aggregators(directory, lambda client: client.list_rounds(3), 60)
     return [summary.phase for summary in report.rounds if summary.finished_ms][:2]
+
+
+async def skip_one_day(directory: Path, topology: str) -> None:
+    """Raise `round_offset_days`, and check that it cannot fall again."""
+    for day_count, exit_code in ((1, 0), (0, 2)):
+        setting = f"[training]\nround_offset_days = {day_count}"
+        (directory / "topology.toml").write_text(topology.replace("[training]", setting))
+        await asyncio.to_thread(
+            run_cerise, "member", "apply", "--cluster", directory, exit_code=exit_code
+        )
 
 
 @run_in_loop
@@ -69,6 +80,10 @@ async def test_all_sites_fall_back_after_consecutive_aborts_and_recover(tmp_path
         resumed_round = get_current_round(cluster)
         cluster.resume_node(names[-1])
         await wait_until_true(lambda: list_reasons() == [None] * 10)
+        await skip_one_day(tmp_path, topology)
+        await wait_until_true(
+            lambda: min(version_by_site.values()) > resumed_round + DAILY_ROUND_COUNT
+        )
         stop_event.set()
         await task
     report = simulator.get_report()

@@ -7,4 +7,4 @@ KT22, found by a review of the journal and documents (a model). The aggregators 
 - **Only considered.** Opening a round only when ten operators' clocks have reached it leaves log time, and so every deadline, stopped.
 - **Cost and limits.** A slow majority deletes the records of rounds that aborted since the last seal, and its correction takes 60 s to adopt. A sealed round is never deleted, so training still waits if ten operators were ahead too: sites must not see versions go back.
 - **Test.** `tests/rounds/simulation/test_clock_correction.py`
-- **Given up.** If all clocks were ahead, a model of that later round is certified, and a site may have used it. The alliance cannot tell whether one has, and any round before that time has a lower version. Expected failure: `test_training_resumes_after_the_operators_clocks_were_ahead_too`.
+- **If all clocks were ahead,** a model of that later round is certified. That was given up here, and [fixed later](../../round-offset.md).

@@ -13,4 +13,4 @@ KT28, found by a review of the journal and documents (a model). It is open, and 
 
 This rest of KT28 is given up too. An operator starts in round 100, and the aggregators present model 99. Either that is the latest, or they hide model 100, which a site with an old disk has already used. Operator and site get the same inputs in both cases, so the site uses its local policy ([options](../../site-freshness.md#the-nonce-alone-does-not-keep-the-order)).
 
-The first case is `tests/site/test_distribution.py::test_site_that_starts_with_its_operator_uses_the_previous_model`, an expected failure. The second is like `test_restarted_operator_with_a_stale_model_confirms_no_lower_version`.
+The first case is `tests/site/test_distribution.py::test_site_that_starts_with_its_operator_uses_the_previous_model`, which other operators' attestations later fixed. The second is like `test_restarted_operator_with_a_stale_model_confirms_no_lower_version`.

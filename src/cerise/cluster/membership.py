@@ -44,6 +44,7 @@ from cerise.config.version_rules import (
     has_key_committees,
     has_learners,
     has_operators_without_training,
+    has_round_offset,
 )
 from cerise.errors import AuthorizationError, InputError, StorageError
 from cerise.identity.authority import (
@@ -131,6 +132,8 @@ def apply_topology(directory: ClusterDirectory, topology: Topology) -> Alliance:
         check_topology_change(alliance.topology, topology)
         if topology.interfaces and not has_further_counters(alliance.active_version):
             raise _create_version_error(alliance, "an interface")
+        if topology.training.round_offset_days and not has_round_offset(alliance.active_version):
+            raise _create_version_error(alliance, "round_offset_days")
         all_train = all(operator.trains for operator in topology.operators)
         if not (all_train or has_operators_without_training(alliance.active_version)):
             raise _create_version_error(alliance, "trains = false")

@@ -35,6 +35,11 @@ def check_topology_change(old: Topology, new: Topology) -> list[str]:
                 f"region {region.name!r}: replica_count cannot fall; restore "
                 f"replica_count={old_region.replica_count}"
             )
+    if new.training.round_offset_days < old.training.round_offset_days:
+        raise InputError(
+            "[training] round_offset_days cannot fall; restore "
+            f"round_offset_days={old.training.round_offset_days}"
+        )
     changes = [
         *_check_tables("region", old.regions, new.regions, new),
         *_check_tables("line", old.lines, new.lines, new),

@@ -27,6 +27,7 @@ ADJUSTABLE_FIELDS = frozenset(
         "completion_timeout_seconds",
         "key_grace_seconds",
         "key_rotation_round_count",
+        "round_offset_days",
     }
 )
 
@@ -40,6 +41,9 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     enabled: bool = True
     # Round r is the r-th period since the alliance's start time.
     period_seconds: _Seconds = 300.0
+    # Adds this many days' rounds to every round number, to pass the rounds that were sealed while
+    # all clocks were ahead. It never falls. See journal/round-offset.md.
+    round_offset_days: Annotated[int, msgspec.Meta(ge=0, le=36_500)] = 0
     # From the opening of a round until it is sealed or aborted at the latest.
     collection_timeout_seconds: _Seconds = 120.0
     # From the start of an operator's training until its upload. Three quarters of it are divided

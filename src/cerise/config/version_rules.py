@@ -58,6 +58,16 @@ def records_overlaps(version: int) -> bool:
     return version >= 6
 
 
+def has_round_offset(version: int) -> bool:
+    """Round numbers may skip ahead by `round_offset_days`."""
+    return version >= 6
+
+
+def attests_models(version: int) -> bool:
+    """A restart attestation bounds the rounds whose models its signer has certified."""
+    return version >= 6
+
+
 def has_key_committees(version: int) -> bool:
     """Over 18 operators can train, of which a committee holds the key."""
     return version >= 6

@@ -107,7 +107,9 @@ def _check_privacy_schedule(current: Alliance, revised: Alliance, source: object
         training, privacy = alliance.topology.training, alliance.topology.privacy
         return training.enabled, alliance.start_time_seconds, training.period_seconds, privacy
 
-    if current.topology.training.enabled and get_schedule(revised) != get_schedule(current):
+    old, new = current.topology.training, revised.topology.training
+    repeats_rounds = new.round_offset_days < old.round_offset_days
+    if old.enabled and (repeats_rounds or get_schedule(revised) != get_schedule(current)):
         raise AuthorizationError(
             f"{source}: revision {revised.revision} changes [privacy] or the rounds' schedule, "
             "which would grant readings a second privacy budget; restore the authority's "

@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass
 
 from cerise.config.alliance import Alliance
+from cerise.learning.privacy.site_rounds import SiteRounds
 
 
 @dataclass(frozen=True)
@@ -24,4 +25,8 @@ class RoundSchedule:
 
 def create_schedule(alliance: Alliance) -> RoundSchedule:
     """Return the alliance's schedule."""
-    return RoundSchedule(alliance.start_time_seconds, alliance.topology.training.period_seconds)
+    training = alliance.topology.training
+    # A multiple of this interval keeps the phase of the common rounds, so it adds none to any year.
+    daily_interval = SiteRounds(alliance.topology.privacy, training.period_seconds).daily_interval
+    offset_seconds = training.round_offset_days * daily_interval * training.period_seconds
+    return RoundSchedule(alliance.start_time_seconds - offset_seconds, training.period_seconds)

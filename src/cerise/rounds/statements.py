@@ -92,6 +92,8 @@ class Attestation(Statement, frozen=True, kw_only=True, omit_defaults=True):
     ledger_receipts: Annotated[
         tuple[tuple[int, LedgerReceipt], ...], msgspec.Meta(max_length=256)
     ] = ()
+    # No process of the signer had certified a model of a later round. From cluster version 6.
+    max_model_round: Count | None = None
 
 
 def compute_manifest_digest(headers: Mapping[int, Signed]) -> bytes:

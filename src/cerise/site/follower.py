@@ -48,8 +48,8 @@ class ModelFollower:
         self._view = view
         self.replace_token(token)
         self._operator_index = read_unverified_principal(token).operator_index
-        self._schedule = create_schedule(view.alliance)
-        self.guard = FreshnessGuard(self._schedule, self._operator_index, clocks or Clocks())
+        schedule = create_schedule(view.alliance)
+        self.guard = FreshnessGuard(schedule, self._operator_index, clocks or Clocks())
         self.downloaded_bytes = 0
         # The latest round that changed the model, as the operator last reported it.
         self.last_learned_round: int | None = None
@@ -88,13 +88,15 @@ class ModelFollower:
                         _logger.warning("model_poll_failed", reason=last_reason)
                     await asyncio.sleep(retry_seconds * random.uniform(0.5, 1))
                     retry_seconds = min(
-                        2 * retry_seconds, _MAX_RETRY_SECONDS, self._schedule.period_seconds
+                        2 * retry_seconds, _MAX_RETRY_SECONDS, self.guard.schedule.period_seconds
                     )
                     wait_seconds = 0.0
                 else:
                     self._polled.set()
                     retry_seconds, last_reason = _MIN_RETRY_SECONDS, None
-                    wait_seconds = min(protocol.MAX_WAIT_SECONDS, self._schedule.period_seconds)
+                    wait_seconds = min(
+                        protocol.MAX_WAIT_SECONDS, self.guard.schedule.period_seconds
+                    )
         finally:
             self.close()
 
@@ -141,6 +143,7 @@ class ModelFollower:
                 protocol.MANIFEST_PATH, self._headers, MAX_MANIFEST_BYTES, IDLE_TIMEOUT_SECONDS
             )
             self._view.adopt_manifest(_get_body(response))
+        self.guard.schedule = create_schedule(self._view.alliance)
         if document.certificate is not None:
             async with self._view.download_locks[self._operator_index]:
                 await self._install_model(document.certificate)

@@ -56,7 +56,7 @@ class FreshnessGuard:
     """Holds a site's highest model. Create a new one at every start."""
 
     def __init__(self, schedule: RoundSchedule, operator_index: int, clocks: Clocks) -> None:
-        self._schedule = schedule
+        self.schedule = schedule
         self._operator_index = operator_index
         self._clocks = clocks
         self.clock = SchedulingClock(clocks)
@@ -98,7 +98,7 @@ class FreshnessGuard:
                 f"the announcement is not operator {self._operator_index}'s answer to this nonce"
             )
         transit_seconds = boot_seconds - challenge.sent_seconds - announcement.held_ms / 1000
-        period_seconds = self._schedule.period_seconds
+        period_seconds = self.schedule.period_seconds
         if transit_seconds > max(MAX_TRANSIT_PERIODS * period_seconds, MIN_TRANSIT_LIMIT_SECONDS):
             raise UnavailableError(f"the announcement was in transit for {transit_seconds:.1f} s")
         # Counting from the send overestimates the time, so a delay cannot make a model look fresh.
@@ -106,7 +106,7 @@ class FreshnessGuard:
         self.clock.record_reading("operator", clock_offset, transit_seconds)
         self._announced_offset_seconds = offset_seconds = max(
             clock_offset,
-            self._schedule.get_start_seconds(announcement.current_round) - boot_seconds,
+            self.schedule.get_start_seconds(announcement.current_round) - boot_seconds,
         )
         self._record_offset("operator", offset_seconds)
         self._record_agreements(offsets := self.clock.read_offsets())
@@ -163,15 +163,15 @@ class FreshnessGuard:
 
         The operator decides that by its clock. If another is ahead, that one must agree.
         """
-        start_round = self._schedule.get_round_number(self._start_boot_seconds + other_offset)
-        max_lag_seconds = _MAX_OPERATOR_LAG_PERIODS * self._schedule.period_seconds
+        start_round = self.schedule.get_round_number(self._start_boot_seconds + other_offset)
+        max_lag_seconds = _MAX_OPERATOR_LAG_PERIODS * self.schedule.period_seconds
         return other_offset - operator_offset <= max_lag_seconds or version >= start_round
 
     def _compute_clock_round(self) -> int:
         """Return the round of the latest clock. Unlike an announced round, no model raises it."""
         offsets = [each.offset_seconds for each in self.clock.readings.values()]
         offset_seconds = max([self.clock.read_wall_offset(), *offsets])
-        return self._schedule.get_round_number(self._clocks.get_boot_seconds() + offset_seconds)
+        return self.schedule.get_round_number(self._clocks.get_boot_seconds() + offset_seconds)
 
     def _record_offset(self, name: str, offset_seconds: float) -> None:
         maxima = self._max_offsets[1]
@@ -198,4 +198,4 @@ class FreshnessGuard:
             if not self._is_confirmed(self._min_version or 0, operator_offset, offsets["region"]):
                 self._min_version = None
         offset_seconds = max(max(each.values()) for each in (offsets, *self._max_offsets) if each)
-        return self._schedule.get_round_number(self._clocks.get_boot_seconds() + offset_seconds)
+        return self.schedule.get_round_number(self._clocks.get_boot_seconds() + offset_seconds)

@@ -14,7 +14,6 @@ from cerise.client import Shift
 from cerise.learning.history.series import Series, Values
 from cerise.learning.synthetic import generate_meter, generate_prices
 from cerise.rounds.distribution.protocol import MAX_MODEL_AGE_ROUNDS
-from cerise.rounds.schedule import create_schedule
 from cerise.site.controller import Site
 from cerise.site.forecasts import ForecastSource
 from cerise.site.setpoints import Decision, Setpoint
@@ -96,7 +95,6 @@ class SimulatedSite:
     ) -> None:
         self.name = name
         self._market, self._audit = market, audit
-        self._schedule = create_schedule(view.alliance)
         self._accepted: dict[str, Shift] = {}
         self._setpoint: Setpoint | None = None
         self.site = Site(
@@ -115,7 +113,7 @@ class SimulatedSite:
 
     async def decide_interval(self, start: int) -> Decision:
         """Decide the interval at `start`, and check the model against the machine's own clock."""
-        earliest_round = self._schedule.get_round_number(time.time())
+        earliest_round = self.site.follower.guard.schedule.get_round_number(time.time())
         decision = await self.site.decide_interval(start)
         if decision.model_version is not None:
             self.check_version(decision.model_version, earliest_round)

@@ -25,6 +25,7 @@ from cerise.identity.tls import PeerIdentity, get_node_identity
 from cerise.raft.core.timing import WIDE_AREA_OPTIONS
 from cerise.rounds.log.application import RoundLog
 from cerise.rounds.log.state import LogState
+from cerise.rounds.schedule import create_schedule
 from cerise.transport.frames import CALL_KIND
 from tests.rounds.simulation.adversary import Adversary
 from tests.rounds.simulation.checker import PromiseChecker
@@ -116,7 +117,8 @@ class SimulatedAlliance:
         return None if active is None else active.summary.phase
 
     def get_clock_round(self) -> int:
-        return int(self.simulation.now // self.manifest.topology.training.period_seconds)
+        now_seconds = START_WALL_TIME_MS // 1000 + self.simulation.now
+        return create_schedule(self.manifest).get_round_number(now_seconds)
 
     def record_frame(self, source_name: str, kind: int, payload: bytes) -> None:
         """Check a frame as it leaves a process, whether or not it arrives."""

@@ -25,6 +25,7 @@ from cerise.rounds.operator.process import Operator
 from cerise.rounds.signing import Certificate
 from tests.rounds.simulation.event_loop import SimulatedLoop
 from tests.simulation.disk import SimulatedCrash
+from tests.simulation.events import InvariantError
 from tests.simulation.node import START_WALL_TIME_MS, SimulatedNode
 
 if TYPE_CHECKING:
@@ -199,6 +200,9 @@ class CheckedModelServer:
     def __init__(self, alliance: "SimulatedAlliance", context: Any) -> None:
         self._alliance = alliance
         self._operator_index = context.node.index
+        self._earlier_version = alliance.checker.served_round_by_operator.get(
+            context.node.index, -1
+        )
         alliance.checker.served_round_by_operator[self._operator_index] = -1
 
     async def run(self) -> None:
@@ -206,6 +210,13 @@ class CheckedModelServer:
 
     def get_status(self) -> dict[str, object]:
         return {}
+
+    def limit_earlier_versions(self, max_version: int) -> None:
+        if self._earlier_version > max_version:
+            raise InvariantError(
+                f"operator {self._operator_index} served version {self._earlier_version} before "
+                f"its start, above max_version={max_version}"
+            )
 
     async def publish_model(self, certificate: Certificate, inference_data: bytes) -> None:
         self._alliance.checker.check_served_model(self._operator_index, certificate, inference_data)

@@ -1,12 +1,13 @@
 """Training resumes after the aggregators' clocks were wrong."""
 
 import pytest
+from msgspec.structs import replace
 
 from cerise.config.training import TrainingSettings
 from cerise.raft.core.clock import PERSISTENCE_SECONDS
 from cerise.raft.driver.administrator_calls import describe_member
 from cerise.rounds.log import commands
-from cerise.rounds.log.deadlines import find_next_deadline
+from cerise.rounds.log.deadlines import describe_future_round, find_next_deadline
 from cerise.rounds.log.state import LogState
 from cerise.rounds.log.transitions import apply_command
 from cerise.rounds.schedule import RoundSchedule
@@ -106,12 +107,23 @@ def test_status_advises_no_recovery_after_a_correction(alliance):
         assert (status["has_leader"], status["clock"], status["action"]) == (True, "ahead", None)
 
 
-@pytest.mark.xfail(reason="versions never go back", raises=AssertionError, strict=True)
-def test_training_resumes_after_the_operators_clocks_were_ahead_too(alliance):
-    for offset_ms in (DAY_MS, 0):
+def test_training_resumes_after_the_operators_clocks_were_ahead_too(updates, alliance):
+    def get_action():
+        sealed_round = alliance.get_leader_state().get_last_sealed_round()
+        now_seconds = alliance.simulation.get_true_time_ms() / 1000
+        return describe_future_round(alliance.manifest, sealed_round, now_seconds)
+
+    assert get_action() is None
+    for offset_ms in (DAY_MS // 2, 0):
         for operator in alliance.operators:
             operator.clock_offset_ms = offset_ms
         restart_aggregators(alliance, offset_ms)
         alliance.simulation.run_for(12)
+    assert "round_offset_days = 1 " in get_action()
+
+    topology = alliance.manifest.topology
+    training = replace(topology.training, round_offset_days=1)
+    updates.apply_changes(alliance, topology=replace(topology, training=training))
 
     assert_training_continues(alliance)
+    assert get_action() is None

@@ -1,6 +1,7 @@
 """The aggregator's listener and the dispatch of its calls."""
 
 import asyncio
+import time
 from typing import assert_never
 
 import msgspec
@@ -26,6 +27,7 @@ from cerise.rounds.aggregator.model_reports import ModelReports
 from cerise.rounds.aggregator.replica import LogReplica
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.log.commands import AddContribution, ClientCommand
+from cerise.rounds.log.deadlines import describe_future_round
 from cerise.rounds.refusals import RefusedError
 from cerise.rounds.signing import VerificationError
 from cerise.runtime.connectivity import report_connections
@@ -152,6 +154,11 @@ def _expose_status(context: NodeContext, replica: LogReplica, chunks: ChunkServi
         ("key_epoch", "Latest activated key epoch, or 0.", get_key_epoch),
     ):
         Gauge(f"cerise_{name}", description, registry=context.registry).set_function(get_value)
+    context.set_default_action(
+        lambda: describe_future_round(
+            context.alliance, replica.state.get_last_sealed_round(), time.time()
+        )
+    )
     context.set_status(
         lambda: {
             "leader": replica.raft.is_leader,

@@ -62,11 +62,11 @@ class ModelServer:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._signer = create_signer(context)
-        self._schedule = create_schedule(context.alliance)
         self._models: deque[_Model] = deque(maxlen=protocol.MAX_MODEL_AGE_ROUNDS + 1)
         self._published = asyncio.Event()
         self._start_round = self._get_clock_round()
         self._start_monotonic_seconds = time.monotonic()
+        self._max_earlier_version: float = math.inf
         self.last_learned_round: int | None = None
         self._reports: dict[int, _SiteReport] = {}
         self._sent_bytes = Counter(
@@ -112,8 +112,13 @@ class ModelServer:
         self._models.append(_Model(statement.round_number, digest_hex, certificate, inference_data))
         # The minimum lets a clock that was ahead at the start be corrected.
         self._start_round = min(self._start_round, self._get_clock_round())
-        self._published.set()
-        self._published = asyncio.Event()
+        self._wake_requests()
+
+    def limit_earlier_versions(self, max_version: int) -> None:
+        """Announce a model of `max_version` too, since none above it existed at the start."""
+        was_confirmed, self._max_earlier_version = self._is_latest_confirmed(), max_version
+        if self._is_latest_confirmed() and not was_confirmed:
+            self._wake_requests()
 
     def get_status(self) -> dict[str, int | None]:
         """Return the served version and the site counts, for the operator's status."""
@@ -124,8 +129,12 @@ class ModelServer:
             **{f"{state}_site_count": count for state, count in counts.items()},
         }
 
+    def _wake_requests(self) -> None:
+        self._published.set()
+        self._published = asyncio.Event()
+
     def _get_clock_round(self) -> int:
-        return self._schedule.get_round_number(time.time())
+        return create_schedule(self._context.alliance).get_round_number(time.time())
 
     def _get_latest_version(self) -> int | None:
         return self._models[-1].version if self._models else None
@@ -134,8 +143,10 @@ class ModelServer:
         """Return whether the latest model is at least any that an earlier process served."""
         # A clock that was behind at the start may have been corrected since.
         start_seconds = time.time() - (time.monotonic() - self._start_monotonic_seconds)
-        start_round = max(self._start_round, self._schedule.get_round_number(start_seconds))
-        return bool(self._models) and self._models[-1].version >= start_round
+        schedule = create_schedule(self._context.alliance)
+        start_round = max(self._start_round, schedule.get_round_number(start_seconds))
+        min_version = min(start_round, self._max_earlier_version)
+        return bool(self._models) and self._models[-1].version >= min_version
 
     def _count_sites(self) -> dict[str, int]:
         counts = dict.fromkeys(("current", "behind", "fallback", "silent"), 0)

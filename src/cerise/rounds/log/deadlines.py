@@ -1,12 +1,15 @@
 """When the leader opens, seals and expires rounds."""
 
+import math
 from typing import NamedTuple
 
+from cerise.config.alliance import Alliance
 from cerise.config.training import TrainingSettings
+from cerise.learning.privacy.site_rounds import DAY_SECONDS
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS
 from cerise.rounds.log import commands
 from cerise.rounds.log.state import ActiveRound, LogState
-from cerise.rounds.schedule import RoundSchedule
+from cerise.rounds.schedule import RoundSchedule, create_schedule
 from cerise.rounds.signing import MAX_DISHONEST_COUNT, THRESHOLD, decode_statement
 from cerise.rounds.statements import Attestation
 
@@ -56,6 +59,22 @@ def find_next_deadline(
     return Deadline(
         _compute_seal_seconds(active, schedule, settings, member_count),
         commands.SealRound(round_number),
+    )
+
+
+def describe_future_round(alliance: Alliance, sealed_round: int, now_seconds: float) -> str | None:
+    """Return the action if training awaits the time of `sealed_round`."""
+    schedule = create_schedule(alliance)
+    # One round of tolerance covers the differences between clocks.
+    wait_seconds = schedule.get_start_seconds(sealed_round - 1) - now_seconds
+    if wait_seconds <= MAX_TIME_ERROR_MS / 1000:
+        return None
+    added_days = math.ceil((wait_seconds + 2 * schedule.period_seconds) / DAY_SECONDS)
+    offset_days = alliance.topology.training.round_offset_days + added_days
+    return (
+        f"round {sealed_round} was sealed before its time, so training waits; if this machine's "
+        f"clock is right, set round_offset_days = {offset_days} in [training], and run "
+        "`cerise member apply`"
     )
 
 

@@ -10,6 +10,7 @@ from prometheus_client import Gauge
 
 from cerise.concurrency import limit_worker_threads, run_until_first
 from cerise.config.alliance import Alliance
+from cerise.config.version_rules import attests_models
 from cerise.crypto import KeyShare, RoundCipher
 from cerise.crypto.precompile import compile_kernels
 from cerise.errors import CeriseError
@@ -165,6 +166,7 @@ class Operator:
         )
 
     def _adopt_alliance(self, alliance: Alliance) -> None:
+        self._schedule = create_schedule(alliance)
         self._services.links.update_alliance(alliance)
         self._services.mirror.roster = create_roster(alliance)
         if self._producer is not None and self._services.has_noise:
@@ -193,12 +195,16 @@ class Operator:
         mirror = services.mirror
         while True:
             services.restart_rule.collect_attestations(mirror.view, mirror.roster)
+            if (max_round := services.restart_rule.find_max_model_round(mirror.roster)) is not None:
+                self._model_server.limit_earlier_versions(max_round)
+            is_attested = attests_models(self._context.alliance.active_version)
             contributed_round = services.record.get_latest_round("contribution")
             command = services.restart_rule.find_command(
                 mirror.view,
                 self._get_clock_round(),
                 contributed_round,
                 services.record.ledger_receipts,
+                services.record.get_latest_round("certification") if is_attested else None,
             )
             if command is None:
                 await mirror.changes.wait_for_change()

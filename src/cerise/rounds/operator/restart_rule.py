@@ -24,6 +24,11 @@ from cerise.rounds.signing import (
 from cerise.rounds.statements import NONCE_SIZE, Attestation, LedgerReceipt
 
 
+def _count_required(roster: Roster) -> int:
+    """Any THRESHOLD signers include an honest one of that many other operators."""
+    return max(THRESHOLD - 1, len(roster.active_indexes) - MAX_DISHONEST_COUNT - 1)
+
+
 class RestartRule:
     """One start of one operator, without I/O."""
 
@@ -35,6 +40,8 @@ class RestartRule:
         self._confirmed_round = math.inf
         # The lowest round that each other operator has attested over the nonce.
         self._attested_round_by_operator: dict[int, int] = {}
+        # The same for `Attestation.max_model_round`.
+        self._model_round_by_operator: dict[int, int] = {}
         # The latest round of this operator's ledger that another operator has recorded.
         self.attested_ledger_round = -1
         self._last_seen_by_operator: dict[int, Signed] = {}
@@ -42,12 +49,16 @@ class RestartRule:
 
     def is_round_permitted(self, round_number: int, roster: Roster) -> bool:
         """Return whether this operator may encrypt for and endorse the round."""
-        required_count = max(THRESHOLD - 1, len(roster.active_indexes) - MAX_DISHONEST_COUNT - 1)
         attested_rounds = self._attested_round_by_operator.values()
         attested_count = sum(attested_round < round_number for attested_round in attested_rounds)
-        if round_number > self._start_round and attested_count >= required_count:
+        if round_number > self._start_round and attested_count >= _count_required(roster):
             self._confirmed_round = min(self._confirmed_round, round_number)
         return round_number >= self._confirmed_round
+
+    def find_max_model_round(self, roster: Roster) -> int | None:
+        """Return a round above which no model had a certificate at this start, if that is known."""
+        rounds, count = sorted(self._model_round_by_operator.values()), _count_required(roster)
+        return rounds[count - 1] if len(rounds) >= count else None
 
     def collect_attestations(self, view: View, roster: Roster) -> None:
         """Remember the valid attestations over this start's nonce."""
@@ -66,6 +77,9 @@ class RestartRule:
                 attested = self._attested_round_by_operator
                 known_round = attested.get(operator_index, attestation.latest_round)
                 attested[operator_index] = min(known_round, attestation.latest_round)
+                if attestation.max_model_round is not None:
+                    model_rounds = self._model_round_by_operator
+                    model_rounds.setdefault(operator_index, attestation.max_model_round)
                 own_index = self._signer.operator_index
                 receipt = dict(attestation.ledger_receipts).get(own_index)
                 if receipt is not None and receipt.is_signed_by(own_index, roster):
@@ -79,6 +93,7 @@ class RestartRule:
         clock_round: int,
         contributed_round: int,
         ledger_receipts: dict[int, LedgerReceipt] | None = None,
+        certified_round: int | None = None,
     ) -> AddChallenge | AddAttestation | None:
         """Return what the log lacks of this operator: its nonce, or its answer to all nonces."""
         # A clock that was ahead at the start may have been corrected since.
@@ -90,6 +105,10 @@ class RestartRule:
             nonces=tuple(sorted(view.challenges.values())),
             latest_round=max(clock_round, contributed_round),
             ledger_receipts=tuple((ledger_receipts or {}).items()),
+            # The disk may be old, but no earlier process ran after the start round.
+            max_model_round=None
+            if certified_round is None
+            else max(certified_round, self._start_round),
         )
         own = self._own_attestation
         if (
