@@ -252,6 +252,7 @@ def test_overdue_frames_of_one_site_share_a_write():
 
     frames = [frame for _, frame in apart.frames]
     assert together.frames == [(2.0, frames[0] + frames[2]), (2.0, frames[1] + frames[3])]
+    assert (together.direct.frame_count, together.direct.write_count) == (4, 2)
 
 
 def test_deferred_messages_start_in_the_order_of_their_times():

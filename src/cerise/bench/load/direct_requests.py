@@ -51,6 +51,7 @@ class DirectRequests:
         self._receive_revocations = receive_revocations
         # The number of requests that have ended without a session.
         self.result_count = 0
+        self.write_count = 0
         # A session must know of a request by the time that its connection can count as silent.
         self.silence_seconds = math.inf
         # The same if TCP has not acknowledged the request.
@@ -83,6 +84,10 @@ class DirectRequests:
     @property
     def is_queue_empty(self) -> bool:
         return self._position == len(self._queue)
+
+    @property
+    def frame_count(self) -> int:
+        return int(self._states["next_index"][0])
 
     def get_due_time(self) -> float:
         """Return when the next queued or deferred message is due, or infinity if there is none."""
@@ -124,6 +129,7 @@ class DirectRequests:
         )
         if segment_count:
             write_segments(self._segments, self._output_words, segment_count)
+            self.write_count += segment_count
             self._expiry_time = min(self._expiry_time, now + self._get_check_seconds())
         if word_count:
             self._log_results(word_count, now, _RESULT)

@@ -203,6 +203,9 @@ class GeneratorStatus(msgspec.Struct):
     lag_p99_ms: float = 0.0
     lag_max_ms: float = 0.0
     reconnect_seconds: float = 0.0
+    # The frames that bypassed their sessions, and the writes that carried them.
+    direct_frame_count: int = 0
+    direct_write_count: int = 0
 
 
 class MachineSteal(msgspec.Struct):

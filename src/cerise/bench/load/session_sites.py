@@ -85,6 +85,8 @@ class SessionGenerator(SiteGroup):
         self.execute_command(command)
         self.status.unresolved_count -= self.direct_requests.result_count
         self.direct_requests.result_count = 0
+        self.status.direct_frame_count = self.direct_requests.frame_count
+        self.status.direct_write_count = self.direct_requests.write_count
         # A site counts as connected once it also has its standby connection.
         unready = [
             site.session.pool

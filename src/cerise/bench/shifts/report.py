@@ -94,6 +94,8 @@ def _summarize_flood(history: ShiftHistory) -> dict[str, Any]:
 
 
 def _summarize_generators(statuses: Sequence[GeneratorStatus]) -> dict[str, Any]:
+    frame_count = sum(status.direct_frame_count for status in statuses)
+    write_count = sum(status.direct_write_count for status in statuses)
     return {
         **{
             name: sum(getattr(status, name) for status in statuses)
@@ -101,6 +103,7 @@ def _summarize_generators(statuses: Sequence[GeneratorStatus]) -> dict[str, Any]
         },
         "reconnect_seconds": max(status.reconnect_seconds for status in statuses) or None,
         "generator_lag_p99_ms": max(status.lag_p99_ms for status in statuses),
+        "frames_per_write": round(frame_count / write_count, 2) if write_count else None,
         "generator_lag_max_ms": max(status.lag_max_ms for status in statuses),
     }
 
