@@ -100,3 +100,24 @@ Joining concurrent requests in one frame was only considered: they would share a
   decode. On four loaded cores, 100,000 took 2.0 s with 0.2.0 and with 4e65400 (one run each).
 - **An export** imports NumPy and Arrow, which makes the smallest one take 0.5 s. Where pandas is
   installed, as in these runs, Arrow imports it too.
+
+## With the engine
+One run of `benchmarks/interface_times.py` on four cores of a busy machine. Most calls were level with the table above or faster: one request took 3.2 ms,
+a batch of 100,000 took 0.8 s, and 10,000 concurrent requests 0.5 s. The worst was HTTP's list of 133,200 shifts, at 5.5 s against 0.5 s for the client.
+
+**Each HTTP page of 1,000 shifts fetched a leader's whole page,** of up to 98,304 rows, and dropped the rest. `ListShifts` now has a `limit`.
+Four lists took 6.8, 6.4, 8.8 and 7.0 s before, and 3.3, 3.1, 3.2 and 3.3 s after. The leader still selects and sorts all of the site's unsealed shifts for each page.
+Keeping the rest of a page in the gateway was only considered: the next page could then show a shift that its caller has since cancelled.
+
+| CPU time of a single request, µs | 1 at a time | 32 | 1,000 |
+| --- | --- | --- | --- |
+| `AsyncClient` | 490, 550 | 81, 87 | 48, 43 |
+| `Client`, on as many threads | 590 to 1,150 | 220 to 310 | |
+
+So a lone request costs wake-ups and cache misses, and the client's own code takes under 50 µs. Its profile is flat, and `send` is the largest entry.
+
+**Not kept: a lighter handoff to `Client`'s thread.** With a bare lock instead of a future, 32 threads took 188, 201 and 233 µs against 220, 239 and 295, alternately.
+With one wake-up for all waiting calls too, they took 163, 184 and 196. A lone call gained nothing measurable. The prototype ignored cancellation, and a signal
+between queuing a call and waking the loop would have stopped every caller. A program that needs more has `request_shifts`.
+
+A command's 280 ms are 220 ms of imports, of which the largest is `cryptography.x509` (33 ms), for the gateway's key proof.
