@@ -274,3 +274,17 @@ def test_leader_reads_no_entry_that_a_compaction_has_just_dropped() -> None:
     effects = member.take_storage_effects()
 
     assert [each for each in effects if isinstance(each, LogRead)] == []
+
+
+def test_save_that_awaits_a_transfer_leaves_the_steps_to_the_kernels() -> None:
+    scenario = create_idle_scenario()
+    leader = scenario.get_leader()
+    snapshots, snapshot_index = leader.raft._snapshots, leader.raft.snapshot_index
+    snapshots._transfer_time = scenario.simulation.now
+    for index in range(10):
+        scenario.commit_payload(b"entry %d;" % index)
+
+    scenario.run_until(lambda: snapshots.has_work and not leader.raft.state.step.needs_control, 0.1)
+
+    assert leader.raft.snapshot_index == snapshot_index
+    scenario.run_until(lambda: leader.raft.snapshot_index > snapshot_index)

@@ -285,6 +285,19 @@ def test_step_that_always_needs_python_starves_nothing(run_test):
     run_test(check)
 
 
+def test_step_that_always_needs_python_resumes_the_input(run_test):
+    async def check(server):
+        server.settings.is_paused = True
+        server.engine.request_pass()
+        await wait_until_true(lambda: server.engine.state.control.is_input_paused)
+        server.settings.step_status, server.settings.is_paused = NEEDS_PYTHON, False
+        server.engine.request_pass()
+        server.send_frames(b"x")
+        assert await server.wait_for_echoes(1) == [b"x"]
+
+    run_test(check)
+
+
 def test_backlog_is_reported_and_bounded(run_test):
     async def check(server):
         engine, destination = server.engine, server.engine.frames.destinations[SOURCE]

@@ -392,9 +392,8 @@ class RaftMember:
             self._update_awaited_read()
         step.may_apply = not (snapshots.is_installing or snapshots.is_incomplete)
         step.has_effects |= has_changed or bool(self._storage_effects)
-        step.needs_control = (
-            snapshots.has_work or not core.is_settled() or (leader is not None and not is_leader)
-        )
+        # Snapshots wait only for messages, jobs and ticks, each of which sets it.
+        step.needs_control = not core.is_settled() or (leader is not None and not is_leader)
 
     def take_write(self) -> LogWrite:
         """Return the next group commit, and record it as pending."""

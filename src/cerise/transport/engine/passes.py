@@ -156,11 +156,11 @@ def _finish_pass(state: EngineState) -> None:
         _run_step(state)
     check_liveness(state)
     flush_output(state)
+    if has_step:
+        # Also after an unfinished step, since every later one may need Python too.
+        pause_input_group(state, state.steps[0].is_input_paused)
     if not state.control.is_step_unfinished:
-        deadline_seconds = math.inf
-        if has_step:
-            pause_input_group(state, state.steps[0].is_input_paused)
-            deadline_seconds = state.steps[0].deadline
+        deadline_seconds = state.steps[0].deadline if has_step else math.inf
         _set_timer(state, 0.0 if _retry_frames(state) else deadline_seconds)
 
 
