@@ -76,6 +76,18 @@ def test_standby_serves_alone_until_every_member_has_caught_up(member_count):
     assert sum(entry.is_cold_start for entry in scenario.group.checker.entries) == 1
 
 
+def test_handback_takes_two_round_trips():
+    scenario, standby = start_standby()
+    promote_standby(scenario.group)
+    scenario.start_load()
+    scenario.run_for(1.0)
+    start_members(scenario)
+    scenario.run_until(lambda: not standby.raft.state.is_sole_voter)
+    scenario.run_until(
+        scenario.group.get_leader, 4 * scenario.network.remote_latency_seconds + 0.01
+    )
+
+
 def test_sole_voter_outlasts_a_stalled_disk():
     scenario, standby = start_standby()
     promote_standby(scenario.group)

@@ -156,6 +156,7 @@ def size_topology(topology: Topology, demand: Demand, options: RunOptions) -> To
                 gateway_count=options.gateway_count or gateway_count,
                 replica_hosts=(),
                 gateway_hosts=(),
+                standby_host=None,
             )
         )
     operators = [replace(operator, host=None) for operator in topology.operators]

@@ -197,6 +197,7 @@ class Leader(LeaderRegisters):
         """Check-quorum: whether a majority of non-recovering members has answered recently."""
         state = self._state
         if state.is_sole_voter:
+            self._quorum_time = state.now
             return True
         if state.now > self._resignation_deadline:
             return False
