@@ -21,6 +21,14 @@ from cerise.limits import LIMIT_KW
 def get_limit_kw():
     return LIMIT_KW
 """
+CALLER_SOURCE = """
+from cerise.jit import compile_kernel
+from cerise.kernels.limit import get_limit_kw
+
+@compile_kernel
+def double_limit_kw():
+    return 2 * get_limit_kw()
+"""
 
 
 @pytest.fixture
@@ -43,6 +51,10 @@ def run_kernel(package: Path, max_file_bytes: int = resource.RLIM_INFINITY) -> t
         f"resource.setrlimit(resource.RLIMIT_FSIZE, ({max_file_bytes},) * 2)\n"
         "print(kernel(), len(kernel.stats.cache_hits))"
     )
+    return run_script(package, script)
+
+
+def run_script(package: Path, script: str) -> tuple[int, ...]:
     environment = os.environ | {"NUMBA_CACHE_DIR": "", "XDG_CACHE_HOME": os.devnull}
     command = [sys.executable, "-B", "-c", script]
     return tuple(
@@ -63,6 +75,20 @@ def test_upgrade_on_a_full_disk_never_runs_the_old_code(package: Path) -> None:
         path.write_bytes(content)
         assert run_kernel(package) == (50, 0)
     assert run_kernel(package) == (50, 1)
+
+
+def test_ir_of_a_cached_kernel_is_parsed_only_to_compile_its_caller(package: Path) -> None:
+    run_kernel(package)
+    (package / "kernels" / "caller.py").write_text(CALLER_SOURCE)
+    script = (
+        "from llvmlite import binding; from cerise.kernels import caller\n"
+        "parse, contents = binding.parse_bitcode, []\n"
+        "binding.parse_bitcode = lambda data: contents.append(data) or parse(data)\n"
+        "for kernel in (caller.get_limit_kw, caller.double_limit_kw):\n"
+        "    print(kernel(), sum(b'get_limit_kw' in data for data in contents))"
+    )
+
+    assert run_script(package, script) == (400, 0, 800, 1)
 
 
 def test_kernel_runs_without_a_writable_directory(package: Path) -> None:

@@ -21,6 +21,7 @@ from typing import Any
 
 import llvmlite
 import numba
+from llvmlite import binding
 from numba.core import caching, compiler, serialize
 from numba.core.runtime import rtsys
 
@@ -93,7 +94,7 @@ class KernelCache(caching.NullCache):  # type: ignore[misc]
                 payload = content[_CHECKSUM_BYTES:]
                 if content[:_CHECKSUM_BYTES] == _compute_checksum(file_name, payload):
                     rtsys.initialize(target_context)
-                    return compiler.CompileResult._rebuild(target_context, *pickle.loads(payload))
+                    return _rebuild_result(target_context, *pickle.loads(payload))
         return None
 
     def save_overload(self, sig: Any, cres: Any) -> None:
@@ -123,6 +124,30 @@ class KernelCache(caching.NullCache):  # type: ignore[misc]
             llvmlite.__version__,
         )
         return f"{self._name}.{self._source_hash}.{target_hash}.kernel"
+
+
+def _rebuild_result(target_context: Any, library_state: Any, fndesc: Any, *fields: Any) -> Any:
+    """Load the machine code. Its IR is parsed only if a kernel that calls it must be compiled.
+
+    The IR of a replica's kernels takes over 100 MiB.
+    """
+    name, kind, (object_code, bitcode) = library_state
+    state = name, kind, (object_code, binding.parse_assembly("").as_bitcode())
+    engine = target_context.codegen()._engine
+    # Numba looks up only the symbols that it has seen in some IR.
+    engine._defined_symbols.update(
+        (fndesc.llvm_func_name, fndesc.llvm_cpython_wrapper_name, fndesc.llvm_cfunc_wrapper_name)
+    )
+    result = compiler.CompileResult._rebuild(target_context, state, fndesc, *fields)
+
+    @functools.cache
+    def parse_module() -> Any:
+        module = binding.parse_bitcode(bitcode)
+        engine._load_defined_symbols(module)
+        return module
+
+    result.library._get_module_for_linking = parse_module
+    return result
 
 
 def _compute_checksum(file_name: str, payload: bytes) -> bytes:
