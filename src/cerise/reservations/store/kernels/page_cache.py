@@ -17,7 +17,6 @@ from cerise.reservations.store.kernels.pages import (
     PAGE_WORD_COUNT,
     Words,
     close_file,
-    disable_readahead,
     is_page_intact,
     open_file,
     request_pages,
@@ -111,7 +110,6 @@ def _get_descriptor(cache: PageCache, path_address: int, file_id: int) -> Any:
             close_file(state.descriptors[index])
         state.descriptors[index], state.file_ids[index] = descriptor, file_id
         state.open_count += 1
-        disable_readahead(descriptor)
     return descriptor
 
 

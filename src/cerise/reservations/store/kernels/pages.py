@@ -29,6 +29,8 @@ _STEP_RECORD_COUNT = 64
 _COUNT_BITS = 16
 FIRST_COLUMN_POSITION = _COUNT_BITS
 _WIDTH_BITS = 6
+# A write of the log waits behind the reads that the disk already has (journal/aged-store.md).
+_READ_STEP_PAGE_COUNT = 64
 _OPEN_FLAGS = os.O_RDONLY | os.O_CLOEXEC
 
 _open = types.ExternalFunction("open", types.intc(types.intp, types.intc))
@@ -271,14 +273,13 @@ def write_checksums(pages: Words, file_id: int, first_page_index: int) -> None:
 
 @compile_subroutine
 def open_file(path_address: int) -> Any:
-    """Return a descriptor, or -1, with which every read fails."""
-    return _open(path_address, _OPEN_FLAGS)
+    """Return a descriptor, or -1, with which every read fails.
 
-
-@compile_subroutine
-def disable_readahead(descriptor: int) -> None:
-    """Otherwise a miss that follows cached pages reads up to `read_ahead_kb` in the same call."""
+    It has no readahead, by which a miss would read up to `read_ahead_kb` at once.
+    """
+    descriptor = _open(path_address, _OPEN_FLAGS)
     _advise(descriptor, 0, 0, os.POSIX_FADV_RANDOM)
+    return descriptor
 
 
 @compile_subroutine
@@ -292,10 +293,12 @@ def request_pages(descriptor: int, first_page_index: int, page_count: int) -> No
 @compile_kernel
 def read_pages(descriptor: int, file_id: int, first_page_index: int, pages: Words) -> bool:
     """Fill `pages`. Return False after a read error, a short read or a wrong checksum."""
-    size = len(pages) * PAGE_SIZE
-    if _pread(descriptor, pages.ctypes.data, size, first_page_index * PAGE_SIZE) != size:
-        return False
     for index in range(len(pages)):
+        if index % _READ_STEP_PAGE_COUNT == 0:
+            size = min(len(pages) - index, _READ_STEP_PAGE_COUNT) * PAGE_SIZE
+            offset = (first_page_index + index) * PAGE_SIZE
+            if _pread(descriptor, pages[index].ctypes.data, size, offset) != size:
+                return False
         if not is_page_intact(pages[index], file_id, first_page_index + index):
             return False
     return True
