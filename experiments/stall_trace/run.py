@@ -144,7 +144,11 @@ def print_periods(directory: Path, count: str = "6", event_count: str = "5") -> 
             f"{start:.2f}-{end:.2f} slow={len(period)} late={(durations > 0.2).sum()}"
             f" timeout={requests['is_timeout'][period].sum()} max={1000 * np.nanmax(durations):.0f}"
         )
-        stalls = [x for x in events if x[3] != "job" and start < x[0] + x[1] and x[0] < end + 0.08]
+        stalls = [
+            x
+            for x in events
+            if x[3] not in ("job", "sample") and start < x[0] + x[1] and x[0] < end + 0.08
+        ]
         for event in sorted(stalls, key=lambda x: -x[1])[: int(event_count)]:
             _print_event(event)
 

@@ -169,6 +169,8 @@ def load_kernels() -> None:
     """Call every kernel once, on empty arrays of the types that a replica uses."""
     for load in _LOADERS:
         load()
+    # The callers freeze the heap, which would keep the tables of these state machines forever.
+    gc.collect()
 
 
 if __name__ == "__main__":

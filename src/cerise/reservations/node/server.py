@@ -83,7 +83,7 @@ async def run_replica(context: NodeContext) -> None:
     load_store_kernels()
     # A full collection of Numba's object graph would pause the loop for tens of milliseconds.
     gc.freeze()
-    # After the loading, whose empty tables are now frozen and would keep the prefaulted memory.
+    # After the loading, or the compiler would keep a part of the prefaulted memory.
     retain_freed_memory()
     membership_service = MembershipService(context)
     if not membership_service.is_retired:
