@@ -150,6 +150,16 @@ def test_closed_line_has_one_closing_time(cluster, page):
     assert f"%, {start:%a %H:%M} to " in page.find_element(By.ID, "lines").text
 
 
+def test_bookable_power_follows_the_routes(cluster, page):
+    def read_row():
+        return page.find_element(By.XPATH, "//*[@id='bookable']//tr[td[1]='south ']").text.split()
+
+    wait_until(lambda: read_row()[1:3] == ["800", "800"])
+    book_shift(cluster, "south", "central", 333, datetime.now(UTC) + timedelta(minutes=20))
+
+    wait_until(lambda: read_row()[1:3] == ["460", "460"])
+
+
 def test_parallel_lines_in_opposite_order_are_apart(page):
     script = "return [...document.querySelectorAll('#map polygon')].map(e => e.outerHTML)"
 

@@ -28,6 +28,7 @@ EXPECTED_OUTPUT_BY_PAGES = {
         "accepted ",
         "coast-imports in coast: applied",
         "275.5 MW  applied",
+        "for the whole window: 1000 MW",
         '"status":"accepted"',
         '"status":"cancelled"',
     ],

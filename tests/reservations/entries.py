@@ -7,8 +7,8 @@ import numpy as np
 
 from cerise.protocol.codes import Kind
 from cerise.protocol.control import SetLimit
+from cerise.protocol.hints import RUN_DTYPE
 from cerise.protocol.records import REQUEST_DTYPE
-from cerise.reservations.capacity.hints import RUN_DTYPE
 from cerise.reservations.entry.reader import unpack_entry
 from cerise.reservations.records import KEY_DTYPE, MESSAGE_DTYPE, ROW_DTYPE
 from cerise.reservations.state.batch import (

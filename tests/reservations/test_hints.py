@@ -10,7 +10,8 @@ from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.native.reference import create_reference
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, Kind, Status
 from cerise.protocol.control import SetQuota
-from cerise.reservations.capacity.hints import RUN_DTYPE, TABLE_SIZE
+from cerise.protocol.hints import RUN_DTYPE
+from cerise.reservations.capacity.hints import TABLE_SIZE
 from cerise.reservations.leader.stages.proposal import add_route_hints
 from cerise.reservations.state.batch import FORMAT_VERSION
 from cerise.reservations.state.hints import create_hints, encode_hints, is_valid_hint, load_hints

@@ -26,13 +26,13 @@ from cerise.identity.tls import (
 )
 from cerise.protocol import control
 from cerise.protocol.codes import INTERVAL_SECONDS, Kind
+from cerise.protocol.hints import RUN_DTYPE
 from cerise.protocol.records import (
     REQUEST_DTYPE,
 )
 from cerise.protocol.replica_wire import CONTROL_CALL_METHOD, FrameKind
 from cerise.protocol.shifts import create_shift_id, parse_shift_id
 from cerise.raft.core import messages
-from cerise.reservations.capacity.hints import RUN_DTYPE
 from cerise.reservations.peers.frame import STREAM_FRAME_KIND
 from cerise.reservations.state.batch import encode_message
 from cerise.runtime.gossip import Update, publish_update

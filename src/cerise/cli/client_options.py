@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import math
 import sys
 import time
 from collections.abc import Awaitable, Callable
@@ -190,6 +191,17 @@ def parse_window(
         None if start is None and duration is None else _convert_time(start_seconds),
         None if end_seconds is None else _convert_time(end_seconds),
     )
+
+
+def parse_interval_range(
+    start: str | None, end: str | None, duration: str | None
+) -> tuple[datetime, int]:
+    """Return the start and the interval count of a listing."""
+    start_time, end_time = parse_window(start or "now", end, duration or (None if end else "1h"))
+    if start_time is None or end_time is None:
+        raise RuntimeError("parse_window dropped a bound that it was given")
+    first_interval = int(start_time.timestamp() // INTERVAL_SECONDS)
+    return start_time, math.ceil(end_time.timestamp() / INTERVAL_SECONDS) - first_interval
 
 
 def parse_change_window(

@@ -1,7 +1,6 @@
 """`cerise line`."""
 
 import asyncio
-import math
 import sys
 import time
 from collections.abc import Callable
@@ -18,7 +17,7 @@ from cerise.cli.client_options import (
     access_options,
     format_moment,
     parse_change_window,
-    parse_window,
+    parse_interval_range,
     report_unavailable_regions,
     window_options,
 )
@@ -46,7 +45,6 @@ from cerise.config.units import format_power, parse_power_kw
 from cerise.errors import CeriseError, InputError, UnavailableError
 from cerise.identity.principal import TokenRole
 from cerise.protocol.changes import LineChange, OnExcess
-from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.lines import (
     LineChangeEntry,
     LineChangeResult,
@@ -68,17 +66,6 @@ def command() -> None:
 
 command.add_command(load_limits)
 command.add_command(show_schedule)
-
-
-def _parse_range(
-    start: str | None, end: str | None, duration: str | None
-) -> tuple[datetime | None, int]:
-    """Return the start and the interval count of a listing."""
-    start_time, end_time = parse_window(start or "now", end, duration or (None if end else "1h"))
-    if start_time is None or end_time is None:
-        raise RuntimeError("parse_window dropped a bound that it was given")
-    first_interval = int(start_time.timestamp() // INTERVAL_SECONDS)
-    return start_time, math.ceil(end_time.timestamp() / INTERVAL_SECONDS) - first_interval
 
 
 def _format_state(**conditions: bool) -> str:
@@ -209,7 +196,7 @@ def list_lines(
     duration: str | None,
 ) -> None:
     """Show the limit and load of every line direction and interface, by default for an hour."""
-    line_range = _parse_range(start, end, duration)
+    line_range = parse_interval_range(start, end, duration)
     token = access.find_token(*READ_ROLES)
     listing = access.run_client(token, lambda client: client.list_lines(*line_range, source))
     _print_listing(listing, lambda: _format_listing(listing))
@@ -236,7 +223,7 @@ def show_line(
     duration: str | None,
 ) -> None:
     """Show each interval of LINE. Its owner also sees changes and unacknowledged sites."""
-    line_range = _parse_range(start, end, duration)
+    line_range = parse_interval_range(start, end, duration)
     statuses, errors = [], {}
     for direction in select_directions(access.topology, line, source):
         try:

@@ -24,7 +24,7 @@ from cerise.concurrency import cancel_tasks
 from cerise.config.alliance import Alliance, Role
 from cerise.errors import AuthorizationError, InputError, UnavailableError, UnknownNameError
 from cerise.identity.principal import TokenRole, read_unverified_principal
-from cerise.protocol import control, events, lines
+from cerise.protocol import capacity, control, events, lines
 from cerise.protocol.changes import LineChange, OnExcess, convert_to_interval, encode_change
 from cerise.protocol.codes import Kind
 from cerise.protocol.health import RegionHealth
@@ -314,6 +314,45 @@ class AsyncClient:
             for status in lines.describe_lines(self.alliance.topology, report)
         ]
         return lines.create_listing(sorted(statuses, key=lambda status: status.line), errors)
+
+    @_repeat_for_new_names
+    async def read_capacity(
+        self,
+        source: str,
+        destination: str,
+        start: datetime | None = None,
+        interval_count: int = 12,
+        *,
+        changed_from: capacity.RouteCapacity | None = None,
+    ) -> capacity.RouteCapacity:
+        """Return what the token's site or operator can book, from `start` (default: now).
+
+        With `changed_from`, an earlier result, check once a second until the result differs.
+        """
+        topology = self.alliance.topology
+        source_index, destination_index = map(topology.get_region_index, (source, destination))
+        if source_index == destination_index:
+            raise InputError(f"destination={destination!r} is the source; choose another")
+        if not 1 <= interval_count <= capacity.BOOKABLE_INTERVAL_COUNT:
+            raise InputError(
+                f"interval_count={interval_count} is out of range; use 1 to "
+                f"{capacity.BOOKABLE_INTERVAL_COUNT} 5-minute intervals, which is 48 hours"
+            )
+        call = capacity.ReadCapacity(
+            destination=destination_index,
+            start_interval=convert_to_interval("start", start, round_up=False),
+            interval_count=interval_count,
+        )
+        while True:
+            if changed_from is not None:
+                await asyncio.sleep(capacity.REFRESH_SECONDS)
+            channel = self._get_channel(source_index)
+            report = await channel.call(call, capacity.CapacityReport, self.timeout_seconds)
+            result = capacity.describe_capacity(topology, source_index, destination_index, report)
+            if changed_from is None or result != msgspec.structs.replace(
+                changed_from, time=result.time
+            ):
+                return result
 
     @_repeat_for_new_names
     async def change_line(

@@ -224,6 +224,7 @@ class Client:
     change_line = _create_blocking_method(AsyncClient.change_line)
     load_limits = _create_blocking_method(AsyncClient.load_limits)
     read_schedule = _create_blocking_method(AsyncClient.read_schedule)
+    read_capacity = _create_blocking_method(AsyncClient.read_capacity)
     read_events = _create_blocking_method(AsyncClient.read_events)
     get_health = _create_blocking_method(AsyncClient.get_health)
 

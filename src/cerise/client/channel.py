@@ -20,7 +20,7 @@ from cerise.concurrency import ChangeSignal
 from cerise.config.alliance import Node, Role
 from cerise.errors import AuthorizationError, CeriseError, UnavailableError
 from cerise.protocol import wire
-from cerise.protocol.control import ControlCall
+from cerise.protocol.control import Call
 from cerise.protocol.shifts import RequestFields, Shift, format_shift_id, pack_requests
 from cerise.protocol.wire import ShiftChange, ShiftResponse, SiteFrame, encode_frame
 
@@ -175,9 +175,7 @@ class RegionChannel:
             raise
         return [exchange.shifts[tag] for tag in tags]
 
-    async def call(
-        self, call: ControlCall, result_type: type[_Result], timeout_seconds: float
-    ) -> _Result:
+    async def call(self, call: Call, result_type: type[_Result], timeout_seconds: float) -> _Result:
         """Repeat the idempotent `call` until it has a result, or raise UnavailableError."""
         request = msgspec.msgpack.encode(call)
         deadline = time.monotonic() + timeout_seconds

@@ -12,9 +12,10 @@ from cerise.client.manifest import ManifestTracker
 from cerise.concurrency import cancel_tasks
 from cerise.config.alliance import Node, Role
 from cerise.dashboard.nodes import NodeProber, NodeState
-from cerise.errors import AuthorizationError, UnavailableError
+from cerise.errors import AuthorizationError, InputError, UnavailableError
+from cerise.protocol.capacity import CapacityReport, ReadCapacity, compute_window_power
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT
-from cerise.protocol.control import ControlCall, GetStatus, LineReport, ListLines, ReplicaStatus
+from cerise.protocol.control import Call, GetStatus, LineReport, ListLines, ReplicaStatus
 from cerise.protocol.health import RegionHealth
 from cerise.protocol.lines import LineStatus, describe_lines
 
@@ -44,10 +45,12 @@ class RegionReading(msgspec.Struct, frozen=True):
     # Of its gateways and replicas.
     node_states: dict[Node, NodeState]
     lines: list[LineStatus]
+    # By destination, the most power of one shift for the next hour.
+    bookable_kw: dict[int, int]
 
 
 async def _call_gateway(
-    channel: RegionChannel, call: ControlCall, result_type: type[_Result]
+    channel: RegionChannel, call: Call, result_type: type[_Result]
 ) -> _Result | None:
     try:
         # An attempt alone may last as long as the alliance's `deadline_ms`.
@@ -55,6 +58,16 @@ async def _call_gateway(
             return await channel.call(call, result_type, _TIMEOUT_SECONDS)
     except (UnavailableError, TimeoutError):
         return None
+
+
+async def _read_bookable_power(channel: RegionChannel) -> dict[int, int]:
+    try:
+        report = await _call_gateway(channel, ReadCapacity(), CapacityReport)
+    except InputError:
+        # During an upgrade, the gateway or its leader may not know the call.
+        return {}
+    routes = report.routes if report else {}
+    return {destination: compute_window_power(each) for destination, each in routes.items()}
 
 
 def _merge_statuses(gateways: list[RegionHealth]) -> list[ReplicaStatus | None]:
@@ -141,20 +154,27 @@ class RegionReader:
             states[standby] = await self._prober.get_state(standby)
         view = RegionView(statuses, has_majority, reports) if reports else None
         # Without a majority, the call would occupy one of the operator's few call slots.
-        lines = await self._read_lines(reports, statuses) if has_majority else []
-        return RegionReading(view, states, lines)
+        channel = self._find_leader_channel(reports, statuses) if has_majority else None
+        if channel is None:
+            return RegionReading(view, states, [], {})
+        lines, bookable_kw = await asyncio.gather(
+            self._read_lines(channel), _read_bookable_power(channel)
+        )
+        return RegionReading(view, states, lines, bookable_kw)
 
-    async def _read_lines(
+    async def _read_lines(self, channel: RegionChannel) -> list[LineStatus]:
+        lines = await _call_gateway(channel, _LIST_LINES, LineReport)
+        return list(describe_lines(self._tracker.alliance.topology, lines)) if lines else []
+
+    def _find_leader_channel(
         self, reports: list[RegionHealth], statuses: list[ReplicaStatus | None]
-    ) -> list[LineStatus]:
-        """Ask a gateway that reaches the leader, if one does."""
+    ) -> RegionChannel | None:
+        """Return that of a gateway that reaches the leader, if one does."""
         for report in reports:
             pairs = zip(report.replicas, statuses, strict=False)
             if report.has_lease and any(own and each and each.is_leader for own, each in pairs):
-                channel = self._get_channel(self.alliance.get_node(report.gateway_name))
-                lines = await _call_gateway(channel, _LIST_LINES, LineReport)
-                return list(describe_lines(self._tracker.alliance.topology, lines)) if lines else []
-        return []
+                return self._get_channel(self.alliance.get_node(report.gateway_name))
+        return None
 
     def _get_channel(self, gateway: Node) -> RegionChannel:
         if gateway not in self._channels:

@@ -90,6 +90,8 @@ class DashboardState(msgspec.Struct, frozen=True):
     sharing: SharingSettings
     latency_bounds_seconds: tuple[float, ...]
     directions: list[DirectionView]
+    # By source and destination, the most power of one shift for the next hour.
+    bookable_kw: list[dict[int, int]]
     nodes: list[NodeView]
     # The nodes that have yet to be upgraded.
     behind_names: list[str]
@@ -206,6 +208,7 @@ class StateReader:
             sharing=topology.sharing,
             latency_bounds_seconds=LATENCY_BOUNDS_SECONDS,
             directions=list(map(_describe_direction, lines)),
+            bookable_kw=[region.bookable_kw for region in regions],
             nodes=nodes,
             behind_names=[name for name, each in versions.items() if each.state == "behind"],
             health=[region.view for region in regions],

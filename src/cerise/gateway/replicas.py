@@ -14,6 +14,7 @@ from cerise.gateway.region_clock import RegionClock
 from cerise.gateway.revocations import RevocationRegistry
 from cerise.gateway.watchers import ShiftWatchers
 from cerise.identity.tls import get_node_identity
+from cerise.protocol.capacity import ReadHints
 from cerise.protocol.control import ControlCall, GetStatus, ReplicaStatus
 from cerise.protocol.replica_wire import (
     CONTROL_CALL_METHOD,
@@ -117,7 +118,7 @@ class ReplicaGroup:
         elif now - self._dispatcher.state.leader_time > _LEADER_SILENCE_SECONDS:
             self._drop_leader(leader)
 
-    async def call_leader(self, call: ControlCall) -> bytes:
+    async def call_leader(self, call: ControlCall | ReadHints) -> bytes:
         """Return the encoded result of `call`, repeating it across leader changes."""
         request = msgspec.msgpack.encode(call)
         deadline = time.monotonic() + CALL_TIMEOUT_SECONDS

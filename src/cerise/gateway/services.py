@@ -11,11 +11,13 @@ from cerise.config.alliance import Alliance, Node
 from cerise.errors import UnavailableError
 from cerise.gateway import authorization
 from cerise.gateway.call_slots import CallSlots
+from cerise.gateway.capacity import CapacityCopy
 from cerise.gateway.dispatcher import Dispatcher
 from cerise.gateway.replicas import ReplicaGroup
 from cerise.gateway.revocations import RevocationRegistry
 from cerise.identity.principal import Principal, TokenRole
 from cerise.identity.tokens import TokenTimeError, TokenVerifier
+from cerise.protocol.capacity import ReadCapacity
 from cerise.protocol.control import (
     Change,
     ControlCall,
@@ -64,6 +66,7 @@ class GatewayServices:
         self.dispatcher.set_gateway_count(topology.regions[self.region_index].gateway_count)
         self.revocations = RevocationRegistry(self._request_revocation_tick)
         self.replicas = ReplicaGroup(context, engine, self.dispatcher, self.revocations)
+        self.capacity = CapacityCopy(self.replicas.call_leader, lambda: self.codec.topology)
         # It follows a submission from Python.
         self.request_step = engine.request_pass
         self.verifier = TokenVerifier(context.alliance, self.replicas.clock.get_time_seconds)
@@ -97,10 +100,14 @@ class GatewayServices:
                 "gateway, or retry later"
             )
 
-    async def execute_call(self, principal: Principal, call: ControlCall) -> bytes:
+    async def execute_call(self, principal: Principal, call: ControlCall | ReadCapacity) -> bytes:
         """Authorize `call` and return its result in MessagePack."""
         if not isinstance(call, GetStatus):
             self.require_lease()
+        if isinstance(call, ReadCapacity):
+            # It needs no slot, because it adds no work for the leader.
+            snapshot = await self.capacity.get_snapshot()
+            return msgspec.msgpack.encode(snapshot.create_report(principal, call))
         key = principal.operator_index, principal.role, isinstance(call, GetStatus)
         slots = self._call_slots[key]
         await slots.acquire_slot(principal)

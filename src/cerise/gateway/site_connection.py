@@ -15,6 +15,7 @@ from cerise.gateway.senders import Sender
 from cerise.gateway.services import GatewayServices, identify_caller
 from cerise.identity.principal import Principal, TokenRole
 from cerise.protocol import wire
+from cerise.protocol.capacity import ReadCapacity
 from cerise.protocol.control import ControlCall
 from cerise.protocol.frames import FrameError, SiteFrameParser
 from cerise.protocol.wire import FailureCode, SiteFrame, encode_frame
@@ -23,7 +24,8 @@ from cerise.transport.batch.server import BatchStream
 
 _RESPONSES = SiteFrame.ANSWERS.value
 _pack_header = wire.FRAME_HEADER.pack
-_call_decoder: msgspec.msgpack.Decoder[ControlCall] = msgspec.msgpack.Decoder(ControlCall)
+_SiteCall = ControlCall | ReadCapacity
+_call_decoder: msgspec.msgpack.Decoder[_SiteCall] = msgspec.msgpack.Decoder(_SiteCall)
 
 # The frames that a client may send, with their largest payloads.
 _LIMITS_AFTER_NONCE = {SiteFrame.HELLO.value: wire.MAX_HELLO_BYTES}

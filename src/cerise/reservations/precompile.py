@@ -13,6 +13,7 @@ from numba import int64, typeof
 
 from cerise.native.stages import NO_DATA, Stage
 from cerise.protocol.codes import Kind
+from cerise.protocol.hints import RUN_DTYPE
 from cerise.protocol.records import (
     REQUEST_DTYPE,
     view_records,
@@ -23,7 +24,7 @@ from cerise.reservations.apply.commands import apply_commands
 from cerise.reservations.apply.messages import apply_messages
 from cerise.reservations.apply.requests import apply_requests
 from cerise.reservations.capacity.counter_recount import add_counter_outcomes, add_counter_usage
-from cerise.reservations.capacity.hints import RUN_DTYPE, encode_runs
+from cerise.reservations.capacity.hints import encode_runs
 from cerise.reservations.capacity.site_hints import encode_site_ranges
 from cerise.reservations.capacity.site_recount import add_site_usage, subtract_site_overlaps
 from cerise.reservations.entry.layout import EPOCHS_DTYPE

@@ -9,7 +9,7 @@ import sys
 import numpy as np
 
 from cerise.native.stages import OK
-from cerise.reservations.capacity.hints import RUN_DTYPE
+from cerise.protocol.hints import RUN_DTYPE
 from cerise.reservations.capacity.received_hints import SEPARATOR
 from cerise.reservations.legacy.stream_frames import convert_to_version_5
 from cerise.reservations.peers.frame import (

@@ -11,7 +11,7 @@ import pytest
 
 from cerise.native.stages import NEEDS_PYTHON, OK
 from cerise.protocol.codes import NO_DIRECTION, Kind
-from cerise.reservations.capacity.hints import RUN_DTYPE
+from cerise.protocol.hints import RUN_DTYPE
 from cerise.reservations.peers.layout import INBOX_CAPACITY
 from cerise.reservations.records import MESSAGE_DTYPE
 from cerise.transport import ProtocolError

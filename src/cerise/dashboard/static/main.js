@@ -1,5 +1,6 @@
 // Login and the refresh loop.
 
+import { renderCapacity } from "./capacity.js";
 import { createHtml, createLabel, formatNumber, replaceContent } from "./elements.js";
 import { describeHealth, isDeciding, renderVersions } from "./health.js";
 import { renderLines } from "./lines.js";
@@ -67,6 +68,7 @@ function renderState(state) {
   renderSummary(state, renderService(state, earlierStates.at(-1)));
   renderMap(state, earlierStates);
   renderLines(state);
+  renderCapacity(state);
   renderTraining(state);
   renderVersions(state);
   // Last, so that the page goes out of date if a panel fails to render.

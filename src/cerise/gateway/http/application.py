@@ -1,5 +1,6 @@
 """Assembles the endpoints."""
 
+from cerise.gateway.http.capacity import CapacityEndpoints
 from cerise.gateway.http.disks import DISKS_PATH, DiskEndpoints
 from cerise.gateway.http.lines import LineEndpoints
 from cerise.gateway.http.revocations import RevocationEndpoints
@@ -22,6 +23,7 @@ def create_application(
         *ShiftEndpoints(services).list_endpoints(),
         *RevocationEndpoints(services).list_endpoints(),
         *LineEndpoints(services).list_endpoints(),
+        *CapacityEndpoints(services).list_endpoints(),
         *rounds.list_endpoints(),
         *DiskEndpoints(services.context).list_endpoints(),
     ]

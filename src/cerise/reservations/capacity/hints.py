@@ -32,7 +32,6 @@ from cerise.reservations.table.layout import (
 from cerise.reservations.table.memory import Record, fill_slice
 from cerise.reservations.table.shifts import count_hops, get_end_interval, get_operator_index
 
-RUN_DTYPE = np.dtype([("index", "<u2"), ("power_kw", "<i4")])
 MAX_RUN_COUNT = 1536
 TABLE_SIZE = (1 + MAX_OPERATOR_COUNT) * RING_LENGTH
 

@@ -9,15 +9,15 @@ import numpy as np
 from cerise.config.version_rules import tracks_site_shares
 from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.native.buffers import copy_bytes, view_bytes, view_records
-from cerise.reservations.capacity.hints import MAX_RUN_COUNT, RUN_DTYPE, TABLE_SIZE, load_runs
+from cerise.protocol.hints import RUN_DTYPE, SEPARATOR_INDEX, SITE_RANGE_DTYPE
+from cerise.reservations.capacity.hints import MAX_RUN_COUNT, TABLE_SIZE, load_runs
 from cerise.reservations.capacity.site_hints import MAX_SITE_RANGE_COUNT
-from cerise.reservations.table.layout import SITE_RANGE_DTYPE, Hints
+from cerise.reservations.table.layout import Hints
 from cerise.reservations.table.packing import Bytes
 
 _RUN_SIZE = RUN_DTYPE.itemsize
 _RANGE_SIZE = SITE_RANGE_DTYPE.itemsize
-_SEPARATOR_INDEX = 0xFFFF
-SEPARATOR = np.array([(_SEPARATOR_INDEX, 0)], RUN_DTYPE).tobytes()
+SEPARATOR = np.array([(SEPARATOR_INDEX, 0)], RUN_DTYPE).tobytes()
 
 
 @compile_subroutine
@@ -25,7 +25,7 @@ def _split_hint(data: Bytes, version: int) -> tuple[int, int]:
     """Return the offsets at which the runs end and the site ranges start."""
     if tracks_site_shares(version):
         for index, run in enumerate(view_records(data, 0, len(data) // _RUN_SIZE, RUN_DTYPE)):
-            if run.index == _SEPARATOR_INDEX:
+            if run.index == SEPARATOR_INDEX:
                 return index * _RUN_SIZE, (index + 1) * _RUN_SIZE
     return len(data), len(data)
 

@@ -101,7 +101,7 @@ class RegionLeader:
         self.proposer = Proposer(machine, raft, status, path, self._cold_rows, commands)
         self._tick_callbacks: list[Callable[[bool], None]] = []
         # No line export whose pages this leader serves has started later.
-        self.export_start_seconds = now
+        self.export_start_seconds = self.start_seconds = now
         peers.start_term(raft.epoch, raft.term, self._cold_rows.reset_stream)
         peers.bind_prefetch_stage(self._cold_rows.prefetch_stage)
         self.update_alliance(alliance)

@@ -10,10 +10,12 @@ from cerise.config.recovery_command import format_recovery_command
 from cerise.config.units import format_time
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
+from cerise.protocol.capacity import ReadHints
 from cerise.protocol.codes import INTERVAL_MS
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS, UNUSABLE_CLOCK_STATES
 from cerise.raft.driver.administrator_calls import describe_member
 from cerise.reservations.leader.leader import RegionLeader
+from cerise.reservations.node.hint_service import read_hint_table
 from cerise.reservations.node.line_exports import serve_line_export
 from cerise.reservations.node.line_reports import serve_line_report
 from cerise.reservations.node.line_schedules import read_schedule
@@ -31,6 +33,8 @@ from cerise.reservations.queries.scheduler import Caller, Job, Reply, Result
 from cerise.reservations.state.audit_trail import get_interval
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.validation import check_limit_form, check_regions_restored
+
+LeaderCall = control.ControlCall | ReadHints
 
 _REBUILD_CAUSE = "the region is rebuilding its bookings from the other regions"
 # The calls that read or release shifts. An unconfirmed log may lack their latest state.
@@ -65,7 +69,7 @@ def describe_rollback(alliance: Alliance, region: int) -> str:
     return f"the region's log has lost committed entries; run `{command}`"
 
 
-def handle_call(replica: Replica, call: control.ControlCall, reply: Reply) -> None:
+def handle_call(replica: Replica, call: LeaderCall, reply: Reply) -> None:
     """Call `reply` once, with the result of `call` or an error."""
     if isinstance(call, control.GetStatus):
         reply(get_status(replica))
@@ -156,9 +160,7 @@ def get_status(replica: Replica) -> control.ReplicaStatus:
     )
 
 
-def _serve_call(
-    replica: Replica, leader: RegionLeader, call: control.ControlCall, reply: Reply
-) -> None:
+def _serve_call(replica: Replica, leader: RegionLeader, call: LeaderCall, reply: Reply) -> None:
     machine = replica.machine
     if leader.status.detect_rollback():
         raise UnavailableError(
@@ -167,12 +169,17 @@ def _serve_call(
         )
     is_listing = isinstance(call, control.ListLines) and call.include_directions
     is_listing |= isinstance(call, control.ReadSchedule)
-    if (is_listing or isinstance(call, _SHIFT_CALLS)) and leader.status.is_unconfirmed():
+    if (
+        is_listing or isinstance(call, ReadHints | _SHIFT_CALLS)
+    ) and leader.status.is_unconfirmed():
         raise UnavailableError(describe_cold_start(replica))
     if isinstance(call, control.ListLines):
         if call.include_directions:
             _check_rebuilt(machine, "call")
         serve_line_report(machine, leader, call, reply)
+    elif isinstance(call, ReadHints):
+        _check_rebuilt(machine, "call")
+        reply(read_hint_table(machine, leader))
     elif isinstance(call, control.ReadSchedule):
         _check_rebuilt(machine, "call")
         reply(read_schedule(machine, call))

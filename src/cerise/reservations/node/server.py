@@ -23,7 +23,6 @@ from cerise.errors import (
     UnavailableError,
 )
 from cerise.identity.tls import PeerIdentity, get_node_identity
-from cerise.protocol.control import ControlCall
 from cerise.protocol.replica_wire import CONFIRM_LOG_METHOD, CONTROL_CALL_METHOD, FrameKind
 from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
 from cerise.raft.driver.node import create_driver
@@ -42,7 +41,7 @@ from cerise.reservations.host import (
 )
 from cerise.reservations.leader.cold.wakeup import create_wakeup_stage
 from cerise.reservations.node.allocator import retain_freed_memory
-from cerise.reservations.node.control_service import handle_call
+from cerise.reservations.node.control_service import LeaderCall, handle_call
 from cerise.reservations.node.endorsements import serve_endorsements
 from cerise.reservations.node.membership_service import MembershipService
 from cerise.reservations.node.metrics import (
@@ -342,7 +341,7 @@ class ReplicaServer:
         if self._call_count >= _MAX_CONCURRENT_CALL_COUNT:
             raise UnavailableError("the replica has too many control calls; repeat the call")
         try:
-            call = msgspec.msgpack.decode(request, type=ControlCall)
+            call = msgspec.msgpack.decode(request, type=LeaderCall)
         except msgspec.DecodeError as error:
             raise InputError(f"invalid control call: {error}") from None
         future: asyncio.Future[msgspec.Struct | CeriseError] = self._loop.create_future()

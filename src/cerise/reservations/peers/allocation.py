@@ -12,6 +12,7 @@ from cerise.native.reference import create_reference
 from cerise.native.registers import create_dtype, view_as_record
 from cerise.native.stages import StageTable
 from cerise.protocol.codes import MAX_POWER_KW, NO_DIRECTION, NO_REGION
+from cerise.protocol.hints import SITE_RANGE_DTYPE
 from cerise.raft.shared import SharedArrays
 from cerise.reservations.capacity.site_hints import MAX_SITE_RANGE_COUNT
 from cerise.reservations.destinations import MAX_SLOT_COUNT
@@ -36,7 +37,7 @@ from cerise.reservations.peers.layout import (
 )
 from cerise.reservations.records import MESSAGE_DTYPE
 from cerise.reservations.statistics import Statistics
-from cerise.reservations.table.layout import RING_LENGTH, SITE_RANGE_DTYPE, Hints, State
+from cerise.reservations.table.layout import RING_LENGTH, Hints, State
 
 _LEGACY_QUEUE_SIZE = 8 << 20
 _INBOX_DTYPE, _CHANNEL_DTYPE = create_dtype(Inbox), create_dtype(Channel)
@@ -79,6 +80,7 @@ def create_peers(
         ),
         unlogged_hints=_create_sparse(np.uint8, NO_DIRECTION, MAX_HINT_SIZE),
         unlogged_sizes=np.full(NO_DIRECTION, -1),
+        hint_sizes=np.full(NO_DIRECTION, -1),
         chunk=np.zeros(1, CHUNK_DTYPE),
         messages=_create_sparse(MESSAGE_DTYPE, MAX_FRAME_MESSAGE_COUNT),
         outgoing=_create_sparse(
@@ -98,6 +100,7 @@ def reset_term(peers: Peers) -> None:
         array.fill(0)
     peers.hints.free_kw.fill(MAX_POWER_KW)
     peers.unlogged_sizes.fill(-1)
+    peers.hint_sizes.fill(-1)
     peers.responsive_peers.fill(NO_REGION)
     peers.inboxes["reading_seconds"] = -math.inf
 

@@ -7,12 +7,13 @@ from numpy.typing import NDArray
 
 from cerise.native.frames import FrameQueue
 from cerise.native.registers import Registers, define_registers
+from cerise.protocol.hints import RUN_DTYPE, SITE_RANGE_DTYPE
 from cerise.protocol.records import Records
 from cerise.raft.shared import SharedArrays
-from cerise.reservations.capacity.hints import MAX_RUN_COUNT, RUN_DTYPE
+from cerise.reservations.capacity.hints import MAX_RUN_COUNT
 from cerise.reservations.capacity.site_hints import MAX_SITE_RANGE_COUNT
 from cerise.reservations.statistics import Statistics
-from cerise.reservations.table.layout import SITE_RANGE_DTYPE, Hints, State
+from cerise.reservations.table.layout import Hints, State
 
 HEARTBEAT_SECONDS = 0.02
 # The messages that an inbox holds, and so that a sender may have in flight.
@@ -167,6 +168,8 @@ class Peers(NamedTuple):
     hints: Hints
     unlogged_hints: NDArray[np.uint8]
     unlogged_sizes: NDArray[np.int64]
+    # The size of each row of `unlogged_hints` even once it is logged, or -1.
+    hint_sizes: NDArray[np.int64]
     # Scratch space: a chunk's positions and its plain messages, and the frame that is being sent.
     chunk: Records
     messages: Records

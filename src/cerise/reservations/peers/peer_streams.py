@@ -66,6 +66,7 @@ class PeerStreams:
         self._epochs: list[int] = []
         self._handle_new_channel: Callable[[int], None] = lambda _peer: None
         self._next_hint_seconds = 0.0
+        self._own_hints: dict[int, bytes] = {}
         self.update_alliance(alliance)
 
     @cached_property
@@ -105,6 +106,7 @@ class PeerStreams:
         control.is_leading, control.epoch, control.term = True, epoch, term
         control.is_cold_start = self._machine.recovery.cold_region_count > 0
         self._handle_new_channel, self._next_hint_seconds = handle_new_channel, 0.0
+        self._own_hints = {}
         reset_term(self._arrays)
         self._open_channels()
 
@@ -147,9 +149,15 @@ class PeerStreams:
             self._next_hint_seconds, machine = now + _HINT_SECONDS, self._machine
             operator_count = len(self._alliance.topology.operators)
             hints = encode_hints(machine.arrays, machine.lines.initial_limits_kw, operator_count)
+            self._own_hints = hints
             sending.send_hints(self.arrays, copy_to_array(join_hints(hints)), now)
         self._flush_frames()
         return now if has_spilled else self._next_hint_seconds
+
+    def copy_hints(self) -> dict[int, bytes]:
+        """Return the latest hint of each counter that has had one in this term, in any region."""
+        rows, sizes = self._arrays.unlogged_hints, enumerate(self._arrays.hint_sizes.tolist())
+        return {x: rows[x, :size].tobytes() for x, size in sizes if size >= 0} | self._own_hints
 
     def rewind(self, peer: int, slot: int) -> None:
         """Send the unacknowledged messages to that replica again."""

@@ -127,6 +127,7 @@ def _load_hints(peers: Peers, data: Bytes, version: int) -> None:
         load_hint(peers.hints, direction, data[start:offset], version)  # type: ignore[arg-type]
         size = copy_bytes(peers.unlogged_hints[direction], 0, data[start:offset])
         peers.unlogged_sizes[direction], peers.control.has_unlogged_hints = size, True
+        peers.hint_sizes[direction] = size
 
 
 @compile_subroutine

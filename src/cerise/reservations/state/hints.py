@@ -8,15 +8,12 @@ from cerise.config.cluster_version import MIN_CLUSTER_VERSION
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.native.buffers import copy_to_array
 from cerise.protocol.codes import MAX_POWER_KW
+from cerise.protocol.hints import RUN_DTYPE, SITE_RANGE_DTYPE
 from cerise.protocol.records import view_bytes
 from cerise.reservations.capacity import received_hints
-from cerise.reservations.capacity.hints import (
-    MAX_RUN_COUNT,
-    RUN_DTYPE,
-    encode_runs,
-)
+from cerise.reservations.capacity.hints import MAX_RUN_COUNT, encode_runs
 from cerise.reservations.capacity.site_hints import MAX_SITE_RANGE_COUNT, encode_site_ranges
-from cerise.reservations.table.layout import RING_LENGTH, SITE_RANGE_DTYPE, Hints, State
+from cerise.reservations.table.layout import RING_LENGTH, Hints, State
 
 _FIRST_RUN_LENGTH_FORMAT = 4
 

@@ -201,11 +201,6 @@ ID_TIME_WORD_COUNT = 2048
 # A hash slot. `row_number` is the row's index plus 1, or 0 in an empty slot.
 SLOT_DTYPE = np.dtype([("row_number", "<u4"), ("fingerprint", "<u4")])
 
-# What a site's share allows in each interval of a half-open range.
-SITE_RANGE_DTYPE = np.dtype(
-    [("site_key", "<u4"), ("start_interval", "<u4"), ("end_interval", "<u4"), ("allowed_kw", "<i4")]
-)
-
 # An outcome that no peer is known to have applied (`transitions/protection.py`).
 OUTCOME_DTYPE = np.dtype(
     [

@@ -1,0 +1,175 @@
+"""Computes what each caller can book, from one copy of the leader's hints.
+
+The copy is fetched at most once a second, and only while callers ask. So their number adds no work
+for the leader.
+"""
+
+import asyncio
+import math
+import time
+from collections.abc import Awaitable, Callable
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from cerise.config.routes import Route
+from cerise.config.topology import FULL_WEIGHT, Topology
+from cerise.identity.principal import Principal, TokenRole
+from cerise.protocol.capacity import (
+    BOOKABLE_INTERVAL_COUNT,
+    REFRESH_SECONDS,
+    CapacityReport,
+    HintTable,
+    ReadCapacity,
+    ReadHints,
+    RoutePower,
+)
+from cerise.protocol.codes import INTERVAL_MS, MAX_POWER_KW, SITE_INDEX_BITS
+from cerise.protocol.hints import RUN_DTYPE, SEPARATOR_INDEX, SITE_RANGE_DTYPE
+from cerise.protocol.records import Records
+
+_Powers = NDArray[np.int64]
+_POWERS_OF_TEN = 10 ** np.arange(10)
+
+# (operator_index, site_key or None). Callers with the same one can book the same.
+Account = tuple[int, int | None]
+
+
+def round_powers(powers_kw: _Powers) -> _Powers:
+    """Round down to two significant digits, so that most bookings change no answer."""
+    digit_counts = np.searchsorted(_POWERS_OF_TEN, powers_kw, "right")
+    units_kw = _POWERS_OF_TEN[np.maximum(digit_counts - 2, 0)]
+    return np.asarray(powers_kw // units_kw * units_kw)
+
+
+def _split_hint(hint: bytes) -> tuple[Records, Records]:
+    """Return the runs and the site ranges."""
+    runs = np.frombuffer(hint, RUN_DTYPE, len(hint) // RUN_DTYPE.itemsize)
+    separators = np.flatnonzero(runs["index"] == SEPARATOR_INDEX)
+    if len(separators) == 0:
+        return runs, np.empty(0, SITE_RANGE_DTYPE)
+    ranges = hint[(separators[0] + 1) * RUN_DTYPE.itemsize :]
+    return runs[: separators[0]], np.frombuffer(ranges, SITE_RANGE_DTYPE)
+
+
+class CapacitySnapshot:
+    """One HintTable. It computes each result on first use, for all bookable intervals."""
+
+    def __init__(self, table: HintTable, topology: Topology) -> None:
+        self.topology = topology
+        self.time_ms = table.time_ms
+        self.first_interval = table.time_ms // INTERVAL_MS
+        self._table = table
+        intervals = self.first_interval + np.arange(BOOKABLE_INTERVAL_COUNT)
+        self._positions = intervals % table.ring_length
+        self._hints: dict[int, tuple[Records, Records]] = {}
+        self._rows: dict[tuple[int, int], _Powers] = {}
+        self._site_keys: dict[int, set[int]] = {}
+        self._powers: dict[tuple[int, Account], list[RoutePower]] = {}
+
+    def find_account(self, principal: Principal, destination: int) -> Account:
+        """A site has its operator's account, unless its own share limits it on these routes."""
+        if destination not in self._site_keys:
+            directions = {each for route in self._list_routes(destination) for each in route}
+            hints = filter(None, map(self._get_hint, directions))
+            keys = (ranges["site_key"].tolist() for _, ranges in hints)
+            self._site_keys[destination] = set().union(*keys)
+        site_key = principal.operator_index << SITE_INDEX_BITS | principal.site_index
+        is_limited = principal.role is TokenRole.SITE and site_key in self._site_keys[destination]
+        return principal.operator_index, site_key if is_limited else None
+
+    def list_route_powers(self, destination: int, account: Account) -> list[RoutePower]:
+        """Return the powers from `first_interval` on."""
+        if (destination, account) not in self._powers:
+            self._powers[destination, account] = [
+                RoutePower(route, self._measure_route(route, account).tolist())
+                for route in self._list_routes(destination)
+            ]
+        return self._powers[destination, account]
+
+    def create_report(self, principal: Principal, call: ReadCapacity) -> CapacityReport:
+        """Intervals that have passed or are beyond the horizon have no power."""
+        start = self.first_interval if call.start_interval is None else call.start_interval
+        offset, count = start - self.first_interval, call.interval_count
+        passed_kw, end = [0] * min(max(-offset, 0), count), max(offset + count, 0)
+
+        def select_window(each: RoutePower) -> RoutePower:
+            powers_kw = passed_kw + each.powers_kw[max(offset, 0) : end]
+            return RoutePower(each.route, powers_kw + [0] * (count - len(powers_kw)))
+
+        routes = {}
+        for destination in range(len(self._table.routes)):
+            if call.destination in (None, destination):
+                account = self.find_account(principal, destination)
+                powers = self.list_route_powers(destination, account)
+                routes[destination] = list(map(select_window, powers))
+        return CapacityReport(self.time_ms, start, count, routes)
+
+    def _list_routes(self, destination: int) -> list[Route]:
+        """The leader may not know a new region yet."""
+        routes = self._table.routes
+        return routes[destination] if destination < len(routes) else []
+
+    def _get_hint(self, counter: int) -> tuple[Records, Records] | None:
+        if counter not in self._hints and counter in self._table.hints:
+            self._hints[counter] = _split_hint(self._table.hints[counter])
+        return self._hints.get(counter)
+
+    def _read_row(self, counter: int, runs: Records, row: int) -> _Powers:
+        if (counter, row) not in self._rows:
+            first_index = row * self._table.ring_length
+            runs = runs[runs["index"] >= first_index]
+            indexes = np.searchsorted(runs["index"], first_index + self._positions, "right")
+            self._rows[counter, row] = np.append(MAX_POWER_KW, runs["power_kw"])[indexes]
+        return self._rows[counter, row]
+
+    def _measure_route(self, route: Route, account: Account) -> _Powers:
+        operator_index, site_key = account
+        route_kw = np.full(BOOKABLE_INTERVAL_COUNT, MAX_POWER_KW)
+        for counter, weight in self.topology.list_route_counters(route):
+            if (hint := self._get_hint(counter)) is None:
+                return np.zeros_like(route_kw)
+            runs, ranges = hint
+            free_kw, allowed_kw = (
+                self._read_row(counter, runs, x) for x in (0, 1 + operator_index)
+            )
+            counter_kw = np.minimum(free_kw, allowed_kw)
+            own_ranges = () if site_key is None else ranges[ranges["site_key"] == site_key].tolist()
+            for _, start, end, site_kw in own_ranges:
+                start, end = (max(each - self.first_interval, 0) for each in (start, end))
+                counter_kw[start:end] = counter_kw[start:end].clip(max=site_kw)
+            route_kw = np.minimum(route_kw, counter_kw * FULL_WEIGHT // weight)
+        return round_powers(route_kw.clip(min=0))
+
+
+class CapacityCopy:
+    """Concurrent callers share one fetch, and its result or error."""
+
+    def __init__(
+        self,
+        call_leader: Callable[[ReadHints], Awaitable[bytes]],
+        get_topology: Callable[[], Topology],
+    ) -> None:
+        self._call_leader = call_leader
+        self._get_topology = get_topology
+        self._fetch: asyncio.Task[CapacitySnapshot] | None = None
+        self._expiry_seconds = 0.0
+
+    async def get_snapshot(self) -> CapacitySnapshot:
+        """Return a recent snapshot, or raise UnavailableError."""
+        if self._fetch is None or time.monotonic() >= self._expiry_seconds:
+            self._expiry_seconds = math.inf
+            self._fetch = asyncio.create_task(self._fetch_snapshot())
+            self._fetch.add_done_callback(self._finish_fetch)
+        return await asyncio.shield(self._fetch)
+
+    async def _fetch_snapshot(self) -> CapacitySnapshot:
+        table = msgspec.msgpack.decode(await self._call_leader(ReadHints()), type=HintTable)
+        return CapacitySnapshot(table, self._get_topology())
+
+    def _finish_fetch(self, task: asyncio.Task[CapacitySnapshot]) -> None:
+        self._expiry_seconds = time.monotonic() + REFRESH_SECONDS
+        # Otherwise asyncio logs an error for which no caller has waited.
+        if not task.cancelled():
+            task.exception()
