@@ -1,5 +1,6 @@
 """The site daemon's HTTP API and its forwarding, with real processes."""
 
+import asyncio
 import contextlib
 import json
 import shutil
@@ -10,6 +11,9 @@ import urllib.request
 from datetime import UTC, datetime, timedelta
 
 import pytest
+from ocpp.routing import on
+from ocpp.v16 import ChargePoint, call_result
+from websockets.asyncio.client import connect
 
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from tests.support.clusters import (
@@ -19,6 +23,7 @@ from tests.support.clusters import (
     run_cerise,
     wait_until,
 )
+from tests.support.documentation import REPOSITORY
 
 SETTINGS = '[training]\nparameter_set = "insecure-test"\nhidden_width = 4'
 HOUR = datetime.now(UTC).replace(minute=0, second=0, microsecond=0)
@@ -90,6 +95,53 @@ def test_jobs_and_progress_change_the_plan_and_survive_a_kill(cluster):
         assert compute_planned_kwh(call_api("/v1/plan")) == pytest.approx(20)
         assert call_api("/v1/jobs/van", method="DELETE") == {"jobs": []}
         call_api("/v1/jobs/van", method="DELETE", status=404)
+
+
+async def receive_charging_profile(url):
+    """Connect as a charger, and return the first profile that it is sent."""
+    profiles = asyncio.Queue()
+
+    class MockCharger(ChargePoint):
+        @on("SetChargingProfile")
+        def accept_profile(self, cs_charging_profiles, **_fields):
+            profiles.put_nowait(cs_charging_profiles)
+            return call_result.SetChargingProfile("Accepted")
+
+    async with connect(url, subprotocols=["ocpp1.6"], proxy=None) as connection:
+        task = asyncio.create_task(MockCharger("van", connection).start())
+        try:
+            return await asyncio.wait_for(profiles.get(), 60)
+        finally:
+            task.cancel()
+
+
+def test_limit_survives_a_kill_and_reaches_a_charger(cluster):
+    job = {"name": "van", "energy_kwh": 95, "max_power_kw": 50, "min_power_kw": 20}
+    job |= {"min_run_minutes": 30, "release": format_hour(0), "deadline": format_hour(12)}
+    limit = {"start": format_hour(0), "end": format_hour(3), "import_kw": 22.0}
+    with run_site(cluster, "--kind", "charging_depot") as call_api:
+        error = call_api("/v1/jobs", {"jobs": [job | {"regions": ["west"]}]}, status=400)
+        assert "regions has 'west'" in error["detail"]
+        call_api("/v1/limits", {"limits": [limit | {"import_kw": -1}]}, status=400)
+        call_api("/v1/limits", {"limits": [limit]})
+
+    with run_site(cluster) as call_api:
+        assert [each["import_kw"] for each in call_api("/v1/limits")["limits"]] == [22]
+        assert call_api("/v1/jobs", {"jobs": [job]})["jobs"][0]["is_admitted"]
+        assert call_api("/v1/plan")["intervals"][0]["home_kw"] == pytest.approx(22)
+        path = cluster.path.with_name("site") / "setpoints.json"
+        wait_until(lambda: b'"van"' in path.read_bytes())
+    command = [sys.executable, REPOSITORY / "examples" / "ocpp_depot.py", path, "0"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
+        try:
+            profile = asyncio.run(
+                receive_charging_profile(f"{server.stdout.readline().strip()}/van")
+            )
+        finally:
+            server.kill()
+
+    periods = profile["charging_schedule"]["charging_schedule_period"]
+    assert [each["limit"] for each in periods[-2:]] == [22_000, 0]
 
 
 def test_bank_sells_only_the_energy_that_it_holds(cluster):

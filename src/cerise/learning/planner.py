@@ -12,11 +12,18 @@ import numpy as np
 
 from cerise.errors import InputError
 from cerise.learning.history.series import Values
-from cerise.learning.model.dimensions import QUANTILE_COUNT
-from cerise.learning.planning.costs import HOME_SEGMENT_COUNT, Supply, create_supply
+from cerise.learning.planning.costs import (
+    HOME_SEGMENT_COUNT,
+    MAX_PRICE,
+    Supply,
+    bound_outlook,
+    bound_values,
+    create_supply,
+)
 from cerise.learning.planning.flow import COMPLETION_TOLERANCE, Flow, compute_flow
 from cerise.learning.planning.periods import Periods, create_outlook_periods, create_periods
 from cerise.learning.planning.solver import (
+    Placements,
     format_overload_message,
     maximize_energies,
     solve_battery,
@@ -32,8 +39,6 @@ from cerise.learning.sites import (
     Site,
 )
 
-MAX_PRICE = 1e6
-_MAX_LOAD_KW = 1e8
 _ACCEPTED_COST = -4 * MAX_PRICE  # Below every price, so that accepted shifts are used first.
 _REQUEST_COST = 1e-5  # At equal prices the load stays at home.
 _ROUNDING_KW = 1e-6
@@ -75,14 +80,7 @@ def plan_site(
     time. Running all of `power_kw` at home is within the power cap, so a revoked shift needs no
     new plan. Only data center parks shift load.
     """
-    outlook = replace(
-        outlook,
-        prices=_bound_values(outlook.prices, MAX_PRICE),
-        base_load_kw=_bound_values(outlook.base_load_kw, _MAX_LOAD_KW),
-    )
-    loads_kw = np.tile(outlook.base_load_kw[:, None], QUANTILE_COUNT)
-    if outlook.load_offsets_kw is not None:
-        loads_kw += np.sort(_bound_values(outlook.load_offsets_kw, _MAX_LOAD_KW))
+    outlook, loads_kw = bound_outlook(outlook)
     count, cap_kw = len(outlook.prices), site.power_cap_kw
     # Rounding must not move a part of an interval into another billing period.
     billing_end = round(site.tariff.remaining_days * 24 / outlook.interval_hours, 9)
@@ -100,17 +98,18 @@ def plan_site(
     jobs = _list_grid_jobs(site)
     for job in jobs:
         job.check_window(outlook.interval_hours, cap_kw)
-    periods = create_periods(jobs, outlook.prices, billing_end)
+    periods = create_periods([*jobs, *site.cap_reductions], outlook.prices, billing_end)
+    caps_kw = np.maximum(cap_kw - periods.compute_power_limits(site.cap_reductions).sum(axis=0), 0)
     prices, hours = outlook.prices[periods.sources], outlook.interval_hours * periods.durations
     shares = np.clip((billing_end - periods.starts) / (periods.ends - periods.starts), 0, 1)
-    supply = create_supply(site.tariff, prices, loads_kw[periods.sources], hours, cap_kw, shares)
+    supply = create_supply(site.tariff, prices, loads_kw[periods.sources], hours, caps_kw, shares)
     # The program approximates large workloads, and fails on values beyond its numeric range.
     with contextlib.suppress(InputError):
         if isinstance(site, DataCenterPark) and (site.movable_kw or accepted):
-            plan = _plan_with_shifts(site, outlook, periods, supply, accepted, refused)
+            plan = _plan_with_shifts(site, outlook, periods, supply, caps_kw, accepted, refused)
         else:
-            plan = _create_plan(jobs, periods, solve_jobs(jobs, periods, supply, cap_kw)[0])
-        if not periods.is_merged or _can_finish_later(jobs, outlook, plan, cap_kw):
+            plan = _create_plan(jobs, periods, solve_jobs(jobs, periods, supply, caps_kw)[0])
+        if not periods.is_merged or _can_finish_later(site, outlook, plan):
             return plan
     flow = compute_home_flow(site, outlook.interval_hours)
     if not flow.is_complete.all():
@@ -126,8 +125,19 @@ def compute_home_flow(
     A job after the first `partial_count` (default: all) gets all of its energy or none.
     """
     jobs = _list_grid_jobs(site)
-    partial_count = len(jobs) if partial_count is None else partial_count
-    return compute_flow(jobs, interval_hours, site.power_cap_kw, partial_count)
+    return _compute_site_flow(
+        site, jobs, interval_hours, len(jobs) if partial_count is None else partial_count
+    )
+
+
+def _compute_site_flow(
+    site: DataCenterPark | ChargingDepot, jobs: Sequence[Job], hours: float, partial_count: int
+) -> Flow:
+    """Return the flow of `jobs` under the site's reduced cap."""
+    count = len(site.cap_reductions)
+    all_jobs = [*site.cap_reductions, *jobs]
+    flow = compute_flow(all_jobs, hours, site.power_cap_kw, count + partial_count)
+    return Flow(flow.bounds, flow.power_kw[count:], flow.shares[count:])
 
 
 def compute_feasible_shares(
@@ -141,14 +151,17 @@ def compute_feasible_shares(
     flow = compute_home_flow(site, hours)
     if exact_count in (None, len(jobs)):
         return flow.shares
-    periods = create_periods(jobs, outlook.prices)
+    all_jobs = [*site.cap_reductions, *jobs]
+    periods = create_periods(all_jobs, outlook.prices)
     try:
-        energies_kwh = maximize_energies(jobs, periods, hours * periods.durations, cap_kw)
+        energies_kwh = maximize_energies(all_jobs, periods, hours * periods.durations, cap_kw)
     except InputError:
         return flow.shares
-    shares = (energies_kwh / [job.energy_kwh or 1.0 for job in jobs]).clip(0, 1)
+    shares = (
+        energies_kwh[len(site.cap_reductions) :] / [job.energy_kwh or 1.0 for job in jobs]
+    ).clip(0, 1)
     # Merged periods and the solver's rounding can exceed what fits.
-    shares *= compute_flow(scale_jobs(jobs, shares), hours, cap_kw, len(jobs)).shares
+    shares *= _compute_site_flow(site, scale_jobs(jobs, shares), hours, len(jobs)).shares
     is_exact = (shares >= flow.shares - COMPLETION_TOLERANCE)[:exact_count].all()
     return np.asarray(shares if is_exact else flow.shares)
 
@@ -161,7 +174,7 @@ def scale_jobs(jobs: Sequence[Job], shares: Values) -> list[Job]:
     ]
 
 
-def _can_finish_later(jobs: Sequence[Job], outlook: Outlook, plan: Plan, cap_kw: float) -> bool:
+def _can_finish_later(site: DataCenterPark | ChargingDepot, outlook: Outlook, plan: Plan) -> bool:
     """Return whether the energy that `plan` leaves for the time after the outlook fits there."""
     count = len(outlook.prices)
     planned_kwh = outlook.interval_hours * plan.job_power_kw.sum(axis=1)
@@ -172,10 +185,10 @@ def _can_finish_later(jobs: Sequence[Job], outlook: Outlook, plan: Plan, cap_kw:
             max(job.release_index, count),
             job.deadline_index,
         )
-        for job, energy_kwh in zip(jobs, planned_kwh.tolist(), strict=True)
+        for job, energy_kwh in zip(_list_grid_jobs(site), planned_kwh.tolist(), strict=True)
         if job.deadline_index > count
     ]
-    return bool(compute_flow(later_jobs, outlook.interval_hours, cap_kw, 0).is_complete.all())
+    return bool(_compute_site_flow(site, later_jobs, outlook.interval_hours, 0).is_complete.all())
 
 
 def _convert_flow(
@@ -195,11 +208,6 @@ def _list_grid_jobs(site: DataCenterPark | ChargingDepot) -> Sequence[Job]:
         return site.jobs
     efficiency = site.charging_efficiency
     return [replace(job, energy_kwh=job.energy_kwh / efficiency) for job in site.vehicles]
-
-
-def _bound_values(values: Values, limit: float) -> Values:
-    bounded: Values = np.clip(np.nan_to_num(np.asarray(values, np.float64)), -limit, limit)
-    return bounded
 
 
 def _create_plan(
@@ -230,53 +238,68 @@ def _plan_with_shifts(
     outlook: Outlook,
     periods: Periods,
     home_supply: Supply,
+    caps_kw: Values,
     accepted: Sequence[Shift],
     refused: Sequence[Shift],
 ) -> Plan:
-    count = periods.outlook_period_count
+    count, interval_count = periods.outlook_period_count, len(outlook.prices)
     sources = periods.sources[:count]
-    accepted_kw = _sum_shifts(accepted, len(outlook.prices))[sources]
-    booked_kw = accepted_kw + _sum_shifts(site.unusable_shifts, len(outlook.prices))[sources]
-    names, region_costs = _compute_region_costs(site, outlook, refused)
-    remote_costs = region_costs.min(axis=0)[sources]
-    remote_kw = np.where(remote_costs < np.inf, np.maximum(site.movable_kw - booked_kw, 0), 0)
-    remote_costs = np.minimum(remote_costs, 2 * MAX_PRICE)
+    accepted_kw = _sum_shifts(accepted, interval_count)[sources]
+    booked_kw = accepted_kw + _sum_shifts(site.unusable_shifts, interval_count)[sources]
+    free_kw = np.maximum(site.movable_kw - booked_kw, 0)
+    names, region_costs = compute_region_costs(site, outlook, refused)
 
-    # Two more segments in each of the outlook's periods: remote, and already accepted.
-    costs, capacities_kw = (
-        np.pad(array, ((0, 0), (0, 2))) for array in (home_supply.costs, home_supply.capacities_kw)
-    )
-    costs[:count, -2], capacities_kw[:count, -2] = remote_costs + _REQUEST_COST, remote_kw
-    costs[:count, -1], capacities_kw[:count, -1] = _ACCEPTED_COST, accepted_kw
-    supply = replace(home_supply, costs=costs, capacities_kw=capacities_kw)
-    job_power_kw, used_kw = solve_jobs(site.jobs, periods, supply, site.power_cap_kw)
+    # More segments in each of the outlook's periods: first for new shifts, then for accepted ones.
+    # They are by region only if a job cannot use every region.
+    rows, held_kw, placements = region_costs.argmin(axis=0)[None], accepted_kw[None], None
+    if any(job.regions is not None for job in site.jobs):
+        rows = np.repeat(np.arange(len(names))[:, None], interval_count, axis=1)
+        held = ["", *sorted({shift.region for shift in accepted})]
+        groups = [[shift for shift in accepted if shift.region == name] for name in held]
+        held_kw = np.array([_sum_shifts(group, interval_count)[sources] for group in groups])
+        is_allowed = [
+            [x in (job.regions or ()) or job.regions is None for x in names + held]
+            for job in site.jobs
+        ]
+        placements = Placements(np.array(is_allowed), len(rows), free_kw)
+    remote_costs = np.take_along_axis(region_costs, rows, axis=0)[:, sources]
+    remote_kw = np.where(remote_costs < np.inf, free_kw, 0)
+    remote_costs = np.minimum(remote_costs, 2 * MAX_PRICE)
+    costs = np.vstack([remote_costs + _REQUEST_COST, np.full(held_kw.shape, _ACCEPTED_COST)])
+    supply = home_supply.append_segments(costs.T, np.vstack([remote_kw, held_kw]).T)
+    job_power_kw, used_kw = solve_jobs(site.jobs, periods, supply, caps_kw, placements)
 
     home_kw = np.maximum(job_power_kw[:, :count].sum(axis=0) - accepted_kw, 0)
-    shift_kw = np.floor(used_kw[:count, HOME_SEGMENT_COUNT] * (1 + _ROUNDING_SHARE) + _ROUNDING_KW)
     prices, base_load_kw = outlook.prices[sources], outlook.base_load_kw[sources]
-    savings = supply.hours[:count] * (
-        site.tariff.compute_cost_rate(prices, base_load_kw, home_kw)
-        - site.tariff.compute_cost_rate(prices, base_load_kw, home_kw - shift_kw)
-        - remote_costs * shift_kw / 1000
-    )
-    shifts = _merge_shifts(
-        [names[row] for row in region_costs.argmin(axis=0)],
-        periods.reduce_by_interval(np.maximum, shift_kw),
-        periods.reduce_by_interval(np.add, savings),
-    )
-    costs_per_kw = region_costs * outlook.interval_hours / 1000
-    shifts = tuple(_add_alternatives(shift, names, costs_per_kw) for shift in shifts)
-    return replace(_create_plan(site.jobs, periods, job_power_kw, accepted), shifts=shifts)
+    shifts: list[Shift] = []
+    for index, row in enumerate(rows):
+        shift_kw = used_kw[:count, HOME_SEGMENT_COUNT + index]
+        shift_kw = np.floor(shift_kw * (1 + _ROUNDING_SHARE) + _ROUNDING_KW)
+        savings = supply.hours[:count] * (
+            site.tariff.compute_cost_rate(prices, base_load_kw, home_kw)
+            - site.tariff.compute_cost_rate(prices, base_load_kw, home_kw - shift_kw)
+            - remote_costs[index] * shift_kw / 1000
+        )
+        shifts += _merge_shifts(
+            [names[each] for each in row],
+            periods.reduce_by_interval(np.maximum, shift_kw),
+            periods.reduce_by_interval(np.add, savings),
+        )
+    if placements is None:
+        costs_per_kw = region_costs * outlook.interval_hours / 1000
+        shifts = [_add_alternatives(shift, names, costs_per_kw) for shift in shifts]
+    shifts.sort(key=lambda shift: -shift.saving)
+    return replace(_create_plan(site.jobs, periods, job_power_kw, accepted), shifts=tuple(shifts))
 
 
-def _compute_region_costs(
+def compute_region_costs(
     site: DataCenterPark, outlook: Outlook, refused: Sequence[Shift]
 ) -> tuple[list[str], Values]:
     """Return region names, and the cost of each (region, interval) or infinity if it is refused."""
     names = ["", *outlook.remote_prices]
     costs = np.full((len(names), len(outlook.prices)), np.inf)
     for row, prices in zip(costs[1:], outlook.remote_prices.values(), strict=True):
-        row[:] = np.where(np.isnan(prices), np.inf, _bound_values(prices, MAX_PRICE))
+        row[:] = np.where(np.isnan(prices), np.inf, bound_values(prices, MAX_PRICE))
     for shift in refused:
         if shift.region in names:
             costs[names.index(shift.region), shift.intervals] = np.inf
@@ -292,7 +315,7 @@ def _add_alternatives(shift: Shift, names: list[str], costs_per_kw: Values) -> S
     return replace(shift, alternative_regions=tuple(regions[:_MAX_ALTERNATIVE_COUNT]))
 
 
-def _merge_shifts(regions: list[str], shift_kw: Values, savings: Values) -> tuple[Shift, ...]:
+def _merge_shifts(regions: list[str], shift_kw: Values, savings: Values) -> list[Shift]:
     shifts: list[Shift] = []
     for index in map(int, np.flatnonzero(shift_kw)):
         shift = Shift(regions[index], index, 1, int(shift_kw[index]), float(savings[index]))
@@ -307,4 +330,4 @@ def _merge_shifts(regions: list[str], shift_kw: Values, savings: Values) -> tupl
             )
         else:
             shifts.append(shift)
-    return tuple(sorted(shifts, key=lambda shift: -shift.saving))
+    return shifts

@@ -71,13 +71,14 @@ class Tariff:
 class Job:
     """A computation or a vehicle that needs `energy_kwh` in [release_index, deadline_index).
 
-    A fractional index is a time inside an interval.
+    A fractional index is a time inside an interval. With `regions`, it may move only to those.
     """
 
     energy_kwh: float
     max_power_kw: float
     release_index: float
     deadline_index: float
+    regions: frozenset[str] | None = None
 
     def __post_init__(self) -> None:
         _check_range(self, "energy_kwh max_power_kw release_index")
@@ -100,7 +101,8 @@ class DataCenterPark:
 
     `power_cap_kw` limits the flexible load: the connection's rating less the peak base load.
     `shift_price` is the extra cost of energy used in another region. `unusable_shifts` count
-    against `movable_kw`, but carry none of these jobs.
+    against `movable_kw`, but carry none of these jobs. Each of `cap_reductions` lowers the cap by
+    its `max_power_kw` in its window, which its energy fills.
     """
 
     jobs: Sequence[Job]
@@ -109,6 +111,7 @@ class DataCenterPark:
     movable_kw: float = 0.0
     shift_price: float = 0.0
     unusable_shifts: Sequence["Shift"] = ()
+    cap_reductions: Sequence[Job] = ()
 
     def __post_init__(self) -> None:
         _check_range(self, "power_cap_kw movable_kw")
@@ -123,6 +126,7 @@ class ChargingDepot:
     power_cap_kw: float
     tariff: Tariff = Tariff()
     charging_efficiency: float = 0.92
+    cap_reductions: Sequence[Job] = ()
 
     def __post_init__(self) -> None:
         _check_range(self, "power_cap_kw")
@@ -134,6 +138,8 @@ class BatteryBank:
     """Holds `stored_kwh` now and at least `final_kwh` at the end. `efficiency` is one way.
 
     `elapsed_share` of the first interval has passed, and the plan's power is for the rest of it.
+    The bank stays within `min_kwh` and `max_kwh`, or returns there at once. `cycle_price` is its
+    wear for each MWh that it gives out. The limits lower `power_cap_kw` in each interval.
     """
 
     capacity_kwh: float
@@ -143,8 +149,16 @@ class BatteryBank:
     tariff: Tariff = Tariff()
     efficiency: float = 0.95
     elapsed_share: float = 0.0
+    min_kwh: float = 0.0
+    max_kwh: float = math.inf
+    cycle_price: float = 0.0
+    import_limits_kw: Values | float = math.inf
+    export_limits_kw: Values | float = math.inf
 
     def __post_init__(self) -> None:
+        _check_range(self, "min_kwh", high=self.capacity_kwh)
+        _check_range(self, "max_kwh", low=self.min_kwh, high=math.inf)
+        _check_range(self, "cycle_price", high=1e6)
         _check_range(self, "capacity_kwh power_cap_kw")
         _check_range(self, "stored_kwh final_kwh", high=self.capacity_kwh)
         _check_range(self, "efficiency", low=0.01, high=1)

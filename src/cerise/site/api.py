@@ -20,10 +20,11 @@ from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import AppendResult
 from cerise.learning.history.units import classify_unit, convert_to_rate, parse_unit
 from cerise.site.daemon import SiteDaemon
+from cerise.site.limits import MAX_LIMIT_COUNT
 from cerise.site.metrics import SiteCollector
 from cerise.site.readings import Reading, store_readings
 from cerise.site.setpoints import Setpoint, SitePlan
-from cerise.site.settings import Job
+from cerise.site.settings import Job, Limit
 from cerise.site.state import Progress
 from cerise.site.workload import MAX_JOB_COUNT
 from cerise.transport.http.messages import (
@@ -74,6 +75,12 @@ class JobList(msgspec.Struct, frozen=True):
     jobs: list[Progress]
 
 
+class Limits(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Each replaces the earlier limits of its time. One without a power lifts them."""
+
+    limits: Annotated[list[Limit], msgspec.Meta(max_length=MAX_LIMIT_COUNT)]
+
+
 class MeasuredProgress(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     delivered_kwh: Annotated[float, msgspec.Meta(ge=0)]
 
@@ -105,12 +112,14 @@ class _Endpoints:
             ("/v1/prices", self.add_prices, AppendResult, Prices),
             ("/v1/jobs", self.add_jobs, JobList, NewJobs),
             ("/v1/jobs/{name}/progress", self.set_progress, JobList, MeasuredProgress),
+            ("/v1/limits", self.set_limits, SitePlan, Limits),
             ("/v1/stored-energy", self.set_stored_energy, SitePlan, StoredEnergy),
         ]
         return [
             *(Endpoint("POST", *post, max_body_bytes=_MAX_BODY_BYTES) for post in posts),
             Endpoint("GET", "/v1/jobs", self.list_jobs, JobList),
             Endpoint("DELETE", "/v1/jobs/{name}", self.remove_job, JobList),
+            Endpoint("GET", "/v1/limits", self.list_limits, Limits),
             Endpoint("GET", "/v1/plan", self.get_plan, SitePlan),
             Endpoint("GET", "/v1/setpoints", self.get_setpoints, SetpointList),
             Endpoint("GET", "/v1/events", self.follow_changes, StreamingResponse),
@@ -194,6 +203,18 @@ class _Endpoints:
         self._daemon.site.record_stored_energy(body.stored_kwh)
         self._daemon.request_plan()
         return await self.get_plan(request)
+
+    async def set_limits(self, request: Request[None]) -> Response:
+        """Cap the flexible load's import and export for a time, and return the new plan."""
+        body = request.parse_body(msgspec.json.Decoder(Limits))
+        await self._daemon.wait_for_plan()
+        self._daemon.site.set_limits(body.limits)
+        self._daemon.request_plan()
+        return await self.get_plan(request)
+
+    def list_limits(self, _request: Request[None]) -> Response:
+        """List the limits that have not ended."""
+        return _create_response(Limits(self._daemon.site.list_limits()))
 
     async def get_plan(self, _request: Request[None]) -> Response:
         """Return the 24 hours after the decided intervals. Only setpoints are binding."""

@@ -7,11 +7,10 @@ from collections.abc import Iterable
 from cerise.client import Shift, create_shift_id
 from cerise.learning import sites
 from cerise.protocol.shifts import add_daemon_mark, has_daemon_mark
+from cerise.site.placement import ROUNDING_KW, place_jobs
 from cerise.site.settings import SiteSettings
-from cerise.site.state import Booking, Commitment, SiteState
+from cerise.site.state import Booking, Commitment, RemoteLoad, SiteState
 
-# A lower power is the solver's rounding, and keeps no shift booked.
-_ROUNDING_KW = 1e-3
 # A shift with this share of its energy in use is not split, which could lose capacity.
 _MIN_USED_SHARE = 0.98
 
@@ -118,20 +117,22 @@ class Bookings:
         count = booking.end // step - first
         return sites.Shift(booking.region, first - start // step, count, booking.power_kw)
 
-    def assign_remote_power(self, commitment: Commitment, now: float) -> dict[str, float]:
-        """Return by shift ID the part of `commitment` that runs in another region."""
+    def list_remote_loads(self, commitment: Commitment, now: float) -> list[RemoteLoad]:
+        """Return the parts of `commitment` that run in other regions."""
         start, end = commitment.start, commitment.end
         start = max(start, int(now)) if now < end else start
         unmarked_kw = sum(
             each.power_kw for each in self._unmarked or () if each.start < end and start < each.end
         )
-        remaining_kw = min(commitment.power_kw, self._settings.movable_kw - unmarked_kw)
-        assignments = {}
-        for shift_id, booking in self._select_usable().items():
-            if booking.start <= start and end <= booking.end and remaining_kw > _ROUNDING_KW:
-                assignments[shift_id] = min(remaining_kw, booking.power_kw)
-                remaining_kw -= booking.power_kw
-        return assignments
+        shifts = {
+            shift_id: booking
+            for shift_id, booking in self._select_usable().items()
+            if booking.start <= start and end <= booking.end
+        }
+        if not shifts:
+            return []
+        jobs = {each.job_id: each.job for each in self._state.jobs}
+        return place_jobs(commitment, jobs, shifts, self._settings.movable_kw - unmarked_kw)
 
     def compute_used_parts(
         self, commitments: Iterable[Commitment], now: float
@@ -144,9 +145,9 @@ class Bookings:
         powers_by_id: defaultdict[str, dict[int, int]] = defaultdict(dict)
         for commitment in commitments:
             start = commitment.start - commitment.start % step
-            for shift_id, power_kw in self.assign_remote_power(commitment, now).items():
-                powers_kw = powers_by_id[shift_id]
-                powers_kw[start] = max(powers_kw.get(start, 0), math.ceil(power_kw - _ROUNDING_KW))
+            for load in self.list_remote_loads(commitment, now):
+                powers_kw, power_kw = powers_by_id[load.shift_id], load.power_kw
+                powers_kw[start] = max(powers_kw.get(start, 0), math.ceil(power_kw - ROUNDING_KW))
         parts = {}
         for shift_id, powers_kw in powers_by_id.items():
             booking, start = self.by_id[shift_id], min(powers_kw)

@@ -19,6 +19,7 @@ from cerise.site.clock import CLOCK_TOLERANCE_SECONDS, Clocks, are_agreed
 from cerise.site.follower import ModelFollower
 from cerise.site.forecasts import ForecastSource
 from cerise.site.freshness import Selection
+from cerise.site.limits import list_limits
 from cerise.site.log_time import LogTimeReader
 from cerise.site.negotiation import Negotiator
 from cerise.site.setpoints import (
@@ -28,7 +29,7 @@ from cerise.site.setpoints import (
     SitePlan,
     record_remote_power,
 )
-from cerise.site.settings import Job, SiteSettings
+from cerise.site.settings import Job, Limit, SiteSettings
 from cerise.site.shift_requests import ShiftRequester
 from cerise.site.shift_watch import ShiftWatch
 from cerise.site.state import STATE_FILE_NAME, Booking, Commitment, Progress, load_state, save_state
@@ -255,11 +256,29 @@ class Site:
         other job gets the capacity that is left. A new job must fit although the equipment takes
         `delay_seconds` to follow, and the next revision tries to keep the setpoints until then.
         """
+        self._check_regions(jobs)
         return self._admissions.replace_jobs(jobs, start, delay_seconds)
 
     def check_jobs(self, jobs: Sequence[Job], start: int) -> None:
         """Raise the InputError that `replace_jobs` would."""
+        self._check_regions(jobs)
         self._workload.select_open_jobs(jobs, start)
+
+    def set_limits(self, limits: Sequence[Limit]) -> dict[str, str]:
+        """Durably replace the limits of the intervals in `limits`. Call `revise_setpoints` next.
+
+        Returns why any job has lost its admission.
+        """
+        start = self.get_revision_start()
+        self._accounts.settle_energy(start)
+        reasons = self._workload.set_limits(limits, start)
+        self._admissions.catch_up_start = 0
+        save_state(self._state_path, self._state)
+        return reasons
+
+    def list_limits(self) -> list[Limit]:
+        """Return the limits that have not ended, in order."""
+        return list_limits(self._state, int(self._get_time()))
 
     def list_jobs(self) -> list[Progress]:
         """Return the open jobs, with the energy of the setpoints that were applied for them."""
@@ -423,6 +442,14 @@ class Site:
                     booking.status = "abandoned"
             await self._synchronizer.publish_setpoints()
             await self._requester.cancel_abandoned(self._get_time())
+
+    def _check_regions(self, jobs: Sequence[Job]) -> None:
+        names = [region.name for region in self._view.alliance.topology.regions]
+        for job in jobs:
+            if unknown := [name for name in job.regions or () if name not in names]:
+                raise InputError(
+                    f"job {job.name!r}: regions has {unknown[0]!r}; use any of {', '.join(names)}"
+                )
 
     def _adopt_clock_step(self) -> None:
         previous_time = int(self._get_time())

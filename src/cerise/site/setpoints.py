@@ -195,12 +195,16 @@ def compute_mean_setpoint(setpoints: list[Setpoint]) -> Setpoint:
     home_kw = 0.0
     remote_kw: defaultdict[tuple[str, str], float] = defaultdict(float)
     job_kw: defaultdict[str, float] = defaultdict(float)
+    job_kw_by_shift: defaultdict[str, dict[str, float]] = defaultdict(dict)
     for setpoint in setpoints:
         weight = (setpoint.end - setpoint.start) / (end - start)
         home_kw += weight * setpoint.home_kw
         for load in setpoint.remote_loads:
             remote_kw[load.shift_id, load.region] += weight * load.power_kw
+            powers_kw = job_kw_by_shift[load.shift_id]
+            for name, power_kw in load.job_power_kw.items():
+                powers_kw[name] = powers_kw.get(name, 0) + weight * power_kw
         for name, power_kw in setpoint.job_power_kw.items():
             job_kw[name] += weight * power_kw
-    remote_loads = [RemoteLoad(*key, power_kw) for key, power_kw in remote_kw.items()]
+    remote_loads = [RemoteLoad(*key, kw, job_kw_by_shift[key[0]]) for key, kw in remote_kw.items()]
     return Setpoint(start, end, home_kw, remote_loads, dict(job_kw))

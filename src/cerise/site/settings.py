@@ -11,9 +11,12 @@ from cerise.learning import sites
 from cerise.learning.history.formats.timezones import load_timezone
 
 _Time = Annotated[datetime, msgspec.Meta(tz=True)]
+_MIN_POWER_KW = 0.001
 
 
-class Job(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+class Job(
+    msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True, omit_defaults=True
+):
     """A computation or a vehicle that needs `energy_kwh` between `release` and `deadline`.
 
     A changed job keeps its progress. docs/sites.md says when a name starts a new job instead.
@@ -24,6 +27,11 @@ class Job(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True)
     max_power_kw: float
     release: _Time
     deadline: _Time
+    # The job is either off or gets at least this power, for at least this time after each start.
+    min_power_kw: float = 0.0
+    min_run_minutes: float = 0.0
+    # The other regions in which it may run. By default it may run in any.
+    regions: tuple[str, ...] | None = None
 
     def __post_init__(self) -> None:
         for name, moment in (("release", self.release), ("deadline", self.deadline)):
@@ -34,6 +42,46 @@ class Job(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True)
         if self.deadline <= self.release:
             raise InputError(f"job {self.name!r}: deadline={self.deadline} is not after release")
         sites.Job(self.energy_kwh, self.max_power_kw, 0, 0)
+        if self.regions is not None:
+            msgspec.structs.force_setattr(self, "regions", tuple(self.regions))
+        self._check_minimums()
+
+    def may_run_in(self, region: str) -> bool:
+        return self.regions is None or region in self.regions
+
+    def _check_minimums(self) -> None:
+        prefix, power_kw, minutes = f"job {self.name!r}:", self.min_power_kw, self.min_run_minutes
+        window_minutes = (self.deadline - self.release).total_seconds() / 60
+        if not (power_kw == 0 or _MIN_POWER_KW <= power_kw <= self.max_power_kw):
+            raise InputError(
+                f"{prefix} min_power_kw={power_kw:g} must be 0, or from {_MIN_POWER_KW:g} to "
+                f"max_power_kw={self.max_power_kw:g}"
+            )
+        if not 0 <= minutes <= window_minutes:
+            raise InputError(
+                f"{prefix} min_run_minutes={minutes:g} must be from 0 to the {window_minutes:g} "
+                "between release and deadline"
+            )
+        if minutes and not power_kw:
+            raise InputError(f"{prefix} min_run_minutes needs a min_power_kw above 0")
+
+
+class Limit(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """From `start` to `end`, the flexible load draws and gives out at most these powers."""
+
+    start: _Time
+    end: _Time
+    import_kw: float | None = None
+    export_kw: float | None = None
+
+    def __post_init__(self) -> None:
+        if self.start.utcoffset() is None or self.end.utcoffset() is None:
+            raise InputError("a limit's start and end need a time zone")
+        if self.end.timestamp() <= self.start.timestamp():
+            raise InputError(f"a limit's end={self.end} is not after its start")
+        for name, power_kw in (("import_kw", self.import_kw), ("export_kw", self.export_kw)):
+            if power_kw is not None and not 0 <= power_kw < math.inf:
+                raise InputError(f"a limit's {name}={power_kw:g} must be 0 or more")
 
 
 class SiteSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -54,12 +102,17 @@ class SiteSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_o
     adopt_unmarked_shifts: bool = False
     capacity_kwh: float = 0.0
     efficiency: float = 0.95
+    min_kwh: float = 0.0
+    max_kwh: float = math.inf
+    cycle_price: float = 0.0
 
     def __post_init__(self) -> None:
         if self.movable_kw and self.kind != "data_center":
             raise InputError(f"a {self.kind} cannot move load; remove movable_kw")
         if bool(self.capacity_kwh) != (self.kind == "battery_bank"):
             raise InputError("a battery_bank, and no other kind, needs a capacity_kwh above 0")
+        if not self.capacity_kwh and (self.min_kwh or self.cycle_price or self.max_kwh < math.inf):
+            raise InputError("only a battery_bank has min_kwh, max_kwh and cycle_price")
         try:
             load_timezone(self.billing_timezone)
         except InputError:
@@ -82,13 +135,24 @@ class SiteSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_o
         return sites.Tariff(self.subscribed_kw, self.overrun_price, self.demand_price)
 
     def create_planner_site(self, jobs: list[sites.Job], stored_kwh: float) -> sites.Site:
-        """Return the planner's input. A bank ends the 24 hours half full, if it can."""
+        """Return the planner's input. A bank ends the 24 hours midway between its bounds."""
         cap_kw, tariff = self.power_cap_kw, self.create_tariff()
         if self.kind == "data_center":
             return sites.DataCenterPark(jobs, cap_kw, tariff, self.movable_kw, self.shift_price)
         if self.kind == "charging_depot":
             return sites.ChargingDepot(jobs, cap_kw, tariff, self.efficiency)
-        final_kwh = min(self.capacity_kwh / 2, stored_kwh + 23 * cap_kw * self.efficiency)
+        middle_kwh = (
+            min(self.min_kwh + min(self.max_kwh, self.capacity_kwh), 2 * self.capacity_kwh) / 2
+        )
+        final_kwh = min(max(middle_kwh, 0), stored_kwh + 23 * cap_kw * self.efficiency)
         return sites.BatteryBank(
-            self.capacity_kwh, cap_kw, stored_kwh, final_kwh, tariff, self.efficiency
+            self.capacity_kwh,
+            cap_kw,
+            stored_kwh,
+            final_kwh,
+            tariff,
+            self.efficiency,
+            min_kwh=self.min_kwh,
+            max_kwh=self.max_kwh,
+            cycle_price=self.cycle_price,
         )

@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 
 from cerise.files import write_file_atomically
+from cerise.learning.planning.runs import Segment
 from cerise.site.settings import Job
 from cerise.versioning import decode_versioned_json
 
@@ -23,6 +24,8 @@ class Progress(msgspec.Struct):
     is_admitted: bool = True
     # Unique in the site's state, and unchanged when the job changes.
     job_id: int = 0
+    # With a minimum power: its last run so far, and the planned ones that complete it.
+    segments: list[Segment] = []
 
 
 class Commitment(msgspec.Struct, frozen=True):
@@ -43,6 +46,8 @@ class RemoteLoad(msgspec.Struct, frozen=True):
     shift_id: str
     region: str
     power_kw: float
+    # Each job's part. The rest of its power runs at home.
+    job_power_kw: dict[str, float] = {}
 
 
 class RemoteSpan(msgspec.Struct, frozen=True):
@@ -97,6 +102,15 @@ class SiteState(msgspec.Struct):
     failing_since: int | None = None
     # Until its next success, the equipment may follow other setpoints that end by this time.
     unknown_until: int = 0
+    # Disjoint and in order, each of whole intervals (`limits.py`).
+    import_limits: list[Segment] = []
+    export_limits: list[Segment] = []
+
+    def list_cap_reductions(self, power_cap_kw: float) -> list[Segment]:
+        """Return how far the import limits lie below `power_cap_kw`."""
+        return [
+            Segment(a, b, power_cap_kw - kw) for a, b, kw in self.import_limits if kw < power_cap_kw
+        ]
 
     @property
     def decided_until(self) -> int:

@@ -85,9 +85,7 @@ class Timeline:
         return abs(commitment.power_kw) > self._settings.power_cap_kw * _ROUNDING_FACTOR
 
     def _assign_loads(self, commitment: Commitment) -> list[RemoteLoad]:
-        powers_kw = self._bookings.assign_remote_power(commitment, self._clock.get_time_seconds())
-        bookings = self._state.bookings
-        return [RemoteLoad(key, bookings[key].region, value) for key, value in powers_kw.items()]
+        return self._bookings.list_remote_loads(commitment, self._clock.get_time_seconds())
 
     def _split_commitment(
         self, commitment: Commitment, past_end: int

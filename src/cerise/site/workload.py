@@ -16,13 +16,18 @@ from cerise.learning.planner import (
     Plan,
     compute_feasible_shares,
     compute_home_flow,
+    compute_region_costs,
     plan_site,
     scale_jobs,
 )
+from cerise.learning.planning.costs import PeriodCosts
 from cerise.learning.planning.solver import format_overload_message
 from cerise.site.accounts import Accounts
 from cerise.site.job_identity import match_jobs
-from cerise.site.settings import Job, SiteSettings
+from cerise.site.limits import apply_bank_limits, find_lowest_limit, store_limits
+from cerise.site.placement import compute_movable_kw
+from cerise.site.run_planner import RunPlanner
+from cerise.site.settings import Job, Limit, SiteSettings
 from cerise.site.state import Commitment, Progress, SiteState
 
 HORIZON_SECONDS = 3600 * HORIZON_HOURS
@@ -39,7 +44,8 @@ _MIN_POWER_KW = 1e-9
 class Schedule:
     """A plan from `start`, whose first interval contains that time.
 
-    The lists have one item for each job of `plan`, with the energy that it lacks at its deadline.
+    `jobs` and `job_ids` have one item for each row of `plan`. `shortfalls` has the energy that each
+    job lacks at its deadline.
     """
 
     start: int
@@ -47,13 +53,14 @@ class Schedule:
     plan: Plan
     jobs: list[Job]
     job_ids: list[int]
-    shortfalls_kwh: list[float]
+    shortfalls: list[tuple[Job, float]]
 
     def list_commitments(self, end: float) -> list[Commitment]:
         """Return the periods of constant power that start before `end`."""
         plan, step, cap_kw = self.plan, self.settings.interval_seconds, self.settings.power_cap_kw
         bounds, job_powers_kw = plan.period_bounds, plan.period_job_power_kw
-        powers_kw = job_powers_kw.sum(axis=0) if self.jobs else plan.power_kw
+        is_bank = self.settings.kind == "battery_bank"
+        powers_kw = plan.power_kw if is_bank else job_powers_kw.sum(axis=0)
         times = (self.start - self.start % step + np.round(step * bounds)).astype(int).tolist()
         commitments = []
         for index, (first, last) in enumerate(itertools.pairwise(times)):
@@ -92,8 +99,9 @@ class Schedule:
         return True
 
     def list_shortfalls(self) -> list[tuple[Job, float]]:
-        pairs = zip(self.jobs, self.shortfalls_kwh, strict=True)
-        return [(job, kwh) for job, kwh in pairs if kwh > ENERGY_TOLERANCE * job.energy_kwh]
+        return [
+            (job, kwh) for job, kwh in self.shortfalls if kwh > ENERGY_TOLERANCE * job.energy_kwh
+        ]
 
 
 def sum_by_name(amounts: Iterable[tuple[Job, float]]) -> dict[str, float]:
@@ -124,6 +132,8 @@ def _is_relaxed(job: Job, previous: Job, start: int) -> bool:
         and job.max_power_kw >= previous.max_power_kw
         and job.release.timestamp() <= max(previous.release.timestamp(), start)
         and job.deadline >= previous.deadline
+        and job.min_power_kw <= previous.min_power_kw
+        and job.min_run_minutes <= previous.min_run_minutes
     )
 
 
@@ -232,25 +242,48 @@ class Workload:
         remaining = self._convert_unfinished_jobs(start, {})
         records = [progress for progress in self._state.jobs if progress.job_id in remaining]
         records.sort(key=lambda progress: (not progress.is_admitted, progress.job.deadline))
-        job_ids = [progress.job_id for progress in records]
-        jobs = [remaining[job_id] for job_id in job_ids]
+        run_planner = RunPlanner(self._settings, self._state, start, remaining)
+        if any(progress.job.min_power_kw for progress in records):
+            run_planner.plan_runs(records, self._create_costs(records, outlook, tariff, refused))
+        # Each segment of a job with a minimum power is one row of the plan, before all other jobs.
+        rows = [
+            (each, self._restrict_regions(each.job, part))
+            for each in records
+            if each.job.min_power_kw
+            for part in run_planner.list_fixed_jobs(each)
+        ]
+        fixed_count, others = len(rows), [each for each in records if not each.job.min_power_kw]
+        rows += [(each, remaining[each.job_id]) for each in others]
+        jobs, reductions = [job for _, job in rows], run_planner.list_reductions()
 
-        admitted_count = sum(progress.is_admitted for progress in records)
-        shares = compute_feasible_shares(self._create_home_site(jobs), outlook, admitted_count)
+        exact_count = fixed_count + sum(progress.is_admitted for progress in others)
+        shares = compute_feasible_shares(self._create_home_site(jobs, start), outlook, exact_count)
         is_reduced = (shares < 1 - _SLACK / 2).any()
         planned = scale_jobs(jobs, shares * (1 - _SLACK)) if is_reduced else jobs
-        stored_kwh, step = self.accounts.compute_stored_kwh(start), self._settings.interval_seconds
+        stored_kwh = self.accounts.compute_stored_kwh(start)
         site = replace(self._settings.create_planner_site(planned, stored_kwh), tariff=tariff)
+        if isinstance(site, sites.BatteryBank):
+            site = apply_bank_limits(site, self._state, start, outlook)
+        else:
+            site = replace(site, cap_reductions=reductions)
         if isinstance(site, sites.DataCenterPark):
             site = replace(site, unusable_shifts=unusable)
-        elif isinstance(site, sites.BatteryBank):
-            site = replace(site, elapsed_share=start % step / step)
         plan = plan_site(site, outlook, accepted, refused)
-        shortfalls_kwh = [
-            job.energy_kwh - part.energy_kwh for job, part in zip(jobs, planned, strict=True)
-        ]
-        listed_jobs = [progress.job for progress in records]
-        return Schedule(start, self._settings, plan, listed_jobs, job_ids, shortfalls_kwh)
+        for powers_kw, job in zip(plan.period_job_power_kw, jobs[:fixed_count], strict=False):
+            # The solver's rounding must not leave a job below its minimum power.
+            powers_kw[:] = job.max_power_kw * (powers_kw > job.max_power_kw / 2)
+        lacking_kwh = {each.job_id: remaining[each.job_id].energy_kwh for each in records}
+        for (progress, _), part in zip(rows, planned, strict=True):
+            lacking_kwh[progress.job_id] -= part.energy_kwh
+        shortfalls = [(each.job, lacking_kwh[each.job_id]) for each in records]
+        listed_jobs, job_ids = [each.job for each, _ in rows], [each.job_id for each, _ in rows]
+        return Schedule(start, self._settings, plan, listed_jobs, job_ids, shortfalls)
+
+    def set_limits(self, limits: Sequence[Limit], start: int) -> dict[str, str]:
+        """Apply `limits` from `start`. Returns why any job has lost its admission."""
+        store_limits(self._state, limits, start, self._settings.interval_seconds)
+        self._inherited_jobs = {}
+        return self.repeat_admissions([each.job_id for each in self._state.jobs], start)
 
     def record_progress(self, name: str, delivered_kwh: float, now: float) -> None:
         """Correct the energy that the running, or else the next, job of `name` has until `now`."""
@@ -307,7 +340,9 @@ class Workload:
         records = {each.job_id: each for each in self._state.jobs}
         pending_kwh = self.accounts.compute_pending_kwh(end)
         for part in self.slice_active_commitments(start, end):
-            if part.power_kw > self._settings.power_cap_kw * (1 + ENERGY_TOLERANCE):
+            cap_kw = find_lowest_limit(self._state.import_limits, part, self._settings.power_cap_kw)
+            export_kw = find_lowest_limit(self._state.export_limits, part, math.inf)
+            if not -export_kw <= part.power_kw / (1 + ENERGY_TOLERANCE) <= cap_kw:
                 return False
             for job_id, power_kw in part.power_kw_by_job_id.items():
                 job = records[job_id].job
@@ -315,7 +350,7 @@ class Workload:
                 if (
                     part.start < job.release.timestamp()
                     or part.end > job.deadline.timestamp()
-                    or power_kw > job.max_power_kw * (1 + ENERGY_TOLERANCE)
+                    or not job.min_power_kw <= power_kw <= job.max_power_kw * (1 + ENERGY_TOLERANCE)
                     or delivered_kwh > job.energy_kwh * (1 + ENERGY_TOLERANCE)
                 ):
                     return False
@@ -324,7 +359,7 @@ class Workload:
     def can_finish_admitted_jobs(self, start: int) -> bool:
         """Return whether a plan from `start`, after the commitments until then, completes them."""
         jobs = self._select_admitted_jobs(self._convert_unfinished_jobs(start, {}))
-        flow = compute_home_flow(self._create_home_site(jobs), self._interval_hours)
+        flow = compute_home_flow(self._create_home_site(jobs, start), self._interval_hours)
         # A plan at the cap may leave them short by its rounding.
         return bool((flow.shares >= 1 - ENERGY_TOLERANCE).all())
 
@@ -332,6 +367,13 @@ class Workload:
         """Drop the jobs that were due by the last decision, and the least urgent of too many."""
         if jobs and self._settings.kind == "battery_bank":
             raise InputError("a battery_bank has no jobs; remove them")
+        for job in jobs:
+            least_kwh = job.min_power_kw * job.min_run_minutes / 60 * self._settings.job_efficiency
+            if 0 < job.energy_kwh < least_kwh * (1 - ENERGY_TOLERANCE):
+                raise InputError(
+                    f"job {job.name!r}: energy_kwh={job.energy_kwh:g} is below the {least_kwh:g} "
+                    "of one run of min_run_minutes at min_power_kw; lower one of those"
+                )
         since = min(self._state.decided_until or start, start) - self._settings.interval_seconds
         jobs = [job for job in jobs if job.deadline.timestamp() > since]
         if len({(job.name, job.deadline) for job in jobs}) < len(jobs):
@@ -367,6 +409,7 @@ class Workload:
                     job.max_power_kw,
                     (release - origin) / step,
                     (deadline - origin) / step,
+                    None if job.regions is None else frozenset(job.regions),
                 )
         return jobs
 
@@ -387,17 +430,42 @@ class Workload:
                 tested.append(progress)
             except InputError as error:
                 reasons[progress.job.name] = str(error)
-        if tested:
-            admitted = self._select_admitted_jobs(unfinished)
-            jobs = admitted + [unfinished[each.job_id] for each in tested]
-            site = self._create_home_site(jobs)
+        admitted = [
+            each for each in self._state.jobs if each.is_admitted and each.job_id in unfinished
+        ]
+        if tested and any(each.job.min_power_kw for each in admitted + tested):
+            RunPlanner(settings, self._state, start, unfinished).admit_jobs(admitted, tested)
+        elif tested:
+            jobs = [unfinished[each.job_id] for each in admitted + tested]
+            site = self._create_home_site(jobs, start)
             flow = compute_home_flow(site, self._interval_hours, len(admitted))
             results = flow.is_complete[len(admitted) :]
             for progress, is_complete in zip(tested, results.tolist(), strict=True):
                 progress.is_admitted = is_complete
-                if not is_complete:
-                    reasons[progress.job.name] = format_overload_message(settings.power_cap_kw)
-        return reasons
+        message = format_overload_message(settings.power_cap_kw)
+        return reasons | {each.job.name: message for each in tested if not each.is_admitted}
+
+    def _create_costs(
+        self,
+        records: Sequence[Progress],
+        outlook: sites.Outlook,
+        tariff: sites.Tariff,
+        refused: Sequence[sites.Shift],
+    ) -> PeriodCosts:
+        """Return the costs of runs, with those of the cheapest region that any of them may use."""
+        settings, jobs = self._settings, [each.job for each in records if each.job.min_power_kw]
+        park = sites.DataCenterPark([], 0, shift_price=settings.shift_price)
+        names, costs = compute_region_costs(park, outlook, refused)
+        is_usable = [not name or any(job.may_run_in(name) for job in jobs) for name in names]
+        remote_costs = costs[is_usable].min(axis=0)
+        step = settings.interval_seconds
+        return PeriodCosts(step, outlook, tariff, remote_costs, settings.movable_kw)
+
+    def _restrict_regions(self, job: Job, part: sites.Job) -> sites.Job:
+        """Give a segment of `job` its regions, or none if no part of it could move."""
+        if not compute_movable_kw(job, part.max_power_kw, self._settings.movable_kw):
+            return replace(part, regions=frozenset())
+        return part if job.regions is None else replace(part, regions=frozenset(job.regions))
 
     def _select_admitted_jobs(self, unfinished: dict[int, sites.Job]) -> list[sites.Job]:
         return [
@@ -406,9 +474,10 @@ class Workload:
             if each.is_admitted and each.job_id in unfinished
         ]
 
-    def _create_home_site(self, jobs: Sequence[sites.Job]) -> sites.ChargingDepot:
+    def _create_home_site(self, jobs: Sequence[sites.Job], start: int) -> sites.ChargingDepot:
         """Return the constraints of running `jobs` at home, which a depot's can express."""
         settings = self._settings
+        reductions = RunPlanner(settings, self._state, start, {}).list_reductions()
         return sites.ChargingDepot(
-            jobs, settings.power_cap_kw, sites.Tariff(), settings.job_efficiency
+            jobs, settings.power_cap_kw, sites.Tariff(), settings.job_efficiency, reductions
         )

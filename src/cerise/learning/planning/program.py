@@ -9,6 +9,8 @@ from cerise.errors import InputError
 from cerise.learning.history.series import Values
 
 Indexes = NDArray[np.int64]
+# An integer solution may cost this share more than the optimum.
+_INTEGER_GAP = 0.005
 
 
 class _Table:
@@ -34,9 +36,15 @@ class LinearProgram:
 
     def __init__(self) -> None:
         self._variables, self._constraints, self._terms = _Table(), _Table(), _Table()
+        self._integer_indexes: list[int] = []
 
-    def add_variables(self, costs: ArrayLike, upper: ArrayLike, lower: ArrayLike = 0) -> Indexes:
-        return self._variables.append_rows(costs, lower, upper)
+    def add_variables(
+        self, costs: ArrayLike, upper: ArrayLike, lower: ArrayLike = 0, *, is_integer: bool = False
+    ) -> Indexes:
+        indexes = self._variables.append_rows(costs, lower, upper)
+        if is_integer:
+            self._integer_indexes += indexes.ravel().tolist()
+        return indexes
 
     def add_constraints(self, lower: ArrayLike, upper: ArrayLike) -> Indexes:
         return self._constraints.append_rows(0, lower, upper)
@@ -44,8 +52,11 @@ class LinearProgram:
     def add_terms(self, constraints: Indexes, variables: Indexes, factors: ArrayLike = 1) -> None:
         self._terms.append_rows(constraints, variables, factors)
 
-    def find_optimum(self, infeasible_message: str) -> Values:
-        """Return every variable's value. Raises InputError if the constraints cannot be met."""
+    def find_optimum(self, infeasible_message: str, timeout_seconds: float = np.inf) -> Values:
+        """Return every variable's value. Raises InputError if the constraints cannot be met.
+
+        With integer variables, the result is the best one found within `timeout_seconds`.
+        """
         costs, lower, upper = self._variables.get_columns()
         rows, columns, factors = self._terms.get_columns()
         matrix = sparse.csc_array(
@@ -55,12 +66,17 @@ class LinearProgram:
         # Most cost segments are empty, and SciPy spends time on each variable that it passes on.
         is_used = (upper != 0) | (lower != 0)
         is_used[0] = True
+        integrality = np.zeros(len(costs))
+        integrality[self._integer_indexes] = 1
+        options = {"time_limit": timeout_seconds, "mip_rel_gap": _INTEGER_GAP}
         result = milp(
             costs[is_used],
+            integrality=integrality[is_used],
+            options=options if self._integer_indexes else None,
             constraints=LinearConstraint(matrix[:, is_used], *self._constraints.get_columns()[1:]),
             bounds=Bounds(lower[is_used], upper[is_used]),
         )
-        if not result.success:
+        if result.x is None:
             raise InputError(infeasible_message)
         solution = np.zeros(len(costs))
         solution[is_used] = np.clip(result.x, lower[is_used], upper[is_used])

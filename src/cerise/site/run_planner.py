@@ -1,0 +1,211 @@
+"""Keeps a complete schedule for each job with a minimum power.
+
+Whether such jobs fit is hard to decide, so an admission finds their runs, and a plan replaces those
+only by others that fit. The other jobs are then planned around them.
+"""
+
+import time
+from collections.abc import Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from cerise.learning import sites
+from cerise.learning.history.series import Values
+from cerise.learning.planning import runs, switching
+from cerise.learning.planning.costs import PeriodCosts
+from cerise.learning.planning.flow import compute_flow
+from cerise.learning.planning.runs import Demand, Headroom, Segment
+from cerise.site.settings import SiteSettings
+from cerise.site.state import Progress, SiteState
+
+# After this time in mixed-integer programs, further jobs are admitted only if one run fits.
+_SEARCH_SECONDS = 2.0
+
+
+class RunPlanner:
+    """Changes `Progress.segments` from `start` on. `jobs` has the remaining work by job ID."""
+
+    def __init__(
+        self, settings: SiteSettings, state: SiteState, start: int, jobs: dict[int, sites.Job]
+    ) -> None:
+        self._settings, self._state, self._start, self._jobs = settings, state, start, jobs
+        self._step = settings.interval_seconds
+        self._origin = start - start % self._step
+        self._search_deadline = time.monotonic() + _SEARCH_SECONDS
+        self._limits = self._shift_segments(state.list_cap_reductions(settings.power_cap_kw))
+
+    def admit_jobs(self, admitted: Sequence[Progress], candidates: Sequence[Progress]) -> None:
+        """Set `is_admitted` of each of `candidates`, in order."""
+        admitted, costs = list(admitted), PeriodCosts(self._step)
+        headroom = None
+        for progress in candidates:
+            if progress.job.min_power_kw:
+                headroom = headroom or self._create_headroom(admitted)
+                progress.is_admitted = self._admit_run(progress, headroom, costs)
+            else:
+                progress.is_admitted, headroom = self._can_finish([*admitted, progress]), None
+            if not progress.is_admitted and time.monotonic() < self._search_deadline:
+                progress.is_admitted = self._rearrange([*admitted, progress], costs)
+                headroom = None
+            admitted += [progress] * progress.is_admitted
+
+    def plan_runs(self, records: Sequence[Progress], costs: PeriodCosts) -> None:
+        """Lower the cost of the admitted jobs' runs, and give the other jobs what is left."""
+        admitted = [each for each in records if each.is_admitted]
+        switched = [each for each in admitted if each.job.min_power_kw]
+        for progress in switched:
+            segments = runs.trim_segments(self._create_demand(progress), self._get_runs(progress))
+            self._set_runs(progress, segments)
+        is_solved = bool(switched) and self._rearrange(admitted, costs)
+        headroom = self._create_headroom(admitted)
+        for progress in [] if is_solved else switched:
+            demand, segments = self._create_demand(progress), self._get_runs(progress)
+            headroom.add_load(segments, -1)
+            run = self._find_run(demand, headroom, costs)
+            if runs.is_complete(demand, run):
+                self._set_runs(progress, segments := run)
+            headroom.add_load(segments)
+        for progress in records:
+            if progress.job.min_power_kw and not progress.is_admitted:
+                run = self._find_run(self._create_demand(progress), headroom, costs)
+                self._set_runs(progress, run)
+                headroom.add_load(run)
+
+    def list_fixed_jobs(self, progress: Progress) -> list[sites.Job]:
+        """Return a job without slack for each planned segment of `progress`."""
+        return self._convert_segments(self._get_runs(progress), self._settings.job_efficiency)
+
+    def list_reductions(self) -> list[sites.Job]:
+        """Return a job without slack for each part of the power cap that a limit withholds."""
+        return self._convert_segments(self._limits, 1.0)
+
+    def _admit_run(self, progress: Progress, headroom: Headroom, costs: PeriodCosts) -> bool:
+        demand = self._create_demand(progress)
+        segments = runs.slice_segments(self._get_runs(progress), demand.release, demand.deadline)
+        is_valid = all(
+            demand.min_power_kw <= each.power_kw <= demand.max_power_kw for each in segments
+        ) and all(
+            end - start >= demand.get_required_seconds(start)
+            for start, end in runs.list_runs(segments)
+        )
+        if not (is_valid and runs.is_complete(demand, segments) and headroom.can_add(segments)):
+            segments = self._find_run(demand, headroom, costs)
+        if is_complete := runs.is_complete(demand, segments):
+            self._set_runs(progress, segments)
+            headroom.add_load(segments)
+        return is_complete
+
+    def _find_run(self, demand: Demand, headroom: Headroom, costs: PeriodCosts) -> list[Segment]:
+        return runs.find_cheapest_run(demand, headroom, costs.bounds, costs.compute_cost_rates)
+
+    def _rearrange(self, records: Sequence[Progress], costs: PeriodCosts) -> bool:
+        """Replace the runs of all `records`, if the program finds some with which they finish."""
+        switched = [each for each in records if each.job.min_power_kw]
+        demands = list(map(self._create_demand, records))
+        headroom = Headroom(self._settings.power_cap_kw, self._limits)
+        if not switched or any(each.release >= each.deadline for each in demands):
+            return False
+        end = int(costs.bounds[-1])
+        bounds = switching.choose_bounds(demands, headroom, self._origin, self._step, end)
+        if bounds is None or not self._compute_flow(self._limits, demands)[0]:
+            return False
+        solution = switching.solve_switching(demands, headroom, bounds, costs.create_supply)
+        if solution is None:
+            return False
+        # The solver's tolerances are wider than those of an admission.
+        pairs = zip([each for each in demands if each.min_power_kw], solution, strict=True)
+        fixed = self._limits + [each for segments in solution for each in segments]
+        others = [each for each in demands if not each.min_power_kw]
+        is_valid = all(runs.is_complete(*pair) for pair in pairs)
+        if is_valid := is_valid and self._compute_flow(fixed, others)[0]:
+            for progress, segments in zip(switched, solution, strict=True):
+                self._set_runs(progress, segments)
+        return is_valid
+
+    def _can_finish(self, records: Sequence[Progress]) -> bool:
+        return self._compute_flow(*self._split_records(records))[0]
+
+    def _create_headroom(self, records: Sequence[Progress]) -> Headroom:
+        """Return what the limits, the runs and one schedule of the other jobs leave."""
+        fixed, others = self._split_records(records)
+        flexible = self._compute_flow(fixed, others)[1] if others else []
+        return Headroom(self._settings.power_cap_kw, fixed + flexible)
+
+    def _split_records(self, records: Sequence[Progress]) -> tuple[list[Segment], list[Demand]]:
+        switched = [each for each in records if each.job.min_power_kw]
+        fixed = self._limits + [part for each in switched for part in self._get_runs(each)]
+        return fixed, [self._create_demand(each) for each in records if not each.job.min_power_kw]
+
+    def _compute_flow(
+        self, fixed: list[Segment], demands: list[Demand]
+    ) -> tuple[bool, list[Segment]]:
+        """Return whether `demands`, at any power, fit beside `fixed`, and their total load."""
+        total = Headroom(self._settings.power_cap_kw, fixed)
+        used = runs.create_segments(total.bounds, total.get_used_kw(total.bounds[:-1]))
+        jobs = [
+            sites.Job(runs.sum_energy_kwh([each]), each.power_kw, each.start, each.end)
+            for each in used
+        ]
+        jobs += [
+            sites.Job(each.energy_kwh, each.max_power_kw, each.release, each.deadline)
+            for each in demands
+        ]
+        flow = compute_flow(jobs, 1 / 3600, total.cap_kw, len(jobs))
+        power_kw: Values = flow.power_kw[len(used) :].sum(axis=0)
+        load = runs.create_segments(flow.bounds.astype(np.int64), power_kw)
+        return bool(flow.is_complete.all()), load
+
+    def _create_demand(self, progress: Progress) -> Demand:
+        job, rest = progress.job, self._jobs[progress.job_id]
+        release, deadline = (
+            round(self._step * index) for index in (rest.release_index, rest.deadline_index)
+        )
+        demand = Demand(
+            rest.energy_kwh / self._settings.job_efficiency,
+            job.min_power_kw,
+            job.max_power_kw,
+            release,
+            deadline,
+            round(60 * job.min_run_minutes),
+        )
+        past_runs = runs.list_runs(self._list_past_segments(progress))
+        if past_runs and past_runs[-1][1] == self._origin + release:
+            return replace(demand, running_since=past_runs[-1][0] - self._origin)
+        return demand
+
+    def _list_past_segments(self, progress: Progress) -> list[Segment]:
+        """Return the job's last run before `start`. The commitments have its latest part."""
+        commitments, job_id = self._state.commitments, progress.job_id
+        first = min(commitments[0].start, self._start) if commitments else 0
+        decided = [
+            Segment(each.start, each.end, each.power_kw_by_job_id[job_id])
+            for each in commitments
+            if job_id in each.power_kw_by_job_id
+        ]
+        past = runs.slice_segments(progress.segments, 0, first)
+        past += runs.slice_segments(decided, 0, self._start)
+        return [Segment(*run, progress.job.min_power_kw) for run in runs.list_runs(past)[-1:]]
+
+    def _get_runs(self, progress: Progress) -> list[Segment]:
+        return self._shift_segments(progress.segments)
+
+    def _set_runs(self, progress: Progress, segments: list[Segment]) -> None:
+        planned = [Segment(self._origin + a, self._origin + b, kw) for a, b, kw in segments]
+        progress.segments = self._list_past_segments(progress) + planned
+
+    def _shift_segments(self, segments: Sequence[Segment]) -> list[Segment]:
+        """Return the parts from `start` on, in seconds from the start of its interval."""
+        parts = runs.slice_segments(segments, self._start, float("inf"))
+        return [Segment(a - self._origin, b - self._origin, kw) for a, b, kw in parts]
+
+    def _convert_segments(self, segments: list[Segment], efficiency: float) -> list[sites.Job]:
+        return [
+            sites.Job(
+                runs.sum_energy_kwh([each]) * efficiency * (1 - runs.ROUNDING_SHARE),
+                each.power_kw,
+                each.start / self._step,
+                each.end / self._step,
+            )
+            for each in segments
+        ]
