@@ -98,7 +98,7 @@ def test_terms_are_null_except_for_a_flexible_request() -> None:
 
     names = (topology.regions[2].name, topology.regions[1].name)
     expected = (replaced_id, 80_000, 5, START, get_time(10))
-    assert list(plain.values())[-9:-3] == [None] * 6
-    assert list(flexible.values())[-9:-3] == [*expected, " ".join(names)]
+    assert list(plain.values())[-10:-4] == [None] * 6
+    assert list(flexible.values())[-10:-4] == [*expected, " ".join(names)]
     assert decode_terms(topology, page.terms, 1) is None
     assert decode_terms(topology, page.terms, 2) == ShiftTerms(*expected, names)

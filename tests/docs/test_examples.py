@@ -22,7 +22,14 @@ from tests.support.documentation import PAGE_NAMES, list_code_blocks, run_exampl
 # Pages that continue each other, and what they must print.
 EXPECTED_OUTPUT_BY_PAGES = {
     ("docs/cli.md",): ["status  accepted", '"ready"'],
-    ("docs/shifts.md", "docs/client.md", "docs/control-room.md", "docs/http-api.md"): [
+    (
+        "docs/shifts.md",
+        "docs/client.md",
+        "docs/control-room.md",
+        "docs/sinks.md",
+        "docs/http-api.md",
+    ): [
+        '"hall-1","south","birch","PO-1187","alder"',
         "status  accepted",
         "status  cancelled",
         "accepted ",

@@ -77,7 +77,8 @@ def test_wire_answer_has_the_replica_layout() -> None:
     response = ShiftResponse(*RESPONSE_RECORD.unpack(record.tobytes()))
 
     for name in response.__struct_fields__:
-        assert getattr(response, name) == (bytes(record[name]) if name == "route" else record[name])
+        value = record["reserved" if name == "sink_number" else name]
+        assert getattr(response, name) == (bytes(value) if name == "route" else value)
 
 
 def test_site_key_comes_from_the_token_and_the_tag_returns() -> None:

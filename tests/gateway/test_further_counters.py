@@ -4,8 +4,9 @@ import queue
 from datetime import timedelta
 
 import pytest
+from msgspec.structs import replace
 
-from cerise.client import LimitChange, SiteAttestation
+from cerise.client import LimitChange, SinkOffer, SiteAttestation, create_shift_id
 from cerise.errors import AuthorizationError, InputError
 from cerise.identity.tokens import TokenRole
 from tests.gateway.support import (
@@ -88,3 +89,79 @@ def test_added_interface_counts_refuses_curtails_and_lists_its_shifts(cluster, t
     assert call_api(*owner, "POST", "/v1/lines/imports/changes", body, gateway)[0] == 200
     (status,) = call_api(*owner, "GET", "/v1/lines", None, gateway)[1]["interfaces"]
     assert (status["line"], status["intervals"][-1]["limit_kw"]) == ("imports", 10**9)
+
+
+def test_sink_is_offered_booked_curtailed_and_settled_alike_by_both_parties(cluster):
+    start, revoked = allocate_start(), queue.Queue()
+    window = "--start", start.isoformat(), "--duration", "15m"
+    as_owner, as_buyer = (("--cluster", cluster.path, "--operator", x) for x in ("op2", "op0"))
+    offer = "sink", "offer", *as_owner, "Hall-1", "--region", "south", *window
+    terms = "--for", "op0", "--price", "42.5", "--contract", "PO 7/2"
+    assert "would be applied" in run_cerise(*offer, "--power", "20MW", "--preview").stdout
+    assert run_cerise_json(*offer, "--power", "20MW", *terms)["status"] == "applied"
+    request = "shift", "request", *as_buyer, "--from", "north", "--to", "south", *window
+
+    older = run_cerise_json(*request, "--sink", "hall-1", "--power", "12MW")
+    assert (older["status"], older["sink"]) == ("accepted", "hall-1")
+    assert (
+        "sink is unknown"
+        in run_cerise(*request, "--sink", "x", "--power", "1MW", exit_code=2).stderr
+    )
+    buyer = cluster, issue_test_token(cluster, site_index=2)
+    body = {"destination": "south", "sink": "hall-1", "start": start, "duration_seconds": 900}
+    newer, refusal = (
+        call_api(*buyer, "POST", "/v1/shifts", body | {"id": create_shift_id(), "power_kw": 5000})[
+            1
+        ]
+        for _ in range(2)
+    )
+    assert newer["status"] == "accepted"
+    assert (refusal["reason"], refusal["free_kw"]) == ("sink_capacity", 3000)
+    wait_until(lambda: call_api(*buyer, "GET", f"/v1/shifts/{newer['id']}")[1]["sink"] == "hall-1")
+    with create_client(cluster, operator_index=1) as outsider:
+        shift = outsider.request_shift(replace(create_request(start, 1), sink="hall-1"))
+        assert (shift.reason, outsider.list_sinks(start).sinks) == ("sink_capacity", [])
+    listing = run_cerise("sink", "list", *as_buyer, *window).stdout.splitlines()
+    assert listing[1].split()[:4] + listing[1].split()[-5:] == (
+        ["hall-1", "south", "op2", "op0", "20", "MW", "3", "MW", "42.5"]
+    )
+
+    assert (
+        "keep their price"
+        in run_cerise(*offer, "--power", "20MW", "--price", "50", exit_code=3).stdout
+    )
+    lower = SinkOffer(power_kw=12_000, start=start, end=start + timedelta(minutes=15), curtail=True)
+    with create_client(cluster, TokenRole.OPERATOR, 2) as reader, pytest.raises(AuthorizationError):
+        reader.change_sink("hall-1", "south", lower)
+    with create_client(cluster, TokenRole.CONTROL, 2) as owner:
+        assert owner.change_sink("hall-1", "south", lower).shift_count == 1
+        wait_until(lambda: owner.list_sinks(start).sinks[0].unacknowledged_sites == ["op0/2"])
+    with create_client(cluster, site_index=2, on_revocation=revoked.put) as site:
+        assert revoked.get(timeout=TIMEOUT_SECONDS).id == newer["id"]
+        assert site.get_shift(newer["id"]).sink == "hall-1"
+
+    owed, billed = (run_cerise_json("sink", "export", *x)["rows"] for x in (as_buyer, as_owner))
+    assert owed == billed
+    (row,) = billed
+    assert (row["operator"], row["contract"], row["day"]) == ("op0", "PO 7/2", f"{start:%F}")
+    assert (row["energy_mwh"], row["amount"]) == (3, 127.5)
+    events = "events", "--sink", "hall-1", "--region", "south"
+    statuses = [each["shift"]["status"] for each in run_cerise_json(*events, *as_owner)["events"]]
+    assert statuses == ["accepted", "accepted", "revoked"]
+    as_outsider = "--cluster", cluster.path, "--operator", "op1"
+    assert run_cerise_json(*events, *as_outsider)["events"] == []
+    assert run_cerise_json("sink", "export", *as_outsider)["rows"] == []
+    shifts = run_cerise_json("shift", "export", *as_buyer, *window)["rows"]
+    assert {(each["sink"], each["route"]) for each in shifts} == {
+        ("hall-1", "north-central central-south")
+    }
+
+    def call_as_owner(method, path, body=None):
+        token = issue_test_token(cluster, TokenRole.CONTROL, 2)
+        return call_api(cluster, token, method, path, body, "south-gateway-0")[1]
+
+    assert call_as_owner("GET", "/v1/sink-settlement?start=now")["rows"] == billed
+    assert len(call_as_owner("GET", "/v1/events?sink=hall-1")["events"]) == 3
+    call_as_owner("POST", "/v1/sinks/hall-2/changes", {"action": "offer", "power_kw": 7})
+    sinks = call_as_owner("GET", "/v1/sinks")["sinks"]
+    assert (sinks[1]["sink"], sinks[1]["periods"][-1]["free_kw"]) == ("hall-2", 7)

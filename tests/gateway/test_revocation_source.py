@@ -48,7 +48,7 @@ class Gateway:
 
     async def count_revocations(self):
         request = Request({}, {}, b"", self.principal, print)
-        response = RevocationEndpoints(self.services).list_revocations(request)
+        response = await RevocationEndpoints(self.services).list_revocations(request)
         return len(msgspec.json.decode(response.body)["shifts"])
 
 

@@ -20,6 +20,7 @@ from cerise.protocol.codes import SITE_INDEX_BITS, Kind
 from cerise.protocol.records import (
     REQUEST_DTYPE,
 )
+from cerise.protocol.sink_names import encode_name
 from cerise.reservations.state import packing, streams
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store import compaction, retention, row_files, shift_store, totals, view
@@ -72,6 +73,7 @@ def create_request(
     id_low=None,
     alternatives=(),
     replaces=None,
+    sink=None,
     **fields,
 ):
     """Return one RESERVE record with a new ID."""
@@ -86,6 +88,9 @@ def create_request(
     request["interval_count"] = interval_count
     request["alternative_count"] = len(alternatives)
     request["alternative_destinations"][0, : len(alternatives)] = alternatives
+    if sink is not None:
+        request["alternative_count"] = encode_name(sink)[0]
+        request["alternative_destinations"] = list(encode_name(sink)[1:])
     if replaces is not None:
         request[["replaced_id_high", "replaced_id_low"]] = replaces[["id_high", "id_low"]]
     return change_fields(request, **fields)

@@ -78,7 +78,13 @@ async def _follow_events(client: AsyncClient, cursor: str, selection: dict[str, 
 @click.option("--since", help="Start at this time. Default: the oldest retained event.")
 @click.option("--follow", is_flag=True, help="Keep printing, one event for each line.")
 @click.option("--limit", default=1000, show_default=True, help="Most events, without --follow.")
-@click.option("--from", "source", help="Only this source region, or this direction of --line.")
+@click.option(
+    "--from",
+    "--region",
+    "source",
+    help="Only this source region, this direction of --line, or the region of --sink.",
+)
+@click.option("--sink", help="The shifts into this sink. Its owner sees every operator's.")
 @click.option("--line", help="Every operator's shifts on this line. Needs its owner's token.")
 @click.option("--include-refused", is_flag=True, help="Also show refusals.")
 def command(

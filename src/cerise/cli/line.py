@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 from datetime import datetime
 from functools import partial
-from typing import Any, get_args
+from typing import Any
 
 import click
 import msgspec
@@ -25,6 +25,7 @@ from cerise.cli.common import format_table, print_result
 from cerise.cli.line_options import (
     READ_ROLES,
     audit_options,
+    excess_options,
     format_direction,
     format_result,
     format_shifts,
@@ -44,7 +45,7 @@ from cerise.client.line_changes import POLL_SECONDS, repeat_change
 from cerise.config.units import format_power, parse_power_kw
 from cerise.errors import CeriseError, InputError, UnavailableError
 from cerise.identity.principal import TokenRole
-from cerise.protocol.changes import LineChange, OnExcess
+from cerise.protocol.changes import LineChange
 from cerise.protocol.lines import (
     LineChangeEntry,
     LineChangeResult,
@@ -291,12 +292,7 @@ def _apply_change(access: ClusterAccess, line: str, source: str | None, change: 
 @source_option
 @click.option("--limit", required=True, help="Power with a unit, such as 250MW.")
 @window_options
-@click.option(
-    "--on-excess",
-    type=click.Choice(get_args(OnExcess)),
-    help="Where more is reserved: keep those shifts, revoke the newest, or (default) refuse.",
-)
-@click.option("--curtail", is_flag=True, help="The same as --on-excess curtail.")
+@excess_options
 def set_limit(
     access: ClusterAccess,
     line: str,

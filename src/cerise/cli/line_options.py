@@ -2,6 +2,7 @@
 
 import getpass
 from collections.abc import Callable
+from typing import get_args
 
 import click
 
@@ -9,6 +10,7 @@ from cerise.cli.client_options import access_options, format_moment
 from cerise.cli.common import format_table
 from cerise.config.units import format_power
 from cerise.identity.principal import TokenRole
+from cerise.protocol.changes import OnExcess
 from cerise.protocol.lines import InterfaceMember, LineChangeResult, LineStatus
 
 READ_ROLES = (TokenRole.OPERATOR, TokenRole.SITE, TokenRole.VIEWER)
@@ -17,6 +19,16 @@ _MAX_PRINTED_EXCESS_COUNT = 12
 source_option = click.option(
     "--from", "source", help="Only the direction that leaves this region. Default: both."
 )
+
+
+def excess_options(function: Callable[..., None]) -> Callable[..., None]:
+    add_rule = click.option(
+        "--on-excess",
+        type=click.Choice(get_args(OnExcess)),
+        help="Where more is reserved: keep those shifts, revoke the newest, or (default) refuse.",
+    )
+    add_flag = click.option("--curtail", is_flag=True, help="The same as --on-excess curtail.")
+    return add_rule(add_flag(function))
 
 
 def audit_options(function: Callable[..., None]) -> Callable[..., None]:
@@ -43,14 +55,19 @@ def format_direction(subject: LineStatus | LineChangeResult | InterfaceMember) -
     return f"{subject.line} from {subject.source} to {subject.destination}"
 
 
-def format_result(result: LineChangeResult) -> str:
+def format_result(result: LineChangeResult, status_command: str = "cerise line show") -> str:
     explanations = {
         "applied": "",
         "pending": ": the newest shifts are revoked, and the limit is in force once their sites "
-        "acknowledge or the owner attests; see `cerise line show`",
+        f"acknowledge or the line's owner attests; see `{status_command}`",
         "refused": ": more is already reserved; raise the limit, or pass --curtail or "
         "--on-excess cap",
     }
+    if result.changes_price:
+        explanations["refused"] = (
+            ": these intervals are booked or have begun, so they keep their price; omit --price, "
+            "or choose other intervals"
+        )
     if result.cap:
         explanations["pending"] = (
             ": more is already reserved, so those shifts stay and no new one fits; the limit is in "

@@ -20,6 +20,7 @@ COMMAND_SUMMARIES = {
     "shift": "Request, look up, cancel and export load shifts.",
     "line": "List tie-lines and change their limits.",
     "capacity": "Show the power that you can book between two regions.",
+    "sink": "Offer to host shifted load, list offers and settle them.",
     "events": "Follow shift decisions, cancellations and revocations.",
     "dashboard": "Serve the web dashboard.",
     "round": "List and retry training rounds, and rotate the key.",

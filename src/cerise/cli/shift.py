@@ -45,6 +45,7 @@ def format_shift(shift: Shift) -> str:
         and f"{format_power(shift.power_kw)} from {shift.source} to {shift.destination}",
         "window": shift.start and f"{format_moment(shift.start)} to {format_moment(shift.end)}",
         "route": ", ".join(shift.route),
+        "sink": shift.sink,
         "detail": shift.detail,
     }
     return "\n".join(f"{name:<7} {text}" for name, text in fields.items() if text)
@@ -74,6 +75,7 @@ def _exit_for_status(shift: Shift, successful_statuses: Collection[str]) -> None
     multiple=True,
     help="The region that takes the load. Repeat it for up to four, in order of preference.",
 )
+@click.option("--sink", help="The sink in that region that is to host the load.")
 @click.option("--power", required=True, help="Power with a unit, such as 300MW.")
 @click.option("--min-power", help="Grant the most that fits between this and --power.")
 @window_options
@@ -92,6 +94,7 @@ def request_shift(
     access: ClusterAccess,
     source: str,
     destinations: tuple[str, ...],
+    sink: str | None,
     power: str,
     min_power: str | None,
     start: str | None,
@@ -125,6 +128,7 @@ def request_shift(
         min_power_kw=None if min_power is None else parse_power_kw(min_power),
         latest_start=parse_window(latest_start, None, None, id_time_seconds)[0],
         replaces=replaces,
+        sink=sink,
     )
 
     async def request_and_print(client: AsyncClient) -> Shift:

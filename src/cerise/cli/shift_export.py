@@ -14,6 +14,7 @@ from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, BinaryIO
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.csv
 import pyarrow.parquet
@@ -27,6 +28,7 @@ from cerise.errors import AuthorizationError, InputError
 from cerise.identity.principal import TokenRole
 from cerise.protocol.control import ShiftPage
 from cerise.protocol.lines import select_directions
+from cerise.protocol.records import SHIFT_DTYPE
 from cerise.protocol.shifts import ShiftCodec
 
 MAX_JSON_ROW_COUNT = 100_000
@@ -135,10 +137,13 @@ async def _scan_pages(
         client: AsyncClient, region: str, direction: int | None, query: ExportQuery
     ) -> None:
         previous: asyncio.Future[None] | None = None
+        sinks = None
         async for page in client.scan_pages(region, query.create_filter(direction)):
             if previous is not None:
                 await previous
-            codec = ShiftCodec(client.alliance.topology)
+            if sinks is None and np.frombuffer(page.rows, SHIFT_DTYPE)["reserved"].any():
+                sinks = await client.read_sink_names(region)
+            codec = ShiftCodec(client.alliance.topology, sinks)
             previous = loop.run_in_executor(executor, consume, query, codec, page)
         if previous is not None:
             await previous
@@ -186,8 +191,10 @@ def _replace_file(path: Path) -> Iterator[BinaryIO]:
 
 
 @contextlib.contextmanager
-def _open_writer(path: Path | None, schema: pa.Schema) -> Iterator[Callable[[pa.Table], None]]:
+def open_writer(path: Path | None, schema: pa.Schema) -> Iterator[Callable[[pa.Table], None]]:
     """Yield a function that writes a table, and print the command's result afterwards."""
+    if path is not None and path.suffix.lower() not in _SUFFIXES:
+        raise InputError(f"--output={path} has an unknown suffix; use .csv or .parquet")
     if path is None and is_json_selected():
         rows: list[dict[str, Any]] = []
 
@@ -227,8 +234,6 @@ def run_export(
     is_summary: bool,
 ) -> None:
     """Write the shifts that match `query`, or their summary. Memory use is a few pages."""
-    if output_path is not None and output_path.suffix.lower() not in _SUFFIXES:
-        raise InputError(f"--output={output_path} has an unknown suffix; use .csv or .parquet")
     if is_summary and (query.moment is not None or query.include_refused or query.since):
         raise InputError(
             "--summary excludes --at, --since and --include-refused; pass --start and --end"
@@ -236,7 +241,7 @@ def run_export(
     # Listed once, so that an operator that leaves during the export is not scanned twice.
     departed_indexes = access.list_departed_operators(TokenRole.OPERATOR)
     plan_scans = functools.partial(_plan_scans, access, query, line, source, departed_indexes)
-    with _open_writer(
+    with open_writer(
         output_path, SUMMARY_SCHEMA if is_summary else export.SHIFT_SCHEMA
     ) as write_table:
         written_keys: set[tuple[Any, ...]] = set()

@@ -10,6 +10,7 @@ from cerise.protocol.changes import (
     LimitStep,
     QuotaChange,
     ScheduleChange,
+    SinkOffer,
     SiteAcknowledgement,
     SiteAttestation,
 )
@@ -26,6 +27,7 @@ __all__ = [
     "ScheduleChange",
     "Shift",
     "ShiftRequest",
+    "SinkOffer",
     "SiteAcknowledgement",
     "SiteAttestation",
     "create_shift_id",

@@ -1,10 +1,19 @@
 """The asyncio client."""
 
 import asyncio
+import contextlib
 import functools
 import itertools
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Sequence
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Coroutine,
+    Iterable,
+    Iterator,
+    Sequence,
+)
 from datetime import datetime
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
@@ -22,9 +31,10 @@ from cerise.client.revocations import (
 )
 from cerise.concurrency import cancel_tasks
 from cerise.config.alliance import Alliance, Role
+from cerise.config.topology import Topology
 from cerise.errors import AuthorizationError, InputError, UnavailableError, UnknownNameError
 from cerise.identity.principal import TokenRole, read_unverified_principal
-from cerise.protocol import capacity, control, events, lines
+from cerise.protocol import capacity, control, events, lines, sinks
 from cerise.protocol.changes import LineChange, OnExcess, convert_to_interval, encode_change
 from cerise.protocol.codes import Kind
 from cerise.protocol.health import RegionHealth
@@ -37,6 +47,7 @@ from cerise.protocol.shifts import (
     format_shift_id,
     parse_shift_id,
 )
+from cerise.protocol.sink_names import SinkDirectory, normalize_name, parse_placeholder
 from cerise.protocol.wire import ROW_RECORD, ShiftChange
 
 DEFAULT_TIMEOUT_SECONDS = 5.0
@@ -86,6 +97,16 @@ def _repeat_for_new_regions(method: _Method[_Parameters, _Result]) -> _Method[_P
                     return result
 
     return call_method
+
+
+@contextlib.contextmanager
+def _explain_unknown_outcome(is_preview: bool) -> Iterator[None]:
+    try:
+        yield
+    except UnavailableError as error:
+        if is_preview:
+            raise
+        raise UnavailableError(f"the change may or may not have been applied: {error}") from None
 
 
 def _raise_for_caller_error(shift: Shift) -> Shift:
@@ -217,7 +238,7 @@ class AsyncClient:
 
     async def request_shift(self, request: ShiftRequest) -> Shift:
         """Return the decision on `request`, or raise InputError if it is invalid."""
-        if request.replaces is None:
+        if request.replaces is None and request.sink is None:
             codec = self._tracker.codec
             try:
                 encoded = codec.get_region_index(request.source), codec.encode_request(request)
@@ -238,6 +259,9 @@ class AsyncClient:
         encoded = [
             (codec.get_region_index(each.source), codec.encode_request(each)) for each in requests
         ]
+        for each, (_, fields) in zip(requests, encoded, strict=True):
+            if each.sink is not None:
+                codec.sinks.add_names({fields[6]: [normalize_name(each.sink)]})
         regions = self.alliance.topology.regions
         replaced_keys = {
             index: (
@@ -272,6 +296,7 @@ class AsyncClient:
                     control.ShiftPage,
                     self.timeout_seconds,
                 )
+                await self._learn_sink_names(region_index, page.rows)
                 shifts += self._tracker.codec.decode_responses(page.rows, ROW_RECORD)
             return shifts
 
@@ -365,14 +390,8 @@ class AsyncClient:
         topology = self.alliance.topology
         call = encode_change(topology, lines.find_direction(topology, line, source), change)
         channel = self._get_channel(self._tracker.codec.get_region_index(source))
-        try:
+        with _explain_unknown_outcome(call.preview):
             result = await channel.call(call, control.ChangeResult, self.timeout_seconds)
-        except UnavailableError as error:
-            if call.preview:
-                raise
-            raise UnavailableError(
-                f"the change may or may not have been applied: {error}"
-            ) from None
         return lines.describe_result(topology, call, result)
 
     @_repeat_for_new_names
@@ -426,6 +445,79 @@ class AsyncClient:
 
     @_repeat_for_new_names
     @_repeat_for_new_regions
+    async def list_sinks(
+        self, start: datetime | None = None, interval_count: int = 12, region: str | None = None
+    ) -> sinks.SinkListing:
+        """Return the sinks that the token's operator owns or may book, in `region` or in all."""
+        statuses, errors = await self._gather_regions(
+            self._select_regions(region),
+            lambda index: sinks.list_sinks(*self._bind_region(index), start, interval_count),
+        )
+        return sinks.SinkListing([*itertools.chain.from_iterable(statuses.values())], errors)
+
+    @_repeat_for_new_names
+    async def change_sink(
+        self, sink: str, region: str, change: sinks.SinkChange
+    ) -> lines.LineChangeResult:
+        """Offer, lower or confirm a sink, with its owner's control token."""
+        region_index = self._tracker.codec.get_region_index(region)
+        with _explain_unknown_outcome(change.preview):
+            return await sinks.change_sink(*self._bind_region(region_index), sink, change)
+
+    @_repeat_for_new_names
+    @_repeat_for_new_regions
+    async def settle_sinks(
+        self,
+        start: datetime,
+        end: datetime | None = None,
+        region: str | None = None,
+        sink: str | None = None,
+    ) -> list[sinks.SinkSettlement]:
+        """Return what the token's operator owes and is owed, or raise if a region is missing."""
+        events.select_counter(self.alliance.topology, region, None, sink)
+        shift_filter = sinks.create_settlement_filter(sink, start, end)
+        rows, errors = await self._gather_regions(
+            self._select_regions(region),
+            lambda index: sinks.settle_sinks(*self._bind_region(index), shift_filter),
+        )
+        for name, error in errors.items():
+            raise UnavailableError(f"region {name}: {error}")
+        return [*itertools.chain.from_iterable(rows.values())]
+
+    def _bind_region(self, region_index: int) -> tuple[sinks.RegionCaller, Topology, int]:
+        async def execute_call(call: control.ControlCall, result_type: type[_Result]) -> _Result:
+            channel = self._get_channel(region_index)
+            return await channel.call(call, result_type, self.timeout_seconds)
+
+        return execute_call, self.alliance.topology, region_index
+
+    async def _learn_sink_names(self, region_index: int, rows: bytes) -> None:
+        if self._tracker.codec.sinks.lacks_name(rows, ROW_RECORD.size):
+            await self._fetch_sink_names(region_index)
+
+    async def _fetch_sink_names(self, region_index: int) -> None:
+        """Without an answer, an unknown sink keeps its placeholder."""
+        execute_call = self._bind_region(region_index)[0]
+        with contextlib.suppress(UnavailableError):
+            names = await execute_call(control.ListSinkNames(), control.SinkNames)
+            self._tracker.codec.sinks.add_names(names.names_by_region)
+
+    async def _name_sink(self, shift: Shift) -> Shift:
+        """Return a shift that may be another program's with the name of its sink."""
+        codec, number = self._tracker.codec, parse_placeholder(shift.sink)
+        if number is None or shift.source is None or shift.destination is None:
+            return shift
+        await self._fetch_sink_names(codec.get_region_index(shift.source))
+        name = codec.sinks.get_name(codec.get_region_index(shift.destination), number)
+        return msgspec.structs.replace(shift, sink=name)
+
+    async def read_sink_names(self, region: str) -> SinkDirectory:
+        """Return the names of all regions' sinks, as far as `region` has them."""
+        await self._fetch_sink_names(await self._resolve_region_index(region))
+        return self._tracker.codec.sinks
+
+    @_repeat_for_new_names
+    @_repeat_for_new_regions
     async def read_events(
         self,
         cursor: str | None = None,
@@ -434,29 +526,28 @@ class AsyncClient:
         limit: int = 1000,
         source: str | None = None,
         line: str | None = None,
+        sink: str | None = None,
         include_refused: bool = False,
     ) -> events.EventBatch:
         """Return the events after `cursor` (default: the oldest retained) that the token may read.
 
         `since`, a datetime or a text such as `-1h`, replaces the cursor. With `line`, the events
-        are those of the shifts that use its direction from `source`.
+        are those of the shifts that use its direction from `source`. With `sink`, they are those
+        into that sink in the region `source`: all for its owner, and otherwise the token's own.
         """
         if limit < 1:
             raise InputError(f"limit={limit} is too low; use at least 1")
         topology = self.alliance.topology
         positions = events.get_start_positions(len(topology.regions), cursor, since)
-        direction = None
-        if line is not None:
-            direction, *others = lines.select_directions(topology, line, source)
-            if others:
-                raise InputError(f"line={line!r} has two directions; also pass the source region")
-            source = lines.get_direction_names(topology, direction)[1]
+        direction, source = events.select_counter(topology, source, line, sink)
         shift_filter = control.ShiftFilter(direction=direction, include_refused=include_refused)
         calls = {
             index: positions[index].create_call(shift_filter, limit)
             for index in self._select_regions(source)
         }
         pages, errors = await self._call_regions(calls, control.EventPage)
+        for region_index, page in pages.items():
+            await self._learn_sink_names(region_index, page.rows)
         batch = events.merge_pages(self._tracker.codec, positions, pages, limit)
         return msgspec.structs.replace(batch, unavailable_regions=errors)
 
@@ -663,7 +754,7 @@ class AsyncClient:
             (shift,) = await self._resolve_requests(
                 [(self._tracker.codec.get_region_index(source), request)]
             )
-            return _raise_for_caller_error(shift)
+            return await self._name_sink(_raise_for_caller_error(shift))
         tasks = [
             asyncio.create_task(self._resolve_requests([(region_index, request)]))
             for region_index in self._select_regions(None)
@@ -673,7 +764,7 @@ class AsyncClient:
             for next_result in asyncio.as_completed(tasks):
                 (shift,) = await next_result
                 if _raise_for_caller_error(shift).power_kw is not None:
-                    return shift
+                    return await self._name_sink(shift)
                 results.append(shift)
         finally:
             await cancel_tasks(tasks)

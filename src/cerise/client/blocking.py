@@ -225,6 +225,9 @@ class Client:
     load_limits = _create_blocking_method(AsyncClient.load_limits)
     read_schedule = _create_blocking_method(AsyncClient.read_schedule)
     read_capacity = _create_blocking_method(AsyncClient.read_capacity)
+    list_sinks = _create_blocking_method(AsyncClient.list_sinks)
+    change_sink = _create_blocking_method(AsyncClient.change_sink)
+    settle_sinks = _create_blocking_method(AsyncClient.settle_sinks)
     read_events = _create_blocking_method(AsyncClient.read_events)
     get_health = _create_blocking_method(AsyncClient.get_health)
 

@@ -15,10 +15,8 @@ from numpy.typing import NDArray
 from cerise.config.topology import MAX_OPERATOR_COUNT, MAX_REGION_COUNT, Topology
 from cerise.protocol.changes import convert_to_interval
 from cerise.protocol.codes import (
-    INTERVAL_MS,
     INTERVAL_SECONDS,
     SITE_INDEX_BITS,
-    TIMESTAMP_COUNTER_BITS,
     Reason,
     Status,
 )
@@ -27,9 +25,9 @@ from cerise.protocol.events import get_start_positions
 from cerise.protocol.lines import get_operator_name
 from cerise.protocol.records import OVERLAP_DTYPE, SHIFT_DTYPE, TERMS_DTYPE, Records
 from cerise.protocol.shifts import ShiftCodec, get_unix_seconds
+from cerise.protocol.spans import NEVER_MS, compute_spans_ms, compute_windows_ms, get_times_ms
 from cerise.protocol.terms import list_destinations
 
-_NEVER_MS = 2**62
 _HEX_PAIRS = np.frombuffer(bytes(range(256)).hex().encode(), np.uint16)
 _UUID_GROUPS = ((0, 8), (8, 12), (12, 16), (16, 20), (20, 32))
 _NAME = pa.dictionary(pa.int32(), pa.string())
@@ -59,6 +57,7 @@ SHIFT_SCHEMA = pa.schema(
         "released_at": pa.timestamp("ms", "UTC"),
         "held_mwh": pa.float64(),
         "overlap_mwh": pa.float64(),
+        "sink": _NAME,
     },
     metadata={"cerise_export_version": "1"},
 )
@@ -123,7 +122,7 @@ class ExportQuery:
         rows = np.frombuffer(page.rows, SHIFT_DTYPE)
         is_selected, energy_mwh = self._measure_rows(rows, _read_line_release_times(page))
         rows, released_ms = rows.compress(is_selected), _read_release_times(page)[is_selected]
-        start_ms, end_ms, window_end_ms = _get_spans_ms(rows)
+        start_ms, end_ms, window_end_ms = compute_spans_ms(rows)
         unused_mwh = self._measure_energy(rows, np.maximum(start_ms, end_ms), window_end_ms)
         is_cancelled = np.isin(rows["status"], (Status.CANCELLING, Status.CANCELLED))
         is_replaced = (rows["reason"] == Reason.REPLACED) & (released_ms != 0)
@@ -142,12 +141,12 @@ class ExportQuery:
         is_selected: NDArray[np.bool_],
     ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
         """Return the held MWh of `rows`, the selected ones of `page`, and the overlap in them."""
-        start_ms, end_ms, window_end_ms = _get_spans_ms(rows)
+        start_ms, end_ms, window_end_ms = compute_spans_ms(rows)
         start_ms, end_ms = np.maximum(start_ms, end_ms), np.minimum(released_ms, window_end_ms)
         overlap_mwh = np.zeros(len(rows))
         if page.overlaps:
             overlaps = np.frombuffer(page.overlaps, OVERLAP_DTYPE).compress(is_selected)
-            first_ms, last_ms = _get_windows_ms(overlaps)
+            first_ms, last_ms = compute_windows_ms(overlaps)
             overlap_mwh = self._measure_energy(
                 overlaps, np.maximum(start_ms, first_ms), np.minimum(end_ms, last_ms)
             )
@@ -156,7 +155,7 @@ class ExportQuery:
     def _measure_rows(
         self, rows: Records, released_ms: NDArray[np.int64] | int = 0
     ) -> tuple[NDArray[np.bool_], NDArray[np.float64]]:
-        start_ms, end_ms, window_end_ms = _get_spans_ms(rows)
+        start_ms, end_ms, window_end_ms = compute_spans_ms(rows)
         is_refused = rows["status"] == Status.REFUSED
         was_accepted = (rows["decided_timestamp"] > 0) & ~is_refused
         is_selected = was_accepted | (is_refused & self.include_refused)
@@ -172,7 +171,7 @@ class ExportQuery:
         self, rows: Records, start_ms: NDArray[np.int64], end_ms: NDArray[np.int64]
     ) -> NDArray[np.float64]:
         start_ms = start_ms.clip(min=_convert_to_ms(self.start, 0))
-        end_ms = end_ms.clip(max=_convert_to_ms(self.end, _NEVER_MS))
+        end_ms = end_ms.clip(max=_convert_to_ms(self.end, NEVER_MS))
         energy_kw_ms: NDArray[np.int64] = (end_ms - start_ms).clip(min=0) * rows["power_kw"]
         return energy_kw_ms / KW_MS_PER_MWH
 
@@ -192,26 +191,8 @@ def _read_line_release_times(page: ShiftPage) -> NDArray[np.int64]:
     return np.where(attested_ms > 0, attested_ms, released_ms)
 
 
-def _get_windows_ms(rows: Records) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
-    start_ms = rows["start_interval"].astype(np.int64) * INTERVAL_MS
-    return start_ms, start_ms + rows["interval_count"].astype(np.int64) * INTERVAL_MS
-
-
-def _get_spans_ms(rows: Records) -> tuple[NDArray[np.int64], ...]:
-    """Return when each shift's reservation starts and ends, and when its window ends."""
-    ended_ms = _get_times_ms(rows["ended_timestamp"])
-    window_start_ms, window_end_ms = _get_windows_ms(rows)
-    start_ms = np.maximum(window_start_ms, _get_times_ms(rows["decided_timestamp"]))
-    end_ms = np.minimum(window_end_ms, np.where(ended_ms > 0, ended_ms, _NEVER_MS))
-    return start_ms, end_ms, window_end_ms
-
-
 def _convert_to_ms(moment: datetime | None, default_ms: int) -> int:
     return default_ms if moment is None else round(get_unix_seconds("time", moment) * 1000)
-
-
-def _get_times_ms(timestamps: NDArray[np.uint64]) -> NDArray[np.int64]:
-    return (timestamps >> TIMESTAMP_COUNTER_BITS).astype(np.int64)
 
 
 def list_region_names(topology: Topology) -> list[str]:
@@ -259,6 +240,17 @@ def _create_name_lists(
     return _create_names(lists.indices.to_numpy(), names)
 
 
+def _create_sink_names(codec: ShiftCodec, rows: Records) -> pa.Array:
+    has_sink = rows["reserved"] != 0
+    keys = rows["destination"][has_sink].astype(np.int32) << 16 | rows["reserved"][has_sink]
+    indexes = np.zeros(len(rows), np.int32)
+    keys, indexes[has_sink] = np.unique(keys, return_inverse=True)
+    names = [codec.sinks.get_name(*divmod(key, 1 << 16)) for key in keys.tolist()]
+    return pa.DictionaryArray.from_arrays(
+        pa.array(indexes, mask=~has_sink), pa.array(names, pa.string())
+    )
+
+
 def _create_terms_columns(topology: Topology, terms: Records) -> list[pa.Array]:
     def hide_values(column: pa.Array, is_null: NDArray[np.bool_]) -> pa.Array:
         return column.take(pa.array(np.arange(len(terms)), mask=is_null))
@@ -287,7 +279,7 @@ def create_shift_table(
     """Return `rows` with SHIFT_SCHEMA. `releases` has the release times, held and overlap MWh."""
     region_names = list_region_names(codec.topology)
     start_seconds = rows["start_interval"].astype(np.int64) * INTERVAL_SECONDS
-    times_ms = [_get_times_ms(rows[name]) for name in ("decided_timestamp", "ended_timestamp")]
+    times_ms = [get_times_ms(rows[name]) for name in ("decided_timestamp", "ended_timestamp")]
     columns = [
         format_shift_ids(rows["id_high"], rows["id_low"]),
         _create_names(rows["site_key"] >> SITE_INDEX_BITS, _list_operator_names(codec.topology)),
@@ -309,6 +301,7 @@ def create_shift_table(
     released_ms, *energies_mwh = releases or (zeros.astype(np.int64), zeros, zeros)
     is_null = (released_ms == 0) | (released_ms == NOT_RELEASED_MS)
     last_columns = [pa.array(released_ms, pa.timestamp("ms", "UTC"), mask=is_null), *energies_mwh]
+    last_columns.append(_create_sink_names(codec, rows))
     null_types = SHIFT_SCHEMA.types[len(columns) : -len(last_columns)]
     columns += [*(pa.nulls(len(rows), each) for each in null_types), *last_columns]
     return pa.Table.from_arrays(columns, schema=SHIFT_SCHEMA)

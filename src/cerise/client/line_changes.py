@@ -5,6 +5,7 @@ import contextlib
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import Protocol
 
@@ -29,11 +30,20 @@ class LineClient(Protocol):
 async def repeat_change(
     client: LineClient, first_result: LineChangeResult, change: LineChange
 ) -> LineChangeResult:
-    """Repeat `change` within the client's timeout, while it awaits only other regions."""
-    deadline_seconds, result = time.monotonic() + client.timeout_seconds, first_result
+    send_change = partial(client.change_line, first_result.line, first_result.source, change)
+    return await repeat_call(send_change, first_result, client.timeout_seconds)
+
+
+async def repeat_call(
+    send_change: Callable[[], Awaitable[LineChangeResult]],
+    first_result: LineChangeResult,
+    timeout_seconds: float,
+) -> LineChangeResult:
+    """Repeat a change within `timeout_seconds`, while it awaits only other regions."""
+    deadline_seconds, result = time.monotonic() + timeout_seconds, first_result
     while result.awaits_regions and time.monotonic() < deadline_seconds:
         await asyncio.sleep(POLL_SECONDS)
-        result = await client.change_line(result.line, result.source, change)
+        result = await send_change()
     return replace(result, shift_count=first_result.shift_count)
 
 

@@ -42,7 +42,7 @@ class ManifestTracker:
     def adopt_alliance(self, alliance: Alliance) -> None:
         """Switch to the verified `alliance` if its revision is higher."""
         if alliance.revision > self.alliance.revision:
-            self.alliance, self.codec = alliance, ShiftCodec(alliance.topology)
+            self.alliance, self.codec = alliance, ShiftCodec(alliance.topology, self.codec.sinks)
             self.tls_context.add_revoked_keys(alliance)
             self._handle_revision()
 

@@ -32,6 +32,17 @@ SUMMARY_SCHEMA = pa.schema(
     },
     metadata=SHIFT_SCHEMA.metadata,
 )
+# The fields of `protocol.sinks.SinkSettlement`.
+SINK_SCHEMA = pa.schema(
+    {
+        **dict.fromkeys(("sink", "region", "owner", "contract", "operator"), pa.string()),
+        "site_index": pa.int32(),
+        "day": pa.date32(),
+        "energy_mwh": pa.float64(),
+        "amount": pa.float64(),
+    },
+    metadata=SHIFT_SCHEMA.metadata,
+)
 _ENERGY_NAMES = [name for name in SUMMARY_SCHEMA.names if name.endswith("_mwh")]
 
 

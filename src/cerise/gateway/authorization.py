@@ -8,7 +8,7 @@ from cerise.config.topology import Topology
 from cerise.errors import AuthorizationError, InputError
 from cerise.identity.principal import Principal, TokenRole
 from cerise.protocol.changes import MAX_ACTOR_LENGTH, MAX_CHANGE_ID_LENGTH, MAX_REASON_LENGTH
-from cerise.protocol.codes import SITE_INDEX_BITS
+from cerise.protocol.codes import SINK_COUNTER_BASE, SITE_INDEX_BITS
 from cerise.protocol.control import (
     AcknowledgeSite,
     AttestStopped,
@@ -55,7 +55,15 @@ def _require_ownership(principal: Principal, topology: Topology, direction: int)
 
 def authorize_change(principal: Principal, topology: Topology, change: _ChangeT) -> _ChangeT:
     """Return `change` with the authenticated holder in its `actor`, or raise."""
-    if not isinstance(change, AcknowledgeSite):
+    if change.direction >= SINK_COUNTER_BASE:
+        if principal.role is not TokenRole.CONTROL:
+            raise AuthorizationError(
+                f"a token with role={principal.role} cannot change a sink; use its owner's token "
+                "with role=control"
+            )
+        # The leader knows the owner.
+        change = replace(change, caller_index=principal.operator_index)
+    elif not isinstance(change, AcknowledgeSite):
         _require_ownership(principal, topology, change.direction)
     elif principal.role is TokenRole.OPERATOR:
         site_index = change.site_key % (1 << SITE_INDEX_BITS)
@@ -87,6 +95,11 @@ def restrict_filter(
     principal: Principal, topology: Topology, requested: ShiftFilter
 ) -> ShiftFilter:
     """Return `requested` narrowed to the shifts that `principal` may read, or raise."""
+    if (requested.direction or 0) >= SINK_COUNTER_BASE:
+        # The leader narrows it, unless the sink is the operator's own.
+        requested = replace(requested, caller_index=principal.operator_index)
+        if may_see_sites(principal):
+            return requested
     if principal.role is TokenRole.CONTROL and requested.direction is not None:
         _require_ownership(principal, topology, requested.direction)
         return requested
@@ -113,7 +126,7 @@ def _redact_record(record: ChangeRecord) -> ChangeRecord:
 
 
 def may_see_sites(principal: Principal) -> bool:
-    """Return whether `redact_report` can leave any `unacknowledged_site_keys` for `principal`."""
+    """Return whether `principal` may see other sites than its own, as an operator or an owner."""
     return principal.role in (TokenRole.CONTROL, TokenRole.OPERATOR)
 
 

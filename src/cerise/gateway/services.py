@@ -15,6 +15,7 @@ from cerise.gateway.capacity import CapacityCopy
 from cerise.gateway.dispatcher import Dispatcher
 from cerise.gateway.replicas import ReplicaGroup
 from cerise.gateway.revocations import RevocationRegistry
+from cerise.gateway.sink_names import SinkNameFetcher
 from cerise.identity.principal import Principal, TokenRole
 from cerise.identity.tokens import TokenTimeError, TokenVerifier
 from cerise.protocol.capacity import ReadCapacity
@@ -25,6 +26,8 @@ from cerise.protocol.control import (
     LimitSetting,
     LineReport,
     ListLines,
+    ListSinkNames,
+    ListSinks,
     ReadSchedule,
 )
 from cerise.protocol.health import RegionHealth
@@ -67,6 +70,7 @@ class GatewayServices:
         self.revocations = RevocationRegistry(self._request_revocation_tick)
         self.replicas = ReplicaGroup(context, engine, self.dispatcher, self.revocations)
         self.capacity = CapacityCopy(self.replicas.call_leader, lambda: self.codec.topology)
+        self.sink_names = SinkNameFetcher(self.codec.sinks, self.replicas)
         # It follows a submission from Python.
         self.request_step = engine.request_pass
         self.verifier = TokenVerifier(context.alliance, self.replicas.clock.get_time_seconds)
@@ -139,7 +143,7 @@ class GatewayServices:
 
     def _update_alliance(self, alliance: Alliance) -> None:
         self.verifier.update_alliance(alliance)
-        self.codec = ShiftCodec(alliance.topology)
+        self.codec = ShiftCodec(alliance.topology, self.codec.sinks)
         region = alliance.topology.regions[self.region_index]
         self.dispatcher.set_gateway_count(region.gateway_count)
 
@@ -163,7 +167,12 @@ class GatewayServices:
             call = authorization.authorize_change(principal, topology, call)
             region_count = max(call.region_count, len(topology.regions))
             call = msgspec.structs.replace(call, region_count=region_count)
-        elif not isinstance(call, ReadSchedule):
+        elif isinstance(call, ListSinks):
+            include_sites = authorization.may_see_sites(principal)
+            call = msgspec.structs.replace(
+                call, caller_index=principal.operator_index, include_sites=include_sites
+            )
+        elif not isinstance(call, ReadSchedule | ListSinkNames):
             shift_filter = authorization.restrict_filter(principal, topology, call.filter)
             call = msgspec.structs.replace(call, filter=shift_filter)
         return await self.replicas.call_leader(call)

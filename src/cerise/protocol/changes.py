@@ -8,7 +8,7 @@ from typing import Annotated, Any, Literal, get_args
 
 import msgspec
 
-from cerise.config.topology import Topology
+from cerise.config.topology import MAX_OPERATOR_COUNT, Topology
 from cerise.config.units import format_time
 from cerise.errors import InputError
 from cerise.protocol import control
@@ -50,6 +50,24 @@ class LimitChange(_Change, frozen=True, kw_only=True, tag_field="action", tag="s
     limit_kw: _PowerKw
     start: _Time | None = None
     end: _Time | None = None
+    curtail: bool = False
+    on_excess: OnExcess | None = None
+
+
+class SinkOffer(_Change, frozen=True, kw_only=True, tag_field="action", tag="offer"):
+    """Offer to host `power_kw` from `start` (default: now) until `end` (default: for ever).
+
+    The first offer creates the sink, and fixes `operators` (default: all) and `contract`. `price`
+    is for each MWh. Without it, offered intervals keep theirs, and others get the latest one.
+    `curtail` and `on_excess` are those of a LimitChange.
+    """
+
+    power_kw: _PowerKw
+    start: _Time | None = None
+    end: _Time | None = None
+    operators: Annotated[list[str], msgspec.Meta(max_length=MAX_OPERATOR_COUNT)] | None = None
+    price: float | None = None
+    contract: Annotated[str, msgspec.Meta(max_length=64)] | None = None
     curtail: bool = False
     on_excess: OnExcess | None = None
 

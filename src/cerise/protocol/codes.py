@@ -14,7 +14,7 @@ SINK_COUNTER = 254
 # A region's sinks have numbers from 1 to MAX_SINK_NUMBER. This plus the number is the counter.
 SINK_COUNTER_BASE = 256
 MAX_SINK_NUMBER = 2**16 - 1
-# A request with this `alternative_count` has a sink's number instead of further destinations.
+# From this `alternative_count` on, it and the further destinations are the code of a sink's name.
 SINK_REQUEST_MARK = 128
 MAX_DESTINATION_COUNT = 4
 # Pads a list of destinations.

@@ -14,6 +14,8 @@ MAX_PAGE_ROW_COUNT = 50_000
 SCAN_CURSOR = struct.Struct(">QQIB")
 KW_MS_PER_MWH = 1000 * 3_600_000
 NOT_RELEASED_MS = 2**62
+PRICE_SCALE = 1000
+MAX_PRICE = 10**6 * PRICE_SCALE
 # A month of quarter hours. It bounds the time for which one entry occupies a replica.
 MAX_SCHEDULE_STEP_COUNT = 3000
 
@@ -35,6 +37,8 @@ class Change(Call, frozen=True, kw_only=True):
     preview: bool = False
     # The number of regions in the caller's or the gateway's manifest. It does not enter the log.
     region_count: int = 0
+    # For a sink, the gateway sets the token's operator. It does not enter the log.
+    caller_index: int | None = None
 
 
 class _RangeChange(Change, frozen=True, kw_only=True):
@@ -67,6 +71,22 @@ class SetLimit(_RangeChange, frozen=True, kw_only=True):
     cap: bool = False
     # Only in the record of a SetSchedule.
     schedule: ScheduleSummary | None = None
+
+
+class OfferSink(SetLimit, frozen=True, kw_only=True):
+    """Set the limit and the price of the sink `direction`, which the first offer creates.
+
+    The sink keeps the `operator_indexes` and the `contract` of its first offer.
+    """
+
+    name: str
+    # The leader sets it to `caller_index`.
+    owner_index: int = 0
+    # Those who may book it, besides the owner. Empty means all, and None the same as before.
+    operator_indexes: tuple[int, ...] | None = None
+    contract: str | None = None
+    # For each MWh, in units of 1 / PRICE_SCALE. None keeps the price of each offered interval.
+    price: int | None = None
 
 
 class SetSchedule(Change, frozen=True, kw_only=True):
@@ -135,7 +155,7 @@ class AttestStopped(Change, frozen=True, kw_only=True):
     site_index: int | None
 
 
-LimitSetting = SetLimit | SetSchedule
+LimitSetting = SetLimit | OfferSink | SetSchedule
 LineChange = LimitSetting | SetClosed | SetQuota | ConfirmLimits | AcknowledgeSite | AttestStopped
 
 
@@ -174,6 +194,8 @@ class ChangeResult(msgspec.Struct, frozen=True):
     victims: tuple[Victim, ...] = ()
     # For a committed cap, whether enough other regions store it.
     stored: bool | None = None
+    # An offer is refused, because `excess` has intervals that are booked or begun at another price.
+    changes_price: bool = False
 
 
 class ChangeRecord(msgspec.Struct, frozen=True):
@@ -259,6 +281,59 @@ class SchedulePage(msgspec.Struct, frozen=True):
     next_interval: int | None
 
 
+class ListSinks(Call, frozen=True, kw_only=True):
+    """Read the region's sinks that the caller owns or may book. Returns SinkPage."""
+
+    start_interval: _Uint32 | None = None
+    interval_count: int = 12
+    # The `next_name` of the previous page.
+    first_name: str = ""
+    # The gateway sets the token's operator, and whether the token may see that operator's sites.
+    caller_index: int = 0
+    include_sites: bool = False
+
+
+class SinkPeriod(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Consecutive intervals with the same values. `reserved_kw` is booked or held."""
+
+    start_interval: int
+    end_interval: int
+    limit_kw: int
+    reserved_kw: int
+    price: int
+
+
+class SinkReport(msgspec.Struct, frozen=True):
+    """One sink. `periods` omits the intervals without a limit and a load."""
+
+    name: str
+    owner_index: int
+    operator_indexes: tuple[int, ...]
+    contract: str
+    periods: list[SinkPeriod]
+    unconfirmed: bool
+    recovery_epoch: int
+    # Only for the owner.
+    unacknowledged_site_keys: list[int]
+
+
+class SinkPage(msgspec.Struct, frozen=True):
+    """Sinks in the order of their names."""
+
+    sinks: list[SinkReport]
+    next_name: str | None
+
+
+class ListSinkNames(Call, frozen=True, kw_only=True):
+    """Read the names of every region's sinks, as far as this one has them. Returns SinkNames."""
+
+
+class SinkNames(msgspec.Struct, frozen=True):
+    """Result of ListSinkNames."""
+
+    names_by_region: dict[int, list[str]]
+
+
 class ShiftFilter(msgspec.Struct, frozen=True):
     """Conditions on stored shifts. None matches everything."""
 
@@ -274,6 +349,8 @@ class ShiftFilter(msgspec.Struct, frozen=True):
     # Set by a caller that uses only counts, and energies before this time. It selects nothing, but
     # a line's export is served even if it may lack endings from this time on.
     end_time_ms: int | None = None
+    # For a sink, the gateway sets the token's operator. Only the owner reads the others' shifts.
+    caller_index: int | None = None
 
 
 class ScanShifts(Call, frozen=True, kw_only=True):
@@ -292,6 +369,23 @@ class ListShifts(ScanShifts, frozen=True, kw_only=True):
 
     # A page has at most this many shifts. 0 leaves that to the replica, as does release 0.4.0.
     limit: int = 0
+
+
+class SettleSinks(ScanShifts, frozen=True, kw_only=True):
+    """Like ScanShifts for a sink, or with SINK_COUNTER_BASE for all. A page has `sink_totals`."""
+
+
+class SinkTotal(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What one site's shifts in a page have reserved of a sink, on one UTC day and at one price."""
+
+    name: str
+    owner_index: int
+    contract: str
+    site_key: int
+    # Days since 1970.
+    day: int
+    price: int
+    energy_kw_ms: int
 
 
 class DeletionMark(NamedTuple):
@@ -374,6 +468,8 @@ class ShiftPage(msgspec.Struct, frozen=True):
     attested_ms: bytes = b""
     # An OVERLAP_DTYPE record for each row, or none if no row has an overlap.
     overlaps: bytes = b""
+    # Instead of `rows`, for SettleSinks.
+    sink_totals: list[SinkTotal] = []
 
 
 class EventPage(msgspec.Struct, frozen=True):
@@ -434,7 +530,10 @@ ControlCall = (
     LineChange
     | ListLines
     | ReadSchedule
+    | ListSinks
+    | ListSinkNames
     | ScanShifts
+    | SettleSinks
     | ListShifts
     | ReadEvents
     | ReadTotals

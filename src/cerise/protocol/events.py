@@ -8,13 +8,19 @@ from typing import NamedTuple
 
 import msgspec
 
-from cerise.config.topology import MAX_REGION_COUNT
+from cerise.config.topology import MAX_REGION_COUNT, Topology
 from cerise.config.units import parse_time_seconds
 from cerise.errors import InputError
 from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS
 from cerise.protocol.control import DeletionMark, EventPage, ReadEvents, ShiftFilter
-from cerise.protocol.lines import get_timestamp_time, split_site_key
+from cerise.protocol.lines import (
+    get_direction_names,
+    get_timestamp_time,
+    select_directions,
+    split_site_key,
+)
 from cerise.protocol.shifts import Shift, ShiftCodec, get_unix_seconds
+from cerise.protocol.sink_names import compute_counter
 from cerise.protocol.terms import ShiftTerms, decode_terms
 from cerise.protocol.times import AwareTime
 from cerise.protocol.wire import RESPONSE_RECORD, ShiftResponse
@@ -98,6 +104,22 @@ def get_start_positions(
     numbers = ([int(text, 16) for text in part.split("-")] for part in parts)
     positions = [FeedPosition(timestamp, DeletionMark(*bounds)) for timestamp, *bounds in numbers]
     return positions + [FeedPosition()] * (region_count - len(positions))
+
+
+def select_counter(
+    topology: Topology, region: str | None, line: str | None, sink: str | None
+) -> tuple[int | None, str | None]:
+    """Return the counter whose events are selected, if any, and the only region to read."""
+    if sink is not None:
+        if line is not None or region is None:
+            raise InputError(f"sink={sink[:64]!r} needs its region, and excludes line")
+        return compute_counter(sink), region
+    if line is None:
+        return None, region
+    direction, *others = select_directions(topology, line, region)
+    if others:
+        raise InputError(f"line={line!r} has two directions; also pass the source region")
+    return direction, get_direction_names(topology, direction)[1]
 
 
 def _get_event_time(page: EventPage, row_index: int, timestamp: int) -> datetime:

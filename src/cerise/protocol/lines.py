@@ -162,6 +162,8 @@ class LineChangeResult(msgspec.Struct, frozen=True):
     cap: bool = False
     # For a cap, whether enough other regions store it. Repeat the change while it is false.
     stored: bool | None = None
+    # An offer of a sink is refused, because `excess` is booked or has begun at another price.
+    changes_price: bool = False
 
     @property
     def awaits_regions(self) -> bool:
@@ -240,13 +242,17 @@ def describe_lines(topology: Topology, report: control.LineReport) -> list[LineS
 
 
 def describe_result(
-    topology: Topology, change: control.Change, result: control.ChangeResult
+    topology: Topology,
+    change: control.Change,
+    result: control.ChangeResult,
+    sink_names: tuple[str, str, str] | None = None,
 ) -> LineChangeResult:
+    """For a sink, `sink_names` has its name, and twice that of its region."""
     excess = [
         ExcessInterval(get_interval_start(each.interval), each.reserved_kw)
         for each in result.excess
     ]
-    names = get_direction_names(topology, change.direction)
+    names = sink_names or get_direction_names(topology, change.direction)
     shifts = [_describe_victim(topology, victim) for victim in result.victims]
     cap = isinstance(change, control.LimitSetting) and change.cap
     return LineChangeResult(
@@ -258,6 +264,7 @@ def describe_result(
         shifts,
         cap,
         result.stored,
+        result.changes_price,
     )
 
 

@@ -10,7 +10,7 @@ DECISIONS = bytes(
 TRANSIENT_REASONS = frozenset((Reason.OVERLOADED, Reason.NO_LEADER, Reason.REBUILDING))
 # Defects that can disappear while another copy of the request is delayed.
 _UNSTABLE_VALIDATION_ERRORS = frozenset(
-    (InvalidField.DISTANT_WINDOW, InvalidField.REPLACED_UNKNOWN)
+    (InvalidField.DISTANT_WINDOW, InvalidField.REPLACED_UNKNOWN, InvalidField.SINK)
 )
 
 

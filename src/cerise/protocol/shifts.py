@@ -21,11 +21,13 @@ from cerise.protocol.codes import (
     MAX_DESTINATION_COUNT,
     MAX_POWER_KW,
     NO_DIRECTION,
+    SINK_COUNTER,
     InvalidField,
     Kind,
     Reason,
     Status,
 )
+from cerise.protocol.sink_names import SinkDirectory, encode_name
 from cerise.protocol.times import AwareTime
 from cerise.protocol.wire import (
     FLEXIBLE_REQUEST_RECORD,
@@ -58,7 +60,14 @@ _STATUS_NAMES = {status.value: cast(ShiftStatus, status.name.lower()) for status
 _STATUS_NAMES[Status.PENDING] = "unknown"
 _REASON_NAMES = {reason.value: reason.name.lower() for reason in Reason if reason}
 _LINE_REASONS = frozenset(
-    (Reason.CAPACITY, Reason.CONTENDED, Reason.QUOTA, Reason.LINE_CLOSED, Reason.LINE_UNCONFIRMED)
+    (
+        Reason.CAPACITY,
+        Reason.CONTENDED,
+        Reason.QUOTA,
+        Reason.LINE_CLOSED,
+        Reason.LINE_UNCONFIRMED,
+        Reason.SINK_CAPACITY,
+    )
 )
 _DETAIL_BY_FIELD = {
     InvalidField.KIND: "the request kind is unknown",
@@ -87,6 +96,9 @@ _DETAIL_BY_FIELD = {
     InvalidField.REPLACED_UNKNOWN: "the shift to replace is unknown for this site and source",
     InvalidField.REPLACED_FINISHED: "the shift to replace has finished; request a new shift",
     InvalidField.REPLACED_NOT_ACCEPTED: "the shift to replace is not accepted; request a new shift",
+    InvalidField.SINK: (
+        "sink is unknown in the destination, or over 7 lines away; see `cerise sink list`"
+    ),
 }
 _REASON_DETAILS = {
     Reason.REGION_UNREACHABLE: "a region on every route is unreachable; try later with a new id",
@@ -286,6 +298,8 @@ class ShiftRequest(msgspec.Struct, frozen=True, kw_only=True):
     latest_start: datetime | None = None
     # The ID of the site's accepted shift from the same source that this one changes.
     replaces: str | None = None
+    # The sink in the only destination that is to host the load.
+    sink: str | None = None
 
 
 class Shift(msgspec.Struct, frozen=True, gc=False):
@@ -309,6 +323,7 @@ class Shift(msgspec.Struct, frozen=True, gc=False):
     detail: str | None = None
     # The interface that was the limit. The shift uses it by `line`.
     interface: str | None = None
+    sink: str | None = None
 
 
 class ShiftListing(msgspec.Struct, frozen=True):
@@ -321,8 +336,9 @@ class ShiftListing(msgspec.Struct, frozen=True):
 class ShiftCodec:
     """Translates between names and the indexes of one topology."""
 
-    def __init__(self, topology: Topology) -> None:
+    def __init__(self, topology: Topology, sinks: SinkDirectory | None = None) -> None:
         self.topology = topology
+        self.sinks = sinks or SinkDirectory()
         self._region_names = {index: region.name for index, region in enumerate(topology.regions)}
         self._region_indexes = {name: index for index, name in self._region_names.items()}
         self._routes: dict[bytes, tuple[str, ...]] = {}
@@ -359,6 +375,7 @@ class ShiftCodec:
             request.min_power_kw,
             None if latest_start is None else get_unix_seconds("latest_start", latest_start),
             request.replaces,
+            request.sink,
         )
 
     def encode_reservation(
@@ -370,6 +387,7 @@ class ShiftCodec:
         min_power_kw: int | None = None,
         latest_start_seconds: float | None = None,
         replaces: str | None = None,
+        sink: str | None = None,
     ) -> RequestFields:
         """Return a RESERVE request, or raise InputError for a value that the record cannot hold."""
         _check_power("power_kw", power_kw)
@@ -381,12 +399,16 @@ class ShiftCodec:
             region_index, alternatives = self.get_region_index(destination), b""
         else:
             region_index, alternatives = self._encode_destinations(destination)
-        options = None
+        options, alternative_count = None, len(alternatives)
+        if sink is not None:
+            if alternatives:
+                raise InputError(f"sink={sink[:64]!r} is in one region; name only that destination")
+            alternative_count, alternatives = encode_name(sink)[0], encode_name(sink)[1:]
         if alternatives or (min_power_kw, latest_start_seconds, replaces) != (None, None, None):
             options = (
                 _encode_delay(window[0], latest_start_seconds),
                 _encode_min_power(min_power_kw, power_kw),
-                len(alternatives),
+                alternative_count,
                 alternatives,
                 *_encode_replaced_id(replaces),
             )
@@ -431,7 +453,13 @@ class ShiftCodec:
             free_kw,
             detail,
             None if line is None else self._get_interface_name(response.validation_error),
+            self._get_sink_name(response) if response.sink_number else None,
         )
+
+    def _get_sink_name(self, response: ShiftResponse) -> str | None:
+        if response.status == Status.REJECTED:
+            return None
+        return self.sinks.get_name(response.destination, response.sink_number)
 
     def _get_interface_name(self, counter: int) -> str | None:
         """Return the name of a limiting interface, which may be newer than this manifest."""
@@ -456,9 +484,13 @@ class ShiftCodec:
             subject = f"line {self.get_line_name(response.limiting_direction)}"
             if interface is not None:
                 subject = f"interface {interface}"
+            elif response.validation_error == SINK_COUNTER:
+                subject = "the sink"
             return _describe_limit(
                 response.reason, subject, response.limiting_interval, response.free_kw
             )
+        if response.reason == Reason.CURTAILED and response.validation_error == SINK_COUNTER:
+            return "the owner of the sink lowered its offer; stop the shift and acknowledge"
         if response.reason == Reason.CURTAILED and interface:
             return f"the limit of interface {interface} was lowered; stop the shift and acknowledge"
         return _STATUS_DETAILS.get(cast(Status, response.status)) or _REASON_DETAILS.get(
@@ -476,6 +508,8 @@ def _describe_limit(reason: int, subject: str, interval: int, free_kw: int) -> s
             f"{subject} takes no new shifts until its owner confirms its limits after a forced "
             "recovery; try later with a new id"
         )
+    if reason == Reason.SINK_CAPACITY:
+        return f"the sink has {format_power(free_kw)} free for this operator at {moment}"
     if reason == Reason.QUOTA:
         return f"the quota or default share on {subject} leaves {format_power(free_kw)} at {moment}"
     description = f"{subject} has {format_power(free_kw)} free at {moment}"

@@ -25,7 +25,7 @@ REQUEST_RECORD = struct.Struct("<QQIIIHBB")
 # alternative_destinations, replaced_id_high and replaced_id_low, as in `records.REQUEST_DTYPE`.
 FLEXIBLE_REQUEST_RECORD = struct.Struct("<QQIIIHBB6xhIB3sQQ")
 # The fields of Answer, in the layout of `records.RESPONSE_DTYPE`.
-RESPONSE_RECORD = struct.Struct("<QQIIIHBBIxB10sBBBBIIxxBB")
+RESPONSE_RECORD = struct.Struct("<QQIIIHBBIxB10sBBBBIIHBB")
 # The answer in a row of a page, which has the layout of `records.SHIFT_DTYPE`.
 ROW_RECORD = struct.Struct(RESPONSE_RECORD.format + "16x")
 # The tag, reason, status, flags and defect of an RESPONSE_RECORD.
@@ -148,6 +148,8 @@ class ShiftResponse(msgspec.Struct, frozen=True, gc=False):
     limiting_direction: int
     limiting_interval: int
     free_kw: int
+    # The number of the shift's sink, or 0. A rejection has its pause instead.
+    sink_number: int
     # With a limiting direction, the interface or SINK_COUNTER that was the limit, or 0.
     validation_error: int
     revision: int

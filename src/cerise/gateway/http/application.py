@@ -6,6 +6,7 @@ from cerise.gateway.http.lines import LineEndpoints
 from cerise.gateway.http.revocations import RevocationEndpoints
 from cerise.gateway.http.rounds import RoundEndpoints
 from cerise.gateway.http.shifts import ShiftEndpoints
+from cerise.gateway.http.sinks import SinkEndpoints
 from cerise.gateway.services import GatewayServices, identify_caller
 from cerise.identity.principal import Principal
 from cerise.transport.http.messages import Route
@@ -24,13 +25,14 @@ def create_application(
         *RevocationEndpoints(services).list_endpoints(),
         *LineEndpoints(services).list_endpoints(),
         *CapacityEndpoints(services).list_endpoints(),
+        *SinkEndpoints(services).list_endpoints(),
         *rounds.list_endpoints(),
         *DiskEndpoints(services.context).list_endpoints(),
     ]
     info = {
         "title": "Cerise Grid",
         "version": str(API_VERSION),
-        "description": "Each gateway serves the shifts and lines that leave its own region.",
+        "description": "A gateway serves its region's sinks, and the shifts and lines leaving it.",
     }
 
     def check_route(route: Route[Principal]) -> None:

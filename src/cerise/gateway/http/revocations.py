@@ -65,13 +65,14 @@ class RevocationEndpoints:
             Endpoint("GET", "/v1/revocations/stream", self.stream_revocations, StreamingResponse),
         ]
 
-    def list_revocations(self, request: ApiRequest) -> Response:
+    async def list_revocations(self, request: ApiRequest) -> Response:
         """List the site's revoked shifts that it has not acknowledged."""
         services = self._services
         site_key = get_site_key(request.principal)
         cursor = bytes.fromhex(request.parse_query(PageQuery).cursor)
         self._require_leader()
         records, cursor = read_revocations(services.revocations, site_key, cursor)
+        await services.sink_names.learn_names(records)
         shifts = services.codec.decode_responses(records)
         return Response(msgspec.json.encode(ShiftList(shifts, cursor.hex() if cursor else None)))
 
@@ -108,7 +109,9 @@ class RevocationEndpoints:
             while await signal.wait_until(lambda: pages, _KEEPALIVE_SECONDS) or (
                 services.replicas.has_leader
             ):
-                shifts = services.codec.decode_responses(pages.pop() if pages else b"")
+                records = pages.pop() if pages else b""
+                await services.sink_names.learn_names(records)
+                shifts = services.codec.decode_responses(records)
                 events = b"".join(b"data: %b\n\n" % msgspec.json.encode(each) for each in shifts)
                 yield events or KEEPALIVE_EVENT
         finally:

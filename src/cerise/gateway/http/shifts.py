@@ -105,6 +105,10 @@ class NewShift(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False
         ]
         | None
     ) = None
+    sink: (
+        Annotated[str, msgspec.Meta(description="The sink in the only destination.", max_length=64)]
+        | None
+    ) = None
 
     def parse_time(self, text: str) -> float:
         """Return the Unix time of `text`. It uses no clock, so every retry has the same window."""
@@ -223,7 +227,8 @@ class ShiftEndpoints:
         def receive_responses(payload: bytes) -> None:
             records.extend(payload)
             if len(records) == size:
-                request.respond(create_response)
+                respond = functools.partial(request.respond, create_response)
+                self._services.sink_names.call_with_names(bytes(records), respond)
 
         self._submit_requests(Sender(site_key, receive_responses), requests)
 
@@ -253,6 +258,7 @@ class ShiftEndpoints:
         if len(rows) > max_size:
             row = ShiftResponse(*ROW_RECORD.unpack_from(rows, max_size))
             next_cursor = SCAN_CURSOR.pack(row.id_high, row.id_low, row.site_key, 0).hex()
+        await self._services.sink_names.learn_names(rows, ROW_RECORD.size)
 
         def create_response() -> Response:
             shifts = self._services.codec.decode_responses(rows[:max_size], ROW_RECORD)
@@ -273,6 +279,7 @@ class ShiftEndpoints:
             shift.min_power_kw,
             None if shift.latest_start is None else shift.parse_time(shift.latest_start),
             shift.replaces,
+            shift.sink,
         )
 
     def _check_source(self, region_index: int) -> None:
@@ -296,7 +303,13 @@ class ShiftEndpoints:
     ) -> None:
 
         def receive_response(record: bytes) -> None:
-            respond(self._create_response(ShiftResponse(*RESPONSE_RECORD.unpack(record))))
+            response = ShiftResponse(*RESPONSE_RECORD.unpack(record))
+            if response.sink_number:
+                self._services.sink_names.call_with_names(
+                    record, lambda: respond(self._create_response(response))
+                )
+            else:
+                respond(self._create_response(response))
 
         self._submit_requests(Sender(site_key, receive_response), [fields])
 

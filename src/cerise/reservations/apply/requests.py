@@ -53,6 +53,7 @@ from cerise.reservations.transitions.holds import record_hold_time
 from cerise.reservations.transitions.options import (
     find_choice_validation_error,
     get_requested_sink,
+    has_invalid_sink,
     has_options,
     is_retry,
     record_options,
@@ -307,6 +308,9 @@ def _decide_new_shift(state: State, request: Record) -> None:
     latest_end = get_end_interval(request) + request.max_delay_intervals
     if latest_end > registers.current_interval + 1 + HORIZON_INTERVAL_COUNT:
         _reject_invalid(state, request, InvalidField.DISTANT_WINDOW.value)
+        return
+    if has_invalid_sink(state, request):
+        _reject_invalid(state, request, InvalidField.SINK.value)
         return
     replaced_index = load_replaced_shift(state, request, registers.region)
     validation_error = find_replacement_error(state, request, replaced_index)

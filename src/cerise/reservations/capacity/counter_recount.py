@@ -27,7 +27,8 @@ def add_counter_usage(state: State, counter: int, shifts: Records, are_pairs: bo
     for index, shift in enumerate(shifts):
         charge, is_second = _find_charge(state, shift, counter), are_pairs and index % 2 == 1
         other = shifts[index - is_second]
-        update_charged_usage(state, shift, charge, Usage(0, 0, 0, 0, 0), other, is_second)
+        if charge.weight != 0:
+            update_charged_usage(state, shift, charge, Usage(0, 0, 0, 0, 0), other, is_second)
 
 
 @compile_loop_kernel

@@ -9,7 +9,7 @@ from collections.abc import Callable
 import numpy as np
 from msgspec.structs import replace
 
-from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.codes import SINK_COUNTER_BASE, Kind, Reason, Status
 from cerise.protocol.records import (
     Records,
     copy_prefixes,
@@ -37,6 +37,7 @@ from cerise.reservations.table.scanning import ANY, MAX_INTEGER, REFUSED_MASK, S
 
 _KEYS_PER_COMMAND = MAX_SCAN_KEY_COUNT
 _RESCAN_SECONDS = 0.1
+_ROTATING_SINK_COUNT = 8
 
 
 def create_commands(
@@ -103,6 +104,10 @@ class BackgroundScans:
         self._resend_positions: dict[int, tuple[tuple[int, int], Key | int | None]] = {}
         # The latest recovery after which this leader has repeated the recorded attestations.
         self._attested_epoch = 0
+        # Reading the load of every sink in every scan would occupy the leader.
+        self._seen_version = machine.lines.settings.version
+        self._overbooked_sinks: set[int] = set()
+        self._rotating_sinks: list[int] = []
         # Where the scan for shifts without a booking continues, or None once it is complete.
         self._routeless_scan_key: Key | None = MIN_KEY
 
@@ -145,12 +150,26 @@ class BackgroundScans:
         if self._is_scanning or self._commands:
             return
         scans = []
-        for direction in machine.lines.list_exceeded_directions():
+        for direction in [*machine.lines.list_exceeded_directions(), *self._take_due_sinks()]:
             excess_kw = machine.lines.compute_excess_kw(direction)
             if scan := create_victim_scan(machine, direction, excess_kw):
                 scans.append(scan)
+                if direction > SINK_COUNTER_BASE:
+                    self._overbooked_sinks.add(direction)
         if scans:
             self._start_scan(lambda: _plan_commands(Kind.CURTAIL, scans))
+
+    def _take_due_sinks(self) -> list[int]:
+        """Return the sinks that are changed or overbooked, and a few others in rotation."""
+        settings = self._machine.lines.settings
+        counters, self._overbooked_sinks = self._overbooked_sinks, set()
+        if self._seen_version != settings.version:
+            counters |= {x for x, y in settings.sinks.items() if y.version > self._seen_version}
+            self._seen_version = settings.version
+        self._rotating_sinks = self._rotating_sinks or list(settings.sinks)
+        counters.update(self._rotating_sinks[-_ROTATING_SINK_COUNT:])
+        del self._rotating_sinks[-_ROTATING_SINK_COUNT:]
+        return sorted(counters)
 
     def _rerun_attestations(self, epoch: int) -> None:
         def scan() -> list[LeaderCommand]:

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 from cerise.config.alliance import Alliance
 from cerise.config.recovery_command import format_recovery_command
 from cerise.config.units import format_time
-from cerise.errors import InputError, UnavailableError
+from cerise.errors import AuthorizationError, InputError, UnavailableError
 from cerise.protocol import control
 from cerise.protocol.capacity import ReadHints
-from cerise.protocol.codes import INTERVAL_MS
+from cerise.protocol.codes import INTERVAL_MS, SINK_COUNTER_BASE
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS, UNUSABLE_CLOCK_STATES
 from cerise.raft.driver.administrator_calls import describe_member
 from cerise.reservations.leader.leader import RegionLeader
@@ -27,6 +27,12 @@ from cerise.reservations.node.line_service import (
 )
 from cerise.reservations.node.protected_replies import add_protected_query
 from cerise.reservations.node.replica import Replica
+from cerise.reservations.node.sink_service import (
+    authorize_sink_change,
+    list_sink_names,
+    restrict_sink_query,
+    serve_sink_page,
+)
 from cerise.reservations.node.stopped_loads import report_invalid_change
 from cerise.reservations.queries.jobs import Query, create_job
 from cerise.reservations.queries.scheduler import Caller, Job, Reply, Result
@@ -38,7 +44,8 @@ LeaderCall = control.ControlCall | ReadHints
 
 _REBUILD_CAUSE = "the region is rebuilding its bookings from the other regions"
 # The calls that read or release shifts. An unconfirmed log may lack their latest state.
-_SHIFT_CALLS = Query | control.AcknowledgeSite | control.AttestStopped
+# An offer must not change the price of such a shift.
+_SHIFT_CALLS = Query | control.AcknowledgeSite | control.AttestStopped | control.OfferSink
 
 
 def list_awaited_regions(replica: Replica) -> list[str]:
@@ -83,7 +90,7 @@ def handle_call(replica: Replica, call: LeaderCall, reply: Reply) -> None:
             if replica.leader.status.is_rolled_back():
                 raise UnavailableError(describe_rollback(replica.alliance, replica.machine.region))
             _serve_call(replica, replica.leader, call, reply)
-        except (InputError, UnavailableError) as error:
+        except (AuthorizationError, InputError, UnavailableError) as error:
             reply(error)
 
     replica.raft.request_read(serve_call)
@@ -168,7 +175,7 @@ def _serve_call(replica: Replica, leader: RegionLeader, call: LeaderCall, reply:
             "`cerise node status` if this persists"
         )
     is_listing = isinstance(call, control.ListLines) and call.include_directions
-    is_listing |= isinstance(call, control.ReadSchedule)
+    is_listing |= isinstance(call, control.ReadSchedule | control.ListSinks)
     if (
         is_listing or isinstance(call, ReadHints | _SHIFT_CALLS)
     ) and leader.status.is_unconfirmed():
@@ -183,8 +190,14 @@ def _serve_call(replica: Replica, leader: RegionLeader, call: LeaderCall, reply:
     elif isinstance(call, control.ReadSchedule):
         _check_rebuilt(machine, "call")
         reply(read_schedule(machine, call))
+    elif isinstance(call, control.ListSinks):
+        _check_rebuilt(machine, "call")
+        serve_sink_page(machine, leader, call, reply)
+    elif isinstance(call, control.ListSinkNames):
+        reply(list_sink_names(machine))
     elif isinstance(call, Query):
         _check_rebuilt(machine, "call" if isinstance(call, control.ReadEvents) else "export")
+        call = restrict_sink_query(machine, call)
         # A listing shows an undecided shift as such, and the event feed reports it later.
         is_export = not isinstance(call, control.ListShifts | control.ReadEvents)
         if is_export and leader.has_inherited_holds():
@@ -209,7 +222,10 @@ def _serve_call(replica: Replica, leader: RegionLeader, call: LeaderCall, reply:
                 f"the region's time is {leader.status.clock_state}; see `cerise node status`"
             )
         # A repetition must equal the change in the audit trail.
-        change = replace(call, region_count=0)
+        change = authorize_sink_change(machine, replace(call, region_count=0))
+        if change.direction >= SINK_COUNTER_BASE:
+            # Until then a sink may be unknown, and its change would be recorded as invalid.
+            _check_rebuilt(machine, "change")
         if isinstance(change, control.LimitSetting):
             check_limit_form(change, machine.entry_version)
         if isinstance(change, control.LimitSetting) and change.caller_time_ms != 0:

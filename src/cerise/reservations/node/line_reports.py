@@ -8,6 +8,7 @@ from cerise.config.units import format_time
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
 from cerise.protocol.codes import INTERVAL_SECONDS
+from cerise.protocol.records import Records
 from cerise.protocol.shifts import MAX_INTERVAL
 from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
 from cerise.reservations.leader.leader import RegionLeader
@@ -48,23 +49,38 @@ def serve_line_report(
     leader.curtailed_sites.call_after_scan(finish_scan, call.include_sites)
 
 
-def report_lines(
-    machine: StateMachine, sites: CurtailedSites, call: control.ListLines
-) -> control.LineReport:
+def check_window(machine: StateMachine, start_interval: int | None, interval_count: int) -> int:
+    """Return the first interval of a listing, or raise InputError."""
     current = machine.lines.current_interval
-    start = current if call.start_interval is None else call.start_interval
+    start = current if start_interval is None else start_interval
     if start < current - PAST_INTERVAL_COUNT:
         earliest_time = format_time((current - PAST_INTERVAL_COUNT) * INTERVAL_SECONDS)
         raise InputError(
             f"a line's load is kept only since {earliest_time}; choose a later start, or use "
             "`cerise shift export --line`"
         )
-    if not 1 <= call.interval_count <= RING_LENGTH:
+    if not 1 <= interval_count <= RING_LENGTH:
         raise InputError(
-            f"interval_count={call.interval_count} is out of range; list 1 to {RING_LENGTH} "
+            f"interval_count={interval_count} is out of range; list 1 to {RING_LENGTH} "
             f"5-minute intervals, which is at most {RING_LENGTH * INTERVAL_SECONDS // 3600} hours"
         )
-    check_range("start_interval", start, 0, MAX_INTERVAL - call.interval_count)
+    check_range("start_interval", start, 0, MAX_INTERVAL - interval_count)
+    return start
+
+
+def read_any_cells(machine: StateMachine, counter: int, start: int, end: int) -> Records:
+    """Return the cells of a range from `check_window`. No shift is booked beyond the ring."""
+    lines = machine.lines
+    cells = lines.create_cells(counter, start, end)
+    ring_end = max(start, min(end, lines.current_interval + FUTURE_INTERVAL_COUNT))
+    cells[: ring_end - start] = lines.read_cells(counter, start, ring_end)
+    return cells
+
+
+def report_lines(
+    machine: StateMachine, sites: CurtailedSites, call: control.ListLines
+) -> control.LineReport:
+    start = check_window(machine, call.start_interval, call.interval_count)
     records: dict[int, list[VersionedRecord]] = defaultdict(list)
     for record in machine.lines.records.values() if call.include_directions else ():
         records[record.change.direction].append(record)
@@ -85,11 +101,7 @@ def _report_direction(
     start: int,
     end: int,
 ) -> control.DirectionReport:
-    lines = machine.lines
-    cells = lines.create_cells(direction, start, end)
-    # No shift is booked beyond the ring.
-    ring_end = max(start, min(end, lines.current_interval + FUTURE_INTERVAL_COUNT))
-    cells[: ring_end - start] = lines.read_cells(direction, start, ring_end)
+    lines, cells = machine.lines, read_any_cells(machine, direction, start, end)
     records: list[VersionedRecord] = []
     acknowledgements: list[VersionedRecord] = []
     attestations: list[VersionedRecord] = []

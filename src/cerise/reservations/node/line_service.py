@@ -59,11 +59,13 @@ def prepare_change(
     is_partial = isinstance(change, RangeChange) and (
         change.start_offset_ms > 0 or change.has_partial_end
     )
-    depends_on_direction = is_partial or (
-        isinstance(change, control.SetSchedule) and change.document != ""
+    depends_on_direction = (
+        is_partial
+        or isinstance(change, control.OfferSink)
+        or (isinstance(change, control.SetSchedule) and change.document != "")
     )
     for other in () if change.preview else leader.commands.list_unapplied_changes():
-        # `other` may yet be refused, take the ID, alter the rounding, or be a later revision.
+        # `other` may yet be refused, take the ID, alter the rounding or terms, or be newer.
         is_copy = other.change_id == change.change_id and (other != change or is_refusable(change))
         if is_copy or (depends_on_direction and other.direction == change.direction):
             raise UnavailableError("an earlier change is being committed; repeat the call")
@@ -88,7 +90,7 @@ def serve_change(
         attest_for_site(machine, leader, change, reply)
     elif excess := machine.lines.refused_limits.get_excess(change):
         current = machine.lines.evaluate_change(change, machine.get_register("timestamp"))
-        reply(control.ChangeResult("refused", current.excess or (excess,)))
+        reply(replace(current, status="refused", excess=current.excess or (excess,)))
     elif not change.preview:
         _commit_change(machine, leader, change, reply)
     else:

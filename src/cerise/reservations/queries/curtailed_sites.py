@@ -60,7 +60,7 @@ class CurtailedSites:
         Without `include_sites`, scan only if the sites determine whether a change is pending.
         """
         lines = self._machine.lines
-        if include_sites or any(map(lines.list_recycled_curtailments, lines.initial_limits_kw)):
+        if include_sites or any(map(lines.list_recycled_curtailments, lines.list_counters())):
             self._callbacks.append(callback)
             self._start_scan()
         else:
@@ -113,7 +113,7 @@ class CurtailedSites:
         callbacks, self._callbacks = self._callbacks, []
         views = {
             direction: self._create_view(direction)
-            for direction in self._machine.lines.initial_limits_kw
+            for direction in self._machine.lines.list_counters()
             if self._machine.store.has_sealed_open_rows and self._has_curtailment(direction)
         }
         flags = {direction: self._machine.get_attested_flag(direction) for direction in views}

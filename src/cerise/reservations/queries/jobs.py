@@ -25,6 +25,7 @@ from cerise.reservations.queries.events import read_events
 from cerise.reservations.queries.protection import find_last_protected_event
 from cerise.reservations.queries.scheduler import Job
 from cerise.reservations.queries.settlement import read_totals_page
+from cerise.reservations.queries.sink_settlement import create_settlement_job
 from cerise.reservations.records import (
     ATTESTATION_STATUS,
     KEY_DTYPE,
@@ -47,6 +48,9 @@ Query = control.ScanShifts | control.ReadEvents | control.ReadTotals
 def create_job(machine: StateMachine, call: Query) -> Job:
     """Return a function that computes the result as of now, or raise InputError."""
     selection = create_selection(machine, call.filter)
+    if isinstance(call, control.SettleSinks):
+        read_page = _create_scan_job(machine, call, selection._replace(status_mask=~REFUSED_MASK))
+        return create_settlement_job(machine, call, read_page)
     if isinstance(call, control.ScanShifts):
         return _create_scan_job(machine, call, selection)
     check_range("cursor", call.cursor, 0, MAX_INTEGER)
@@ -128,7 +132,9 @@ def _format_time_after(timestamp: int) -> str:
     return _format_time((timestamp >> TIMESTAMP_COUNTER_BITS) // 1000 + 1)
 
 
-def _create_scan_job(machine: StateMachine, call: control.ScanShifts, selection: Selection) -> Job:
+def _create_scan_job(
+    machine: StateMachine, call: control.ScanShifts, selection: Selection
+) -> Callable[[], control.ShiftPage]:
     if len(call.cursor) not in (0, control.SCAN_CURSOR.size):
         raise InputError(
             f"cursor has {len(call.cursor)} bytes; pass the next_cursor of the last page"

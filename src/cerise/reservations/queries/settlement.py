@@ -1,7 +1,7 @@
 """Adds up the settlement totals of a period, by operator and route."""
 
 from collections import Counter
-from itertools import islice
+from itertools import islice, takewhile
 
 import numpy as np
 
@@ -59,7 +59,7 @@ def _sum_intervals(totals: Records, first_interval: int) -> list[RouteTotal]:
         operator_index, source, destination = low[
             ["operator_index", "source", "destination"]
         ].item()
-        directions = tuple(each for each in low["route"].tolist() if each != NO_DIRECTION)
+        directions = tuple(takewhile(NO_DIRECTION.__ne__, low["route"].tolist()))
         energy_mwh, cancelled_mwh = energy_kw_ms / KW_MS_PER_MWH, cancelled_kw_ms / KW_MS_PER_MWH
         if low["reason"] == Reason.NONE:
             energies_mwh = energy_mwh, cancelled_mwh, 0.0, 0.0, 0.0

@@ -4,12 +4,18 @@ An owner sends all its settings once in each stream, and then every change. The 
 receipt, and reports its copy as the first message after the owner's recovery.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Callable
 
 import msgspec
+import numpy as np
 
+from cerise.config.topology import MAX_REGION_COUNT
+from cerise.native.buffers import create_sparse_array
+from cerise.protocol.codes import MAX_SINK_NUMBER, SINK_COUNTER_BASE
 from cerise.protocol.records import Records
+from cerise.protocol.sink_names import compute_check
 from cerise.reservations.state.audit_trail import get_interval
 from cerise.reservations.state.line_fragments import join_fragments, split_payload
 from cerise.reservations.state.line_settings import LineSettings, LineUpdate
@@ -57,6 +63,9 @@ class LineReplication:
         self._send_messages = send_messages
         # By owner.
         self.copies: dict[int, LineSettings] = defaultdict(LineSettings)
+        # The `Routing.sink_checks` of those copies.
+        shape = MAX_REGION_COUNT, MAX_SINK_NUMBER + 1
+        self.sink_checks = create_sparse_array(math.prod(shape), np.uint16).reshape(shape)
         # The latest receipt of each peer whose present stream has carried all own settings.
         self.receipts: dict[int, Version] = {}
         self._due_receipts: dict[int, Version] = {}
@@ -68,6 +77,12 @@ class LineReplication:
         messages = split_payload(msgspec.msgpack.encode(payload))
         for peer in peers:
             self._send_messages(peer, messages)
+
+    def _merge_copy(self, owner: int, update: LineUpdate) -> None:
+        self.copies[owner].merge_update(update)
+        for counter in update.sinks:
+            name = self.copies[owner].sinks[counter].name
+            self.sink_checks[owner, counter - SINK_COUNTER_BASE] = compute_check(name)
 
     def is_stored(self, version: Version) -> bool:
         """Return whether enough peers have the change of `version`, and its interval has begun."""
@@ -104,7 +119,7 @@ class LineReplication:
             except (msgspec.DecodeError, UnicodeDecodeError):
                 return False
             if payload.update is not None:
-                self.copies[peer].merge_update(payload.update)
+                self._merge_copy(peer, payload.update)
                 self.copies[peer].trim_trail(MAX_COPIED_RECORD_COUNT)
                 self._due_receipts[peer] = payload.update.version
             if payload.report is not None and restoring_mask >> peer & 1:
@@ -164,7 +179,7 @@ class LineReplication:
         self._lines.settings.merge_update(image.settings)
         self._lines.is_replicated = image.is_replicated
         for owner, update in image.copies.items():
-            self.copies[owner].merge_update(update)
+            self._merge_copy(owner, update)
         self.receipts, self._due_receipts = image.receipts, image.due_receipts
         self._stored_version = image.stored_version
         self._prefixes.update({peer: bytearray(data) for peer, data in image.prefixes.items()})

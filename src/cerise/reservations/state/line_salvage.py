@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from cerise.errors import StorageError
+from cerise.protocol.codes import SINK_COUNTER_BASE
 from cerise.protocol.control import SetClosed, SetLimit, SetQuota
 from cerise.raft.interface import Entry, Snapshot
 from cerise.reservations.state.snapshot_repair import ReplayStorage, replay_entry
@@ -28,10 +29,11 @@ def salvage_line_changes(
     salvaged.lines.initial_limits_kw = machine.lines.initial_limits_kw
     salvaged.lines.refused_limits = machine.lines.refused_limits
     # An attestation's record would make its repetition a no-op, although its rows are gone.
-    # Caps and schedules return with the peers' copies.
+    # Caps, schedules and sinks return with the peers' copies.
     salvaged.lines.load_records(
         record
         for record in machine.lines.records.values()
+        if record.change.direction < SINK_COUNTER_BASE
         if isinstance(change := record.change, SetClosed | SetQuota)
         or (isinstance(change, SetLimit) and not (change.cap or change.schedule))
     )

@@ -5,10 +5,13 @@ times, so a recovery needs only the union of what the surviving regions have.
 """
 
 from collections import defaultdict
+from typing import Annotated
 
 import msgspec
 
+from cerise.protocol.codes import MAX_SINK_NUMBER, SINK_COUNTER_BASE
 from cerise.protocol.control import ConfirmLimits, SetClosed, SetLimit, SetQuota
+from cerise.protocol.sink_names import NAME_PATTERN
 from cerise.reservations.state.audit_trail import (
     AuditTrail,
     VersionedRecord,
@@ -32,6 +35,29 @@ LIMIT_SUBJECT = -1
 CLOSURE_SUBJECT = -2
 # The value is the recovery epoch that the owner has confirmed.
 CONFIRMATION_SUBJECT = -3
+# A sink's price (`sink_offers.py`).
+PRICE_SUBJECT = -4
+
+_SinkCounter = Annotated[
+    int, msgspec.Meta(gt=SINK_COUNTER_BASE, le=SINK_COUNTER_BASE + MAX_SINK_NUMBER)
+]
+
+
+class SinkTerms(msgspec.Struct, frozen=True, array_like=True):
+    """What an OfferSink has set for all intervals. Only the last two fields change."""
+
+    name: Annotated[str, msgspec.Meta(pattern=f"^{NAME_PATTERN}$")]
+    owner_index: int
+    # Empty if every operator may book the sink.
+    operator_indexes: tuple[int, ...]
+    contract: str
+    # That of the latest offer, which applies to new intervals of an offer without a price.
+    last_price: int = 0
+    version: Version = NO_VERSION
+
+    def is_open_to(self, operator_index: int) -> bool:
+        indexes = self.operator_indexes
+        return not indexes or operator_index in indexes or operator_index == self.owner_index
 
 
 class LineUpdate(msgspec.Struct, frozen=True, array_like=True):
@@ -48,6 +74,7 @@ class LineUpdate(msgspec.Struct, frozen=True, array_like=True):
     # The limits of the only record, if it is a cap or a schedule. As steps they would take four
     # times the bytes.
     limit_rows: list[LimitRow] = []
+    sinks: dict[_SinkCounter, SinkTerms] = {}
 
 
 def convert_to_update(record: VersionedRecord) -> LineUpdate:
@@ -76,6 +103,8 @@ class LineSettings:
         # confirmation of this epoch or a later one.
         self.unconfirmed_epoch = 0
         self.trail = AuditTrail()
+        # By counter.
+        self.sinks: dict[int, SinkTerms] = {}
         self._functions: dict[tuple[int, int], StepFunction] = defaultdict(StepFunction)
 
     def list_steps(
@@ -112,6 +141,9 @@ class LineSettings:
                     for start, end, limit_kw, tolerated_kw in update.limit_rows
                 ]
             )
+        for counter, terms in update.sinks.items():
+            if terms.version >= self.sinks.get(counter, terms).version:
+                self.sinks[counter] = terms
         self.trail.add_records(update.records)
         self.trail.add_dropped_digests(update.dropped_digests)
 
@@ -129,7 +161,10 @@ class LineSettings:
             if function.steps
         ]
         records, digests = list(trail.records.values()), dict(sorted(trail.dropped_digests.items()))
-        return LineUpdate(self.version, functions, records, self.unconfirmed_epoch, digests)
+        sinks = dict(sorted(self.sinks.items()))
+        return LineUpdate(
+            self.version, functions, records, self.unconfirmed_epoch, digests, sinks=sinks
+        )
 
     def trim_trail(self, max_record_count: int) -> None:
         """Keep at most `max_record_count` records in each group."""

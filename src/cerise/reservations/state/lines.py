@@ -1,5 +1,6 @@
 """The limits, closures and quotas of the counters that a region owns."""
 
+from collections import defaultdict
 from collections.abc import Callable, Iterable
 
 import numpy as np
@@ -7,7 +8,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
-from cerise.protocol.codes import INTERVAL_MS, NO_DIRECTION, TIMESTAMP_COUNTER_BITS, Flag
+from cerise.protocol.codes import INTERVAL_MS, SINK_COUNTER_BASE, TIMESTAMP_COUNTER_BITS, Flag
 from cerise.protocol.control import (
     AcknowledgeSite,
     AttestStopped,
@@ -17,6 +18,7 @@ from cerise.protocol.control import (
     Excess,
     LimitSetting,
     LineChange,
+    OfferSink,
     SetSchedule,
 )
 from cerise.protocol.records import Records
@@ -28,6 +30,7 @@ from cerise.reservations.capacity.site_usage import (
 )
 from cerise.reservations.state.audit_trail import VersionedRecord, get_range
 from cerise.reservations.state.batch import Configuration
+from cerise.reservations.state.ledger_arrays import create_ledger, resize_ledger
 from cerise.reservations.state.limit_rows import (
     ANY_LOAD_KW,
     NO_LIMIT_KW,
@@ -42,11 +45,13 @@ from cerise.reservations.state.line_settings import (
     CLOSURE_SUBJECT,
     CONFIRMATION_SUBJECT,
     LIMIT_SUBJECT,
+    PRICE_SUBJECT,
     LineSettings,
     LineUpdate,
     convert_to_update,
 )
 from cerise.reservations.state.refused_limits import RefusedLimits
+from cerise.reservations.state.sink_offers import add_offer, find_fixed_prices
 from cerise.reservations.state.step_function import NO_VERSION, UNBOUNDED_INTERVAL, Step
 from cerise.reservations.table.clock import compute_first_unfinished_interval
 from cerise.reservations.table.layout import (
@@ -58,7 +63,6 @@ from cerise.reservations.table.layout import (
     RING_LENGTH,
     RING_MASK,
     UNCONFIRMED_BIT,
-    CapacityLedger,
 )
 
 FUTURE_INTERVAL_COUNT = RING_LENGTH - PAST_INTERVAL_COUNT
@@ -82,7 +86,8 @@ class OwnedLines:
         self.current_interval = 0
         # By line direction or interface, in the order of the ledger's arrays.
         self.initial_limits_kw: dict[int, int] = {}
-        self._interfaces = np.zeros(0, OWNED_INTERFACE_DTYPE)
+        # Those of `settings.sinks` that have a row in the ledger, in their order there.
+        self._sink_counters: dict[int, None] = {}
         self.settings = LineSettings()
         # False until `settings` are first sent to the peers, in cluster version 6. Until then the
         # audit trail has every effective change, and any recovery may have lost some.
@@ -90,9 +95,11 @@ class OwnedLines:
         # The updates of the entry that is being applied.
         self.unsent_updates: list[LineUpdate] = []
         self.refused_limits = RefusedLimits()
-        self.ledger = self._create_ledger()
+        self.ledger = create_ledger()
         # By direction, the `Step.tolerated_kw` of each ring position.
-        self._tolerated_kw: dict[int, NDArray[np.int64]] = {}
+        self._tolerated_kw: dict[int, NDArray[np.int64]] = defaultdict(
+            lambda: np.zeros(RING_LENGTH, np.int64)
+        )
 
     @property
     def first_unfinished_interval(self) -> int:
@@ -104,25 +111,20 @@ class OwnedLines:
         return self.settings.trail.records
 
     def is_line(self, counter: int) -> bool:
-        return counter in self.initial_limits_kw and counter not in self._interfaces["counter"]
+        return (
+            counter in self.initial_limits_kw and counter not in self.ledger.interfaces["counter"]
+        )
 
     def _get_tolerance(self, counter: int) -> int:
         """Return the `tolerated_kw` of an initial limit. A new interface revokes no shift."""
-        return 0 if self.is_line(counter) else ANY_LOAD_KW
+        return 0 if counter > SINK_COUNTER_BASE or self.is_line(counter) else ANY_LOAD_KW
 
-    def _create_ledger(self) -> CapacityLedger:
-        count = len(self.initial_limits_kw)
-        owned_indexes = np.full(NO_DIRECTION + 1, -1, np.int64)
-        owned_indexes[list(self.initial_limits_kw)] = range(count)
-        return CapacityLedger(
-            owned_indexes,
-            np.zeros((count, RING_LENGTH), CELL_DTYPE),
-            np.zeros((count, MAX_OPERATOR_COUNT, RING_LENGTH), np.int64),
-            np.zeros((count, MAX_OPERATOR_COUNT), np.int64),
-            np.zeros(0, np.int64),
-            np.zeros((1, RING_LENGTH), np.int32),
-            self._interfaces,
-        )
+    def has_counter(self, counter: int) -> bool:
+        return counter in self.initial_limits_kw or counter in self._sink_counters
+
+    def list_counters(self) -> list[int]:
+        """Return the line directions, interfaces and sinks, in the order of the ledger's arrays."""
+        return [*self.initial_limits_kw, *self._sink_counters]
 
     def add_directions(self, configuration: Configuration) -> None:
         """Take on the new directions and interfaces of `configuration`. Existing limits stay."""
@@ -134,12 +136,19 @@ class OwnedLines:
             self.initial_limits_kw.setdefault(counter, interface.limit_kw)
             is_import = configuration.is_import(interface)
             interfaces.append((counter, Flag.IMPORT_ATTESTED if is_import else Flag.ATTESTED))
-        self._interfaces = np.array(interfaces, OWNED_INTERFACE_DTYPE)
-        previous = self.ledger
-        self.ledger = load_site_rows(self._create_ledger(), dump_site_rows(previous))
-        self.ledger.cells[: len(previous.cells)] = previous.cells
-        self.ledger.operator_kw[: len(previous.cells)] = previous.operator_kw
+        ledger = self.ledger._replace(interfaces=np.array(interfaces, OWNED_INTERFACE_DTYPE))
+        self.ledger = resize_ledger(ledger, self.list_counters())
         self.derive_ledger()
+
+    def add_sinks(self, counters: Iterable[int]) -> list[int]:
+        """Give the new ones of these `settings.sinks` an empty row, and return them."""
+        new_counters = [counter for counter in counters if counter not in self._sink_counters]
+        if new_counters:
+            self._sink_counters |= dict.fromkeys(new_counters)
+            self.ledger = resize_ledger(self.ledger, self.list_counters())
+        for counter in new_counters:
+            self._derive_direction(counter)
+        return new_counters
 
     def reserve_site_rows(self, row_count: int) -> bool:
         """Make room for `row_count` more rows of site usage. Return whether `ledger` is new."""
@@ -162,11 +171,13 @@ class OwnedLines:
         self.settings.drop_history(floor_interval)
         if not self.is_replicated and len(self.records) > MAX_CHANGE_COUNT // 2:
             self.settings.trail.drop_ineffective_records(current_interval - PAST_INTERVAL_COUNT)
-        for direction in self.initial_limits_kw:
+        for direction in self.list_counters():
             self._derive_cells(direction, current_interval + FUTURE_INTERVAL_COUNT - step_count)
 
     def read_cells(self, direction: int, start_interval: int, end_interval: int) -> Records:
         """Return a copy of the direction's cells in a range that the ring covers."""
+        if direction > SINK_COUNTER_BASE and direction not in self._sink_counters:
+            return np.zeros(max(end_interval - start_interval, 0), CELL_DTYPE)
         positions = np.arange(start_interval, end_interval) & RING_MASK
         cells: Records = self.ledger.cells[self.ledger.owned_indexes[direction]].take(positions)
         return cells
@@ -174,7 +185,7 @@ class OwnedLines:
     def create_cells(self, direction: int, start_interval: int, end_interval: int) -> Records:
         """Return cells without load for any retained or future range of the owned `direction`."""
         cells = np.zeros(end_interval - start_interval, CELL_DTYPE)
-        cells["limit_kw"] = self.initial_limits_kw[direction]
+        cells["limit_kw"] = self.initial_limits_kw.get(direction, 0)
         for name, subject in (("limit_kw", LIMIT_SUBJECT), ("closed", CLOSURE_SUBJECT)):
             column = cells[name]
             for step in self.settings.list_steps(direction, subject, start_interval, end_interval):
@@ -196,7 +207,7 @@ class OwnedLines:
             return step.value == 0 and any(values)
         covered_count = sum(min(x.end, step.end) - max(x.start, step.start) for x in steps)
         if subject == LIMIT_SUBJECT and covered_count < step.end - step.start:
-            values.append(self.initial_limits_kw[direction])
+            values.append(self.initial_limits_kw.get(direction, 0))
         return any(step.value > value for value in values)
 
     def is_unconfirmed(self, direction: int) -> bool:
@@ -213,7 +224,7 @@ class OwnedLines:
 
     def list_exceeded_directions(self) -> list[int]:
         """Return the directions with a cell that would be over its limit after all revocations."""
-        cells, indexes = self.ledger.cells, self.ledger.owned_indexes
+        cells, indexes = self.ledger.cells[: len(self.initial_limits_kw)], self.ledger.owned_indexes
         retained_kw = cells["booked_kw"] + cells["held_kw"] - cells["curtailing_kw"]
         is_exceeded = (retained_kw > cells["limit_kw"]).any(axis=1)
         return [each for each in self.initial_limits_kw if is_exceeded[indexes[each]]]
@@ -319,6 +330,11 @@ class OwnedLines:
         if record is not None and isinstance(change, SetSchedule):
             # The record has only its summary.
             record = replace(record, change=change)
+        if record is None and isinstance(change, OfferSink):
+            start, end = get_range(ChangeRecord(change, timestamp))
+            loads = self._read_loads(change.direction, start, end)[:2]
+            if excess := find_fixed_prices(self.settings, change, timestamp, loads):
+                return ChangeResult("refused", excess, changes_price=True)
         excess = self.find_excess(record or ChangeRecord(change, timestamp))
         if not excess:
             return ChangeResult("applied")
@@ -331,17 +347,21 @@ class OwnedLines:
             self.refused_limits.add_refusal(change, result.excess[0])
         elif change.change_id not in self.records:
             update = self._record_change(change, timestamp)
-            if rows := update.limit_rows:
-                self._derive_cells(change.direction, rows[0][0], rows[-1][1])
-            for direction, subject, (step,) in update.functions:
-                if subject in (LIMIT_SUBJECT, CLOSURE_SUBJECT):
-                    self._derive_cells(direction, step.start, step.end)
-                else:
-                    self._derive_direction(direction)
+            if self.has_counter(change.direction):
+                self._derive_update(change.direction, update)
             if self.is_replicated:
                 self.settings.trim_trail(MAX_CHANGE_COUNT)
                 self.unsent_updates.append(update)
         return result
+
+    def _derive_update(self, direction: int, update: LineUpdate) -> None:
+        if rows := update.limit_rows:
+            self._derive_cells(direction, rows[0][0], rows[-1][1])
+        for _, subject, steps in update.functions:
+            if subject in (LIMIT_SUBJECT, CLOSURE_SUBJECT):
+                self._derive_cells(direction, steps[0].start, steps[0].end)
+            elif subject != PRICE_SUBJECT:
+                self._derive_direction(direction)
 
     def _record_change(self, change: LineChange, timestamp: int) -> LineUpdate:
         version = self.settings.take_version(self.get_recovery_epoch(), timestamp)
@@ -351,6 +371,8 @@ class OwnedLines:
             update = LineUpdate(version, records=[record], limit_rows=rows)
         else:
             update = convert_to_update(record)
+        if isinstance(change, OfferSink):
+            update = add_offer(self.settings, update, change, timestamp)
         self.settings.merge_update(update)
         return update
 
@@ -405,13 +427,16 @@ class OwnedLines:
 
     def derive_ledger(self) -> None:
         """Write the limits, closures, confirmations and quotas of `settings` into the ledger."""
-        for direction in self.initial_limits_kw:
+        for direction in self.list_counters():
             self._derive_direction(direction)
 
     def _derive_direction(self, direction: int) -> None:
         self._derive_cells(direction)
+        sink = self.settings.sinks.get(direction)
         self.ledger.quota_kw[self.ledger.owned_indexes[direction]] = [
-            self.settings.get_value(direction, operator_index, 0, NO_QUOTA_KW)
+            NO_QUOTA_KW * sink.is_open_to(operator_index)
+            if sink
+            else self.settings.get_value(direction, operator_index, 0, NO_QUOTA_KW)
             for operator_index in range(MAX_OPERATOR_COUNT)
         ]
 
@@ -429,6 +454,4 @@ class OwnedLines:
         tolerated_kw = np.full(end - start, self._get_tolerance(direction))
         for step in self.settings.list_steps(direction, LIMIT_SUBJECT, start, end):
             tolerated_kw[max(step.start - start, 0) : step.end - start] = step.tolerated_kw
-        if direction not in self._tolerated_kw:
-            self._tolerated_kw[direction] = np.zeros(RING_LENGTH, np.int64)
         self._tolerated_kw[direction][positions] = tolerated_kw

@@ -1,5 +1,6 @@
 """Counts the stored shifts toward a new site share or counter, with blocking reads."""
 
+import contextlib
 from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
@@ -10,6 +11,7 @@ from cerise.reservations.capacity.counter_recount import add_counter_outcomes, a
 from cerise.reservations.capacity.site_recount import add_site_usage, subtract_site_overlaps
 from cerise.reservations.capacity.site_usage import load_site_rows
 from cerise.reservations.records import join_rows
+from cerise.reservations.store.sealed_file import UnreadableFileError
 from cerise.reservations.store.shift_store import ShiftStore
 from cerise.reservations.store.view import select_rows
 from cerise.reservations.table.scanning import REFUSED_MASK, Selection
@@ -18,6 +20,15 @@ if TYPE_CHECKING:
     from cerise.reservations.state.state_machine import StateMachine
 
 
+@contextlib.contextmanager
+def _discard_unreadable_file() -> Iterator[None]:
+    try:
+        yield
+    except UnreadableFileError as error:
+        error.file.discard_corrupt()
+
+
+@_discard_unreadable_file()
 def recount_site_usage(machine: "StateMachine") -> None:
     """Make `site_kw` exact from `first_shared_interval` on."""
     lines, paired_parts = machine.lines, []
@@ -33,19 +44,26 @@ def recount_site_usage(machine: "StateMachine") -> None:
     subtract_site_overlaps(machine.arrays, _split_pairs(join_rows(paired_parts))[0])
 
 
-def recount_counter(machine: "StateMachine", counter: int) -> None:
-    """Give the empty `counter` the shifts that have not finished."""
+@_discard_unreadable_file()
+def recount_counters(machine: "StateMachine", selected_counter: int, counters: list[int]) -> None:
+    """Give the empty `counters` their unfinished shifts, all of which use `selected_counter`."""
     lines, paired_parts = machine.lines, []
     start_interval = min(lines.current_interval, lines.first_unfinished_interval)
-    selection = machine.select_counter(counter)._replace(start_interval=start_interval)
+    selection = machine.select_counter(selected_counter)._replace(start_interval=start_interval)
+
+    def add_rows(rows: Records, are_pairs: bool) -> None:
+        for counter in counters:
+            add_counter_usage(machine.arrays, counter, rows, are_pairs)
+
     for rows in _iterate_holding_rows(machine.store, selection):
         is_paired = rows["paired_id_high"] != 0
-        add_counter_usage(machine.arrays, counter, rows.compress(~is_paired), False)
+        add_rows(rows.compress(~is_paired), are_pairs=False)
         paired_parts.append(rows.compress(is_paired))
     pairs, others = _split_pairs(join_rows(paired_parts))
-    add_counter_usage(machine.arrays, counter, pairs, True)
-    add_counter_usage(machine.arrays, counter, others, False)
-    add_counter_outcomes(machine.arrays, counter, machine.unprotected.list_outcomes())
+    add_rows(pairs, are_pairs=True)
+    add_rows(others, are_pairs=False)
+    for counter in counters:
+        add_counter_outcomes(machine.arrays, counter, machine.unprotected.list_outcomes())
 
 
 def _iterate_holding_rows(store: ShiftStore, selection: Selection) -> Iterator[Records]:

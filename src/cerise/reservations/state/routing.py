@@ -1,6 +1,7 @@
 """Creates the arrays in which kernels read a Configuration."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.config.topology import LAST_INTERFACE_COUNTER
@@ -19,7 +20,7 @@ from cerise.reservations.table.layout import (
 )
 
 
-def create_routing(configuration: Configuration) -> Routing:
+def create_routing(configuration: Configuration, sink_checks: NDArray[np.uint16]) -> Routing:
     importers = np.zeros(NO_DIRECTION + 1, np.uint8)
     importers[: len(configuration.directions)] = [item[1] for item in configuration.directions]
     route_count = max([1, *map(len, configuration.routes)])
@@ -51,4 +52,6 @@ def create_routing(configuration: Configuration) -> Routing:
         round(3_600_000 * configuration.sharing.beyond_hours),
     )
     hints = create_hints(counter_count)
-    return Routing(importers, owners, weights, routes, hints, backoffs, refusals, search, settings)
+    return Routing(
+        importers, owners, weights, sink_checks, routes, hints, backoffs, refusals, search, settings
+    )

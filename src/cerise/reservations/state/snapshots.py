@@ -81,6 +81,8 @@ class Image(msgspec.Struct, frozen=True, array_like=True):
     unprotected: QueueImage = QueueImage()
     cold_region_count: int = 0
     quota_refusals: bytes = b""
+    # In the order of their rows, which follow the others in `cells`.
+    sink_counters: list[int] = []
 
 
 def create_image(machine: StateMachine) -> Image:
@@ -90,13 +92,14 @@ def create_image(machine: StateMachine) -> Image:
         # A reader of version 5 fails on further registers.
         del registers[VERSION_5_REGISTER_COUNT:]
     has_line_image = stores_line_changes_at_peers(machine.entry_version)
+    counters = lines.list_counters()
     return Image(
         machine.log_version,
         machine.configuration,
         tuple(registers),
         list(lines.initial_limits_kw.items()),
         [] if has_line_image else lines.list_records(),
-        bytes(view_bytes(lines.ledger.cells.reshape(-1))),
+        bytes(view_bytes(lines.ledger.cells[: len(counters)].reshape(-1))),
         lines.ledger.operator_kw.tobytes(),
         machine.streams.create_images(),
         bytes(view_bytes(machine.store.live_rows)),
@@ -110,6 +113,7 @@ def create_image(machine: StateMachine) -> Image:
         refused_limits=lines.refused_limits.list_refusals(),
         remote_site_ranges=dump_site_ranges(machine.routing.hints),
         quota_refusals=machine.routing.quota_refusals.tobytes().rstrip(b"\0"),
+        sink_counters=counters[len(lines.initial_limits_kw) :],
         cold_region_count=machine.recovery.cold_region_count,
         recovered_acceptances=machine.recovery.accepted_shifts.tobytes(),
     )
@@ -179,11 +183,12 @@ def restore_machine(
     for change, excess in image.refused_limits:
         lines.refused_limits.add_refusal(change, excess)
     machine.apply_configuration(image.configuration)
+    lines.add_sinks(image.sink_counters)
     machine.recovery.cold_region_count = image.cold_region_count
     machine.recovery.accepted_shifts = np.frombuffer(image.recovered_acceptances, BOOKING_DTYPE)
     if image.format_version > 2:
         open_rows = np.frombuffer(bytearray(image.open_rows), ROW_DTYPE)
-        view_bytes(lines.ledger.cells.reshape(-1))[:] = image.cells
+        view_bytes(lines.ledger.cells.reshape(-1))[: len(image.cells)] = image.cells
         view_bytes(machine.routing.hints.free_kw.reshape(-1))[:] = image.remote_free_kw
         view_bytes(machine.routing.backoffs)[:] = image.backoffs
         refusals = view_bytes(machine.routing.quota_refusals.reshape(-1))

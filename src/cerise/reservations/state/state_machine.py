@@ -86,13 +86,12 @@ from cerise.reservations.state.hints import load_hints
 from cerise.reservations.state.line_replication import LineReplication
 from cerise.reservations.state.lines import OwnedLines
 from cerise.reservations.state.outcome_queue import UnprotectedOutcomes
-from cerise.reservations.state.recounting import recount_counter, recount_site_usage
+from cerise.reservations.state.recounting import recount_counters, recount_site_usage
 from cerise.reservations.state.refused_limits import INVALID_EXCESS
 from cerise.reservations.state.routing import create_routing
 from cerise.reservations.state.streams import Streams
 from cerise.reservations.store.file_set import FileSet
 from cerise.reservations.store.retention import StoreTimes
-from cerise.reservations.store.sealed_file import UnreadableFileError
 from cerise.reservations.store.shift_store import (
     FrozenTable,
     ShiftStore,
@@ -155,7 +154,7 @@ class StateMachine:
         # The bound on the messages to one peer that the current entry has reserved room for.
         self._operation_count = 0
         self.store = ShiftStore(np.empty(0, ROW_DTYPE), FileSet())
-        self.routing = create_routing(self.configuration)
+        self.routing = create_routing(self.configuration, self.line_replication.sink_checks)
         self.outputs = _create_outputs(0)
         self.recovery = Recovery(self)
         self.arrays = create_reference(self._collect_arrays())
@@ -327,7 +326,7 @@ class StateMachine:
     def apply_configuration(self, configuration: Configuration) -> None:
         if configuration.revision > self.configuration.revision:
             self.configuration = configuration
-            self.routing = create_routing(configuration)
+            self.routing = create_routing(configuration, self.line_replication.sink_checks)
             self.lines.add_directions(configuration)
             self.streams.add_regions(len(configuration.routes))
             self._set_register("operator_share_percent", configuration.sharing.operator_percent)
@@ -400,13 +399,10 @@ class StateMachine:
         if inherits_holds:
             inherit_holds(self.arrays)
         self.advance_time(time_ms)
-        try:
-            if self._get_first_counted_interval() < first_counted_interval:
-                recount_site_usage(self)
-            for counter in filter(self.list_members, new_counters):
-                recount_counter(self, counter)
-        except UnreadableFileError as error:
-            error.file.discard_corrupt()
+        if self._get_first_counted_interval() < first_counted_interval:
+            recount_site_usage(self)
+        for counter in filter(self.list_members, new_counters):
+            recount_counters(self, counter, [counter])
         self.recovery.start_entry(
             previous_registers, known_region_count, batch.epoch, self.configuration.epochs
         )
@@ -422,11 +418,22 @@ class StateMachine:
             self.lines.apply_change(change, time_ms << TIMESTAMP_COUNTER_BITS)
             for change in batch.changes
         ]
+        if batch.changes:
+            self._add_sinks()
         if batch.changes and stores_line_changes_at_peers(batch.format_version):
             self.line_replication.send_updates()
         elif batch.changes and detects_rollbacks(batch.format_version):
             send_change_markers(self.arrays)
         return results
+
+    def _add_sinks(self) -> None:
+        """Book the new sinks of the line settings from now on."""
+        lines = self.lines
+        if counters := lines.add_sinks(sorted(lines.settings.sinks)):
+            self.refresh_arrays()
+            # Otherwise a sink's terms precede its shifts, also in the stream of their source.
+            if lines.settings.unconfirmed_epoch > 0 or self.recovery.restoring_mask != 0:
+                recount_counters(self, SINK_COUNTER_BASE, counters)
 
     def _send_line_settings(self) -> None:
         self.line_replication.send_receipts()
@@ -503,6 +510,8 @@ class StateMachine:
         if self.line_replication.receive_messages(
             peer, data.data, region_count, self.recovery.restoring_mask
         ):
+            if self.recovery.restoring_mask != 0:
+                self._add_sinks()
             deferrals = (
                 np.array(deferred_sequences, np.int64) if deferred_sequences else _NO_SEQUENCES
             )

@@ -1,28 +1,40 @@
 """Checks a line change before it can enter the log, where it would stay for good."""
 
+import re
+
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.config.version_rules import stores_line_changes_at_peers
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol.codes import (
     INTERVAL_MS,
     MAX_POWER_KW,
+    SINK_COUNTER_BASE,
     SITE_INDEX_BITS,
     TIMESTAMP_COUNTER_BITS,
 )
 from cerise.protocol.control import (
+    MAX_PRICE,
     AcknowledgeSite,
     AttestStopped,
     ConfirmLimits,
     LimitSetting,
     LineChange,
+    OfferSink,
     SetClosed,
     SetLimit,
     SetQuota,
     SetSchedule,
 )
+from cerise.protocol.sink_names import compute_counter, normalize_name
+from cerise.protocol.sinks import CONTRACT_PATTERN
 from cerise.reservations.state.audit_trail import VersionedRecord
 from cerise.reservations.state.limit_rows import summarize_change
-from cerise.reservations.state.line_settings import LIMIT_SUBJECT, convert_to_update
+from cerise.reservations.state.line_settings import (
+    LIMIT_SUBJECT,
+    PRICE_SUBJECT,
+    SinkTerms,
+    convert_to_update,
+)
 from cerise.reservations.state.lines import MAX_CHANGE_COUNT, OwnedLines
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.step_function import NO_VERSION, UNBOUNDED_INTERVAL
@@ -32,6 +44,8 @@ MAX_ACKNOWLEDGEMENT_COUNT = 2000
 MAX_ATTESTATION_COUNT = 10_000
 # More than a year of 5-minute steps.
 MAX_STEP_COUNT = 120_000
+# For each operator and region. Every snapshot copies 48 KiB of each sink.
+MAX_OWNED_SINK_COUNT = 32
 _MAX_INTERVAL = 2**32 - 1
 
 
@@ -47,6 +61,9 @@ def check_texts(change: LineChange) -> None:
 
 def check_limit_form(change: LimitSetting, log_version: int) -> None:
     """Raise InputError if no entry of `log_version` can hold `change`, even as an invalid one."""
+    if isinstance(change, OfferSink):
+        for name in ("name", "contract", "operator_indexes"):
+            check_range(f"length of {name}", len(getattr(change, name) or ()), 0, MAX_TEXT_LENGTH)
     if change.cap and change.curtail:
         raise InputError("cap and curtail exclude each other; set one of them")
     if isinstance(change, SetSchedule):
@@ -61,11 +78,11 @@ def check_limit_form(change: LimitSetting, log_version: int) -> None:
             previous_end = end
     elif change.schedule is not None:
         raise InputError("schedule is only set in the audit trail; omit it")
-    elif not change.cap:
+    elif not (change.cap or isinstance(change, OfferSink)):
         return
     if not stores_line_changes_at_peers(log_version):
         raise InputError(
-            "caps and schedules need cluster version 6; run `cerise member activate` first"
+            "caps, schedules and sinks need cluster version 6; run `cerise member activate` first"
         )
 
 
@@ -91,7 +108,9 @@ def check_regions_restored(change: LineChange, machine: StateMachine) -> None:
 def check_change(change: LineChange, lines: OwnedLines) -> None:
     """Raise InputError unless `change` can be applied."""
     check_texts(change)
-    if change.direction not in lines.initial_limits_kw:
+    if change.direction >= SINK_COUNTER_BASE or isinstance(change, OfferSink):
+        _check_sink_change(change, lines)
+    elif change.direction not in lines.initial_limits_kw:
         raise InputError(
             f"direction={change.direction} is not exported by this region; "
             "send the change to the region at the start of the direction"
@@ -143,6 +162,56 @@ def check_change(change: LineChange, lines: OwnedLines) -> None:
     elif not isinstance(change, ConfirmLimits):
         _check_range_change(change, lines.current_interval)
     _check_capacity(change, lines, record_count)
+
+
+def _check_sink_change(change: LineChange, lines: OwnedLines) -> None:
+    sink = lines.settings.sinks.get(change.direction)
+    if isinstance(change, ConfirmLimits) and sink is not None:
+        return
+    if not isinstance(change, OfferSink):
+        raise InputError("the sink is unknown, or takes no such change; see `cerise sink list`")
+    name = change.name
+    if normalize_name(name) != name or compute_counter(name) != change.direction:
+        raise InputError(f"direction={change.direction} is not that of sink={name!r}")
+    check_range("price", change.price, -MAX_PRICE, MAX_PRICE)
+    for operator_index in change.operator_indexes or ():
+        check_range("operator_index", operator_index, 0, MAX_OPERATOR_COUNT - 1)
+    if re.fullmatch(CONTRACT_PATTERN, change.contract or "") is None:
+        raise InputError(
+            "contract is invalid; use up to 64 ASCII letters, digits, spaces and ._:/#-, starting "
+            "with a letter or digit"
+        )
+    has_bounded_price = change.price is not None and change.end_interval is not None
+    if (
+        has_bounded_price
+        and lines.settings.count_steps(change.direction, PRICE_SUBJECT) >= MAX_STEP_COUNT
+    ):
+        raise InputError(
+            f"the sink has {MAX_STEP_COUNT} prices; replace the far ones by an offer without an end"
+        )
+    if sink is not None:
+        _check_same_terms(change, sink)
+        return
+    owners = [each.owner_index for each in lines.settings.sinks.values()]
+    if change.direction == SINK_COUNTER_BASE:
+        raise InputError(f"sink={name!r} would get a reserved number; choose another name")
+    if owners.count(change.owner_index) >= MAX_OWNED_SINK_COUNT:
+        raise InputError(
+            f"the operator has {MAX_OWNED_SINK_COUNT} sinks in this region; offer one of those"
+        )
+
+
+def _check_same_terms(offer: OfferSink, sink: SinkTerms) -> None:
+    if (sink.name, sink.owner_index) != (offer.name, offer.owner_index):
+        raise InputError(
+            f"sink={offer.name!r} or its number is taken in this region; choose another name"
+        )
+    for field in ("operator_indexes", "contract"):
+        if getattr(offer, field) not in (None, getattr(sink, field)):
+            raise InputError(
+                f"the {field.replace('_indexe', '')} of sink {sink.name} cannot change; repeat or "
+                "omit them, or offer a sink with another name"
+            )
 
 
 def _check_schedule(change: SetSchedule, lines: OwnedLines) -> None:

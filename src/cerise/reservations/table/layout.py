@@ -316,6 +316,8 @@ class Routing(NamedTuple):
     importers: NDArray[np.uint8]  # direction -> the region at its end
     owners: NDArray[np.uint8]  # direction or interface -> the region that books it, or NO_REGION
     weights: NDArray[np.int32]  # [interface index, direction], for every region's interfaces
+    # [region, sink number] -> `sink_names.compute_check`, or 0 unless the log has such a sink.
+    sink_checks: NDArray[np.uint16]
     routes: NDArray[np.uint8]  # [destination, route index, hop], padded with NO_DIRECTION
     # The hints that the log has carried, less what flexible shifts have taken since.
     hints: Hints

@@ -43,7 +43,7 @@ class Selection(NamedTuple):
     last_timestamp: int = MAX_INTEGER
     source: int = ANY
     # A counter. For an interface or a sink, the route must have one of the directions whose bits
-    # are set in `direction_masks`. That is the last line to a sink.
+    # are set in `direction_masks`. That is the last line to a sink. SINK_COUNTER_BASE is any sink.
     direction: int = ANY
     operator_index: int = ANY
     site_key: int = ANY
@@ -78,7 +78,8 @@ def is_route_selected(route: Any, selection: Selection) -> Any:
         return selection.direction == ANY or has_direction(route, selection.direction)
     first_hop, hop_count = 0, count_hops(route)
     if selection.direction >= SINK_COUNTER_BASE:
-        if get_sink(route) != selection.direction - SINK_COUNTER_BASE:
+        sink, selected_sink = get_sink(route), selection.direction - SINK_COUNTER_BASE
+        if sink == 0 or (selected_sink != 0 and sink != selected_sink):
             return False
         first_hop = hop_count - 1
     for hop in range(first_hop, hop_count):

@@ -26,13 +26,13 @@ def _get_min_power_kw(request: Record) -> Any:
 
 @compile_subroutine
 def count_alternatives(request: Record) -> Any:
-    return 0 if request.alternative_count == SINK_REQUEST_MARK else request.alternative_count + 0
+    return 0 if request.alternative_count >= SINK_REQUEST_MARK else request.alternative_count + 0
 
 
 @compile_subroutine
 def get_requested_sink(request: Record) -> Any:
     """Return the number of the sink that `request` names, or 0."""
-    if request.alternative_count != SINK_REQUEST_MARK:
+    if request.alternative_count < SINK_REQUEST_MARK:
         return 0
     return request.alternative_destinations[0] | np.int64(request.alternative_destinations[1]) << 8
 
@@ -61,7 +61,7 @@ def find_choice_validation_error(state: State, request: Record) -> int:
         return InvalidField.MIN_POWER.value
     if request.max_delay_intervals < 0:
         return InvalidField.LATEST_START.value
-    has_sink = request.alternative_count == SINK_REQUEST_MARK
+    has_sink = request.alternative_count >= SINK_REQUEST_MARK
     has_sink = has_sink and has_further_counters(state.registers[0].entry_version)
     if request.alternative_count >= MAX_DESTINATION_COUNT and not has_sink:
         return InvalidField.DESTINATIONS.value
@@ -76,12 +76,19 @@ def find_choice_validation_error(state: State, request: Record) -> int:
         for earlier_rank in range(rank):
             if get_destination(request, earlier_rank) == destination:
                 return InvalidField.DESTINATIONS.value
-    if has_sink and (
-        get_requested_sink(request) == 0
-        or state.routing.routes[request.destination, 0, MAX_SINK_HOP_COUNT] != NO_DIRECTION
-    ):
-        return InvalidField.SINK.value
     return InvalidField.NONE.value
+
+
+@compile_subroutine
+def has_invalid_sink(state: State, request: Record) -> Any:
+    """Return whether a valid reservation names a sink that this region cannot send it to."""
+    if request.alternative_count < SINK_REQUEST_MARK:
+        return False
+    check = request.alternative_count | np.int64(request.alternative_destinations[2]) << 8
+    return (
+        state.routing.sink_checks[request.destination, get_requested_sink(request)] != check
+        or state.routing.routes[request.destination, 0, MAX_SINK_HOP_COUNT] != NO_DIRECTION
+    )
 
 
 @compile_subroutine

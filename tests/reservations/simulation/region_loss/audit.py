@@ -4,6 +4,7 @@ import math
 
 from cerise.protocol import control
 from cerise.protocol.codes import Kind, Status
+from cerise.protocol.sink_names import compute_counter
 from tests.reservations.simulation.grid import START_INTERVAL, check_replica
 from tests.reservations.simulation.region_loss.record import LIMIT
 from tests.reservations.simulation.region_loss.workload import (
@@ -11,6 +12,21 @@ from tests.reservations.simulation.region_loss.workload import (
     SPARE_INTERVAL,
     create_totals_call,
 )
+
+
+def _convert_sink_report(sink, start_interval, count):
+    """A sink reports its held power as booked, so a hold that stays fails the recount."""
+    limit_kw, reserved_kw = [0] * count, [0] * count
+    for period in sink.periods:
+        for index in range(
+            period.start_interval - start_interval, period.end_interval - start_interval
+        ):
+            limit_kw[index], reserved_kw[index] = period.limit_kw, period.reserved_kw
+    columns = limit_kw, reserved_kw, [0] * count, [False] * count
+    counter = compute_counter(sink.name)
+    return control.DirectionReport(
+        counter, *columns, {}, [], [], sink.unconfirmed, sink.recovery_epoch
+    )
 
 
 class Audit:
@@ -59,7 +75,13 @@ class Audit:
         count = END_INTERVAL + 1 - start_interval
         call = control.ListLines(start_interval=start_interval, interval_count=count)
         exports = self._read_exports((region, call) for region in self._run.regions)
-        return [report for export in exports for report in export.pages[0].directions]
+        reports = [report for export in exports for report in export.pages[0].directions]
+        if self._record.sink_names:
+            call = control.ListSinks(start_interval=start_interval, interval_count=count)
+            exports = self._read_exports((region, call) for region in self._run.regions)
+            sinks = (sink for export in exports for sink in export.pages[0].sinks)
+            reports += [_convert_sink_report(sink, start_interval, count) for sink in sinks]
+        return reports
 
     def confirm_lines(self):
         """Follow the manual after overlapping losses, and then fill the lines again."""
@@ -116,7 +138,7 @@ class Audit:
         self._release_revoked_shifts()
         self._probe_lines()
         checker.check_answers()
-        if self._run.topology.interfaces:
+        if len(self._record.counter_regions) > self._run.topology.direction_count:
             # The probes hold their destinations' counters until the decisions arrive there.
             self._run.simulation.run_for(0.1)
         # The listing takes simulated time, in which the next interval may begin.
@@ -128,7 +150,7 @@ class Audit:
             (region, call)
             for region, direction in owners
             for call in (
-                control.ScanShifts(filter=control.ShiftFilter(direction=direction)),
+                control.ScanShifts(filter=control.ShiftFilter(direction=direction, caller_index=0)),
                 create_totals_call(direction, START_INTERVAL + 1),
                 create_totals_call(direction, END_INTERVAL),
             )

@@ -22,6 +22,7 @@ from cerise.protocol import control
 from cerise.protocol.codes import (
     INTERVAL_MS,
     NO_DIRECTION,
+    SINK_COUNTER,
     SITE_INDEX_BITS,
     TIMESTAMP_COUNTER_BITS,
     Reason,
@@ -161,7 +162,7 @@ class Checker:
 
     def _may_get_no_vote(self, shift, answer):
         """Return whether a region other than the source books a counter of the shift."""
-        counters = self._record.list_charges(answer.route)
+        counters = self._record.list_charges(answer.route, shift.sink)
         return {self._record.counter_regions[each] for each in counters} != {shift.source}
 
     def _find_unfounded_answer(self, shift, answer):
@@ -171,7 +172,7 @@ class Checker:
         if answer.reason in (Reason.REGION_RECOVERED, Reason.LINE_UNCONFIRMED):
             return "the recovery was not exact"
         period = shift.start_seconds, answer.received_seconds
-        charges = self._record.list_charges(answer.route)
+        charges = self._record.list_charges(answer.route, shift.sink)
         if answer.reason == Reason.CURTAILED and not any(
             self._was_lowered(counter, *period) for counter in charges
         ):
@@ -194,13 +195,16 @@ class Checker:
         self._counts["lost_revocations"] += Status.REVOKED in statuses - {last.status}
         if (first := shift.find_answer(Status.ACCEPTED)) is not None:
             self._counts["acceptances"] += 1
+            self._counts["acceptances_in_sinks"] += shift.sink is not None
             self._counts["replacements"] += shift.base is not None
             self._counts["partial_grants"] += first.grant[0] < shift.request["power_kw"].item()
             is_outdated = self._faults.is_lost(first.group, first.sent_seconds)
             self._counts["acceptances_by_replaced_groups"] += is_outdated
         if (first := shift.find_answer(Status.REFUSED)) is not None:
             self._counts[f"refusals_{first.reason.name.lower()}"] += 1
-            if first.limiting_counter:
+            if first.limiting_counter == SINK_COUNTER:
+                self._counts[f"{first.reason.name.lower()}_in_sinks"] += 1
+            elif first.limiting_counter:
                 is_at_end = self._record.counter_regions[first.limiting_counter] == first.grant[2]
                 self._counts[f"{first.reason.name.lower()}_in_destinations"] += is_at_end
         self._counts[f"{last.status.name.lower()}_shifts"] += 1
@@ -214,7 +218,7 @@ class Checker:
         self._check_final_rows(final_rows)
         for export in scans:
             if (direction := export.call.filter.direction) is not None:
-                expected = {k: x for k, x in final_rows.items() if self._uses(x, direction)}
+                expected = {k: x for k, x in final_rows.items() if self._uses(k, x, direction)}
                 assert read_rows(export) == expected, f"line {direction} exports other rows"
         final_totals = {(x.region, x.call): x for x in final_exports if x not in scans}
         for export in final_totals.values():
@@ -225,8 +229,9 @@ class Checker:
             elif not any(self._faults.is_lost(x, export.received_seconds) for x in export.groups):
                 self._check_totals(export, final_totals[export.region, export.call])
 
-    def _uses(self, row, counter):
-        return counter in self._record.list_charges(row.acceptance[2])
+    def _uses(self, id_low, row, counter):
+        sink = self._record.shifts[id_low].sink
+        return counter in self._record.list_charges(row.acceptance[2], sink)
 
     def _check_final_rows(self, final_rows):
         replaced_ids = []
@@ -283,7 +288,7 @@ class Checker:
             decided_ms, (power_kw, start, _), route = row.acceptance
             end = min(start + shift.request["interval_count"].item(), shift_filter.end_interval)
             is_own = shift_filter.direction is None and shift.source == export.region
-            if (is_own or self._uses(row, shift_filter.direction)) and start < end:
+            if (is_own or self._uses(id_low, row, shift_filter.direction)) and start < end:
                 end_ms = min(end * INTERVAL_MS, row.termination[0] if row.termination else math.inf)
                 energy_kw_ms = power_kw * max(end_ms - max(start * INTERVAL_MS, decided_ms), 0)
                 key = shift.site_key >> SITE_INDEX_BITS, route
@@ -309,6 +314,8 @@ class Checker:
             for subject, value in values.items():
                 expected = self._record.list_possible_values((direction, subject), math.inf)
                 assert value in expected, f"an applied setting is lost: {direction}, {subject}"
+            if direction in self._record.sink_names:
+                continue
             trail = report.changes + report.acknowledgements + report.attestations
             recorded_ids = {record.change.change_id for record in trail}
             for change in changes_by_direction[direction]:

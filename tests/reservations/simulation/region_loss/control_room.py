@@ -68,6 +68,10 @@ class ControlRoom:
 
     def _create_call(self, call_type, direction, **fields):
         change_id = next(self._change_ids)
+        if (name := self._record.sink_names.get(direction)) is not None:
+            fields["caller_index"] = 0
+            if call_type is control.SetLimit:
+                call_type, fields["name"] = control.OfferSink, name
         return call_type(change_id=change_id, direction=direction, actor="", reason="", **fields)
 
     def _submit_change(self, change, repeat_probability, key=None):

@@ -7,6 +7,7 @@ from fractions import Fraction
 from typing import NamedTuple
 
 from cerise.protocol.codes import Reason, Status
+from cerise.protocol.sink_names import compute_counter
 from tests.reservations.simulation.clients import History, SiteShift
 
 LIMIT, CLOSURE = "limit", "closure"
@@ -24,7 +25,7 @@ class Answer(NamedTuple):
     # (power_kw, start_interval, destination)
     grant: tuple
     route: tuple
-    # The interface that a refusal or revocation names, or 0.
+    # The interface or sink that a refusal or revocation names, or 0.
     limiting_counter: int
 
     @property
@@ -49,6 +50,8 @@ class RecordedShift(SiteShift):
     cancellation_seconds: float = math.inf
     # The result of `Record.list_charges` for the accepted route.
     charges: dict = field(default_factory=dict)
+    # The counter of its sink.
+    sink: int | None = None
 
     @property
     def load_kw(self):
@@ -94,9 +97,10 @@ class Record(History):
     def __init__(self, limit_kw, get_current_interval, topology):
         super().__init__(limit_kw, get_current_interval)
         self._interfaces = {253 - index: x for index, x in enumerate(topology.interfaces)}
-        # The region of each line direction and interface.
+        # The region of each line direction, interface and sink.
         self.counter_regions = {x: y.source for x, y in enumerate(topology.list_directions())}
         self.counter_regions |= {x: y.region_index for x, y in self._interfaces.items()}
+        self.sink_names = {}
         # By (direction, subject), oldest first. A quota's subject is the operator's index.
         self.changes = defaultdict(list)
         # Attestations and operators' acknowledgements.
@@ -108,9 +112,16 @@ class Record(History):
         # Sites may run shifts on these that no region knows, until their owners have asked them.
         self.unconfirmed_directions = set()
 
-    def list_charges(self, route):
+    def add_sink(self, name, region):
+        self.sink_names[compute_counter(name)] = name
+        self.counter_regions[compute_counter(name)] = region
+
+    def list_charges(self, route, sink=None):
         """Return (line direction, weight) for each counter that a shift on `route` uses."""
-        return {direction: (direction, 1) for direction in route} | {
+        charges = {direction: (direction, 1) for direction in route}
+        if sink is not None and route:
+            charges[sink] = route[-1], 1
+        return charges | {
             counter: (direction, Fraction(weight, 1000))
             for counter, interface in self._interfaces.items()
             for direction, weight in zip(interface.directions, interface.weights, strict=True)
@@ -138,7 +149,7 @@ class Record(History):
         if shift.is_running:
             self._add_load(shift, -1)
         shift.grant, shift.route = answer.grant, answer.route
-        shift.charges = self.list_charges(answer.route)
+        shift.charges = self.list_charges(answer.route, shift.sink)
         if shift.base is not None:
             self.stop_load(shift.base)
         if not shift.has_stopped:

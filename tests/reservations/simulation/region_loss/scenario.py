@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from cerise.config.topology import Interface, Operator
 from cerise.protocol.codes import INTERVAL_SECONDS, Kind, Reason, Status
+from cerise.protocol.sink_names import compute_counter
 from cerise.reservations.recovery import watermarks
 from cerise.reservations.state import outcome_queue, streams
 from cerise.reservations.store import table_pool
@@ -19,7 +20,7 @@ from tests.reservations.simulation.region_loss.checker import Checker
 from tests.reservations.simulation.region_loss.control_room import ControlRoom
 from tests.reservations.simulation.region_loss.deployment import Deployment, DiskCopy
 from tests.reservations.simulation.region_loss.gateway import Gateway
-from tests.reservations.simulation.region_loss.record import Record
+from tests.reservations.simulation.region_loss.record import LIMIT, Record
 from tests.reservations.simulation.region_loss.sites import OPERATOR_COUNT, Sites
 from tests.reservations.simulation.region_loss.workload import (
     LIMIT_KW,
@@ -90,6 +91,14 @@ class RegionLossScenario:
         self.faults = _NodeFaults(simulation)
         self.node_faults_per_second = 0
         self.backups = defaultdict(list)
+
+    def offer_sinks(self, regions):
+        """Give each of `regions` a sink with the limit of a line."""
+        self.wait_until_serving()
+        for region in regions:
+            self.record.add_sink(name := f"sink{region}", region)
+            self.control_room.change_setting(compute_counter(name), LIMIT, LIMIT_KW, 1)
+        self.wait_for_clients()
 
     def run(self):
         generator = self.generator
@@ -405,4 +414,7 @@ def run_random_scenario(seed, has_further_counters=False, scenario_type=RegionLo
         shrink_store((100, 2, 0)[seed % 3]) if seed % 8 == 7 else contextlib.nullcontext(),
     ):
         options = {"create_interfaces": _draw_interfaces} if has_further_counters else {}
-        return scenario_type(seed, **options).run()
+        run = scenario_type(seed, **options)
+        if has_further_counters:
+            run.offer_sinks([region for region in run.regions if run.generator.random() < 0.7])
+        return run.run()

@@ -34,7 +34,8 @@ def run_script(script, seed, scenario_type=RegionLossScenario):
 
 
 def _request_line(run, source, destination, interval=SPARE_INTERVAL):
-    shift = run.sites.create_shift(source, destination, LIMIT_KW, interval)
+    sink = next(iter(run.record.sink_names), None)
+    shift = run.sites.create_shift(source, destination, LIMIT_KW, interval, sink=sink)
     run.sites.submit(shift, repeat_probability=0)
     return shift
 
@@ -184,6 +185,12 @@ def lose_importing_region(run):
     run.wait_for_clients()
     run.deployment.heal_links([(2, 1)])
     run.wait_until_serving()
+
+
+def lose_hosting_region(run):
+    """The same for a sink, whose offer the other source restores."""
+    run.offer_sinks([1])
+    lose_importing_region(run)
 
 
 def lose_interface_release(run):

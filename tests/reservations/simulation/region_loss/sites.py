@@ -22,7 +22,9 @@ class Sites:
         # Called with a revoked shift whose site does not react.
         self.handle_silent_site = lambda _shift: None
 
-    def create_shift(self, source, destination, power_kw, start_interval, base=None, **options):
+    def create_shift(
+        self, source, destination, power_kw, start_interval, base=None, sink=None, **options
+    ):
         generator, shifts = self._generator, self._record.shifts
         site_key = generator.randrange(OPERATOR_COUNT) << SITE_INDEX_BITS | len(shifts) + 1
         request = create_request(
@@ -33,9 +35,10 @@ class Sites:
             id_low=generator.getrandbits(64),
             replaces=base and base.request,
             site_key=base.site_key if base else site_key,
+            sink=self._record.sink_names.get(sink),
             **options,
         )
-        shift = RecordedShift(source, request, self._simulation.now, base=base)
+        shift = RecordedShift(source, request, self._simulation.now, base=base, sink=sink)
         shift.attested_directions.update(base.attested_directions if base else ())
         shifts[shift.id_low] = shift
         return shift

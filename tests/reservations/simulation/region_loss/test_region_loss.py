@@ -12,7 +12,8 @@ _COUNTER_SEED_COUNT = 6
 _SCRIPT_SEED_COUNT = 3
 _COUNTER_EVENTS = """
     capacity_in_destinations line_closed_in_destinations running_shifts_of_lost_destinations
-    replacements partial_grants revoked_shifts
+    replacements partial_grants revoked_shifts acceptances_in_sinks sink_capacity_in_sinks
+    applied_OfferSink
 """
 _EXPECTED_EVENTS = """
     runs_with_2_regions runs_with_3_regions runs_with_4_regions runs_with_5_regions
@@ -43,7 +44,7 @@ def test_no_answer_is_lost_and_no_line_is_overloaded():
     assert _list_missing_events(counts) == []
 
 
-def test_no_interface_is_overloaded():
+def test_no_interface_or_sink_is_overloaded():
     seeds = range(_COUNTER_SEED_COUNT)
     counts = sum((scenario.run_random_scenario(seed, True) for seed in seeds), Counter())
 
@@ -73,6 +74,7 @@ _RULES = [
         scripts.lose_importing_region,
         r"overloaded line: \(253",
     ),
+    (removals.remove_guard_of_rebuilding_destinations, scripts.lose_hosting_region, "overloaded"),
     (
         removals.remove_held_releases_of_interfaces,
         scripts.lose_interface_release,

@@ -47,13 +47,21 @@ class Workload:
         start = start or self._simulation.get_true_time_ms() // INTERVAL_MS + 1
         for line in self._directions:
             arguments = line.source, line.destination, LIMIT_KW, start
+            for sink in self._record.sink_names:
+                if self._record.counter_regions[sink] == line.destination:
+                    shift = self._sites.create_shift(*arguments, sink=sink, min_power_kw=1)
+                    self._sites.submit(shift)
             self._sites.submit(self._sites.create_shift(*arguments, min_power_kw=1))
 
     def list_neighbors(self, region):
         return [each.destination for each in self._directions if each.source == region]
 
-    def _choose_direction(self):
-        regions = self._record.counter_regions
+    def _choose_direction(self, includes_sinks=False):
+        regions = {
+            counter: region
+            for counter, region in self._record.counter_regions.items()
+            if includes_sinks or counter not in self._record.sink_names
+        }
         owned = [counter for counter, region in regions.items() if region == self.target]
         return self._generator.choice(owned if self._generator.random() < 0.8 else list(regions))
 
@@ -81,6 +89,11 @@ class Workload:
     def _create_shift(self, source, destination, **options):
         generator = self._generator
         start_interval = self._simulation.get_true_time_ms() // INTERVAL_MS
+        sinks = [
+            x for x in self._record.sink_names if self._record.counter_regions[x] == destination
+        ]
+        if sinks and generator.random() < 0.6:
+            options |= {"sink": sinks[0], "alternatives": ()}
         return self._sites.create_shift(
             source,
             destination,
@@ -142,7 +155,7 @@ class Workload:
             change_setting(relaxed_kw)
 
         change_setting = partial(
-            self._control_room.change_setting, self._choose_direction(), subject
+            self._control_room.change_setting, self._choose_direction(subject == LIMIT), subject
         )
         change_setting(restricted_kw)
         if self._generator.random() < 0.8:
@@ -167,6 +180,9 @@ class Workload:
 def create_totals_call(direction, end_interval):
     return control.ReadTotals(
         filter=control.ShiftFilter(
-            direction=direction, start_interval=START_INTERVAL, end_interval=end_interval
+            direction=direction,
+            start_interval=START_INTERVAL,
+            end_interval=end_interval,
+            caller_index=0,
         )
     )
