@@ -26,6 +26,7 @@ TRACE_HEADER = (
 NORTH_TO_CENTRAL = 0
 CENTRAL_TO_SOUTH = 2
 MARKER = 7
+SINK_LIMIT_KW = 200_000
 KIND_BY_ACTION = {
     Action.CANCEL: Kind.CANCEL,
     Action.LOOKUP: Kind.LOOKUP,
@@ -35,7 +36,9 @@ KIND_BY_ACTION = {
 
 def create_observations(topology=TOPOLOGY, **fields: Any) -> Observations:
     """Describe a run that starts at Unix time 0, with empty lines."""
-    limits_kw = np.repeat([[each.limit_kw] for each in topology.list_directions()], 577, axis=1)
+    limits_kw = [each.limit_kw for each in (*topology.list_directions(), *topology.interfaces)]
+    limits_kw += [SINK_LIMIT_KW] * len(topology.regions) * ("sink_name" in fields)
+    limits_kw = np.repeat(np.transpose([limits_kw]), 577, axis=1)
     lines = LineState(0, *(table.tolist() for table in (limits_kw, 0 * limits_kw, 0 * limits_kw)))
     return Observations(
         topology=topology,

@@ -94,6 +94,12 @@ _check_times_option = click.option(
     help="Also send partial, flexible and replacing requests, which servers of 0.1.0 refuse.",
 )
 @click.option(
+    "--interfaces", "has_interfaces", is_flag=True, help="Add interfaces to the default topology."
+)
+@click.option(
+    "--sinks", "has_sinks", is_flag=True, help="Offer a sink in each region, and book it."
+)
+@click.option(
     "--record",
     "record_directory",
     type=LocalPath(file_okay=False, resolve_path=True),
@@ -117,6 +123,8 @@ def command(
     window_index: int,
     should_check_models: bool,
     is_flexible: bool,
+    has_interfaces: bool,
+    has_sinks: bool,
     record_directory: Path | None,
     should_check_times: bool,
 ) -> None:
@@ -131,6 +139,8 @@ def command(
             "--topology and every --kind but mass-curtailment need a local cluster; "
             "omit them or --cluster"
         )
+    if has_interfaces and (cluster_directory or topology_path):
+        raise InputError("--interfaces needs the default topology; any other has its own checked")
     if cluster_directory is None and fault_count * gap_seconds > MAX_RUN_SECONDS / 2:
         raise InputError(
             f"--faults {fault_count} at --gap {gap_seconds:g} take over {MAX_RUN_SECONDS // 2} s; "
@@ -150,6 +160,8 @@ def command(
         window_index=window_index,
         should_check_models=should_check_models,
         is_flexible=is_flexible,
+        has_interfaces=has_interfaces,
+        has_sinks=has_sinks,
         record_directory=record_directory,
     )
     if cluster_directory is None:

@@ -125,6 +125,7 @@ _TEXT_KEYS = (
     is_flag=True,
     help="Make half of the requests partial, flexible or replacing ones.",
 )
+@click.option("--sinks", is_flag=True, help="Book a sink with each request without alternatives.")
 @click.option(
     "--retry-overload/--no-retry-overload",
     default=True,
@@ -265,6 +266,7 @@ def _parse_options(
     servers: Path | None,
     upgrade_to: Path | None,
     flexible: bool,
+    sinks: bool,
     retry_overload: bool,
     careless_operators: int,
     batch_size: int,
@@ -320,6 +322,7 @@ def _parse_options(
         batch_size=batch_size,
         seed=seed,
         is_flexible=flexible,
+        sink_name="shift-benchmark" if sinks and not trace else None,
         burst_factor=burst,
         burst_seconds=min(_BURST_SECONDS, duration_seconds / 2),
         traffic=Traffic(traffic),

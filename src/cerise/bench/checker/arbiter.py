@@ -9,7 +9,7 @@ from cerise.bench.checker.line_loads import add_load, create_free_table
 from cerise.bench.load.record import ROUTE_PADDING, Record, Rows
 from cerise.config.routes import compute_routes
 from cerise.jit import compile_kernel
-from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS, Kind
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS, SINK_REQUEST_MARK, Kind
 
 _RESERVE, _CANCEL = int(Kind.RESERVE), int(Kind.CANCEL)
 _BOOKING_DTYPE = np.dtype(
@@ -32,7 +32,8 @@ def _choose_booking(free_kw: Rows, routes: Rows, row: Any, column: int, booking:
     """Prefer the most power, then the destination, then the start, then the route."""
     requested_kw: Any = np.int64(row.power_kw)
     best_kw = np.int64(row.min_power_kw if row.min_power_kw else row.power_kw) - 1
-    for rank in range(1 + row.alternative_count):
+    # No sink or interface limits this arbiter.
+    for rank in range(1 + row.alternative_count * (row.alternative_count < SINK_REQUEST_MARK)):
         destination = row.alternatives[rank - 1] if rank else row.destination
         for start in range(column, column + row.max_delay + 1):
             for route_index, route in enumerate(routes[destination]):

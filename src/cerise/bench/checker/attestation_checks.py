@@ -14,7 +14,8 @@ def compute_release_times(history: ShiftHistory, grants: Rows, direction: int) -
     """Return the earliest time at which `direction` may be free of each of `grants`.
 
     A site does not see when its shift is revoked. So an attestation is taken to cover every shift
-    of its operator that was requested before the response, and was revoked in the end.
+    of its operator that was requested before the response, and was revoked in the end. It also
+    frees the interfaces of its line, and the sink at the line's end.
     """
     numbers = grants["number"]
     release_times = history.release_time[numbers]
@@ -22,8 +23,9 @@ def compute_release_times(history: ShiftHistory, grants: Rows, direction: int) -
     operator_indexes = grants["site_key"][revoked_indexes] >> SITE_INDEX_BITS
     reserve_times = history.reserve_time[numbers[revoked_indexes]]
     for each in history.observations.attestations:
-        if each.direction == direction:
+        if each.direction in history.counters[direction].weight_by_direction:
             is_covered = operator_indexes == each.operator_index
+            is_covered &= (grants["route"][revoked_indexes] == each.direction).any(axis=1)
             is_covered &= reserve_times < (each.response_time or np.inf)
             indexes = revoked_indexes[is_covered]
             release_times[indexes] = release_times[indexes].clip(max=each.sent_time)

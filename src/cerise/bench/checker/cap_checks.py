@@ -6,7 +6,7 @@ import numpy as np
 
 from cerise.bench.checker.attestation_checks import compute_release_times
 from cerise.bench.checker.history import ShiftHistory
-from cerise.bench.checker.line_checks import mark_overlapping_rows
+from cerise.bench.checker.line_checks import mark_affected_rows, mark_overlapping_rows
 from cerise.bench.checker.violations import Violation, report_shifts
 from cerise.bench.load.record import LineUpdate, Rows, select_rows
 from cerise.protocol.codes import Reason, Status
@@ -19,11 +19,6 @@ def _iterate_limits(history: ShiftHistory) -> Iterator[tuple[LineUpdate, float]]
         if update.kind == "limit":
             yield update, end_times.get((update.direction, update.start), np.inf)
             end_times[update.direction, update.start] = update.sent_time
-
-
-def _mark_affected_rows(rows: Rows, update: LineUpdate) -> Rows:
-    is_on_line = (rows["route"] == update.direction).any(axis=1)
-    return np.asarray(is_on_line & mark_overlapping_rows(rows, update))
 
 
 def _sum_until(times: Rows, powers_kw: Rows, end_times: Rows) -> Rows:
@@ -43,7 +38,7 @@ def check_cap_admissions(history: ShiftHistory) -> Iterator[Violation]:
             continue
         if (key := (update.direction, update.start)) not in rows_by_range:
             rows = select_rows(history.grants, mark_overlapping_rows(history.grants, update))
-            rows = select_rows(rows, _mark_affected_rows(rows, update))
+            rows = history.select_charges(rows, update.direction)
             rows_by_range[key] = rows, compute_release_times(history, rows, update.direction)
         rows, release_times = rows_by_range[key]
         numbers, accept_times = rows["number"], history.accept_time[rows["number"]]
@@ -74,7 +69,8 @@ def check_cap_revocations(history: ShiftHistory) -> Iterator[Violation]:
     reserve_times = history.reserve_time[rows["number"]]
     is_capped, is_explained = np.zeros((2, len(rows)), bool)
     for update, end_time in limits:
-        is_affected = _mark_affected_rows(rows, update) & (update.sent_time < revoked_times)
+        is_affected = mark_affected_rows(history, rows, update)
+        is_affected &= update.sent_time < revoked_times
         if update.is_cap:
             is_capped |= is_affected
         else:

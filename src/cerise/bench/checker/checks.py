@@ -20,6 +20,7 @@ _HISTORY_CHECKS = (
     operator_checks.check_events,
     check_attestation_events,
     operator_checks.check_settlement,
+    operator_checks.check_sink_settlement,
     operator_checks.check_recovered_shifts,
     line_checks.check_closures_and_quotas,
     line_checks.check_line_totals,

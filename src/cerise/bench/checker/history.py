@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from cerise.bench.load.counters import list_counters
 from cerise.bench.load.record import (
     REGION_LOSS_KINDS,
     ROUTE_PADDING,
@@ -11,8 +12,10 @@ from cerise.bench.load.record import (
     Record,
     Rows,
     get_row_bytes,
+    mark_sink_requests,
     select_rows,
 )
+from cerise.config.topology import FULL_WEIGHT
 from cerise.config.version_rules import protects_outcomes, takes_epochs_from_manifest
 from cerise.protocol.codes import Kind, Reason, Status
 
@@ -42,6 +45,7 @@ class ShiftHistory:
     def __init__(self, record: Record) -> None:
         self.record = record
         self.observations = record.observations
+        self.counters = list_counters(self.observations.topology, self.observations.sink_name)
         requests, responses = record.requests, record.responses
         self.size = int(requests["number"].max(initial=0)) + 1
         is_own = (responses["marker"] == self.observations.marker) & (
@@ -70,6 +74,7 @@ class ShiftHistory:
         is_reservation = requests["kind"] == Kind.RESERVE
         # Each shift's request and one of its acceptances, or zeros.
         self.shifts = self.index_rows(select_rows(requests, is_reservation))
+        self.has_sink = mark_sink_requests(self.shifts)
         is_lost_refusal = self._find_unstored_refusals()
         self._statuses[is_lost_refusal] = 0
         # An expired ID is refused without a record. A lookup may then find nothing, and a
@@ -149,6 +154,26 @@ class ShiftHistory:
         lines = self.observations.topology.lines
         indexes = [index for index, line in enumerate(lines) if region in line.region_indexes]
         return np.asarray(np.isin(rows["route"] // 2, indexes).any(axis=1))
+
+    def compute_charges(self, rows: Rows, direction: int) -> Rows:
+        """Return the kW that each of `rows` counts toward the counter with index `direction`."""
+        counter, weights = self.counters[direction], np.zeros(len(rows), np.int64)
+        for member, weight in counter.weight_by_direction.items():
+            weights[(rows["route"] == member).any(axis=1)] += weight
+        if counter.kind == "sink":
+            weights *= self.has_sink[rows["number"]] & (rows["destination"] == counter.region)
+        return np.asarray(-(-weights * rows["power_kw"] // FULL_WEIGHT))
+
+    def select_charges(self, rows: Rows, direction: int) -> Rows:
+        """Return those of `rows` that use a counter, each with its charge as `power_kw`."""
+        charges_kw = self.compute_charges(rows, direction)
+        rows = select_rows(rows, charges_kw > 0)
+        rows["power_kw"] = charges_kw[charges_kw > 0]
+        return rows
+
+    def list_further_counters(self) -> range:
+        """Return the indexes of the interfaces and sinks."""
+        return range(self.observations.topology.direction_count, len(self.counters))
 
     def find_lost_acceptances(self) -> Rows:
         """Return which shifts were accepted just before their source lost its log, and are stored

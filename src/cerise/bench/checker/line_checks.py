@@ -23,7 +23,10 @@ from cerise.bench.load.record import (
     concatenate_rows,
     select_rows,
 )
+from cerise.config.topology import FULL_WEIGHT
 from cerise.protocol.codes import NO_DIRECTION, SITE_INDEX_BITS, Reason, Status
+
+_UNLIMITED_KW = 2**60
 
 
 def _get_setting(update: LineUpdate) -> tuple[str, int, int, int]:
@@ -59,16 +62,26 @@ def _create_limit_events(observations: Observations) -> Rows:
 
 
 def _iterate_loads(history: ShiftHistory, is_counted: Rows) -> Iterator[tuple[Rows, Rows]]:
-    """Yield grants with their release times. One that may be attested has a row for each line."""
+    """Yield grants with their release times. One that may be attested has a row for each line.
+
+    Each has a further row for each interface and sink that it uses.
+    """
     is_split = is_counted & (history.final_status == Status.REVOKED)
     is_split &= bool(history.observations.attestations)
     is_whole = is_counted & ~is_split
     yield select_rows(history.grants, is_whole), history.release_time[is_whole]
     grants = select_rows(history.grants, is_split)
-    for direction in range(history.observations.topology.direction_count):
-        rows = select_rows(grants, (grants["route"] == direction).any(axis=1))
-        rows["route"] = [direction, *[ROUTE_PADDING] * 9]
-        yield rows, compute_release_times(history, rows, direction)
+    for direction in range(len(history.counters)):
+        if direction == history.list_further_counters().start:
+            grants = select_rows(history.grants, is_counted)
+        rows = history.select_charges(grants, direction)
+        release_times = compute_release_times(history, rows, direction)
+        yield _replace_routes(rows, direction), release_times
+
+
+def _replace_routes(rows: Rows, direction: int) -> Rows:
+    rows["route"] = [direction, *[ROUTE_PADDING] * 9]
+    return rows
 
 
 def _find_overloads(
@@ -108,7 +121,7 @@ def check_closures_and_quotas(history: ShiftHistory) -> Iterator[Violation]:
     A replacement may keep the power of the shift that it replaces.
     """
     observations, grants = history.observations, history.grants
-    is_new_load = np.isfinite(history.accept_time)
+    is_accepted = np.isfinite(history.accept_time)
     # A site may hear of an accepted shift only once it has ended.
     powers_kw, stored = grants["power_kw"].copy(), history.stored
     was_accepted = stored["reason"] == Reason.REPLACED
@@ -123,9 +136,7 @@ def check_closures_and_quotas(history: ShiftHistory) -> Iterator[Violation]:
         Status.CANCELLING, Status.CANCELLED, is_included=is_durable
     )
     has_ended = cancelled_times[history.replaced] < history.reserve_time[history.replacements]
-    is_new_load[history.replacements] &= (
-        powers_kw[history.replacements] > powers_kw[history.replaced]
-    ) | has_ended
+    new_kw, old_kw = (powers_kw[x].astype(float) for x in (history.replacements, history.replaced))
     end_times: dict[object, float] = {}
     for update in reversed(observations.line_updates):
         end_time = end_times.get(_get_setting(update), np.inf)
@@ -133,17 +144,25 @@ def check_closures_and_quotas(history: ShiftHistory) -> Iterator[Violation]:
         is_restriction = update.kind != "limit" and update.value > -(update.kind == "quota")
         if not is_restriction or update.in_force_time is None:
             continue
-        is_bound = is_new_load & (history.reserve_time > update.in_force_time)
+        is_bound = is_accepted & (history.reserve_time > update.in_force_time)
         is_bound &= history.accept_time < end_time
+        weights = history.counters[update.direction].weight_by_direction.values()
+        is_bound[history.replacements] &= has_ended | (
+            np.ceil(new_kw * min(weights) / FULL_WEIGHT)
+            > np.ceil(old_kw * max(weights) / FULL_WEIGHT)
+        )
         rows = select_rows(grants, is_bound)
-        is_affected = (rows["route"] == update.direction).any(axis=1)
+        is_affected = history.compute_charges(rows, update.direction) > 0
         if update.kind == "closure":
             numbers = rows["number"][is_affected & mark_overlapping_rows(rows, update)]
             yield from report_shifts("closure_ignored", numbers)
         else:
             is_affected &= rows["site_key"] >> SITE_INDEX_BITS == update.operator_index
             is_bound[rows["number"]] = is_affected
-            quota_kw = np.full_like(create_free_table(observations), update.value)
+            quota_kw = np.full_like(create_free_table(observations), _UNLIMITED_KW)
+            is_line = history.counters[update.direction].kind == "line"
+            lines = slice(observations.topology.direction_count)
+            quota_kw[lines if is_line else update.direction] = update.value
             yield from _find_overloads("quota_exceeded", history, is_bound, quota_kw)
 
 
@@ -152,8 +171,13 @@ def mark_overlapping_rows(rows: Rows, update: LineUpdate) -> Rows:
     return np.asarray(~is_early & (rows["start"] < update.start + update.interval_count))
 
 
+def mark_affected_rows(history: ShiftHistory, rows: Rows, update: LineUpdate) -> Rows:
+    is_charged = history.compute_charges(rows, update.direction) > 0
+    return np.asarray(is_charged & mark_overlapping_rows(rows, update))
+
+
 def check_line_totals(history: ShiftHistory) -> Iterator[Violation]:
-    """Each line has booked exactly the accepted shifts, and holds nothing."""
+    """Each counter has booked exactly the accepted shifts, and holds nothing."""
     observations = history.observations
     if (state := observations.final_lines) is None:
         return
@@ -163,6 +187,9 @@ def check_line_totals(history: ShiftHistory) -> Iterator[Violation]:
     excess_kw = (difference_kw - limit_kw).clip(min=0)
     accepted = select_rows(history.stored, history.stored["status"] == Status.ACCEPTED)
     apply_events(observations, difference_kw, create_events(accepted))
+    for index in history.list_further_counters():
+        rows = _replace_routes(history.select_charges(accepted, index), index)
+        apply_events(observations, difference_kw, create_events(rows))
     offset = state.first_interval - observations.initial_lines.first_interval
     # An interval that has begun stays on record even if its shift is cancelled.
     has_begun = offset > 0 or state.first_interval < observations.first_interval
@@ -190,7 +217,7 @@ def check_line_readings(history: ShiftHistory) -> Iterator[Violation]:
         grants = history.grants
         is_in_range = (grants["start"] < end) & (grants["start"] + grants["interval_count"] > start)
         grants = select_rows(grants, is_in_range)
-        grants = select_rows(grants, (grants["route"] == direction).any(axis=1))
+        grants = history.select_charges(grants, direction)
         accept_times = history.accept_time[grants["number"]]
         release_times = compute_release_times(history, grants, direction)
         firsts = grants["start"].astype(np.int64) - start
@@ -217,7 +244,7 @@ def check_line_updates(history: ShiftHistory) -> Iterator[Violation]:
     for update in observations.line_updates:
         setting = _get_setting(update)
         values = values_by_setting.get(setting, {_get_initial_value(observations, update)})
-        region = observations.topology.get_direction(update.direction).source
+        region = history.counters[update.direction].region
         is_unstored = update.in_force_time is None and update.stored_time is None
         may_be_lost = (
             update.status == "pending"
@@ -248,7 +275,8 @@ def _find_scarce_intervals(history: ShiftHistory) -> Rows:
         np.bincount(bounds.clip(0, len(free_kw)), shifts["power_kw"], len(free_kw) + 1)[:-1]
         for bounds in (starts, starts + shifts["max_delay"] + shifts["interval_count"])
     ]
-    is_scarce = np.cumsum(steps_kw[0] - steps_kw[1]) > free_kw
+    max_weight = max(max(each.weight_by_direction.values(), default=0) for each in history.counters)
+    is_scarce = np.cumsum(steps_kw[0] - steps_kw[1]) * (max_weight / FULL_WEIGHT) > free_kw
     return np.asarray(is_scarce | (observations.final_lines is None))
 
 
@@ -280,16 +308,16 @@ def check_refusals(history: ShiftHistory) -> Iterator[Violation]:
             shifts["start"], shifts["interval_count"] + shifts["max_delay"]
         )
         is_wrong &= ~is_restored | has_free_window
-    # A region that rebuilds refuses transit shifts as `line_closed`.
+    # A region that rebuilds refuses as `line_closed` the shifts of others that use its counters.
     for fault in history.recoveries:
-        directions = [
-            index
-            for index, each in enumerate(observations.topology.list_directions())
-            if each.source == fault.regions[0]
-        ]
+        is_counted = np.zeros(len(rows), bool)
+        for index, counter in enumerate(history.counters):
+            if counter.region == fault.regions[0]:
+                is_counted |= history.compute_charges(rows, index) > 0
         is_wrong &= ~(
             (rows["reason"] == Reason.LINE_CLOSED)
-            & is_any(rows["route"][:, 1:], *directions).any(axis=1)
+            & is_counted
+            & (rows["source"] != fault.regions[0])
             & overlaps_recovery(fault, history.reserve_time[rows["number"]], rows["time"])
         )
     yield from report_shifts("unfounded_refusal", rows["number"][is_wrong])

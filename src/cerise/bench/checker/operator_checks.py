@@ -1,12 +1,14 @@
 """Checks that the event feed and the settlement totals agree with what the sites saw."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 
 import numpy as np
 
 from cerise.bench.checker.history import ENDED_STATUSES, ShiftHistory, is_any
 from cerise.bench.checker.violations import Violation, report_shifts
-from cerise.bench.load.record import select_rows
+from cerise.bench.load.counters import get_sink_price
+from cerise.bench.load.record import Rows, select_rows
 from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Status
 
 _KW_INTERVALS_PER_MWH = 12_000
@@ -41,13 +43,19 @@ def check_events(history: ShiftHistory) -> Iterator[Violation]:
             yield from report_shifts("event_feed", np.flatnonzero(is_wrong))
 
 
+def _select_settled_rows(history: ShiftHistory) -> Rows:
+    """Return the shifts that stand, each with the count of its intervals that are settled."""
+    rows = select_rows(history.stored, history.stored["status"] == Status.ACCEPTED)
+    starts = rows["start"].clip(min=history.observations.first_settled_interval)
+    rows["interval_count"] = (rows["start"] + rows["interval_count"] - starts).clip(min=0)
+    return select_rows(rows, rows["interval_count"] > 0)
+
+
 def check_settlement(history: ShiftHistory) -> Iterator[Violation]:
     """No interval of the totals has begun, so exactly the shifts that stand are settled in them."""
     observations = history.observations
-    rows = select_rows(history.stored, history.stored["status"] == Status.ACCEPTED)
-    ends = rows["start"] + rows["interval_count"]
-    counts = (ends - rows["start"].clip(min=observations.first_settled_interval)).clip(min=0)
-    energies_mwh = rows["power_kw"] / _KW_INTERVALS_PER_MWH * counts
+    rows = _select_settled_rows(history)
+    energies_mwh = rows["power_kw"] / _KW_INTERVALS_PER_MWH * rows["interval_count"]
     for kind, totals_mwh, keys in (
         ("operator", observations.settled_mwh, rows["site_key"][:, None] >> SITE_INDEX_BITS),
         ("direction", observations.settled_mwh_by_direction, rows["route"]),
@@ -57,6 +65,35 @@ def check_settlement(history: ShiftHistory) -> Iterator[Violation]:
             if abs(actual_mwh - expected_mwh) > max(1e-6, 1e-12 * expected_mwh):
                 detail = f"{kind} {index}: {actual_mwh} MWh, expected {expected_mwh}"
                 yield Violation("settlement_total", 1, detail)
+
+
+def check_sink_settlement(history: ShiftHistory) -> Iterator[Violation]:
+    """A site's operator and the sink's owner, and nobody else, export the same correct rows."""
+    if not (history.observations.sink_name and history.observations.settled_mwh):
+        return
+    accepted = _select_settled_rows(history)
+    readings = defaultdict[tuple[int, int, int], list[tuple[float, float]]](list)
+    for each in history.observations.sink_settlements:
+        readings[each.region, each.site_key, each.reader_index] += [(each.energy_mwh, each.amount)]
+    details, expected_keys = [], set()
+    for index in history.list_further_counters():
+        if (sink := history.counters[index]).kind != "sink":
+            continue
+        rows = history.select_charges(accepted, index)
+        site_keys, indexes = np.unique(rows["site_key"], return_inverse=True)
+        energies_mwh = rows["power_kw"] / _KW_INTERVALS_PER_MWH * rows["interval_count"]
+        for key, energy_mwh in zip(
+            site_keys.tolist(), np.bincount(indexes, energies_mwh), strict=True
+        ):
+            keys = [(sink.region, key, x) for x in (sink.owner_index, key >> SITE_INDEX_BITS)]
+            expected_keys.update(keys)
+            sold, bought = (readings.get(each, []) for each in keys)
+            expected = energy_mwh, energy_mwh * get_sink_price(sink.region)
+            if sold != bought or not np.allclose(np.sum(sold, axis=0), expected, 1e-12, 2e-6):
+                details.append(f"{keys[0][:2]}: {sold} and {bought}, expected {expected}")
+    details += [f"{key}: {readings[key]}, expected none" for key in readings.keys() - expected_keys]
+    if details:
+        yield Violation("sink_settlement", len(details), f"region and site {details[0]}")
 
 
 def check_recovered_shifts(history: ShiftHistory) -> Iterator[Violation]:

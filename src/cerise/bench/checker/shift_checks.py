@@ -94,8 +94,13 @@ def check_grants(history: ShiftHistory) -> Iterator[Violation]:
         delays = rows["start"] - shifts["start"]
         is_wrong |= (delays < 0) | (delays > shifts["max_delay"])
         is_offered = rows["destination"] == shifts["destination"]
+        has_sink = history.has_sink[rows["number"]]
+        alternative_counts = shifts["alternative_count"] * ~has_sink
         for index, regions in enumerate(shifts["alternatives"].T):
-            is_offered |= (rows["destination"] == regions) & (index < shifts["alternative_count"])
+            is_offered |= (rows["destination"] == regions) & (index < alternative_counts)
+        if history.observations.sink_name:
+            numbers = shifts["alternatives"][:, :2] @ [1, 256]
+            is_wrong |= rows["sink_number"] != numbers * has_sink
         grants = select_rows(history.grants, rows["number"])
         is_changed = (rows["route"] != grants["route"]).any(axis=1)
         for field in ("power_kw", "start"):

@@ -6,13 +6,15 @@ import itertools
 import random
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
 from msgspec.structs import replace
 
 from cerise.bench.load.contended_mix import CONTENDED_INTERVAL_COUNT, WINDOW_INTERVAL_COUNT
-from cerise.bench.load.line_state import get_interval_time
+from cerise.bench.load.counters import list_counters
+from cerise.bench.load.line_state import get_interval_time, list_sink_intervals
 from cerise.bench.load.record import Attestation, LineReading, LineUpdate, Observations
 from cerise.client import AsyncClient
 from cerise.config.alliance import load_alliance
@@ -27,10 +29,11 @@ from cerise.protocol.changes import (
     LineChange,
     QuotaChange,
     ScheduleChange,
+    SinkOffer,
     SiteAttestation,
 )
 from cerise.protocol.codes import INTERVAL_SECONDS
-from cerise.protocol.lines import LineChangeResult, LineStatus
+from cerise.protocol.lines import LineChangeResult, LineInterval, LineStatus
 
 _Result = TypeVar("_Result")
 _POLL_SECONDS = 0.2
@@ -77,7 +80,8 @@ class ControlRoom:
         self._observations = observations
         self._topology = observations.topology
         self._initial_limits_kw = observations.initial_lines.limit_kw
-        self._directions = range(self._topology.direction_count)
+        self._counters = list_counters(self._topology, observations.sink_name)
+        self._directions = range(len(self._counters))
         self._locks = [asyncio.Lock() for _ in self._directions]
 
     async def change_lines(self, seed: int, gap_seconds: float) -> None:
@@ -89,7 +93,8 @@ class ControlRoom:
     async def curtail_all_lines(self, generator: random.Random) -> None:
         """Curtail every shift in the second half of the window. Half of the owners then attest."""
         updates = [self._create_cleared_update(each, 0) for each in self._directions]
-        attested_directions = generator.sample(self._directions, len(self._directions) // 2)
+        line_count = self._topology.direction_count
+        attested_directions = generator.sample(range(line_count), line_count // 2)
         await asyncio.gather(*(self._apply_as_owner(each, poll_count=3) for each in updates))
         await asyncio.gather(*map(self._attest_revocations, attested_directions))
 
@@ -128,10 +133,7 @@ class ControlRoom:
         async def read_settings(direction: int) -> None:
             async with self._locks[direction], self._connect_owner(direction) as client:
                 for update in self._get_latest_updates(direction).values():
-                    line = await self._read_line(
-                        client, direction, update.start, update.interval_count
-                    )
-                    update.recovered_values.append(self._get_value(line, update))
+                    update.recovered_values.append((await self._read_setting(client, update))[0])
                     if update.is_cap:
                         await self._read_schedule(client, update)
 
@@ -155,6 +157,8 @@ class ControlRoom:
             while await self._wait_unless_ended(generator.uniform(0, 2 * gap_seconds)):
                 update = replace(limit, value=int(initial_kw * generator.uniform(0.1, 1)))
                 await self._apply_update(client, update, curtail=generator.random() < 0.7)
+                if self._counters[direction].kind == "sink":
+                    continue
                 if releases:
                     await self._apply_update(client, releases.pop())
                 else:
@@ -213,17 +217,15 @@ class ControlRoom:
         return not self._observations.end
 
     def _connect_owner(self, direction: int) -> AsyncClient:
-        owner_index = self._topology.get_direction(direction).owner_index
+        owner_index = self._counters[direction].owner_index
         return create_client(self._directory, TokenRole.CONTROL, owner_index)
 
     def _get_names(self, direction: int) -> tuple[str, str]:
-        line = self._topology.get_direction(direction)
-        return line.line_name, self._topology.regions[line.source].name
+        counter = self._counters[direction]
+        return counter.name, self._topology.regions[counter.region].name
 
     def _list_directions(self, region: int) -> list[int]:
-        return [
-            each for each in self._directions if self._topology.get_direction(each).source == region
-        ]
+        return [each for each in self._directions if self._counters[each].region == region]
 
     async def _read_line(
         self, client: AsyncClient, direction: int, first: int, count: int
@@ -232,7 +234,29 @@ class ControlRoom:
         listing = await retry_call(
             lambda: client.list_lines(get_interval_time(first), count, source)
         )
-        return next(line for line in listing.lines if line.line == name)
+        return next(line for line in listing.lines + listing.interfaces if line.line == name)
+
+    async def _read_sink(self, client: AsyncClient, update: LineUpdate) -> list[LineInterval]:
+        name, region = self._get_names(update.direction)
+        start, count = update.start, update.interval_count
+        listing = await retry_call(
+            lambda: client.list_sinks(get_interval_time(start), count, region)
+        )
+        sink = next(each for each in listing.sinks if each.sink == name)
+        return list_sink_intervals(sink, range(start, start + count))
+
+    async def _send_offer(
+        self, client: AsyncClient, update: LineUpdate, offer: SinkOffer, poll_count: int
+    ) -> LineChangeResult:
+        """A sink has no audit trail, so only a repetition tells when the offer is in force."""
+        call = partial(client.change_sink, *self._get_names(update.direction), offer)
+        result = await retry_call(call)
+        for _ in range(poll_count):
+            if result.status != "pending":
+                break
+            await asyncio.sleep(_POLL_SECONDS)
+            result = await retry_call(call)
+        return result
 
     async def _change_line(
         self, client: AsyncClient, direction: int, change: LineChange
@@ -269,7 +293,11 @@ class ControlRoom:
             changes["limit"] = ScheduleChange(steps=[LimitStep(start, end, update.value), *steps])
         update.sent_time, update.recovered_values = time.monotonic(), []
         self._observations.line_updates.append(update)
-        result = await self._change_line(client, update.direction, changes[update.kind])
+        if self._counters[update.direction].kind == "sink":
+            offer = SinkOffer(power_kw=update.value, start=start, end=end, curtail=curtail)
+            result, poll_count = await self._send_offer(client, update, offer, poll_count), 1
+        else:
+            result = await self._change_line(client, update.direction, changes[update.kind])
         update.status = result.status
         if update.status == "applied":
             update.in_force_time = time.monotonic()
@@ -292,6 +320,29 @@ class ControlRoom:
         expected = [(steps[0].limit_kw, steps[0].changed_at)] * _MARKED_STEP_COUNT
         update.was_incomplete |= steps[0].cap and marked != expected
 
+    async def _read_setting(self, client: AsyncClient, update: LineUpdate) -> tuple[int, bool]:
+        """Return the value of what `update` changes, and whether a change may be pending."""
+        sent_time = time.monotonic()
+        if self._counters[update.direction].kind == "sink":
+            intervals = await self._read_sink(client, update)
+            value, is_pending = intervals[0].limit_kw, True
+        else:
+            line = await self._read_line(
+                client, update.direction, update.start, update.interval_count
+            )
+            intervals, value = line.intervals, self._get_value(line, update)
+            # Its record also stays pending until other regions store it.
+            records = [each for each in line.changes if each.action != "attest"][-1:]
+            is_pending = any(x.pending for x in intervals) or any(x.pending for x in records)
+        if update.kind == "limit":
+            reserved_kw = [each.booked_kw + each.held_kw for each in intervals]
+            self._observations.line_readings.append(
+                LineReading(
+                    update.direction, update.start, sent_time, time.monotonic(), reserved_kw
+                )
+            )
+        return value, is_pending
+
     def _get_value(self, line: LineStatus, update: LineUpdate) -> int:
         operator = self._topology.operators[update.operator_index].name
         return {
@@ -303,27 +354,13 @@ class ControlRoom:
     async def _poll_update(self, client: AsyncClient, update: LineUpdate, poll_count: int) -> None:
         """Read the line until `update` is no longer pending, at most `poll_count` times."""
         for _ in range(poll_count):
-            sent_time = time.monotonic()
-            line = await self._read_line(
-                client, update.direction, update.start, update.interval_count
-            )
-            now = time.monotonic()
-            if update.kind == "limit":
-                reserved_kw = [each.booked_kw + each.held_kw for each in line.intervals]
-                self._observations.line_readings.append(
-                    LineReading(update.direction, update.start, sent_time, now, reserved_kw)
-                )
-            update.observed_value = self._get_value(line, update)
+            update.observed_value, is_pending = await self._read_setting(client, update)
             if update.status != "pending" or update.in_force_time is not None:
                 return
             # A recovery may have lost the change.
             if update.observed_value != update.value:
                 return
-            # Its record also stays pending until other regions store it.
-            records = [each for each in line.changes if each.action != "attest"][-1:]
-            if not any(each.pending for each in line.intervals) and not any(
-                each.pending for each in records
-            ):
-                update.in_force_time = now
+            if not is_pending:
+                update.in_force_time = time.monotonic()
                 return
             await asyncio.sleep(_POLL_SECONDS)

@@ -7,16 +7,19 @@ from pathlib import Path
 import numpy as np
 
 from cerise.bench.faults.control_room import create_client, retry_call
+from cerise.bench.load.line_state import get_interval_time
 from cerise.bench.load.record import (
     STORED_DTYPE,
     Observations,
     Rows,
+    SinkReading,
     concatenate_rows,
     get_row_bytes,
     select_rows,
 )
 from cerise.client import AsyncClient
 from cerise.identity.principal import TokenRole
+from cerise.protocol.codes import SITE_INDEX_BITS
 from cerise.protocol.control import ShiftFilter
 from cerise.protocol.shifts import parse_shift_id
 
@@ -78,6 +81,25 @@ class OperatorReader:
             ) as client:
                 energy_mwh = await sum_totals(client, line.source, index)
             observations.settled_mwh_by_direction.append(energy_mwh)
+        for index in range(len(topology.operators)) if observations.sink_name else ():
+            await self._record_sink_settlement(index, window)
+
+    async def _record_sink_settlement(self, reader_index: int, window: range) -> None:
+        observations, topology = self._observations, self._observations.topology
+        start, end = map(get_interval_time, (window.start, window.stop))
+        async with create_client(self._directory, TokenRole.OPERATOR, reader_index) as client:
+            rows = await retry_call(partial(client.settle_sinks, start, end))
+        observations.sink_settlements += [
+            SinkReading(
+                topology.get_region_index(row.region),
+                reader_index,
+                topology.get_operator_index(row.operator) << SITE_INDEX_BITS | row.site_index,
+                row.energy_mwh,
+                row.amount,
+            )
+            for row in rows
+            if row.sink == observations.sink_name
+        ]
 
     async def record_export(self, region: int) -> None:
         """Keep what `region` exports of the run's shifts. A recovery must not change it."""

@@ -10,8 +10,8 @@ from cerise.bench.checker.disks import compute_booking_digest
 from cerise.bench.checker.history import ShiftHistory
 from cerise.bench.checker.timing import FaultImpact, Impact, Timeline
 from cerise.bench.checker.violations import Violation
-from cerise.bench.load.record import Origin, Record
-from cerise.protocol.codes import Reason, Status
+from cerise.bench.load.record import Origin, Record, select_rows
+from cerise.protocol.codes import SINK_COUNTER, Reason, Status
 
 
 class FaultReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -27,6 +27,21 @@ class FaultReport(msgspec.Struct, frozen=True, kw_only=True):
     marker: int
     # By region, what `inspect-disk` must print on a majority of its replicas.
     expected_disk_digests: dict[str, str]
+
+
+def _count_counter_coverage(history: ShiftHistory) -> dict[str, int]:
+    counts = Counter[str]()
+    for index in history.list_further_counters():
+        charges_kw = history.compute_charges(history.grants, index)
+        counts[f"{history.counters[index].kind}_grants"] += int(np.count_nonzero(charges_kw))
+    if counts:
+        rows = select_rows(history.responses, history.responses["status"] == Status.REFUSED)
+        # In a refusal, this byte names the interface or the sink that was the limit.
+        counts["sink_refusals"] = int((rows["validation_error"] == SINK_COUNTER).sum())
+        counts["interface_refusals"] = int((rows["validation_error"] > 0).sum())
+        counts["interface_refusals"] -= counts["sink_refusals"]
+        counts["sink_settlements"] = len(history.observations.sink_settlements)
+    return counts
 
 
 def _count_coverage(history: ShiftHistory) -> dict[str, int]:
@@ -50,6 +65,7 @@ def _count_coverage(history: ShiftHistory) -> dict[str, int]:
             f"{reason.name.lower()}_refusals": int((record.responses["reason"] == reason).sum())
             for reason in (Reason.LINE_CLOSED, Reason.QUOTA)
         },
+        **_count_counter_coverage(history),
         "events": sum(map(len, observations.events_by_operator.values())),
         "settlement_totals": int(np.count_nonzero(observations.settled_mwh)),
         "limit_changes": len(observations.line_updates),

@@ -26,6 +26,7 @@ from cerise.config.topology_file import load_topology
 from cerise.errors import StorageError, UnavailableError
 
 DEFAULT_TOPOLOGY_PATH = Path(__file__).with_name("topology.toml")
+_INTERFACES_PATH = Path(__file__).with_name("interfaces.toml")
 _ROUND_TRIP_MS = 30.0
 
 
@@ -40,6 +41,10 @@ def run_local_faults(
         directory = options.record_directory or Path(
             stack.enter_context(tempfile.TemporaryDirectory(prefix="cerise-faults-"))
         )
+        if options.has_interfaces:
+            text = topology_path.read_text() + _INTERFACES_PATH.read_text()
+            topology_path = directory / "topology.toml"
+            topology_path.write_text(text)
         initialize_cluster(directory / "cluster", load_topology(topology_path))
         shutil.copyfile(topology_path, ClusterDirectory(directory / "cluster").topology_path)
         stack.enter_context(use_hooks())

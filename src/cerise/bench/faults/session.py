@@ -18,7 +18,7 @@ import numpy as np
 from cerise.bench.faults.control_room import MAX_RUN_SECONDS, ControlRoom, locate_window
 from cerise.bench.faults.operator_reads import OperatorReader
 from cerise.bench.load.generator import GeneratorPlan
-from cerise.bench.load.line_state import read_line_state
+from cerise.bench.load.line_state import offer_sinks, read_line_state
 from cerise.bench.load.pool import LoadPool
 from cerise.bench.load.record import ModelRecord, Observations, Record, create_marker
 from cerise.bench.load.workload import Mix, Workload, compute_site_keys, split_workload
@@ -50,7 +50,14 @@ class RunOptions:
     window_index: int = 0
     should_check_models: bool = True
     is_flexible: bool = True
+    # Whether a local cluster's topology gets those of interfaces.toml.
+    has_interfaces: bool = False
+    has_sinks: bool = False
     record_directory: Path | None = None
+
+    @property
+    def sink_name(self) -> str | None:
+        return f"fault-benchmark-{self.window_index}" if self.has_sinks else None
 
 
 def _plan_load(
@@ -65,6 +72,7 @@ def _plan_load(
         seed=options.seed,
         first_site=_FIRST_SITE_INDEX + options.window_index * MAX_SITE_COUNT,
         is_flexible=options.is_flexible,
+        sink_name=options.sink_name,
     )
     count = min(math.ceil(options.rate / _GENERATOR_RATE), options.site_count // region_count)
     return [
@@ -98,16 +106,20 @@ class ClientSession:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="cerise-load-")))
         self._loop = stack.enter_context(_run_loop_thread())
         self._window = locate_window(options.window_index)
-        lines = read_line_state(cluster_directory, self._window)
+        alliance = load_alliance(cluster_directory)
+        if options.sink_name:
+            lowest_kw = min(min(line.limits_kw) for line in alliance.topology.lines)
+            offer_sinks(cluster_directory, options.sink_name, lowest_kw // 2)
+        lines = read_line_state(cluster_directory, self._window, options.sink_name)
         if np.any(lines.booked_kw) or np.any(lines.held_kw):
             raise InputError(
                 f"--window {options.window_index} has bookings; choose another or a new cluster"
             )
-        alliance = load_alliance(cluster_directory)
         self.observations = observations = Observations(
             topology=alliance.topology,
             active_version=alliance.active_version,
             marker=create_marker(),
+            sink_name=options.sink_name,
             first_interval=self._window.start,
             unix_offset_seconds=time.time() - time.monotonic(),
             initial_lines=lines,

@@ -14,6 +14,7 @@ from cerise.bench.load.workload import (
     Partition,
     Workload,
     add_options,
+    add_sink,
     assign_shift_ids,
     compute_site_keys,
     set_replaced_shifts,
@@ -25,6 +26,7 @@ WINDOW_INTERVAL_COUNT = 48
 CONTENDED_INTERVAL_COUNT = 4
 _REQUESTS_PER_SHIFT = 1.35
 _REPLACED_SHARE = 0.2
+_SINK_SHARE = 0.4
 
 
 class ContendedMix:
@@ -58,6 +60,8 @@ class ContendedMix:
                 ends = np.where(_is_large(shifts), CONTENDED_INTERVAL_COUNT, WINDOW_INTERVAL_COUNT)
                 max_delays = ends - shifts["start"] - shifts["interval_count"]
                 add_options(shifts, 0.5, max_delays, len(topology.regions), generator)
+            if sink_name := self._workload.sink_name:
+                add_sink(shifts, sink_name, generator.random(len(shifts)) < _SINK_SHARE)
             rows = concatenate_rows([rows, *self._create_follow_ups(shifts), shifts], REQUEST_DTYPE)
             rows = select_rows(rows, np.argsort(rows["time"], kind="stable"))
             due_rows, rows = np.split(rows, [np.searchsorted(rows["time"], second + 1)])

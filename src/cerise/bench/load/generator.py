@@ -68,6 +68,10 @@ class GeneratorPlan(msgspec.Struct, frozen=True):
     # The sites of the operators with a lower index ignore pauses and have no retry budget.
     careless_operator_count: int = 0
 
+    @property
+    def sink_name(self) -> str | None:
+        return self.workload.sink_name if self.workload else None
+
 
 class RunStart(msgspec.Struct, frozen=True):
     """What turns a schedule's relative values into those on the wire."""

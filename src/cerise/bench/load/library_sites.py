@@ -21,11 +21,13 @@ from cerise.bench.load.record import (
     Rows,
     compute_connection_keys,
     get_row_bytes,
+    mark_sink_requests,
 )
 from cerise.bench.workers import exit_with_parent, receive_from_parent, send_to_parent
 from cerise.client import AsyncClient, Shift, ShiftRequest
 from cerise.protocol.codes import INTERVAL_SECONDS, Kind, Reason, Status
 from cerise.protocol.shifts import create_shift_id, format_shift_id, parse_shift_id
+from cerise.protocol.sink_names import compute_number, parse_placeholder
 from cerise.protocol.wire import REQUEST_RECORD, SiteFrame
 from cerise.runtime.process import raise_file_limit
 
@@ -38,6 +40,7 @@ class LibraryGenerator(Generator):
 
     def __init__(self, plan: GeneratorPlan) -> None:
         super().__init__(plan)
+        self._sink_name = plan.sink_name
         self._names = [region.name for region in self.alliance.topology.regions]
         self._hops = {
             (direction.line_name, direction.source): (index, direction.destination)
@@ -111,12 +114,15 @@ class LibraryGenerator(Generator):
         if row["kind"] != Kind.RESERVE:
             call = client.cancel_shift if row["kind"] == Kind.CANCEL else client.get_shift
             return await call(shift_id, source)
-        destinations = [row["destination"], *row["alternatives"][: row["alternative_count"]]]
+        sink = self._sink_name if mark_sink_requests(request)[0] else None
+        alternatives = row["alternatives"][: 0 if sink else row["alternative_count"]]
+        destinations = [row["destination"], *alternatives]
         replaced_id_low = row["replaced_marker"] << 32 | row["replaced_number"]
         reservation = ShiftRequest(
             id=shift_id,
             source=source,
             destination=[self._names[index] for index in destinations],
+            sink=sink,
             min_power_kw=row["min_power_kw"] or None,
             latest_start=get_interval_time(row["start"] + row["max_delay"])
             if row["max_delay"]
@@ -150,6 +156,7 @@ class LibraryGenerator(Generator):
             int(moment.timestamp()) // INTERVAL_SECONDS if moment else 0
             for moment in (shift.start, shift.end, shift.interval)
         )
+        sink_number = parse_placeholder(shift.sink) or (shift.sink and compute_number(shift.sink))
         return create_response(
             request,
             status=Status[shift.status.upper()],
@@ -162,6 +169,7 @@ class LibraryGenerator(Generator):
             limiting_direction=self._hops.get((shift.line or "", source), (ROUTE_PADDING,))[0],
             limiting_interval=interval,
             free_kw=shift.free_kw or 0,
+            sink_number=sink_number or 0,
         )
 
 

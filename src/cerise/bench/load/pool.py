@@ -92,7 +92,8 @@ class LoadPool:
         previous_state = None
         while True:
             self.wait_for_responses("drain", deadline)
-            state = read_line_state(Path(self._plans[0].cluster_directory), intervals)
+            plan = self._plans[0]
+            state = read_line_state(Path(plan.cluster_directory), intervals, plan.sink_name)
             is_settled = state == previous_state and not np.any(state.held_kw)
             if is_settled or time.monotonic() > deadline:
                 return state

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from cerise.bench.resources import RoleUsage
 from cerise.config.topology import Topology
 from cerise.errors import InputError
+from cerise.protocol.codes import SINK_REQUEST_MARK
 from cerise.versioning import decode_versioned_json
 
 FORMAT_VERSION = 2
@@ -84,6 +85,7 @@ _STATE_FIELDS = _SHIFT_FIELDS | {
     "limiting_direction": ("u1", 51),
     "limiting_interval": ("<u4", 52),
     "free_kw": ("<u4", 56),
+    "sink_number": ("<u2", 60),
     "validation_error": ("u1", 62),
     "revision": ("u1", 63),
 }
@@ -132,7 +134,7 @@ class Fault(msgspec.Struct, frozen=True):
 
 
 class LineUpdate(msgspec.Struct):
-    """One change of a direction. `value` is kW, 1 for closed, or -1 for no quota."""
+    """One change of a counter. `value` is kW, 1 for closed, or -1 for no quota."""
 
     kind: Literal["limit", "closure", "quota"]
     direction: int
@@ -184,6 +186,16 @@ class LineState(msgspec.Struct, frozen=True):
     limit_kw: list[list[int]]
     booked_kw: list[list[int]]
     held_kw: list[list[int]]
+
+
+class SinkReading(msgspec.Struct, frozen=True):
+    """What operator `reader_index` exported about one site's use of the sink in `region`."""
+
+    region: int
+    reader_index: int
+    site_key: int
+    energy_mwh: float
+    amount: float
 
 
 class GeneratorStatus(msgspec.Struct):
@@ -262,6 +274,8 @@ class Observations(msgspec.Struct, kw_only=True):
     # The cluster version whose promises are checked. A record of release 0.4.0 has none.
     active_version: int = 5
     marker: int
+    # The name of the run's sink in each region.
+    sink_name: str | None = None
     # Interval 0 of the workload.
     first_interval: int
     # Unix time less monotonic time.
@@ -304,6 +318,7 @@ class Observations(msgspec.Struct, kw_only=True):
     settled_mwh: list[float] = []
     settled_mwh_by_direction: list[float] = []
     first_settled_interval: int = 0
+    sink_settlements: list[SinkReading] = []
     models: ModelRecord = msgspec.field(default_factory=ModelRecord)
     # By replica, the `compute_booking_digest` of its disk after the run.
     disk_digests: dict[str, str] = {}
@@ -326,6 +341,11 @@ class Record:
 def create_marker(seed: float | None = None) -> int:
     """Return 32 bits that identify a run's shift IDs. The two highest are the UUID's variant."""
     return 0b10 << 30 | random.Random(seed).getrandbits(30)
+
+
+def mark_sink_requests(requests: Rows) -> Rows:
+    """Return which of `requests` have a sink's name in the bytes of the alternatives."""
+    return np.asarray(requests["alternative_count"] >= SINK_REQUEST_MARK)
 
 
 def compute_connection_keys(rows: Rows) -> Rows:

@@ -16,6 +16,7 @@ from cerise.bench.load.targets import Purpose, choose_targets
 from cerise.config.routes import compute_routes
 from cerise.config.topology import Topology
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS, SITE_INDEX_BITS
+from cerise.protocol.sink_names import encode_name
 
 # The share of requests whose shortest route uses the busiest line direction.
 BUSIEST_LINE_SHARE = 0.6
@@ -90,6 +91,8 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     stored_count: int = 0
     flood: Flood | None = None
     flood_rate: float = 0.0
+    # The sink that requests without alternatives name, in every destination.
+    sink_name: str | None = None
 
     @property
     def flood_request_count(self) -> int:
@@ -201,6 +204,14 @@ def add_options(
         regions = (sources + 1 + (offsets + 1 + index) % (region_count - 1)) % region_count
         rows["alternatives"][:, index] = regions * (index < counts)
     rows["alternative_count"] = counts
+
+
+def add_sink(rows: Rows, name: str, is_selected: Rows | bool = True) -> None:
+    """Make those of the selected `rows` that have no alternatives book the sink `name`."""
+    is_selected = is_selected & (rows["alternative_count"] == 0)
+    code = encode_name(name)
+    rows["alternative_count"][is_selected] = code[0]
+    rows["alternatives"][is_selected] = list(code[1:])
 
 
 def compute_pair_shares(topology: Topology) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
@@ -326,6 +337,9 @@ def generate_schedule(workload: Workload, topology: Topology, partition: Partiti
         _add_young_traffic(
             workload, topology, messages[partition.stored_message_count :], generator
         )
+    if workload.sink_name:
+        is_reservation = np.isin(messages["action"], (Action.RESERVE, Action.STORE))
+        add_sink(messages, workload.sink_name, is_reservation)
     return messages.reshape(-1)
 
 

@@ -19,7 +19,7 @@ from cerise.bench.affinity import (
 from cerise.bench.faults.hooks import Switch, map_switches, use_hooks
 from cerise.bench.load import record
 from cerise.bench.load.flood import find_flood_site
-from cerise.bench.load.line_state import read_line_state
+from cerise.bench.load.line_state import offer_sinks, read_line_state
 from cerise.bench.load.pool import LoadPool
 from cerise.bench.load.record import Observations, Record, create_marker
 from cerise.bench.load.workload import compute_lead_seconds, compute_site_keys
@@ -49,7 +49,7 @@ from cerise.config.alliance import Role, load_alliance
 from cerise.config.topology import Topology
 from cerise.config.topology_file import load_topology
 from cerise.errors import UnavailableError
-from cerise.protocol.codes import INTERVAL_SECONDS
+from cerise.protocol.codes import INTERVAL_SECONDS, MAX_POWER_KW
 from cerise.rounds.blocking import call_aggregators
 from cerise.rounds.client import MAX_LIST_LIMIT
 
@@ -171,7 +171,9 @@ class ShiftRun:
         if self._demand.duration_seconds >= _MIN_SYNCED_RUN_SECONDS:
             os.sync()
         # Reading the lines also waits until every region answers through its gateways.
-        initial_lines = read_line_state(cluster.path)
+        if sink_name := options.workload.sink_name:
+            offer_sinks(cluster.path, sink_name, MAX_POWER_KW)
+        initial_lines = read_line_state(cluster.path, None, sink_name)
         self._load.connect_sites()
         self._storm.connect_sites()
         if options.runs_rounds:
@@ -186,6 +188,7 @@ class ShiftRun:
             topology=cluster.alliance.topology,
             active_version=cluster.alliance.active_version,
             marker=create_marker(start_seconds),
+            sink_name=sink_name,
             first_interval=int(start_seconds) // INTERVAL_SECONDS + 1,
             unix_offset_seconds=offset_seconds,
             initial_lines=initial_lines,
