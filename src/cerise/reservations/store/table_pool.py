@@ -13,6 +13,7 @@ from functools import partial
 import numpy as np
 
 from cerise.reservations.records import ROW_DTYPE
+from cerise.reservations.table.index import BUCKET_SLOT_COUNT
 from cerise.reservations.table.layout import (
     FILTER_DTYPE,
     FROZEN_TABLE_DTYPE,
@@ -41,8 +42,11 @@ def create_table(capacity: int) -> Table:
     """Return an empty table of `capacity` rows, without frozen tables or files."""
     # A secret seed keeps a client from choosing IDs that collide.
     seed = int.from_bytes(os.urandom(8)) >> 1
-    header = np.array([(0, seed, MAX_INTEGER, -1, -1, -1, -1, -1, 0)], TABLE_HEADER_DTYPE)
-    slots = np.zeros(2 << (capacity - 1).bit_length(), SLOT_DTYPE)
+    header = np.array([(0, seed, MAX_INTEGER, -1, -1, -1, -1, -1, 0, 0)], TABLE_HEADER_DTYPE)
+    slot_count = 2 << (capacity - 1).bit_length()
+    # A bucket of slots must be one cache line, since only that is prefetched.
+    slots = np.zeros(slot_count + BUCKET_SLOT_COUNT, SLOT_DTYPE)
+    slots = slots[-slots.ctypes.data // slots.itemsize % BUCKET_SLOT_COUNT :][:slot_count]
     id_times = np.zeros(ID_TIME_WORD_COUNT, np.uint32)
     stored = np.empty(0, FROZEN_TABLE_DTYPE), np.empty(0, FILTER_DTYPE)
     return Table(header, np.empty(capacity, ROW_DTYPE), slots, id_times, *stored)

@@ -43,7 +43,7 @@ _PREFETCH_DISTANCE = 8
 _SLOTS_PER_MS = 2048
 # The IDs of one millisecond start in this many slots, which is twice the largest batch.
 _HOME_SLOT_COUNT = 8192
-_BUCKET_SLOT_COUNT = 8
+BUCKET_SLOT_COUNT = 8
 
 
 class StoreCall(IntEnum):
@@ -168,7 +168,7 @@ def _probe(
     fingerprint = np.uint32(digest >> np.uint64(32))
     first_index = compute_home_index(key, digest)
     while True:
-        for offset in range(_BUCKET_SLOT_COUNT):
+        for offset in range(BUCKET_SLOT_COUNT):
             slot = get_record_at(
                 table.slots, slots_address, (first_index ^ offset) & (slot_count - 1)
             )
@@ -178,7 +178,7 @@ def _probe(
                 row = get_record_at(table.rows, rows_address, np.int64(slot.row_number) - 1)
                 if compare_key(row, key, source) == 0:
                     return slot
-        first_index += (np.int64(fingerprint) | 1) * _BUCKET_SLOT_COUNT
+        first_index += (np.int64(fingerprint) | 1) * BUCKET_SLOT_COUNT
 
 
 @compile_subroutine
@@ -257,6 +257,25 @@ def add_to_filter(fingerprints: Any, seed: int, rows: Records, row_indexes: Any)
 
 
 @compile_subroutine
+def is_in_filter_range(table: Table, filter_index: int, key: Record) -> Any:
+    return filter_index < len(table.filters) and (
+        table.filters[filter_index].min_id_time_ms
+        <= get_id_time_ms(key)
+        <= table.filters[filter_index].max_id_time_ms
+    )
+
+
+@compile_subroutine
+def _may_be_in_filter(table: Table, filter_index: int, key: Record, min_timestamp: int) -> Any:
+    if not is_in_filter_range(table, filter_index, key):
+        return False
+    each = table.filters[filter_index]
+    return each.sealed_timestamp >= min_timestamp and is_in_filter(
+        each.slots_address, each.slot_count, each.hash_seed, key
+    )
+
+
+@compile_subroutine
 def may_be_in_file(table: Table, key: Record, min_timestamp: int) -> bool:
     """Return False if no file that was sealed at `min_timestamp` or later has the key."""
     header, id_time_ms = table.header[0], get_id_time_ms(key)
@@ -267,11 +286,12 @@ def may_be_in_file(table: Table, key: Record, min_timestamp: int) -> bool:
         return True
     if min_timestamp > header.max_sealed_timestamp:
         return False
+    if _may_be_in_filter(table, header.last_filter_index, key, min_timestamp):
+        return True
     # The file in which a shift was first sealed is among the earliest that can have it.
     for filter_index in range(count_later_filters(table, key) - 1, -1, -1):
-        each = table.filters[filter_index]
-        is_candidate = id_time_ms >= each.min_id_time_ms and each.sealed_timestamp >= min_timestamp
-        if is_candidate and is_in_filter(each.slots_address, each.slot_count, each.hash_seed, key):
+        if _may_be_in_filter(table, filter_index, key, min_timestamp):
+            header.last_filter_index = filter_index
             return True
     return False
 

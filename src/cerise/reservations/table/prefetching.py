@@ -15,12 +15,14 @@ from cerise.reservations.table.index import (
     compute_home_index,
     count_later_filters,
     hash_key,
+    is_in_filter_range,
     may_be_stored,
     may_have_key,
     prefetch_filter,
 )
 from cerise.reservations.table.layout import Table
 from cerise.reservations.table.memory import Record, get_record_at, prefetch, prefetch_record
+from cerise.reservations.table.shifts import get_id_time_ms
 
 BLOCK_SIZE = 8
 _PREFETCHED_PROBE_COUNT = 4
@@ -117,6 +119,20 @@ def prefetch_lookups(table: Table, keys: Records, key_index: int) -> None:
         _prefetch_block(table, keys, key_index)
 
 
+@compile_subroutine
+def _prefetch_filters(table: Table, key: Record) -> None:
+    """`may_be_in_file` usually ends at the last filter that had a key, or at the two earliest."""
+    header = table.header[0]
+    if get_id_time_ms(key) <= header.max_unfiltered_id_time_ms:
+        return
+    start, end = header.last_filter_index + 0, header.last_filter_index + 1
+    if not is_in_filter_range(table, start, key):
+        end = count_later_filters(table, key)
+        start = max(end - 2, 0)
+    for each in table.filters[start:end]:
+        prefetch_filter(each.slots_address, each.slot_count, each.hash_seed, key)
+
+
 @compile_cold_subroutine
 def _prefetch_stored_block(table: Table, keys: Records, key_index: int) -> None:
     slot_indexes, row_indexes = get_prefetch_ranges(key_index, len(keys))
@@ -126,10 +142,7 @@ def _prefetch_stored_block(table: Table, keys: Records, key_index: int) -> None:
     for index in row_indexes:
         key = keys[index]
         if may_be_stored(table, key) and not prefetch_rows(table, key):
-            # `may_be_in_file` usually ends at one of the two earliest files.
-            count = count_later_filters(table, key)
-            for each in table.filters[max(count - 2, 0) : count]:
-                prefetch_filter(each.slots_address, each.slot_count, each.hash_seed, key)
+            _prefetch_filters(table, key)
 
 
 @compile_subroutine

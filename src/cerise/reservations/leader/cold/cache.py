@@ -1,4 +1,4 @@
-"""Gets one cold row: from a sealed table, from an earlier read, on the event loop or on a thread.
+"""Gets one cold row: from an earlier read, on the event loop or on a thread.
 
 The loop reads only pages that are in memory, within a budget. journal/cold-shifts.md has the
 measurements.
@@ -26,9 +26,9 @@ from cerise.reservations.leader.cold.layout import (
     Cold,
     RowReads,
 )
-from cerise.reservations.table.index import compare_key, find_frozen_row, hash_key, may_be_in_file
+from cerise.reservations.table.index import compare_key, hash_key, may_be_in_file
 from cerise.reservations.table.layout import State
-from cerise.reservations.table.memory import Record, get_record_at, mix_word
+from cerise.reservations.table.memory import Record, mix_word
 
 _SLOT_MASK = READ_SLOT_COUNT - 1
 _MAX_QUEUED_COUNT = 4096
@@ -129,15 +129,11 @@ def _search_on_loop(cold: Cold, rows: Records) -> Any:
 
 @compile_cold_subroutine
 def fetch_row(cold: Cold, state: State, rows: Records, permission: int) -> tuple[int, int]:
-    """Fill `rows[0]`, which has only a cold key, or start its read as `permission` allows.
+    """Fill `rows[0]`, whose key no table in memory has, or start its read as `permission` allows.
 
     Return the row's state and, if that is READY, the timestamp at which the row was current.
     """
     reads, row, timestamp = cold.reads, rows[0], state.registers[0].timestamp
-    address = find_frozen_row(state.table, row, np.int64(row.source), True)
-    if address != 0:
-        rows[0] = get_record_at(rows, address, 0)
-        return READY, timestamp
     # A flood of one key must not pass either, although it needs no further read.
     if permission == ON_LOOP and not _take_loop_token(cold, row):
         return POSTPONED, 0

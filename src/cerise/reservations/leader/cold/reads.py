@@ -63,19 +63,18 @@ def is_entry_due(cold: Cold) -> bool:
 
 
 @compile_subroutine
-def _find_warm_row(cold: Cold, state: State, key: Key, source: int) -> Any:
-    """Return the address of the key's row if every replica can be expected to have it, or 0."""
+def _find_row_in_memory(cold: Cold, state: State, key: Key, source: int) -> tuple[Any, Any]:
+    """Return the address of the key's row or 0, and whether every replica should have it too."""
     table = state.table
     row_index = find_live_row(table, key, source)
     if row_index >= 0:
-        return get_address(table.rows[row_index])
+        return get_address(table.rows[row_index]), True
     address = find_frozen_row(table, key, source, True)
     warm_timestamp = state.registers[0].timestamp - cold.header[0].warm_period
-    is_warm = address != 0 and (
+    return address, address != 0 and (
         get_last_timestamp(get_record_at(table.rows, address, 0)) > warm_timestamp
         or find_frozen_row(table, key, source, False) != 0
     )
-    return address if is_warm else 0
 
 
 @compile_cold_subroutine
@@ -83,17 +82,21 @@ def _attach_row(
     cold: Cold, state: State, key: Key, source: int, permission: int
 ) -> tuple[int, int]:
     """Attach the key's row if it is cold. Return its state, and its address if known or else 0."""
-    header, address = cold.header[0], _find_warm_row(cold, state, key, source)
-    if address != 0 or not may_be_in_file(state.table, key, 0):
+    header, (address, is_warm) = cold.header[0], _find_row_in_memory(cold, state, key, source)
+    if is_warm or (address == 0 and not may_be_in_file(state.table, key, 0)):
         return READY, address
     if header.row_count >= header.max_row_count:
         header.is_entry_due = 1
         return NO_ROOM, 0
     rows = cold.attached_rows[header.row_count : header.row_count + 1]
-    clear_row(rows[0], key, source)
-    row_state, timestamp = fetch_row(cold, state, rows, permission)
-    if row_state != READY:
-        return row_state, 0
+    timestamp = state.registers[0].timestamp
+    if address != 0:
+        rows[0] = get_record_at(rows, address, 0)
+    else:
+        clear_row(rows[0], key, source)
+        row_state, timestamp = fetch_row(cold, state, rows, permission)
+        if row_state != READY:
+            return row_state, 0
     header.row_count += 1
     header.read_timestamp = min(header.read_timestamp, timestamp)
     return READY, get_address(rows[0])
