@@ -146,6 +146,7 @@ class ReplicaServer:
         context.registry.register(SearchCollector(row_reader := self._replica.row_reader))
         wakeup_stage = create_wakeup_stage(self._driver.member.shared)
         self._engine.add_descriptor(row_reader.start_threads(), wakeup_stage)
+        self._engine.start_sender_thread()
         membership_service.attach_driver(self._driver)
         recovery_service = RecoveryService(context, self._replica)
         try:

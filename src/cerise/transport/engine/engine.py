@@ -7,6 +7,7 @@ import select
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable
+from functools import partial
 
 import numpy as np
 
@@ -19,6 +20,7 @@ from cerise.transport.connection import Connection
 from cerise.transport.engine import kernels, layout
 from cerise.transport.engine.channel import DescriptorHandler, EngineChannel
 from cerise.transport.engine.layout import NO_DESTINATION, NO_ENDPOINT, ByteBuffer
+from cerise.transport.engine.sender_thread import SenderThread
 from cerise.transport.engine.sessions import watch_sessions
 from cerise.transport.engine.state import create_state
 from cerise.transport.event_loop import EngineEventLoop
@@ -66,6 +68,7 @@ class Engine:
         self._index_by_descriptor: dict[int, int] = {}
         self._senders: dict[int, FrameSender] = {}
         self._is_pass_scheduled = self._is_closed = False
+        self._sender_thread: SenderThread | None = None
         self._pollers = [select.epoll() for _ in range(layout.POLLER_COUNT)]
         self.state.poller_descriptors[:] = [poller.fileno() for poller in self._pollers]
         main, input_poller, output_poller = map(int, self.state.poller_descriptors)
@@ -87,6 +90,11 @@ class Engine:
     def is_waiter(self) -> bool:
         """Whether the event loop waits in this engine, which can then measure its idle time."""
         return self._selector is not None
+
+    def start_sender_thread(self) -> None:
+        """From now on, large output that a step passes to `flush_stage` overlaps its remainder."""
+        handle_failure = partial(self._loop.call_soon_threadsafe, self._handle_failure)
+        self._sender_thread = SenderThread(self.state, self._reference, handle_failure)
 
     def attach_connection(self, connection: Connection, *, is_input: bool = False) -> None:
         """Take over a connection, in a connect handler. `is_input` puts it in the input group.
@@ -221,6 +229,8 @@ class Engine:
         if self._is_closed:
             return
         self.unbind_stages()
+        if self._sender_thread is not None:
+            self._sender_thread.stop()
         for connection in self._list_connections():
             connection.close()
         self._key_timer.cancel()
@@ -309,6 +319,7 @@ class Engine:
             self._send_diverted_frames()
             self._perform_tasks(is_input_only=False)
         except Exception as error:
+            kernels.abandon_step(self._reference)
             self.unbind_stages()
             self._handle_failure(error)
         return True

@@ -28,24 +28,38 @@ from cerise.transport.engine.layout import (
 )
 from cerise.transport.engine.passes import pause_input_group, read_input_group, run_until_python
 from cerise.transport.engine.receiving import dispatch_input, take_frame
+from cerise.transport.engine.sender_thread import finish_sending, serve_requests, start_sending
 from cerise.transport.engine.sending import admit_output, flush_output, route_frames
 
 
 @compile_kernel
 def run_passes(state: EngineState, end_ns: int) -> bool:
     """Call `run_until_python` without the GIL."""
-    return run_until_python(state, end_ns)
+    needs_python = run_until_python(state, end_ns)
+    if state.control.is_output_deferred:
+        flush_output(state)
+    return needs_python
+
+
+@compile_kernel
+def abandon_step(state: EngineState) -> None:
+    """Call after an exception in `run_passes`."""
+    state.sender.is_in_step = False
+    finish_sending(state)
 
 
 @compile_loop_kernel
 def flush_frames(state: EngineState, _data: Any) -> int:
-    flush_output(state)
+    finish_sending(state)
+    if not start_sending(state):
+        flush_output(state)
     return OK
 
 
 @compile_loop_kernel
 def read_input(state: EngineState, _data: Any) -> int:
     """After NEEDS_PYTHON, `Engine.read_input` hands the remaining frames to their routers."""
+    finish_sending(state)
     read_input_group(state)
     has_task = find_task(state, PYTHON_TASKS | DISPATCH, True) != NO_ENDPOINT
     return NEEDS_PYTHON if has_task else OK
@@ -144,6 +158,8 @@ def load_kernels(state: EngineState) -> None:
         remove_endpoint: (integer,),
         add_event_source: (integer, integer, integer),
         free_frame_buffers: (),
+        abandon_step: (),
+        serve_requests: (),
     }
     for kernel, signature in signatures.items():
         if not kernel.signatures:

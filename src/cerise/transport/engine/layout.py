@@ -102,6 +102,8 @@ class Control(Registers):
     is_input_paused: bool
     # The next run must poll before its first step.
     is_poll_due: bool
+    # The last pass has left its output to the next one.
+    is_output_deferred: bool
     # The results of a run: the step returned NEEDS_PYTHON, and a descriptor of asyncio is ready.
     is_step_unfinished: bool
     is_python_ready: bool
@@ -110,6 +112,17 @@ class Control(Registers):
     frame_kind: int
     payload_address: int
     payload_size: int
+
+
+@define_registers
+class Sender(Registers):
+    """See `sender_thread.py`."""
+
+    is_running: bool
+    # The step stage is running, so the engine will call `finish_sending` before any Python.
+    is_in_step: bool
+    is_busy: bool
+    send_count: int
 
 
 @define_registers
@@ -154,6 +167,10 @@ class EngineState(NamedTuple):
     # By kind: whether sent frames are also added to `copied_frames`.
     is_copied: Any
     copied_frames: ByteBuffer
+
+    sender: Sender
+    # Two `sem_t`, each in a cache line of its own.
+    semaphores: Any
 
     statistics: Statistics
     duration_counts: Any

@@ -136,19 +136,32 @@ def _send_output(state: EngineState, index: int) -> None:
         fail_endpoint(state, index, get_errno())
 
 
+@compile_subroutine
+def send_if_planned(state: EngineState, index: int) -> bool:
+    """Return whether the connection had the task SEND. This does not use the frame queue."""
+    if not state.tasks[index] & SEND:
+        return False
+    state.tasks[index] &= ~SEND
+    if not state.endpoints[index].is_blocked:
+        _send_output(state, index)
+    return True
+
+
+@compile_subroutine
+def update_backlog(state: EngineState, index: int) -> None:
+    """Call while the frame queue is empty."""
+    destination = state.endpoints[index].destination
+    if destination != NO_DESTINATION:
+        state.frames.destinations[destination].backlog_size = get_unsent_size(state, index)
+
+
 @compile_cold_subroutine
 def flush_output(state: EngineState) -> None:
     """Send the queued frames, with one system call for each connection that has any."""
     route_frames(state)
     for index in range(state.control.endpoint_count):
-        if state.tasks[index] & SEND:
-            state.tasks[index] &= ~SEND
-            endpoint = state.endpoints[index]
-            if not endpoint.is_blocked:
-                _send_output(state, index)
-            if endpoint.destination != NO_DESTINATION:
-                destination = state.frames.destinations[endpoint.destination]
-                destination.backlog_size = get_unsent_size(state, index)
+        if send_if_planned(state, index):
+            update_backlog(state, index)
 
 
 @compile_subroutine

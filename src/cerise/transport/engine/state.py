@@ -41,6 +41,8 @@ def create_state(destination_count: int) -> tuple[EngineState, EngineState]:
         diverted_frames=ByteBuffer(),
         is_copied=np.zeros(layout.KIND_COUNT, np.bool_),
         copied_frames=ByteBuffer(),
+        sender=layout.Sender(),
+        semaphores=np.zeros((2, 8), np.int64),
         statistics=layout.Statistics(),
         duration_counts=np.zeros(layout.DURATION_BUCKET_COUNT, np.int64),
     )

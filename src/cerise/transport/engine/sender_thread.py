@@ -1,0 +1,117 @@
+"""A thread that encrypts and sends large output while the step continues.
+
+The thread owns the connections from `start_sending` to `finish_sending`, and the step meanwhile
+only adds to the frame queue. So no buffer or TLS session needs a lock (journal/batch-roofline.md).
+"""
+
+import ctypes
+import threading
+from collections.abc import Callable
+
+from cerise.jit import compile_cold_subroutine, compile_kernel, compile_subroutine
+from cerise.native.libc import ADDRESS, INT, LIBC, declare_function
+from cerise.transport.engine.layout import SEND, EngineState
+from cerise.transport.engine.sending import (
+    get_unsent_size,
+    route_frames,
+    send_if_planned,
+    update_backlog,
+)
+
+# Less output takes about as long to send as the thread takes to wake.
+MIN_THREAD_OUTPUT_SIZE = 32 << 10
+_REQUEST, _COMPLETION = range(2)
+
+_post_semaphore = declare_function("sem_post", INT(ADDRESS))
+_try_semaphore = declare_function("sem_trywait", INT(ADDRESS))
+_wait_for_semaphore = declare_function("sem_wait", INT(ADDRESS))
+
+
+@compile_subroutine
+def _take_post(state: EngineState, semaphore_index: int) -> None:
+    # A signal interrupts the wait.
+    while _wait_for_semaphore(state.semaphores[semaphore_index].ctypes.data) != 0:
+        pass
+
+
+@compile_cold_subroutine
+def _send_planned_output(state: EngineState) -> None:
+    for index in range(state.control.endpoint_count):
+        send_if_planned(state, index)
+
+
+@compile_cold_subroutine
+def start_sending(state: EngineState) -> bool:
+    """Have the thread send the queued frames. Return False if the caller must send them."""
+    if not (state.sender.is_running and state.sender.is_in_step):
+        return False
+    route_frames(state)
+    size = 0
+    for index in range(state.control.endpoint_count):
+        if state.tasks[index] & SEND and not state.endpoints[index].is_blocked:
+            size += get_unsent_size(state, index)
+    if size < MIN_THREAD_OUTPUT_SIZE:
+        return False
+    state.sender.is_busy = True
+    _post_semaphore(state.semaphores[_REQUEST].ctypes.data)
+    return True
+
+
+@compile_cold_subroutine
+def finish_sending(state: EngineState) -> bool:
+    """Take the connections back. Return whether the thread had them."""
+    if not state.sender.is_busy:
+        return False
+    state.sender.is_busy = False
+    # On a busy machine the thread may still await a core.
+    if _try_semaphore(state.semaphores[_REQUEST].ctypes.data) == 0:
+        _send_planned_output(state)
+    else:
+        _take_post(state, _COMPLETION)
+    route_frames(state)
+    for index in range(state.control.endpoint_count):
+        if state.endpoints[index].session != 0:
+            update_backlog(state, index)
+    return True
+
+
+@compile_kernel
+def serve_requests(state: EngineState) -> None:
+    while state.sender.is_running:
+        _take_post(state, _REQUEST)
+        if state.sender.is_running:
+            _send_planned_output(state)
+            state.sender.send_count += 1
+            _post_semaphore(state.semaphores[_COMPLETION].ctypes.data)
+
+
+class SenderThread:
+    """`state` and `reference` are the results of `create_state`."""
+
+    def __init__(
+        self,
+        state: EngineState,
+        reference: EngineState,
+        handle_failure: Callable[[Exception], object],
+    ) -> None:
+        """The thread itself calls `handle_failure`."""
+        self._state, self._reference, self._handle_failure = state, reference, handle_failure
+        self._semaphores = [ctypes.c_void_p(each.ctypes.data) for each in state.semaphores]
+        for semaphore in self._semaphores:
+            LIBC.sem_init(semaphore, 0, 0)
+        state.sender.is_running = True
+        self._thread = threading.Thread(target=self._serve, name="sender", daemon=True)
+        self._thread.start()
+
+    def stop(self) -> None:
+        self._state.sender.is_running = False
+        LIBC.sem_post(self._semaphores[_REQUEST])
+        self._thread.join()
+
+    def _serve(self) -> None:
+        try:
+            serve_requests(self._reference)
+        except Exception as error:
+            self._state.sender.is_running = False
+            LIBC.sem_post(self._semaphores[_COMPLETION])
+            self._handle_failure(error)
