@@ -293,6 +293,7 @@ def may_be_in_file(table: Table, key: Record, min_timestamp: int) -> bool:
         if _may_be_in_filter(table, filter_index, key, min_timestamp):
             header.last_filter_index = filter_index
             return True
+    header.last_filter_index = len(table.filters)
     return False
 
 

@@ -167,7 +167,8 @@ TABLE_HEADER_DTYPE = np.dtype(
         # The latest ID of all frozen tables and files, and `sealed_timestamp` of all files, or -1.
         ("max_stored_id_time_ms", "<i8"),
         ("max_sealed_timestamp", "<i8"),
-        # The filter that last had a key. The keys of a batch are usually in one file.
+        # The filter that had the last key, or the number of filters if none had it. The keys of a
+        # batch are usually in one file, or all new.
         ("last_filter_index", "<i8"),
         # A C function that takes a `table.StoreCall` and its argument.
         ("callback_address", "<i8"),

@@ -26,6 +26,7 @@ from cerise.reservations.table.shifts import get_id_time_ms
 
 BLOCK_SIZE = 8
 _PREFETCHED_PROBE_COUNT = 4
+_MAX_PREFETCHED_FILTER_COUNT = 16
 
 
 @compile_subroutine
@@ -103,13 +104,30 @@ def prefetch_rows(table: Table, key: Record) -> Any:
     return has_row
 
 
+@compile_subroutine
+def _prefetch_filters(table: Table, key: Record) -> None:
+    """Prefetch the filters that `may_be_in_file` probes if the key is like the last one."""
+    header = table.header[0]
+    if get_id_time_ms(key) <= header.max_unfiltered_id_time_ms:
+        return
+    start, end = header.last_filter_index + 0, header.last_filter_index + 1
+    if not is_in_filter_range(table, start, key):
+        end = count_later_filters(table, key)
+        start = max(end - (2 if start < len(table.filters) else _MAX_PREFETCHED_FILTER_COUNT), 0)
+    for each in table.filters[start:end]:
+        if each.min_id_time_ms <= get_id_time_ms(key):
+            prefetch_filter(each.slots_address, each.slot_count, each.hash_seed, key)
+
+
 @compile_cold_subroutine
 def _prefetch_block(table: Table, keys: Records, key_index: int) -> None:
     slot_indexes, row_indexes = get_prefetch_ranges(key_index, len(keys))
     for index in slot_indexes:
         prefetch_slots(table, keys[index])
     for index in row_indexes:
-        prefetch_rows(table, keys[index])
+        key = keys[index]
+        if not prefetch_rows(table, key) and may_be_stored(table, key):
+            _prefetch_filters(table, key)
 
 
 @compile_subroutine
@@ -117,20 +135,6 @@ def prefetch_lookups(table: Table, keys: Records, key_index: int) -> None:
     """Call before looking up each of `keys` in turn."""
     if key_index % BLOCK_SIZE == 0:
         _prefetch_block(table, keys, key_index)
-
-
-@compile_subroutine
-def _prefetch_filters(table: Table, key: Record) -> None:
-    """`may_be_in_file` usually ends at the last filter that had a key, or at the two earliest."""
-    header = table.header[0]
-    if get_id_time_ms(key) <= header.max_unfiltered_id_time_ms:
-        return
-    start, end = header.last_filter_index + 0, header.last_filter_index + 1
-    if not is_in_filter_range(table, start, key):
-        end = count_later_filters(table, key)
-        start = max(end - 2, 0)
-    for each in table.filters[start:end]:
-        prefetch_filter(each.slots_address, each.slot_count, each.hash_seed, key)
 
 
 @compile_cold_subroutine
