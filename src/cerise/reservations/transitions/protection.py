@@ -37,24 +37,35 @@ def _get_bucket_index(queue: OutcomeQueue, key: Record) -> Any:
 
 
 @compile_subroutine
+def is_outcome_of(outcome: Record, key: Record) -> Any:
+    """Return whether `outcome` is unprotected, and has the key."""
+    is_equal = outcome.id_high == key.id_high and outcome.id_low == key.id_low
+    return is_equal and outcome.site_key == key.site_key and outcome.status != 0
+
+
+@compile_subroutine
 def find_outcome(queue: OutcomeQueue, key: Record) -> Any:
     """Return the index of the shift's unprotected outcome, or -1."""
     index = np.int64(queue.buckets[_get_bucket_index(queue, key)])
     while index >= queue.header[0].first_index:
-        outcome = queue.outcomes[index]
-        is_equal = outcome.id_high == key.id_high and outcome.id_low == key.id_low
-        if is_equal and outcome.site_key == key.site_key and outcome.status != 0:
+        if is_outcome_of(queue.outcomes[index], key):
             return index
         index = np.int64(queue.links[index])
     return -1
 
 
 @compile_subroutine
-def has_unprotected_release(state: State, key: Record) -> Any:
+def find_unprotected_release(state: State, key: Record) -> Any:
+    """Like `find_outcome`, for a release."""
     if state.queue.header[0].release_count == 0:
-        return False
+        return -1
     index = find_outcome(state.queue, key)
-    return index >= 0 and state.queue.outcomes[index].is_release != 0
+    return index if index >= 0 and state.queue.outcomes[index].is_release != 0 else -1
+
+
+@compile_subroutine
+def has_unprotected_release(state: State, key: Record) -> Any:
+    return find_unprotected_release(state, key) >= 0
 
 
 @compile_subroutine

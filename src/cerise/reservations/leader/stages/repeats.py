@@ -16,7 +16,7 @@ from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import Kind, Status
 from cerise.protocol.records import REQUEST_DTYPE, Records
 from cerise.protocol.replica_wire import CONTINUES_BATCH_MASK
-from cerise.reservations.leader.stages.queues import count_free_items, push_item
+from cerise.reservations.leader.stages.queues import count_free_items, count_items, push_item
 from cerise.reservations.leader.stages.request_queue import queue_request
 from cerise.reservations.leader.stages.state import NO_COPY, LeaderState
 from cerise.reservations.table.index import hash_key
@@ -28,6 +28,8 @@ NO_ENTRY: Any = np.int64(0)
 # The bits of a slot's `route_mask`. With _CANCELLING, the request has had that interim response.
 _IN_USE, _HAS_COPIES, _CANCELLING = 1, 2, 4
 _PREFETCH_DISTANCE = 8
+# A leader has this many recent holds at about 120,000 reservations a second.
+_MAX_BATCH_HOLD_COUNT = 16384
 # Copies differ in `tag`, `gateway_index` and `route_mask`, which are the low bytes of this word.
 _SENDER_WORD_INDEX, _SENDER_BIT_COUNT = 4, 48
 _WORD_COUNT = REQUEST_DTYPE.itemsize // 8
@@ -39,19 +41,43 @@ def _get_slot_index(leader: LeaderState, key: Record) -> Any:
 
 
 @compile_subroutine
-def prefetch_slot(leader: LeaderState, records: Records, index: int) -> None:
-    """Start loading the slot that a loop over `records`, now at `index`, needs soon."""
-    if 0 <= index < len(records):
-        prefetch(leader.repeats.slots[_get_slot_index(leader, records[index])])
+def _is_used(leader: LeaderState, slot_index: int) -> Any:
+    return leader.repeats.used_bits[slot_index >> 3] >> (slot_index & 7) & 1 != 0
+
+
+@compile_subroutine
+def _free_slot(leader: LeaderState, slot_index: int) -> None:
+    leader.repeats.slots[slot_index].route_mask = 0
+    leader.repeats.used_bits[slot_index >> 3] &= ~(1 << (slot_index & 7))
+
+
+@compile_subroutine
+def _is_trackable(leader: LeaderState, request: Record) -> Any:
+    """Under high load, a batch would lose too many of its slots for a copy to be merged."""
+    is_crowded = count_items(leader.queues.holds) > _MAX_BATCH_HOLD_COUNT
+    return request.kind != Kind.LOOKUP and not (
+        is_crowded and request.route_mask == CONTINUES_BATCH_MASK
+    )
+
+
+@compile_subroutine
+def _prefetch_slot(leader: LeaderState, key: Record, may_be_tracked: Any) -> None:
+    slot_index = _get_slot_index(leader, key)
+    if may_be_tracked or _is_used(leader, slot_index):
+        prefetch(leader.repeats.slots[slot_index])
 
 
 @compile_subroutine
 def track_request(leader: LeaderState, request: Record, gateway_index: int) -> None:
     """Let later copies of `request`, which has been queued, wait for its responses."""
-    slot = leader.repeats.slots[_get_slot_index(leader, request)]
-    if request.kind != Kind.LOOKUP and slot.route_mask & _HAS_COPIES == 0:
+    if not _is_trackable(leader, request):
+        return
+    slot_index = _get_slot_index(leader, request)
+    slot = leader.repeats.slots[slot_index]
+    if slot.route_mask & _HAS_COPIES == 0:
         copy_prefix(slot, request)
         slot.gateway_index, slot.route_mask = gateway_index, _IN_USE
+        leader.repeats.used_bits[slot_index >> 3] |= 1 << (slot_index & 7)
 
 
 @compile_subroutine
@@ -61,7 +87,7 @@ def _is_copy(request: Record, slot: Record) -> Any:
         bits = load_word(request, word_index) ^ load_word(slot, word_index)
         is_sender = word_index == _SENDER_WORD_INDEX
         difference |= bits >> np.uint64(_SENDER_BIT_COUNT) if is_sender else bits
-    return difference == 0 and slot.route_mask != 0
+    return difference == 0
 
 
 @compile_cold_subroutine
@@ -99,11 +125,12 @@ def merge_copies(leader: LeaderState, requests: Records, gateway_index: int, now
     """
     is_merged, is_continued = leader.repeats.is_merged, False
     for index in range(len(requests) - 1, -1, -1):
-        prefetch_slot(leader, requests, index - _PREFETCH_DISTANCE)
-        request = requests[index]
+        request, later = requests[index], requests[max(index - _PREFETCH_DISTANCE, 0)]
+        _prefetch_slot(leader, later, _is_trackable(leader, later))
         slot_index = _get_slot_index(leader, request)
         is_merged[index] = (
             not is_continued
+            and _is_used(leader, slot_index)
             and _is_copy(request, leader.repeats.slots[slot_index])
             and _add_copy(leader, slot_index, request.tag + 0, gateway_index, now)
         )
@@ -116,7 +143,7 @@ def _release_copies(leader: LeaderState, slot_index: int, entry_number: int, now
     registers, repeats = leader.registers, leader.repeats
     slot = repeats.slots[slot_index]
     index: Any = np.int64(repeats.copy_indexes[slot_index])
-    slot.route_mask = 0
+    _free_slot(leader, slot_index)
     while index != NO_COPY:
         copy = repeats.copies[index]
         if copy.entry_count >= entry_number and count_free_items(leader.queues.requests) > 0:
@@ -152,13 +179,16 @@ def share_responses(leader: LeaderState, responses: Records, entry_number: int, 
     They come from this term's entry `entry_number`, counted from 1, or from NO_ENTRY.
     """
     for index, response in enumerate(responses):
-        prefetch_slot(leader, responses, index + _PREFETCH_DISTANCE)
+        later = responses[min(index + _PREFETCH_DISTANCE, len(responses) - 1)]
+        _prefetch_slot(leader, later, False)
         slot_index = _get_slot_index(leader, response)
+        if not _is_used(leader, slot_index):
+            continue
         slot = leader.repeats.slots[slot_index]
         is_same_sender = slot.tag == response.tag and slot.gateway_index == response.gateway_index
         is_same_key = slot.id_high == response.id_high and slot.id_low == response.id_low
         is_same_key &= slot.site_key == response.site_key and slot.kind == response.kind
-        if not (is_same_sender and is_same_key and slot.route_mask != 0):
+        if not (is_same_sender and is_same_key):
             continue
         has_copies = slot.route_mask & _HAS_COPIES != 0
         if has_copies:
@@ -169,7 +199,7 @@ def share_responses(leader: LeaderState, responses: Records, entry_number: int, 
         elif has_copies:
             _release_copies(leader, slot_index, entry_number, now)
         else:
-            slot.route_mask = 0
+            _free_slot(leader, slot_index)
 
 
 @compile_subroutine

@@ -23,17 +23,35 @@ from cerise.reservations.table.index import initialize_shift
 from cerise.reservations.table.layout import State
 from cerise.reservations.table.memory import Record, copy_prefix
 from cerise.reservations.table.shifts import get_id_time_ms, is_unacknowledged
-from cerise.reservations.transitions.protection import find_outcome, has_unprotected_release
+from cerise.reservations.transitions.protection import find_unprotected_release, is_outcome_of
 
 _RESPONSE_SIZE = RESPONSE_DTYPE.itemsize
 _SENT_TIMESTAMP = -1
 
 
-@compile_loop_kernel
-def shows_unprotected_release(machine: State, response: Record) -> Any:
+@compile_cold_subroutine
+def _find_shown_release(machine: State, response: Record) -> Any:
+    """Return the index of the unprotected release that `response` shows, or -1."""
     is_released = Status.REFUSED <= response.status <= Status.REVOKED
     is_released &= not is_unacknowledged(response)
-    return is_released and has_unprotected_release(machine, response)
+    return find_unprotected_release(machine, response) if is_released else -1
+
+
+@compile_loop_kernel
+def shows_unprotected_release(machine: State, response: Record) -> Any:
+    return _find_shown_release(machine, response) >= 0
+
+
+@compile_subroutine
+def _is_protected(machine: State, withheld: Record) -> Any:
+    queue, header = machine.queue, machine.queue.header[0]
+    if withheld.outcome_timestamp > header.swept_timestamp:
+        return False
+    # A compaction moves the outcomes.
+    is_queued = header.first_index <= withheld.outcome_index < header.end_index
+    if not (is_queued and is_outcome_of(queue.outcomes[withheld.outcome_index], withheld)):
+        withheld.outcome_index = _find_shown_release(machine, withheld)
+    return withheld.outcome_index < 0
 
 
 @compile_subroutine
@@ -78,12 +96,12 @@ def _dispatch_responses(
 ) -> None:
     withheld, is_logged = leader.queues.withheld, entry_number != NO_ENTRY
     for response in responses:
-        if shows_unprotected_release(leader.machine, response):
+        outcome_index = _find_shown_release(leader.machine, response)
+        if outcome_index >= 0:
             if count_free_items(withheld) > 0:
-                item = push_item(withheld)
+                item, outcome = push_item(withheld), leader.machine.queue.outcomes[outcome_index]
                 copy_prefix(item, response)
-                queue = leader.machine.queue
-                outcome = queue.outcomes[find_outcome(queue, response)]
+                item.outcome_index = outcome_index
                 item.outcome_timestamp = outcome.previous_timestamp
                 item.expiry_seconds = now + leader.registers.max_answer_seconds
         elif is_logged and may_be_lost(leader, response):
@@ -139,8 +157,7 @@ def send_protected_responses(leader: LeaderState) -> None:
     leader.registers.sweep_count = header.sweep_count
     responses, end_index = view_items(leader.queues.withheld), 0
     for index, response in enumerate(responses):
-        is_swept = response.outcome_timestamp <= header.swept_timestamp
-        if is_swept and not shows_unprotected_release(leader.machine, response):
+        if _is_protected(leader.machine, response):
             send_response(leader, response)
             response.outcome_timestamp, end_index = _SENT_TIMESTAMP, index + 1
     # The earlier responses are usually protected first, so few of the others move.

@@ -43,9 +43,15 @@ _QUEUED_REQUEST_DTYPE = np.dtype([*REQUEST_DTYPE.descr, ("arrival_seconds", "<f8
 _SEARCH_DTYPE = np.dtype([*REQUEST_DTYPE.descr, ("expiry_seconds", "<f8"), ("work_ns", "<i8")])
 # An entry with requests. `arrival_seconds` is that of its oldest new one.
 _PROPOSAL_DTYPE = np.dtype([("arrival_seconds", "<f8"), ("closing_seconds", "<f8")])
-# `outcome_timestamp` is the `previous_timestamp` of the release that the response shows.
+# `outcome_timestamp` is the `previous_timestamp` of the release that the response shows, which had
+# `outcome_index` in its queue.
 _WITHHELD_DTYPE = np.dtype(
-    [*RESPONSE_DTYPE.descr, ("expiry_seconds", "<f8"), ("outcome_timestamp", "<i8")]
+    [
+        *RESPONSE_DTYPE.descr,
+        ("expiry_seconds", "<f8"),
+        ("outcome_timestamp", "<i8"),
+        ("outcome_index", "<i8"),
+    ]
 )
 _DELAYED_DTYPE = np.dtype(
     [*RESPONSE_DTYPE.descr, ("required_index", "<i8"), ("is_revocation", "?")]
@@ -171,6 +177,8 @@ class Repeats(NamedTuple):
     """The requests that await a response, by the hash of their key, and their copies."""
 
     slots: Records
+    # A bit for each slot, set while that is in use. Unlike the slots, these stay in the cache.
+    used_bits: NDArray[np.uint8]
     # By slot, the index of its latest copy.
     copy_indexes: NDArray[np.int32]
     copies: Records
@@ -247,6 +255,7 @@ def _create_queues(inherited_hold_count: int) -> Queues:
 def _create_repeats() -> Repeats:
     return Repeats(
         create_sparse_array(_SLOT_COUNT, REQUEST_DTYPE),
+        np.zeros(_SLOT_COUNT // 8, np.uint8),
         create_sparse_array(_SLOT_COUNT, np.int32),
         create_sparse_array(_COPY_COUNT, _COPY_DTYPE),
         create_queue(RESPONSE_DTYPE, 2 * _COPY_COUNT),

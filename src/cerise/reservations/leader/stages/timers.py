@@ -36,6 +36,7 @@ register_functions(shared)
 # Even an idle region commits this often, to advance log time and record acknowledgements.
 _PERIODIC_ENTRY_SECONDS = 0.5
 _TICKS_PER_ANNOUNCEMENT = 2
+_MAX_SCANNED_COUNT = 1024
 
 
 @compile_subroutine
@@ -67,8 +68,11 @@ def _needs_witness(leader: LeaderState, peers: Peers) -> Any:
     for peer in peers.responsive_peers:
         responsive_mask |= 0 if peer == NO_REGION else 1 << int(peer)
     machine, keys = leader.machine, leader.queues.stalled_keys
-    has_releases = machine.queue.header[0].release_count > 0
-    return has_releases and find_stalled_releases(machine, responsive_mask, keys) > 0
+    count = machine.queue.header[0].release_count
+    peer_mask = (1 << len(machine.outboxes.epochs)) - 1 & ~(1 << machine.registers[0].region)
+    # While every peer responds, a long queue is left to Python's own ticks.
+    is_due = count > 0 and (count <= _MAX_SCANNED_COUNT or responsive_mask != peer_mask)
+    return is_due and find_stalled_releases(machine, responsive_mask, keys) > 0
 
 
 @compile_subroutine
