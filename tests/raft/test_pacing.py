@@ -3,7 +3,9 @@
 import pytest
 
 from cerise.raft.core.timing import RaftOptions
+from cerise.raft.kernels.applying import MAX_APPLY_BYTES
 from tests.raft.compiled_ledger import CompiledLedger
+from tests.raft.ledger import Ledger
 from tests.raft.scenario import Scenario
 
 INTERVAL_SECONDS = RaftOptions().entry_interval_seconds
@@ -101,6 +103,51 @@ def test_entries_need_not_wait_for_a_slow_write(max_write_count, min_count, max_
 
     assert min_count <= log.last_index - last_index <= max_count
     scenario.check_progress()
+
+
+class SaturatedLedger(Ledger):
+    """Its leader always has a large entry, which takes longer than the spacing to apply."""
+
+    is_loaded = False
+    apply_seconds = 1.1 * INTERVAL_SECONDS
+
+    def take_proposal(self):
+        if not self.is_loaded:
+            return None
+        self._node.raft.request_proposal()
+        return bytes(MAX_APPLY_BYTES)
+
+    def apply_entries(self, entries):
+        super().apply_entries(entries)
+        if self.is_loaded:
+            self._node.pause()
+            self._node.cpu_seconds += self.apply_seconds
+            self._node.simulation.call_later(self.apply_seconds, self._finish_applying)
+
+    def _finish_applying(self):
+        """Like an engine, take all input before the next step."""
+        self._node.resume()
+        self._node.raft.request_step()
+
+
+def test_saturated_leader_works_off_the_entries_that_commit_together() -> None:
+    scenario = Scenario(options=RaftOptions(), ledger_class=SaturatedLedger)
+    leader, *followers = scenario.list_nodes_leader_first()
+    state = leader.raft.state
+    leader.application.is_loaded = True
+    leader.raft.request_proposal()
+    for node in followers:
+        node.pause()
+    scenario.run_for(0.04)
+    assert state.log.last_index - state.applied_index >= 15
+    for node in scenario.nodes:
+        node.sync_seconds = 0.0002
+        node.resume()
+
+    scenario.run_for(0.2)
+
+    assert state.is_leader
+    assert state.log.last_index - state.applied_index <= 5
 
 
 def test_steady_state_needs_python_only_for_rare_ticks() -> None:

@@ -17,11 +17,12 @@ import uvloop
 
 from cerise.config.alliance import LOOPBACK_HOST
 from cerise.jit import compile_loop_kernel
-from cerise.native.buffers import view_record
+from cerise.native.buffers import load_acquire, view_bytes, view_record
 from cerise.native.frames import append_frame
 from cerise.native.reference import create_reference
+from cerise.native.registers import view_for_kernels
 from cerise.native.stages import BUSY, MALFORMED, NEEDS_PYTHON, OK, Stage, StageTable, call_stage
-from cerise.native.step import STEP_DTYPE
+from cerise.native.step import AWAIT_FLUSH, FLUSH_ASYNCHRONOUSLY, STEP_DTYPE
 from cerise.transport import Limits, Listener, Router, open_connection
 from cerise.transport.engine import kernels
 from cerise.transport.engine.engine import Engine
@@ -35,7 +36,8 @@ SOURCE = 1
 SETTINGS_DTYPE = np.dtype(
     [
         *((name, "<i8") for name in ("frame_count", "step_count", "step_status", "wall_time_ms")),
-        *((name, "?") for name in ("is_busy", "is_paused", "is_read_due")),
+        *((name, "?") for name in ("is_busy", "is_paused", "is_read_due", "overlaps_flush")),
+        ("marked_count", "<i8"),
         ("deadline", "<f8"),
         ("expiry_time", "<f8"),
     ]
@@ -72,11 +74,32 @@ def run_step(state, data):
     if settings.is_read_due:
         settings.is_read_due = False
         call_stage(state.stages, 0, data)
+    if settings.overlaps_flush:
+        call_stage(state.stages, 1, data, FLUSH_ASYNCHRONOUSLY)
+        # The thread has the connection, and this frame must follow the ones that it sends.
+        if settings.frame_count > settings.marked_count:
+            settings.marked_count = settings.frame_count
+            append_frame(state.frames, SOURCE, KIND, view_bytes(state.settings)[:8])
+        call_stage(state.stages, 2, data)
+        call_stage(state.stages, 1, data, AWAIT_FLUSH)
     if step.now >= settings.deadline:
         settings.deadline, settings.expiry_time = np.inf, step.now
         append_frame(state.frames, SOURCE, KIND, data[:1])
     step.deadline, step.is_input_paused = settings.deadline, settings.is_paused
     return settings.step_status
+
+
+class SenderState(NamedTuple):
+    sender: Any
+    completion_semaphore: Any
+
+
+@compile_loop_kernel
+def wait_for_sender(state, _data):
+    """Spin until the thread has posted, so that the step cannot take its work back."""
+    while state.sender.is_busy and load_acquire(state.completion_semaphore, 0) == 0:
+        pass
+    return OK
 
 
 class EchoServer:
@@ -89,8 +112,9 @@ class EchoServer:
         settings = np.zeros(1, SETTINGS_DTYPE)
         self.settings = settings.view(np.recarray)[0]
         self.settings.deadline = np.inf
-        self.state = create_reference(EchoState(settings, self.engine.frames, StageTable(1)))
+        self.state = create_reference(EchoState(settings, self.engine.frames, StageTable(3)))
         self.state.stages.bind(0, self.engine.input_stage)
+        self.state.stages.bind(1, self.engine.flush_stage)
         self.engine.bind_frame_stage([KIND], Stage(echo_frame, self.state))
         self.engine.bind_step(Stage(run_step, self.state), self._continue_step)
         self.is_on_loop = False
@@ -160,6 +184,34 @@ def test_frames_for_stages_and_for_python_keep_their_order(run_test):
         expected = [each.upper() if each[:1] == b"p" else each for each in payloads]
         assert await server.wait_for_echoes(len(payloads) + 1) == [*expected, b""]
         assert server.engine.call_counts[KIND] == sum(each[:1] == b"p" for each in payloads)
+
+    run_test(check)
+
+
+@pytest.mark.parametrize("waits_for_thread", [False, True])
+def test_sender_thread_keeps_the_order_of_the_frames(run_test, waits_for_thread):
+    async def check(server):
+        state = server.engine.state
+        server.engine.start_sender_thread()
+        if waits_for_thread:
+            fields = view_for_kernels(SenderState(state.sender, state.semaphores[1]))
+            server.state.stages.bind(2, Stage(wait_for_sender, create_reference(fields)))
+        server.settings.overlaps_flush = True
+        generator = random.Random(0)
+        sizes = [generator.choice([9, 20_000, 300_000]) for _ in range(200)] + [6_000_000]
+        payloads = [b"x" + generator.randbytes(size) for size in sizes]
+        server.send_frames(*payloads)
+
+        last_mark = len(payloads).to_bytes(8, "little")
+        await wait_until_true(lambda: last_mark in server.echoes[-1:])
+        echoes = []
+        for frame in server.echoes:
+            if len(frame) == len(last_mark):
+                assert int.from_bytes(frame, "little") == len(echoes)
+            else:
+                echoes.append(frame)
+        assert echoes == payloads
+        assert state.sender.send_count > 0 or not waits_for_thread
 
     run_test(check)
 

@@ -2,6 +2,10 @@
 
 import numpy as np
 
+# The argument of the flush stage. After FLUSH_ASYNCHRONOUSLY, the step must pass AWAIT_FLUSH before
+# it returns, and may meanwhile use the engine only through its frame queue.
+FLUSH_SYNCHRONOUSLY, FLUSH_ASYNCHRONOUSLY, AWAIT_FLUSH = range(3)
+
 STEP_DTYPE = np.dtype(
     [
         # The engine writes these before each step: monotonic seconds, the wall time, and the

@@ -91,6 +91,8 @@ class StepRegisters(Registers):
     # The last entry that the current step applies, and whether there is any.
     apply_end_index: int
     is_applying: bool
+    # The last step has applied only some of the committed entries.
+    has_backlog: bool
     next_tick_time: float
     next_input_time: float
     next_proposal_time: float

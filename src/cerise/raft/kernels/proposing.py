@@ -17,6 +17,19 @@ from cerise.raft.kernels.sending import has_capacity, schedule_entry
 from cerise.raft.shared import PROPOSAL_BUFFER_BYTES, get_clock_time_ms
 
 PROPOSAL_RECORD_BYTES = RECORD_HEADER_BYTES + PROPOSAL_BUFFER_BYTES
+# The spacing of entries while committed ones wait to be applied.
+_BACKLOG_HEARTBEATS = 0.5
+
+
+def is_draining_backlog(raft: RaftArrays) -> bool:
+    """Whether a leader's step only applies.
+
+    A saturated leader that proposed in every step would keep any backlog for good, since a step
+    applies only one large entry (journal/batch-roofline.md).
+    """
+    member, delay_seconds = raft.member, _BACKLOG_HEARTBEATS * raft.options.heartbeat_seconds
+    is_behind = member.is_leader and raft.step.has_backlog
+    return is_behind and member.now < raft.leader.entry_time + delay_seconds
 
 
 def can_propose(raft: RaftArrays) -> bool:
@@ -25,6 +38,8 @@ def can_propose(raft: RaftArrays) -> bool:
     if not member.is_proposal_requested or member.now < raft.step.next_proposal_time:
         return False
     if not (member.has_leader_role and member.is_leader and member.announced_term == member.term):
+        return False
+    if is_draining_backlog(raft):
         return False
     # A batch stays open until this disk can take its write, or entries commit without this disk.
     if count_pending_writes(log) >= raft.step.max_write_count and (

@@ -4,7 +4,7 @@ from typing import Any
 
 import numba
 
-from cerise.jit import compile_loop_kernel, register_functions
+from cerise.jit import compile_kernel, compile_loop_kernel, register_functions
 from cerise.native.buffers import view_record
 from cerise.native.stages import NEEDS_PYTHON, OK, Stage
 from cerise.native.step import STEP_DTYPE
@@ -46,9 +46,9 @@ def handle_frame(raft: RaftArrays, data: Any, slot: int, kind: int, now_ns: int)
     return NEEDS_PYTHON
 
 
-@compile_loop_kernel
+@compile_kernel
 def continue_step(raft: RaftArrays, previous_phase: int) -> int:
-    """Compiles `step.run_phases`."""
+    """Compiles `step.run_phases`. Under load it takes milliseconds, so it releases the GIL."""
     return step.run_phases(raft, previous_phase)
 
 
@@ -64,7 +64,7 @@ def run_step(raft: RaftArrays, data: Any) -> int:
     if step.has_stalled(raft) or step.was_suspended(raft, exchange["suspended_seconds"]):
         raft.step.phase = step.CLOCK
     else:
-        raft.step.phase = continue_step(raft, numba.int64(step.CLOCK))
+        raft.step.phase = step.run_phases(raft, numba.int64(step.CLOCK))
     exchange["deadline"] = member.deadline
     exchange["is_input_paused"] = member.is_input_paused
     return OK if raft.step.phase == step.END else NEEDS_PYTHON

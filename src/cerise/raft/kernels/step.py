@@ -6,8 +6,8 @@ then continues the step. Without bound stages, that is how a Python application 
 
 import math
 
-from cerise.native.frames import FrameQueue
 from cerise.native.stages import OK, call_stage, is_stage_bound
+from cerise.native.step import AWAIT_FLUSH, FLUSH_ASYNCHRONOUSLY
 from cerise.raft.core.registers import (
     APPLY_STAGE,
     DELIVER_STAGE,
@@ -21,7 +21,7 @@ from cerise.raft.core.timing import TICK_HEARTBEATS, TIMER_HORIZON_HEARTBEATS
 from cerise.raft.kernels.applying import call_entry_stage, select_committed_entries
 from cerise.raft.kernels.commitment import get_confirmed_read_sequence
 from cerise.raft.kernels.following import send_response
-from cerise.raft.kernels.proposing import can_propose, propose_entry
+from cerise.raft.kernels.proposing import can_propose, is_draining_backlog, propose_entry
 from cerise.raft.kernels.sending import send_appends
 from cerise.raft.kernels.writing import finish_writes, reap_writes, start_writes
 
@@ -36,6 +36,12 @@ _MEASURING_HORIZON_HEARTBEATS = 0.125
 
 def run_phases(raft: RaftArrays, previous_phase: int) -> int:
     """Run the phases after `previous_phase`. Return the first that needs Python, or END."""
+    phase = _run_compiled_phases(raft, previous_phase)
+    call_stage(raft.stages, FLUSH_STAGE, raft.log.ring[:0], AWAIT_FLUSH)
+    return phase
+
+
+def _run_compiled_phases(raft: RaftArrays, previous_phase: int) -> int:
     member, step, no_data = raft.member, raft.step, raft.log.ring[:0]
     if previous_phase == CLOCK:
         # The application's requests need no further step until the control phase.
@@ -63,7 +69,7 @@ def run_phases(raft: RaftArrays, previous_phase: int) -> int:
     # Sending first lets the followers' writes overlap this one, and all overlap the applying.
     if previous_phase < FLUSH:
         _send_messages(raft)
-        if _has_frames(raft.frames) and call_stage(raft.stages, FLUSH_STAGE, no_data) < OK:
+        if not _start_flush(raft):
             return FLUSH
     if previous_phase < WRITE and not start_writes(raft):
         return WRITE
@@ -103,7 +109,9 @@ def get_failover_time(raft: RaftArrays) -> float:
 
 def _is_input_due(raft: RaftArrays) -> bool:
     """Whether to read paused input: a leader does before an entry, a follower at intervals."""
-    return raft.member.is_input_paused and raft.member.now >= raft.step.next_input_time
+    member = raft.member
+    is_due = member.is_input_paused and member.now >= raft.step.next_input_time
+    return is_due and not is_draining_backlog(raft)
 
 
 def _get_timer_time(raft: RaftArrays) -> float:
@@ -116,8 +124,11 @@ def _is_control_due(raft: RaftArrays) -> bool:
     return raft.step.needs_control or is_election_due
 
 
-def _has_frames(frames: FrameQueue) -> bool:
-    return bool(frames.used_sizes[0] > 0)
+def _start_flush(raft: RaftArrays) -> bool:
+    """Return False if Python must send the frames."""
+    if raft.frames.used_sizes[0] == 0:
+        return True
+    return call_stage(raft.stages, FLUSH_STAGE, raft.log.ring[:0], FLUSH_ASYNCHRONOUSLY) >= OK
 
 
 def _send_messages(raft: RaftArrays) -> None:
@@ -151,10 +162,11 @@ def _finish_step(raft: RaftArrays) -> None:
     """Set `is_input_paused`, and the `deadline` of the next step without further input."""
     member, step, now = raft.member, raft.step, raft.member.now
     member.failover_time = get_failover_time(raft)
+    step.has_backlog = step.is_applying and member.applied_index < member.commit_index
     if member.has_leader_role:
         # While entries follow each other, a frame that woke the process could only wait for the
         # next one. A whole interval without a request ends the pause.
-        is_waiting = now < step.next_proposal_time
+        is_waiting = now < step.next_proposal_time or step.has_backlog
         member.is_input_paused = member.is_leader and (
             member.is_proposal_requested or (member.is_input_paused and is_waiting)
         )
@@ -172,10 +184,7 @@ def _finish_step(raft: RaftArrays) -> None:
             step.next_input_time = now + TICK_HEARTBEATS * raft.options.heartbeat_seconds
         deadline = member.election_deadline
     # The entries may have been a part of those committed, or have made a new leader current.
-    if step.is_applying and (
-        member.applied_index < member.commit_index
-        or (member.has_leader_role and not member.is_leader)
-    ):
+    if step.has_backlog or (step.is_applying and member.has_leader_role and not member.is_leader):
         deadline = now
     _update_deadline(raft, min(deadline, _get_timer_time(raft)))
 

@@ -14,7 +14,8 @@ import numpy as np
 from cerise.errors import UnavailableError
 from cerise.native.frames import parse_queued_frames
 from cerise.native.libc import LIBC
-from cerise.native.stages import Stage
+from cerise.native.stages import NO_DATA, Stage
+from cerise.native.step import AWAIT_FLUSH
 from cerise.transport.calls import Buffer
 from cerise.transport.connection import Connection
 from cerise.transport.engine import kernels, layout
@@ -92,7 +93,7 @@ class Engine:
         return self._selector is not None
 
     def start_sender_thread(self) -> None:
-        """From now on, large output that a step passes to `flush_stage` overlaps its remainder."""
+        """Let the step overlap the sending of large output with its other work."""
         handle_failure = partial(self._loop.call_soon_threadsafe, self._handle_failure)
         self._sender_thread = SenderThread(self.state, self._reference, handle_failure)
 
@@ -217,6 +218,8 @@ class Engine:
 
     def unbind_stages(self) -> None:
         """Call no stage from now on."""
+        # An exception may have ended a step while the sender thread had the connections.
+        self.flush_stage(NO_DATA, AWAIT_FLUSH)
         stages = self.state.stages
         for index in np.flatnonzero(stages[:, 0]):
             stages.bind(index, None)
@@ -319,7 +322,6 @@ class Engine:
             self._send_diverted_frames()
             self._perform_tasks(is_input_only=False)
         except Exception as error:
-            kernels.abandon_step(self._reference)
             self.unbind_stages()
             self._handle_failure(error)
         return True

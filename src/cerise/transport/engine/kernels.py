@@ -8,6 +8,7 @@ from cerise.jit import compile_kernel, compile_loop_kernel
 from cerise.native.frames import append_frame
 from cerise.native.libc import get_errno
 from cerise.native.stages import NEEDS_PYTHON, OK
+from cerise.native.step import AWAIT_FLUSH, FLUSH_ASYNCHRONOUSLY
 from cerise.transport import system
 from cerise.transport.engine.byte_buffers import append_bytes, free_buffer
 from cerise.transport.engine.endpoints import (
@@ -28,7 +29,12 @@ from cerise.transport.engine.layout import (
 )
 from cerise.transport.engine.passes import pause_input_group, read_input_group, run_until_python
 from cerise.transport.engine.receiving import dispatch_input, take_frame
-from cerise.transport.engine.sender_thread import finish_sending, serve_requests, start_sending
+from cerise.transport.engine.sender_thread import (
+    finish_sending,
+    is_thread_needed,
+    serve_requests,
+    start_sending,
+)
 from cerise.transport.engine.sending import admit_output, flush_output, route_frames
 
 
@@ -36,22 +42,18 @@ from cerise.transport.engine.sending import admit_output, flush_output, route_fr
 def run_passes(state: EngineState, end_ns: int) -> bool:
     """Call `run_until_python` without the GIL."""
     needs_python = run_until_python(state, end_ns)
-    if state.control.is_output_deferred:
+    if state.control.is_output_deferred and not state.control.is_step_unfinished:
         flush_output(state)
     return needs_python
 
 
-@compile_kernel
-def abandon_step(state: EngineState) -> None:
-    """Call after an exception in `run_passes`."""
-    state.sender.is_in_step = False
-    finish_sending(state)
-
-
 @compile_loop_kernel
-def flush_frames(state: EngineState, _data: Any) -> int:
+def flush_frames(state: EngineState, _data: Any, mode: int) -> int:
     finish_sending(state)
-    if not start_sending(state):
+    state.sender.is_requested |= mode == FLUSH_ASYNCHRONOUSLY
+    if mode == FLUSH_ASYNCHRONOUSLY and is_thread_needed(state):
+        start_sending(state)
+    elif mode != AWAIT_FLUSH:
         flush_output(state)
     return OK
 
@@ -59,7 +61,6 @@ def flush_frames(state: EngineState, _data: Any) -> int:
 @compile_loop_kernel
 def read_input(state: EngineState, _data: Any) -> int:
     """After NEEDS_PYTHON, `Engine.read_input` hands the remaining frames to their routers."""
-    finish_sending(state)
     read_input_group(state)
     has_task = find_task(state, PYTHON_TASKS | DISPATCH, True) != NO_ENDPOINT
     return NEEDS_PYTHON if has_task else OK
@@ -158,7 +159,6 @@ def load_kernels(state: EngineState) -> None:
         remove_endpoint: (integer,),
         add_event_source: (integer, integer, integer),
         free_frame_buffers: (),
-        abandon_step: (),
         serve_requests: (),
     }
     for kernel, signature in signatures.items():

@@ -119,8 +119,8 @@ class Sender(Registers):
     """See `sender_thread.py`."""
 
     is_running: bool
-    # The step stage is running, so the engine will call `finish_sending` before any Python.
-    is_in_step: bool
+    # The step has passed FLUSH_ASYNCHRONOUSLY, and is expected to flush every time from now on.
+    is_requested: bool
     is_busy: bool
     send_count: int
 

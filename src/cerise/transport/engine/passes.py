@@ -30,6 +30,7 @@ from cerise.transport.engine.layout import (
     EngineState,
 )
 from cerise.transport.engine.receiving import dispatch_input, read_endpoint
+from cerise.transport.engine.sender_thread import is_thread_needed
 from cerise.transport.engine.sending import flush_output, unblock_endpoint
 
 _SECOND_NS, _MILLISECOND_NS = 1_000_000_000, 1_000_000
@@ -148,14 +149,25 @@ def _retry_frames(state: EngineState) -> bool:
     return has_progressed
 
 
+@compile_subroutine
+def _is_flush_imminent(state: EngineState) -> bool:
+    """Return whether the step is about to give the queued frames to the sender thread."""
+    return is_thread_needed(state) and (
+        state.control.is_step_unfinished
+        or state.steps[0].deadline * _SECOND_NS < read_monotonic_ns()
+    )
+
+
 @compile_cold_subroutine
 def _finish_pass(state: EngineState) -> None:
     """Run the step, if one is bound, and send."""
     has_step = is_stage_bound(state.stages, STEP_STAGE)
     if has_step:
         _run_step(state)
+    state.control.is_output_deferred = has_step and _is_flush_imminent(state)
     check_liveness(state)
-    flush_output(state)
+    if not state.control.is_output_deferred:
+        flush_output(state)
     if has_step:
         # Also after an unfinished step, since every later one may need Python too.
         pause_input_group(state, state.steps[0].is_input_paused)

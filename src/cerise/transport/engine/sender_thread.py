@@ -9,17 +9,17 @@ import threading
 from collections.abc import Callable
 
 from cerise.jit import compile_cold_subroutine, compile_kernel, compile_subroutine
+from cerise.native.clocks import read_monotonic_ns
 from cerise.native.libc import ADDRESS, INT, LIBC, declare_function
-from cerise.transport.engine.layout import SEND, EngineState
+from cerise.transport.engine.layout import EngineState
 from cerise.transport.engine.sending import (
-    get_unsent_size,
     route_frames,
     send_if_planned,
     update_backlog,
 )
 
 # Less output takes about as long to send as the thread takes to wake.
-MIN_THREAD_OUTPUT_SIZE = 32 << 10
+_MIN_OUTPUT_SIZE = 32 << 10
 _REQUEST, _COMPLETION = range(2)
 
 _post_semaphore = declare_function("sem_post", INT(ADDRESS))
@@ -40,39 +40,38 @@ def _send_planned_output(state: EngineState) -> None:
         send_if_planned(state, index)
 
 
+@compile_subroutine
+def is_thread_needed(state: EngineState) -> bool:
+    """Return whether the thread is to send the queued frames."""
+    is_available = state.sender.is_running and state.sender.is_requested
+    return bool(is_available and state.frames.used_sizes[0] >= _MIN_OUTPUT_SIZE)
+
+
 @compile_cold_subroutine
-def start_sending(state: EngineState) -> bool:
-    """Have the thread send the queued frames. Return False if the caller must send them."""
-    if not (state.sender.is_running and state.sender.is_in_step):
-        return False
+def start_sending(state: EngineState) -> None:
+    """Have the thread send the queued frames."""
     route_frames(state)
-    size = 0
-    for index in range(state.control.endpoint_count):
-        if state.tasks[index] & SEND and not state.endpoints[index].is_blocked:
-            size += get_unsent_size(state, index)
-    if size < MIN_THREAD_OUTPUT_SIZE:
-        return False
     state.sender.is_busy = True
     _post_semaphore(state.semaphores[_REQUEST].ctypes.data)
-    return True
 
 
 @compile_cold_subroutine
-def finish_sending(state: EngineState) -> bool:
-    """Take the connections back. Return whether the thread had them."""
+def finish_sending(state: EngineState) -> None:
+    """Take the connections back, if the thread has them."""
     if not state.sender.is_busy:
-        return False
+        return
     state.sender.is_busy = False
     # On a busy machine the thread may still await a core.
     if _try_semaphore(state.semaphores[_REQUEST].ctypes.data) == 0:
         _send_planned_output(state)
     else:
+        # Raft would otherwise take this wait for a sign of a slow machine.
+        start_ns = read_monotonic_ns()
         _take_post(state, _COMPLETION)
-    route_frames(state)
+        state.statistics.idle_ns += read_monotonic_ns() - start_ns
     for index in range(state.control.endpoint_count):
         if state.endpoints[index].session != 0:
             update_backlog(state, index)
-    return True
 
 
 @compile_kernel

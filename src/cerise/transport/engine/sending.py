@@ -149,7 +149,6 @@ def send_if_planned(state: EngineState, index: int) -> bool:
 
 @compile_subroutine
 def update_backlog(state: EngineState, index: int) -> None:
-    """Call while the frame queue is empty."""
     destination = state.endpoints[index].destination
     if destination != NO_DESTINATION:
         state.frames.destinations[destination].backlog_size = get_unsent_size(state, index)
