@@ -56,8 +56,9 @@ def _list_objects(directory, pid):
     for line in map_path.read_text().splitlines() if map_path.exists() else ():
         address, name, symbol = line.split()
         symbols = _list_symbols(directory / "objects" / name)
-        start = int(address) - symbols[symbol][0]
-        objects.append((start, start + max(map(sum, symbols.values())), name))
+        if symbol in symbols:
+            start = int(address) - symbols[symbol][0]
+            objects.append((start, start + max(map(sum, symbols.values())), name))
     return sorted(objects)
 
 

@@ -46,9 +46,10 @@ def _load_and_record(cache, signature, context):
     result = _load_overload(cache, signature, context)
     if result is not None:
         name = cache._format_file_name(signature, context.codegen())
-        object_path = _DIRECTORY / "objects" / name
+        content = (_DIRECTORY / "kernels" / name).read_bytes()
+        # Processes that compile a kernel at the same time give its symbols different names.
+        object_path = _DIRECTORY / "objects" / (name := f"{name}.{content[:4].hex()}")
         if not object_path.exists():
-            content = (_DIRECTORY / "kernels" / name).read_bytes()
             library_state = pickle.loads(content[kernel_cache._CHECKSUM_BYTES :])[0]
             object_path.write_bytes(library_state[2][0])
         # Unlike the kernel itself, its wrapper has no copy in another object.
