@@ -147,6 +147,19 @@ def test_messages_of_the_ring_follow_the_spilled_ones(grid, monkeypatch):
     assert leader.take_ranges() == [(1, 0, 0), (1, 0, 2), (1, 2, 3)]
 
 
+def test_python_needs_every_tick_only_until_the_spilled_messages_are_acknowledged(
+    grid, monkeypatch
+):
+    submit_requests(grid, 2)
+    spill_outbox(grid, monkeypatch)
+    leader = create_leader(grid)
+    assert leader.peers.finish_tick(0.0) == 0.0
+
+    grid.regions[NORTH].machine.streams.outboxes.streams["acknowledged_sequence"][CENTRAL] = 2
+
+    assert leader.peers.finish_tick(0.0) > 0.01
+
+
 @pytest.mark.parametrize("is_spilled", [False, True])
 @pytest.mark.parametrize("hash_error", [0, 1])
 def test_acknowledgement_with_another_hash_shows_a_rollback(

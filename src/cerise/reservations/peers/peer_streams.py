@@ -141,7 +141,7 @@ class PeerStreams:
 
     def finish_tick(self, now: float) -> float:
         """Do what `timers.handle_tick` leaves to Python. Return when that is due again."""
-        if has_spilled := any(self._machine.streams.outboxes.spilled_sequences.tolist()):
+        if has_spilled := self._machine.streams.has_spilled_backlog():
             for peer in self.channel_peers:
                 self._compare_spilled_hash(peer)
                 self._send_spilled_messages(peer, now)

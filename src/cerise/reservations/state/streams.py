@@ -32,8 +32,9 @@ from cerise.reservations.table.layout import (
 
 # A backlog that stays in the ring and the largest entry leave room, so a ring rarely grows.
 MIN_OUTBOX_CAPACITY = 2**17
-# At a snapshot, a longer backlog moves from the ring to a file.
-MAX_RING_BACKLOG_COUNT = 2**15
+# At a snapshot, a longer backlog moves from the ring to a file. At a million requests a second, the
+# busiest stream has about 50,000 messages in flight.
+MAX_RING_BACKLOG_COUNT = 2**16
 # A peer's first segments, and those that follow the one being sent, are in memory.
 _LOADED_SEGMENT_COUNT = 2
 # Twice what a leader defers of one stream, and an entry.
@@ -193,6 +194,11 @@ class Streams:
             self.set_halted(peer, False)
         # Like messages in flight, they have had no effect, and the rebuild replaces them.
         self.outboxes.deferred_ranges[peer] = 0
+
+    def has_spilled_backlog(self) -> bool:
+        """Return whether an unacknowledged message has left its ring."""
+        outboxes = self.outboxes
+        return bool((outboxes.spilled_sequences > outboxes.streams["acknowledged_sequence"]).any())
 
     def has_long_backlog(self) -> bool:
         """Return whether `spill_outboxes` would move any message."""

@@ -7,7 +7,6 @@ import select
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable
-from functools import partial
 
 import numpy as np
 
@@ -94,8 +93,11 @@ class Engine:
 
     def start_sender_thread(self) -> None:
         """Let the step overlap the sending of large output with its other work."""
-        handle_failure = partial(self._loop.call_soon_threadsafe, self._handle_failure)
-        self._sender_thread = SenderThread(self.state, self._reference, handle_failure)
+        self._sender_thread = SenderThread(
+            self.state,
+            self._reference,
+            lambda error: self._loop.call_soon_threadsafe(self._handle_failure, error),
+        )
 
     def attach_connection(self, connection: Connection, *, is_input: bool = False) -> None:
         """Take over a connection, in a connect handler. `is_input` puts it in the input group.
