@@ -14,6 +14,7 @@ from cerise.cluster.membership import (
     begin_moves,
     renew_certificates,
 )
+from cerise.cluster.publishing import publish_directory
 from cerise.cluster.region_access import RegionAccess
 from cerise.config.alliance import SUCCESSOR_SLOT, Role, read_manifest
 from cerise.config.layout import ClusterDirectory, NodeDirectory
@@ -167,3 +168,21 @@ def test_running_replica_moves_after_a_cancelled_move(tmp_path):
                     or cluster.get_node_status(follower_name)["leader"]
                 )
             )
+
+
+def test_region_serves_without_a_replica_that_is_lost_during_the_handover(tmp_path):
+    with run_cluster(tmp_path / "grid", TOPOLOGY, [Role.REPLICA]) as cluster:
+        directory, path = ClusterDirectory(cluster.path), tmp_path / "new"
+        begin_move(cluster, path)
+        publish_directory(cluster.path)
+        with LocalCluster(path) as machine:
+            machine.start_node(NAME)
+            wait_until(lambda: cluster.wait_for_leader(0) != NAME)
+            moving.set_retired(RegionAccess(directory, 0), *cluster.alliance.moves, is_retired=True)
+            (lost_name,) = {"north-replica-0", "north-replica-2"} - {cluster.wait_for_leader(0)}
+            cluster.kill_node(lost_name)
+
+            run_cerise("member", "move", NAME, "--cluster", cluster.path, "--wait", "60s")
+
+            applied_index = machine.get_node_status(NAME)["applied_index"]
+            wait_until(lambda: machine.get_node_status(NAME)["applied_index"] > applied_index + 1)

@@ -28,12 +28,14 @@ def disturb_learner(learner: SimulatedNode, old_disks: list[DiskImage]) -> None:
     simulation.call_later(0.1 * simulation.random.random(), undo)
 
 
-def _move_members(scenario: Scenario, counts: Counter[str]) -> Iterator[None]:
+def _move_members(
+    scenario: Scenario, counts: Counter[str], move_class: type[Move]
+) -> Iterator[None]:
     """Yield between the steps. Unlike the command, it does not wait for a healthy group."""
     group, random = scenario.group, scenario.simulation.random
     end_time = scenario.simulation.now + _FAULT_SECONDS
     while scenario.simulation.now < end_time:
-        move = Move(group, random.randrange(len(group.nodes)))
+        move = move_class(group, random.randrange(len(group.nodes)))
         predecessor, old_disks = move.predecessor, []
         is_retired = False
         while scenario.simulation.now < end_time:
@@ -72,10 +74,10 @@ def run_steps(scenario: Scenario, steps: Iterator[None]) -> None:
         scenario.simulation.call_later(delay_seconds, run_steps, scenario, steps)
 
 
-def run_move_scenario(seed: int) -> Counter[str]:
+def run_move_scenario(seed: int, move_class: type[Move] = Move) -> Counter[str]:
     scenario, faults = create_random_scenario(seed)
     counts: Counter[str] = Counter()
-    run_steps(scenario, _move_members(scenario, counts))
+    run_steps(scenario, _move_members(scenario, counts, move_class))
     counts += run_with_faults(scenario, faults, _FAULT_SECONDS + 0.5)
     for learner in scenario.group.learner_by_slot.values():
         scenario.run_until(lambda node=learner: scenario.has_final_state(node))

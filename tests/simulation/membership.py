@@ -3,6 +3,7 @@
 from cerise.config.alliance import SUCCESSOR_SLOT
 from cerise.config.raft import STANDBY_SLOT
 from cerise.raft.core.log import HardState, LogWrite
+from cerise.raft.core.succession import describe_incarnation
 from tests.simulation.disk import DiskImage
 from tests.simulation.node import ConnectionReset, SimulatedNode
 from tests.simulation.simulation import Group
@@ -114,3 +115,39 @@ class Move:
         elif successor.is_running:
             successor.raft.take_slot(successor.slot)
         announce_learners(group)
+
+
+class InheritingMove(Move):
+    """The predecessor only loses its connections, and the successor continues its incarnation."""
+
+    def retire_predecessor(self) -> None:
+        predecessor, group = self.predecessor, self._group
+        self._set_retired_slots([predecessor.slot])
+        for node in (*group.nodes, self.successor):
+            if node is not predecessor:
+                predecessor.send(node.name, ConnectionReset())
+        predecessor.send_message = lambda *_: None
+        predecessor.simulation.network.register(predecessor.name, group.name, lambda *_: None)
+        # Messages that are in flight must not change what it has described.
+        predecessor._dispatch_message = lambda *_: None
+        self._final_position = predecessor.raft.get_durable_position()
+        self._incarnation = describe_incarnation(predecessor.raft.state)
+
+    def reinstate_predecessor(self) -> None:
+        predecessor = self.predecessor
+        del predecessor.send_message, predecessor._dispatch_message
+        network = predecessor.simulation.network
+        network.register(predecessor.name, self._group.name, predecessor.receive_message)
+        self._set_retired_slots([])
+
+    def hand_over(self) -> None:
+        predecessor = self.predecessor
+        predecessor.is_destroyed = True
+        predecessor.crash(is_power_loss=True)
+        self.successor.raft.predecessor = self._incarnation
+        super().hand_over()
+        self._set_retired_slots([])
+
+    def _set_retired_slots(self, slots: list[int]) -> None:
+        for node in self._group.nodes:
+            node.raft.set_retired_slots(slots)

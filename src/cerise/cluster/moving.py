@@ -5,6 +5,8 @@ it safe (journal/learners.md):
 
 1. The old process has left the group for good before the successor gets the slot.
 2. The successor has every entry that the old process acknowledged.
+
+The successor then continues the old process's incarnation (`raft/core/succession.py`).
 """
 
 import time
@@ -19,7 +21,7 @@ from cerise.config.alliance import Alliance, Move, Role, load_alliance
 from cerise.config.layout import ClusterDirectory
 from cerise.errors import InputError
 from cerise.identity.authority import Authority
-from cerise.reservations.node.membership_service import MembershipStatus
+from cerise.reservations.node.membership_service import MembershipStatus, Succession
 
 # The region lacks one replica meanwhile. The successor normally needs a heartbeat and a write.
 _FINAL_ENTRIES_TIMEOUT_SECONDS = 1.0
@@ -61,7 +63,11 @@ def set_retired(access: RegionAccess, move: Move, is_retired: bool) -> None:
         for other in access.alliance.moves
     )
     access.revise_manifest(lambda _authority, alliance: replace(alliance, moves=moves))
-    access.publish_manifest([access.alliance.get_node(move.replica_name)])
+    replica = access.alliance.get_node(move.replica_name)
+    if is_retired:
+        # Otherwise the leader would fence the replica.
+        access.publish_manifest([node for node in access.replicas if node != replica])
+    access.publish_manifest([replica])
 
 
 def _access_region(directory: ClusterDirectory, name: str) -> RegionAccess:
@@ -105,6 +111,9 @@ def _finish_handover(access: RegionAccess, move: Move) -> str:
         # An earlier retirement shows nothing, because the revision that ended it may yet arrive.
         is_retired = old.is_retired and old.revision == access.alliance.revision
         if is_retired and old.position and new.position and new.position >= old.position:
+            access.send_succession(
+                successor, Succession(old.revision, old.position, old.incarnation)
+            )
             access.revise_manifest(
                 lambda authority, current: hand_over_slot(authority, current, move)
             )

@@ -13,7 +13,12 @@ from cerise.config.layout import ClusterDirectory
 from cerise.errors import CeriseError, UnavailableError
 from cerise.identity.authority import Authority
 from cerise.identity.tls import create_admin_context
-from cerise.reservations.node.membership_service import MEMBERSHIP_STATUS_METHOD, MembershipStatus
+from cerise.reservations.node.membership_service import (
+    MEMBERSHIP_STATUS_METHOD,
+    SUCCESSION_METHOD,
+    MembershipStatus,
+    Succession,
+)
 from cerise.runtime.gossip import Update, call_node, publish_update
 
 Statuses = Mapping[Node, MembershipStatus]
@@ -72,6 +77,14 @@ class RegionAccess:
         _call_nodes(
             nodes, lambda node: publish_update(self.alliance, node, self.tls_context, update)
         )
+
+    def send_succession(self, successor: Node, succession: Succession) -> None:
+        """If the call fails, the successor rejoins like a restarted replica."""
+
+        async def send_call(node: Node) -> None:
+            await call_node(self.alliance, node, self.tls_context, SUCCESSION_METHOD, succession)
+
+        _call_nodes([successor], send_call)
 
     def update_processes(self) -> Statuses:
         """Return the processes' statuses, and send the manifest to those that lack it."""

@@ -203,6 +203,9 @@ class Alliance(msgspec.Struct, frozen=True):
         moves = (move for move in self.moves if name in (move.replica_name, move.successor_name))
         return next(moves, None)
 
+    def is_retired(self, name: str) -> bool:
+        return any(move.replica_name == name and move.is_retired for move in self.moves)
+
     def find_growth(self, region_index: int) -> Growth | None:
         return next((each for each in self.growths if each.region_index == region_index), None)
 

@@ -31,6 +31,7 @@ from cerise.raft.core.resumption import (
     list_resumable_incarnation_ids,
 )
 from cerise.raft.core.state import MemberState
+from cerise.raft.core.succession import Incarnation, inherit_incarnation
 from cerise.raft.core.timing import LEADER_LEASE_FRACTION
 from cerise.raft.kernels.following import record_leader_contact
 from cerise.raft.kernels.sending import send_appends
@@ -265,8 +266,8 @@ class RaftCore:
         if self.leader is not None:
             self.leader.update_followers()
 
-    def take_slot(self, slot: int) -> None:
-        """Turn this learner into a new incarnation of the member `slot`, which then rejoins.
+    def take_slot(self, slot: int, predecessor: Incarnation | None) -> None:
+        """Turn this learner into the member `slot`. Without `predecessor`, it then rejoins.
 
         As for any restart, every earlier process of `slot` must have ended for good.
         """
@@ -274,6 +275,8 @@ class RaftCore:
             raise ValueError(f"slot={self.state.slot} is no learner, and cannot take slot={slot}")
         self.state.slot = slot
         self.state.begin_recovery()
+        if predecessor is not None:
+            inherit_incarnation(self.state, predecessor)
         self.step_down()
 
     def promote_standby(self, epoch: int, commit_index: int) -> None:

@@ -54,7 +54,8 @@ def may_rely_on_fence(state: MemberState, slot: int) -> bool:
 def has_process_ended(state: MemberState, slot: int) -> bool:
     """Such a member returns recovering, so its fence costs no availability."""
     peer = state.contact_by_slot[slot]
-    return peer.contact_time <= peer.reset_time > state.now - _RESET_LIFETIME_SECONDS
+    has_ended = peer.contact_time <= peer.reset_time > state.now - _RESET_LIFETIME_SECONDS
+    return has_ended and state.now >= peer.handover_end_time
 
 
 def get_max_silence_seconds(state: MemberState, is_stop_planned: bool) -> float:

@@ -12,6 +12,8 @@ _MAX_SILENCE_BEFORE_RESET_SECONDS = 1.0
 class PeerContact(ContactRegisters):
     # When the peer's process was seen to end.
     reset_time = -math.inf
+    # Until then the slot is passing to a successor, which a fence would make rejoin.
+    handover_end_time = -math.inf
     # From the last answer of the peer's current incarnation to a vote request.
     disk_state: DiskState | None = None
 

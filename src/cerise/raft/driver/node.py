@@ -65,7 +65,12 @@ def create_driver(
             driver.member.set_target_member_count(len(alliance.list_voters(region_index)))
         identities.update(get_node_identity(alliance, node) for node in members)
         peers = {node.index: create_peer(node) for node in (*members, *learners)}
-        driver.update_peers(context.node.index, peers)
+        retired_slots = [x.index for x in members if alliance.is_retired(x.name)]
+        driver.member.set_retired_slots(retired_slots)
+        # A retired replica keeps its incarnation, for its successor or its reinstatement.
+        driver.update_peers(
+            context.node.index, {} if context.node.index in retired_slots else peers
+        )
 
     def get_raft_status() -> dict[str, object]:
         if context.node.role is Role.AGGREGATOR:

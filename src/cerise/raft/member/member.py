@@ -4,6 +4,7 @@ This class is what the application sees, and holds the Python part of a step (`k
 `driver/loop.py` gives it its inputs and performs their effects.
 """
 
+import math
 import random
 from collections.abc import Callable, Collection, Sequence
 
@@ -19,6 +20,7 @@ from cerise.raft.core.reads import ReadQueue, ReadResult
 from cerise.raft.core.registers import APPLY_STAGE, PROPOSE_STAGE, STAGE_NAMES
 from cerise.raft.core.slowdown import LoopTimes, SlowdownDetector
 from cerise.raft.core.state import MemberState
+from cerise.raft.core.succession import Incarnation
 from cerise.raft.core.timing import IDLE_TICK_HEARTBEATS, TICK_HEARTBEATS, RaftOptions
 from cerise.raft.interface import Entry, Snapshot
 from cerise.raft.kernels.applying import MAX_APPLY_BYTES
@@ -39,6 +41,8 @@ _FENCE_STALL_SHARE = 0.7
 _MIN_OVERLOAD_SHARE = 0.75
 # The share of `max_retained_bytes` for whose entries the log has slots before it first grows.
 _RESERVED_SLOT_SHARE = 1 / 8
+# A successor connects within this time after the revision that gives it the slot.
+_HANDOVER_SECONDS = 2.0
 # An application that has bound one of these will bind `propose` when it leads.
 _COMPILED_STAGES = (PROPOSE_STAGE, APPLY_STAGE)
 
@@ -76,6 +80,8 @@ class RaftMember:
         self._has_storage = True
         # Set while a learner prepares to take this slot, so that another member leads by then.
         self.is_leaving = False
+        # What `take_slot` inherits.
+        self.predecessor: Incarnation | None = None
         self._earliest_ready_time = 0.0
         self.fence_stall_seconds = _FENCE_STALL_SHARE * self._options.fence_before_stop_seconds
         self._storage_effects: list[StorageEffect] = []
@@ -238,9 +244,18 @@ class RaftMember:
         self.state.target_member_count = member_count
         self.state.update_member_count()
 
+    def set_retired_slots(self, slots: Collection[int]) -> None:
+        """Take no closed connection of `slots` for a crash, until shortly after a later call."""
+        end_time = self.state.now + _HANDOVER_SECONDS
+        for slot, contact in self.state.contact_by_slot.items():
+            is_retired = slot in slots
+            contact.handover_end_time = (
+                math.inf if is_retired else min(contact.handover_end_time, end_time)
+            )
+
     def take_slot(self, slot: int) -> None:
         """See `RaftCore.take_slot`."""
-        self.core.take_slot(slot)
+        self.core.take_slot(slot, self.predecessor)
         self._advance_tick()
         self.request_step()
 

@@ -5,10 +5,12 @@ import msgspec
 from cerise.config.alliance import Alliance, GrowthPhase, load_alliance
 from cerise.config.recovery_command import format_recovery_command
 from cerise.raft.core.state import MemberState
+from cerise.raft.core.succession import Incarnation, describe_incarnation
 from cerise.raft.driver.driver import RaftDriver
 from cerise.runtime.context import NodeContext
 
 MEMBERSHIP_STATUS_METHOD = 5
+SUCCESSION_METHOD = 6
 # A standby without a leader asks for a recovery after this long.
 _SILENCE_SECONDS = 2.0
 
@@ -24,6 +26,15 @@ class MembershipStatus(msgspec.Struct, frozen=True):
     position: tuple[int, int] | None = None
     # Whether this process has left its group, and its stored manifest keeps the next one out too.
     is_retired: bool = False
+    incarnation: Incarnation | None = None
+
+
+class Succession(msgspec.Struct, frozen=True):
+    """What a successor inherits if the revision after `revision` gives it the slot."""
+
+    revision: int
+    position: tuple[int, int]
+    incarnation: Incarnation | None
 
 
 class MembershipService:
@@ -34,6 +45,8 @@ class MembershipService:
         self._driver: RaftDriver | None = None
         self.is_retired = self._check_retirement(context.alliance)
         context.add_administrator_handler(MEMBERSHIP_STATUS_METHOD, self._handle_status)
+        self._succession: Succession | None = None
+        context.add_administrator_handler(SUCCESSION_METHOD, self._handle_succession)
         context.set_default_action(self._get_action)
         context.on_alliance_change(self._update_role)
 
@@ -53,20 +66,22 @@ class MembershipService:
 
     def _check_retirement(self, alliance: Alliance) -> bool:
         context = self._context
-        move = alliance.find_move(context.node.name)
-        return context.key_fingerprint in alliance.revoked_key_fingerprints or (
-            move is not None and move.is_retired and not context.is_learner
-        )
+        is_revoked = context.key_fingerprint in alliance.revoked_key_fingerprints
+        return is_revoked or alliance.is_retired(context.node.name)
 
     def _update_role(self, alliance: Alliance) -> None:
-        context, is_retired = self._context, self._check_retirement(alliance)
-        if self.is_retired and not is_retired:
-            context.restart_process()
-        self.is_retired |= is_retired
-        if self._driver is not None:
-            self._driver.member.is_leaving = alliance.find_move(context.node.name) is not None
-            if self.is_retired:
-                self._driver.close()
+        context, was_retired, succession = self._context, self.is_retired, self._succession
+        self.is_retired = self._check_retirement(alliance)
+        if self._driver is None:
+            if was_retired and not self.is_retired:
+                context.restart_process()
+            return
+        member = self._driver.member
+        member.is_leaving = alliance.find_move(context.node.name) is not None
+        is_next = succession is not None and succession.revision + 1 == alliance.revision
+        member.predecessor = succession.incarnation if succession and is_next else None
+        if context.key_fingerprint in alliance.revoked_key_fingerprints:
+            self._driver.close()
 
     def _get_action(self) -> str | None:
         context = self._context
@@ -110,5 +125,13 @@ class MembershipService:
                 applied_index=member.applied_index,
                 grown_member_count=member.state.log.count_members(member.state.commit_index)[1],
                 position=member.get_durable_position(),
+                incarnation=describe_incarnation(member.state) if is_retired else None,
             )
         return msgspec.msgpack.encode(status)
+
+    async def _handle_succession(self, request: bytes) -> bytes:
+        """The process may have restarted on an old disk since it reported its position."""
+        succession = msgspec.msgpack.decode(request, type=Succession)
+        if self._driver and self._driver.member.get_durable_position() >= succession.position:
+            self._succession = succession
+        return b""
