@@ -11,7 +11,7 @@ and a leader that failed meanwhile stopped it. A region's replica count was fixe
   needs only a longer interval there, and a longer timeout of its own.
 - **The manifest lists learners apart from the nodes.** Clients, gateways and other regions never see one, and releases that do not know the field ignore it.
   A successor's certificate names the learner's slot, so it can endorse no gateway's key and send no stream.
-- **The successor takes its slot without a restart.** It reloads its certificate, closes its connections and draws a new incarnation ID.
+- **The successor takes its slot without a restart.** It reloads its certificate, and closes its connections.
   A restart (only considered) would leave the slot empty for the seconds that imports, kernels and the replay take.
 - **The replica that leaves does not lead.** It is ineligible from the first revision on, so the handover of leadership is a planned one.
 - **A successor's lease begins with its slot.** `token revoke` does not count learners, so an earlier lease could lack a confirmed revocation.
@@ -36,6 +36,24 @@ Only considered:
 | The old process votes until the successor's `Rejoin` is committed | Two processes in one slot, which is the first execution above |
 | A joint configuration for each move | Slots would change, and with them names, certificates and every table by slot in gateways and other regions |
 
+## The successor continues the incarnation
+At first the successor drew a new incarnation ID, and needed a `Rejoin`. Only both other members can commit that, so the loss of one during the handover stopped
+the region until it returned: 3.1 to 4.8 s in the benchmark, which restarts it at once, and until a recovery if its disk was gone.
+
+Now the retired process only closes its connections. It reports its ID, term, vote and log position, and the command passes them to the successor's process, which keeps them in memory
+for the next revision only. To the group the move is a pause of one member. A reinstated process reconnects without a restart.
+
+| Rule | Without it, in `tests/raft/test_succession.py` |
+| --- | --- |
+| The successor's durable log is as up to date as the retired one | A committed entry is lost, with no disk fault |
+| It inherits the vote | Two leaders in one term |
+| The others get the retiring revision first, and take that slot's closed connection for no crash until 2 s after the handover | The slot is fenced after 0.2 s, and needs the `Rejoin` after all |
+
+`cerise bench faults --kind move-and-kill --faults 14`, two regions, 300 requests a second, on 3 cores of a busy machine, had no violation. The four kills of another replica during the handover
+left gaps of 0.19 to 0.39 s. 1,000 seeds of random faults had 6,118 such moves and 14,303 reinstatements, and no violation or stall.
+
+The slot is still silent during the handover. Only a joint configuration (see above) would avoid that.
+
 ## Growth
 The counts are admissions of two slots that no process has, so snapshots, truncation and the log's format carry them unchanged. The initial plan had two entries:
 one that admits both learners and starts joint majorities, and one that ends them once every old member has the first. The second stands. The first took three attempts:
@@ -57,12 +75,11 @@ That a learner can now be recovered needs one more rule: it claims no fence, sin
 
 ## What remains
 Raft grows from one member to three in the simulator, but no topology has one replica. It must not get one as it is: the founder's disk, rolled back to before the growth, elects itself
-alone. A promoted standby needs a permit that no copy of its disk holds.
-
-In a move, the slot has no vote from the retirement until the `Rejoin`. If another replica's disk is wiped in that moment, only one of three is established, and the
-region needs `cerise region recover`.
+alone. A [promoted standby](standby.md) does not use it.
 
 ## Evidence
+These runs precede the inherited incarnation.
+
 - **Simulator.** 600 seeds of random faults, which also hit the learner, had 3,526 moves and 9,163 reinstatements, and no violation or stall.
   `tests/raft/test_learners.py` removes four rules in turn, and the checker reports each: a learner that counts, one that campaigns, and the two above.
   2,000 seeds of a growth had faults at random times and 3,214 pairs at its steps. `tests/raft/test_growth.py` removes five rules in turn. Four lose safety: the old majority in
@@ -76,6 +93,7 @@ region needs `cerise region recover`.
   Besides the four stops, four of those 14 had gaps of 0.6 to 1.9 s, which the first run did not. The machine was busy, and they were not traced.
 
 ## Wrong guesses
+- A move of many small files timed out. The download's window measured only full chunks, so it stayed at one request. It now compares each chunk with the fastest of its size.
 - The first runs had a second of late decisions just after a handover. The benchmark deleted the old directory then, which stalled the shared file system.
 - A command that was killed after signing the handover took 30 s when it was repeated. The successor still had the learner's certificate, so nothing could push the
   revision to it. A learner now pulls every second.
