@@ -13,7 +13,12 @@ LOCK := uv pip compile pyproject.toml --quiet --universal --python-version 3.11 
 	--no-emit-package pip --no-emit-package dm-tree --custom-compile-command 'make lock'
 KERNELS := $(addsuffix -kernels,reservations reservations.store raft transport.engine gateway crypto)
 
-.PHONY: demo test test-lowest lint install lock bytecode $(KERNELS)
+FAST_TESTS := $(addprefix tests/,config crypto fuzz history raft/test_fault_cases.py raft/test_log.py \
+	reservations rounds/keys rounds/test_log.py site/test_workload.py docs/test_links.py) \
+	--ignore tests/reservations/simulation --ignore-glob '*/test_server_*' \
+	--ignore-glob '*/test_rebuilt_*' --ignore-glob '*/test_precompilation.py'
+
+.PHONY: demo test test-fast test-lowest lint install lock bytecode $(KERNELS)
 
 demo: $(INSTALLED)
 	$(BIN)/cerise demo
@@ -22,6 +27,11 @@ test: $(INSTALLED)-dev
 	$(MAKE) --no-print-directory --jobs $(KERNELS) lint
 	$(BIN)/pytest --numprocesses $(TEST_PROCESS_COUNT) --dist loadfile --durations 15 -m "not exclusive"
 	$(BIN)/pytest -m exclusive
+
+# The rules and parsers, without clusters or seed campaigns.
+test-fast: $(INSTALLED)-dev
+	$(MAKE) --no-print-directory --jobs $(KERNELS)
+	$(BIN)/pytest --quiet --numprocesses $(TEST_PROCESS_COUNT) --dist loadfile $(FAST_TESTS)
 
 # The tests with the lowest version of each dependency that pyproject.toml admits. It needs uv.
 test-lowest:
