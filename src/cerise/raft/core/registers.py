@@ -93,6 +93,8 @@ class StepRegisters(Registers):
     is_applying: bool
     # The last step has applied only some of the committed entries.
     has_backlog: bool
+    # The last step has applied as much as one may.
+    is_full: bool
     next_tick_time: float
     next_input_time: float
     next_proposal_time: float

@@ -19,6 +19,9 @@ def select_committed_entries(raft: RaftArrays) -> None:
             raft.log, member.applied_index + 1, member.commit_index, MAX_APPLY_BYTES
         )
     step.is_applying = step.apply_end_index > member.applied_index
+    step.is_full = step.is_applying and (
+        count_bytes(raft.log, member.applied_index, step.apply_end_index) >= MAX_APPLY_BYTES
+    )
 
 
 def call_entry_stage(raft: RaftArrays, stage_index: int, log_index: int) -> int:

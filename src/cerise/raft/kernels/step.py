@@ -87,7 +87,9 @@ def _run_compiled_phases(raft: RaftArrays, previous_phase: int) -> int:
 
 def has_stalled(raft: RaftArrays) -> bool:
     """Whether a step is so late that this process cannot have run in the meantime."""
-    return raft.member.now - raft.member.deadline > raft.options.heartbeat_seconds / 2
+    # A leader's full step itself takes about half a heartbeat interval.
+    heartbeat_count = 1.0 if raft.member.is_leader and raft.step.is_full else 0.5
+    return raft.member.now - raft.member.deadline > heartbeat_count * raft.options.heartbeat_seconds
 
 
 def was_suspended(raft: RaftArrays, suspended_seconds: float) -> bool:
