@@ -76,7 +76,7 @@ class UnprotectedOutcomes:
         self.queue = OutcomeQueue(
             self._header,
             create_sparse_array(capacity, OUTCOME_DTYPE),
-            np.full(capacity // 4, -1, np.int32),
+            np.full(capacity, -1, np.int32),
             np.empty(capacity, np.int32),
             self._blocking_sweeps,
             self._applied_sequences,
