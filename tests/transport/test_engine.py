@@ -3,6 +3,7 @@
 import asyncio
 import os
 import random
+import select
 import signal
 import socket
 import threading
@@ -26,6 +27,7 @@ from cerise.native.step import AWAIT_FLUSH, FLUSH_ASYNCHRONOUSLY, STEP_DTYPE
 from cerise.transport import Limits, Listener, Router, open_connection
 from cerise.transport.engine import kernels
 from cerise.transport.engine.engine import Engine
+from cerise.transport.engine.layout import CLOSE
 from cerise.transport.engine.metrics import EngineCollector
 from cerise.transport.event_loop import EngineEventLoop
 from tests.support.event_loop import wait_until_true
@@ -188,15 +190,19 @@ def test_frames_for_stages_and_for_python_keep_their_order(run_test):
     run_test(check)
 
 
+def start_sender_thread(server, waits_for_thread):
+    state = server.engine.state
+    server.engine.start_sender_thread()
+    if waits_for_thread:
+        fields = view_for_kernels(SenderState(state.sender, state.semaphores[1]))
+        server.state.stages.bind(2, Stage(wait_for_sender, create_reference(fields)))
+    server.settings.overlaps_flush = True
+
+
 @pytest.mark.parametrize("waits_for_thread", [False, True])
 def test_sender_thread_keeps_the_order_of_the_frames(run_test, waits_for_thread):
     async def check(server):
-        state = server.engine.state
-        server.engine.start_sender_thread()
-        if waits_for_thread:
-            fields = view_for_kernels(SenderState(state.sender, state.semaphores[1]))
-            server.state.stages.bind(2, Stage(wait_for_sender, create_reference(fields)))
-        server.settings.overlaps_flush = True
+        start_sender_thread(server, waits_for_thread)
         generator = random.Random(0)
         sizes = [generator.choice([9, 20_000, 300_000]) for _ in range(200)] + [6_000_000]
         payloads = [b"x" + generator.randbytes(size) for size in sizes]
@@ -211,7 +217,32 @@ def test_sender_thread_keeps_the_order_of_the_frames(run_test, waits_for_thread)
             else:
                 echoes.append(frame)
         assert echoes == payloads
-        assert state.sender.send_count > 0 or not waits_for_thread
+        assert server.engine.state.sender.send_count > 0 or not waits_for_thread
+
+    run_test(check)
+
+
+@pytest.mark.parametrize("ending", ["read", "resume", "close"])
+def test_input_that_the_sender_thread_has_read_reaches_its_stage(run_test, ending):
+    async def check(server):
+        engine, settings = server.engine, server.settings
+        start_sender_thread(server, waits_for_thread=True)
+        settings.is_paused, settings.marked_count = True, 100
+        engine.request_pass()
+        await wait_until_true(lambda: engine.state.control.is_input_paused)
+        server.send_frames(b"x", b"y")
+        descriptor = server.connection.stream.socket.fileno()
+        await wait_until_true(lambda: select.select([descriptor], [], [], 0)[0])
+
+        engine.send_frame(SOURCE, KIND, bytes(50_000))
+        await wait_until_true(lambda: engine.state.sender.read_time_ns)
+        assert settings.frame_count == 0
+        if ending == "close":
+            engine.state.tasks[server.connection.channel.index] |= CLOSE
+        settings.is_read_due, settings.is_paused = ending == "read", ending != "resume"
+        engine.request_pass()
+
+        await wait_until_true(lambda: settings.frame_count > 0)
 
     run_test(check)
 

@@ -8,6 +8,7 @@ from cerise.transport.engine.byte_buffers import free_buffer
 from cerise.transport.engine.layout import (
     CLOSE,
     INPUT_POLLER,
+    MAX_EVENT_COUNT,
     NO_ENDPOINT,
     OUTPUT_POLLER,
     POLLER_COUNT,
@@ -37,6 +38,16 @@ def set_polled(state: EngineState, index: int, poller: int, is_polled: bool) -> 
     mask = WRITABLE if poller == OUTPUT_POLLER else READABLE | EDGE_TRIGGERED * endpoint.is_wakeup
     operation = system.POLLER_ADD if is_polled else system.POLLER_DELETE
     return control_poller(state, poller, operation, endpoint.descriptor, mask, index)
+
+
+@compile_subroutine
+def wait_for_events(state: EngineState, poller: int, timeout_ms: int) -> int:
+    """Fill `events[poller]`, and return their number, or -1 if the wait was interrupted.
+
+    An interruption needs no Python. Most come from io_uring, and a signal also wakes asyncio.
+    """
+    descriptor, address = state.poller_descriptors[poller], state.events[poller].ctypes.data
+    return int(system.wait_for_events(descriptor, address, MAX_EVENT_COUNT, timeout_ms))
 
 
 @compile_subroutine

@@ -24,6 +24,7 @@ from cerise.transport.engine.layout import (
     MAIN_POLLER,
     NO_ENDPOINT,
     NOTIFY,
+    PREFETCHED,
     PYTHON_TASKS,
     EngineState,
 )
@@ -82,7 +83,8 @@ def take_task(state: EngineState, is_input_only: bool) -> int:
         if index == NO_ENDPOINT:
             return index
         tasks = state.tasks[index]
-        if tasks & DISPATCH:
+        # The frames that precede a failure come first.
+        if tasks & (DISPATCH | PREFETCHED):
             dispatch_input(state, index)
             continue
         task = DELIVER if tasks & DELIVER else NOTIFY if tasks & NOTIFY else CLOSE

@@ -36,8 +36,10 @@ DELIVER = 4
 CLOSE = 8
 # it has sent everything, which Python awaits;
 NOTIFY = 16
-# it has output, and its socket may have room.
+# it has output, and its socket may have room;
 SEND = 32
+# the sender thread has decrypted input of the paused input group.
+PREFETCHED = 64
 PYTHON_TASKS = DELIVER | CLOSE | NOTIFY
 
 # Why an endpoint has failed. A positive value is an `errno`.
@@ -122,6 +124,8 @@ class Sender(Registers):
     # The step has passed FLUSH_ASYNCHRONOUSLY, and is expected to flush every time from now on.
     is_requested: bool
     is_busy: bool
+    # When it has read the input group, or 0 once the engine has dispatched that input.
+    read_time_ns: int
     send_count: int
 
 

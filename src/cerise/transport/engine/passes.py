@@ -9,7 +9,7 @@ from cerise.native.clocks import read_clock_ns, read_monotonic_ns
 from cerise.native.stages import NEEDS_PYTHON, call_stage, is_stage_bound
 from cerise.transport import system
 from cerise.transport.engine.byte_buffers import get_size
-from cerise.transport.engine.endpoints import READABLE, control_poller, find_task
+from cerise.transport.engine.endpoints import READABLE, control_poller, find_task, wait_for_events
 from cerise.transport.engine.keepalives import check_liveness
 from cerise.transport.engine.layout import (
     CLOSE,
@@ -18,7 +18,6 @@ from cerise.transport.engine.layout import (
     INPUT_EVENT,
     INPUT_POLLER,
     MAIN_POLLER,
-    MAX_EVENT_COUNT,
     NO_ENDPOINT,
     OUTPUT_EVENT,
     OUTPUT_POLLER,
@@ -29,7 +28,11 @@ from cerise.transport.engine.layout import (
     TIMER_EVENT,
     EngineState,
 )
-from cerise.transport.engine.receiving import dispatch_input, read_endpoint
+from cerise.transport.engine.receiving import (
+    dispatch_input,
+    dispatch_prefetched_input,
+    read_endpoint,
+)
 from cerise.transport.engine.sender_thread import is_thread_needed
 from cerise.transport.engine.sending import flush_output, unblock_endpoint
 
@@ -38,22 +41,18 @@ _SECOND_NS, _MILLISECOND_NS = 1_000_000_000, 1_000_000
 _WINDOW_NS = 30 * _SECOND_NS
 # It keeps the rounding of float seconds from waking the step just before its deadline.
 _TIMER_MARGIN_NS = 1000
-
-
-@compile_subroutine
-def _wait_for_events(state: EngineState, poller: int, timeout_ms: int) -> int:
-    """Fill `events[poller]`, and return their number, or -1 if the wait was interrupted.
-
-    An interruption needs no Python. Most come from io_uring, and a signal also wakes asyncio.
-    """
-    descriptor, address = state.poller_descriptors[poller], state.events[poller].ctypes.data
-    return int(system.wait_for_events(descriptor, address, MAX_EVENT_COUNT, timeout_ms))
+# After a longer step the input group is read again, or a stall would pass for the peers' silence.
+_MAX_PREFETCHED_AGE_NS = 4 * _MILLISECOND_NS
 
 
 @compile_cold_subroutine
 def read_input_group(state: EngineState) -> None:
-    state.control.now_ns = read_monotonic_ns()
-    for position in range(_wait_for_events(state, INPUT_POLLER, 0)):
+    state.control.now_ns, read_time_ns = read_monotonic_ns(), state.sender.read_time_ns
+    if read_time_ns != 0:
+        dispatch_prefetched_input(state)
+        if state.control.now_ns - read_time_ns < _MAX_PREFETCHED_AGE_NS:
+            return
+    for position in range(wait_for_events(state, INPUT_POLLER, 0)):
         read_endpoint(state, state.events[INPUT_POLLER, position].data)
 
 
@@ -91,18 +90,19 @@ def _poll_endpoints(state: EngineState, end_ns: int) -> None:
     if state.statistics.wake_time_ns != 0:
         _record_iteration(state, start_ns)
     timeout_ms = max(end_ns - start_ns + _MILLISECOND_NS - 1, 0) // _MILLISECOND_NS
-    event_count = _wait_for_events(state, MAIN_POLLER, timeout_ms)
+    # No event announces the input that the sender thread has read.
+    has_input = state.sender.read_time_ns != 0 and not control.is_input_paused
+    event_count = wait_for_events(state, MAIN_POLLER, 0 if has_input else timeout_ms)
     control.now_ns = state.statistics.wake_time_ns = read_monotonic_ns()
     # After the timer has expired, the loop no longer waits for an event, but for a processor.
     idle_end_ns = min(control.now_ns, control.timer_ns) if control.timer_ns else control.now_ns
     state.statistics.idle_ns += max(idle_end_ns - start_ns, 0)
-    has_input = False
     for position in range(event_count):
         data = state.events[MAIN_POLLER, position].data
         if data == INPUT_EVENT:
             has_input = True
         elif data == OUTPUT_EVENT:
-            for each in range(_wait_for_events(state, OUTPUT_POLLER, 0)):
+            for each in range(wait_for_events(state, OUTPUT_POLLER, 0)):
                 unblock_endpoint(state, state.events[OUTPUT_POLLER, each].data)
         elif data == TIMER_EVENT:
             control.timer_ns = 0

@@ -22,6 +22,7 @@ from cerise.transport.engine.layout import (
     FRAME_HEADER_DTYPE,
     INVALID_HEADER,
     MALFORMED_FRAME,
+    PREFETCHED,
     RECEIVE_SIZE,
     RETRY,
     TLS_FAILURE,
@@ -91,25 +92,23 @@ def dispatch_input(state: EngineState, index: int) -> None:
     endpoint, was_busy = state.endpoints[index], state.tasks[index] & RETRY != 0
     _decrypt_records(state, index)
     task = split_frames(state, index)
-    state.tasks[index] = state.tasks[index] & ~(DISPATCH | RETRY) | task
+    state.tasks[index] = state.tasks[index] & ~(DISPATCH | RETRY | PREFETCHED) | task
     # The peer is not silent while this side does not read.
     endpoint.has_received |= was_busy
     if was_busy != (task == RETRY) and not set_polled(state, index, endpoint.poller, was_busy):
         fail_endpoint(state, index, get_errno())
 
 
-@compile_cold_subroutine
-def read_endpoint(state: EngineState, index: int) -> None:
-    """Handle a readable endpoint. A connection is read once, which bounds the work."""
-    endpoint = state.endpoints[index]
-    if endpoint.is_wakeup or state.tasks[index] & (DISPATCH | RETRY | DELIVER | CLOSE):
-        return
-    if endpoint.session == 0:
-        stage = FIRST_DESCRIPTOR_STAGE + index
-        if call_stage(state.stages, stage, view_address(0, 0), endpoint.descriptor) < OK:
-            state.tasks[index] |= DELIVER
-        return
-    address = state.received_ciphertext.ctypes.data
+@compile_subroutine
+def _may_read(state: EngineState, index: int) -> bool:
+    has_task = state.tasks[index] & (DISPATCH | RETRY | DELIVER | CLOSE) != 0
+    return not (state.endpoints[index].is_wakeup or has_task)
+
+
+@compile_subroutine
+def _receive_ciphertext(state: EngineState, index: int) -> bool:
+    """Read a connection once, which bounds the work. Return whether it had data."""
+    endpoint, address = state.endpoints[index], state.received_ciphertext.ctypes.data
     size = system.receive_bytes(endpoint.descriptor, address, RECEIVE_SIZE, 0)
     if size == 0:
         fail_endpoint(state, index, END_OF_STREAM)
@@ -121,7 +120,38 @@ def read_endpoint(state: EngineState, index: int) -> None:
         fail_endpoint(state, index, TLS_FAILURE)
     else:
         endpoint.has_received = True
+        return True
+    return False
+
+
+@compile_cold_subroutine
+def read_endpoint(state: EngineState, index: int) -> None:
+    """Handle a readable endpoint."""
+    if not _may_read(state, index):
+        return
+    if state.endpoints[index].session == 0:
+        stage, descriptor = FIRST_DESCRIPTOR_STAGE + index, state.endpoints[index].descriptor
+        if call_stage(state.stages, stage, view_address(0, 0), descriptor) < OK:
+            state.tasks[index] |= DELIVER
+    elif _receive_ciphertext(state, index):
         dispatch_input(state, index)
+
+
+@compile_cold_subroutine
+def prefetch_input(state: EngineState, index: int) -> None:
+    """Read and decrypt a readable connection, but call no stage."""
+    is_due = state.endpoints[index].session != 0 and not state.tasks[index] & PREFETCHED
+    if is_due and _may_read(state, index) and _receive_ciphertext(state, index):
+        _decrypt_records(state, index)
+        state.tasks[index] |= PREFETCHED
+
+
+@compile_cold_subroutine
+def dispatch_prefetched_input(state: EngineState) -> None:
+    state.sender.read_time_ns = 0
+    for index in range(state.control.endpoint_count):
+        if state.tasks[index] & PREFETCHED:
+            dispatch_input(state, index)
 
 
 @compile_subroutine

@@ -1,4 +1,4 @@
-"""A thread that encrypts and sends large output while the step continues.
+"""A thread that sends large output, and decrypts the paused input, while the step continues.
 
 The thread owns the connections from `start_sending` to `finish_sending`, and the step meanwhile
 only adds to the frame queue. So no buffer or TLS session needs a lock (journal/batch-roofline.md).
@@ -11,7 +11,9 @@ from collections.abc import Callable
 from cerise.jit import compile_cold_subroutine, compile_kernel, compile_subroutine
 from cerise.native.clocks import read_monotonic_ns
 from cerise.native.libc import ADDRESS, INT, LIBC, declare_function
-from cerise.transport.engine.layout import EngineState
+from cerise.transport.engine.endpoints import wait_for_events
+from cerise.transport.engine.layout import INPUT_POLLER, EngineState
+from cerise.transport.engine.receiving import prefetch_input
 from cerise.transport.engine.sending import (
     route_frames,
     send_if_planned,
@@ -38,6 +40,14 @@ def _take_post(state: EngineState, semaphore_index: int) -> None:
 def _send_planned_output(state: EngineState) -> None:
     for index in range(state.control.endpoint_count):
         send_if_planned(state, index)
+
+
+@compile_subroutine
+def _prefetch_input_group(state: EngineState) -> None:
+    if state.control.is_input_paused and state.sender.read_time_ns == 0:
+        state.sender.read_time_ns = read_monotonic_ns()
+        for position in range(wait_for_events(state, INPUT_POLLER, 0)):
+            prefetch_input(state, state.events[INPUT_POLLER, position].data)
 
 
 @compile_subroutine
@@ -80,6 +90,7 @@ def serve_requests(state: EngineState) -> None:
         _take_post(state, _REQUEST)
         if state.sender.is_running:
             _send_planned_output(state)
+            _prefetch_input_group(state)
             state.sender.send_count += 1
             _post_semaphore(state.semaphores[_COMPLETION].ctypes.data)
 
