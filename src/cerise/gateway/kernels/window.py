@@ -43,7 +43,8 @@ _QUEUE_SECONDS = 0.04
 _SAMPLE_SECONDS = 0.1
 _MIN_SAMPLE_RESPONSE_COUNT = 50
 _SAMPLE_COUNT = 50
-# While no decision takes this share of the target, little is queued, so the limit is higher.
+# The limit is higher unless requests are shed and decisions take this share of the target. One
+# rejection pauses a site for long, so a queue that still meets the deadline must cause none.
 _FAST_TARGET_SHARE = 0.7
 _FAST_FACTOR = 1.5
 # A slower decision does not count as throughput, or fast routes would hide a saturated one.
@@ -154,9 +155,9 @@ def _update_limits(window: Window, now: float) -> None:
     seconds, headroom = window.target_seconds, REGION_HEADROOM
     if now >= window.failover_end_time:
         window.failover_limit = 0.0
-    if now - window.slow_time > _OVERLOAD_MEMORY_SECONDS:
+    if now - min(window.slow_time, window.shed_time) > _OVERLOAD_MEMORY_SECONDS:
         seconds *= _FAST_FACTOR
-    elif now - window.shed_time < _OVERLOAD_MEMORY_SECONDS:
+    else:
         headroom = _OVERLOADED_HEADROOM
         if now - window.late_time < _RATE_SECONDS:
             seconds -= _SHEDDING_MARGIN_SECONDS
