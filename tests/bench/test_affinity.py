@@ -7,7 +7,7 @@ from cerise.bench.affinity import allocate_cores
 
 @pytest.mark.parametrize(
     ("generator_count", "has_rounds", "expected_sizes"),
-    [(6, False, [6, 3, 0, 23]), (6, True, [6, 3, 2, 21]), (20, True, [11, 3, 2, 16])],
+    [(6, False, [6, 3, 0, 23]), (6, True, [6, 3, 2, 21]), (20, True, [11, 2, 2, 17])],
 )
 def test_servers_share_no_core_with_the_load(generator_count, has_rounds, expected_sizes) -> None:
     allocation = allocate_cores(range(32), generator_count, has_rounds)

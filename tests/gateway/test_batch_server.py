@@ -106,8 +106,8 @@ def test_each_stream_of_a_large_batch_gets_its_own_bytes(cluster, monkeypatch, c
     generator = random.Random(0)
 
     async def scenario(echo):
-        streams = [await echo.open_stream() for _ in range(100)]
-        for _ in range(20):
+        streams = [await echo.open_stream() for _ in range(250)]
+        for _ in range(8):
             messages = [generator.randbytes(generator.choice([1, 40, 20_000])) for _ in streams]
             for stream, message in zip(streams, messages, strict=True):
                 stream.write(message)
@@ -116,7 +116,7 @@ def test_each_stream_of_a_large_batch_gets_its_own_bytes(cluster, monkeypatch, c
         for stream in streams:
             stream.socket.close()
 
-    assert run_with_server(cluster, scenario).max_batch_size == 100
+    assert run_with_server(cluster, scenario).max_batch_size == 250
 
 
 def test_partial_writes_keep_the_order_and_kernels_resume_after_them(cluster):

@@ -13,6 +13,8 @@ from typing import NamedTuple
 # With fewer cores, a reservation would starve the servers.
 MIN_CORE_COUNT = 16
 _PROXY_CORE_COUNT = 3
+# The proxies use about one core at any rate. They give up one if the generators exceed this share.
+_MAX_SPARE_GENERATOR_SHARE = 0.25
 _TRANSFER_CORE_COUNT = 2
 
 
@@ -31,7 +33,8 @@ def allocate_cores(cores: Sequence[int], generator_count: int, has_rounds: bool)
         return CoreAllocation(cores, cores, cores, cores)
     transfer_count = _TRANSFER_CORE_COUNT * has_rounds
     generator_count = min(generator_count, len(cores) // 2 - _PROXY_CORE_COUNT - transfer_count)
-    bounds = itertools.accumulate((0, generator_count, _PROXY_CORE_COUNT, transfer_count))
+    proxy_count = _PROXY_CORE_COUNT - (generator_count > _MAX_SPARE_GENERATOR_SHARE * len(cores))
+    bounds = itertools.accumulate((0, generator_count, proxy_count, transfer_count))
     return CoreAllocation(*(cores[start:end] for start, end in itertools.pairwise([*bounds, None])))
 
 

@@ -18,7 +18,7 @@ _FULL_BATCH_RATE = 100_000
 # With fewer requests in an interval, the timer costs more than the frames that it saves.
 _MIN_BATCH_SIZE = 3
 # While answers are coalesced, reads are too, for this share of their longest wait.
-_READ_COALESCING_SHARE = 0.25
+_READ_COALESCING_SHARE = 0.5
 _MAX_SEND_COUNT = 0xFFFF
 _REQUEST_SIZE = REQUEST_DTYPE.itemsize
 _MAX_PAYLOAD_SIZE = MAX_REQUESTS_PER_FRAME * _REQUEST_SIZE

@@ -31,7 +31,7 @@ _RECEIVE_SIZE = 65_536
 # segments out of each other's cache sets.
 READ_STRIDE = _RECEIVE_SIZE + 2 * MAX_RECORD_SIZE + 64
 # For fewer segments, waking another thread costs more than it saves.
-_MIN_SHARD_SIZE = 24
+_MIN_SHARD_SIZE = 80
 _READ, _WRITE, _STOP = range(3)
 _EPOLLIN, _MSG_NOSIGNAL = select.EPOLLIN, int(socket.MSG_NOSIGNAL)
 
