@@ -21,6 +21,15 @@ Found by a review of the journal and documents (a model). Clients before 0.3.0 r
   So the result depends on that share, which was not measured. Clients that obey their pauses get 100% up to a share of 60%, and 0% at 100%.
   They get 90% in the first model, which therefore stays as a test of its own.
 
-- **Limit.** If the region, and not the gateway, is the bottleneck, old clients' repeats still compete with new requests until their timeouts.
-  Admitting requests with recent IDs first was only considered.
+- **If the region is the bottleneck,** the repeats also competed with new requests until their timeouts, and filled the window with a queue. Now, while 30% of the reads are careless,
+  a careless connection's frame whose tag is not above its last rejected one is admitted only while the queue is short. In `tests/gateway/test_saturated_region.py`, a region decides
+  1,500 frames a second, and gets 750, then 3,000 for three seconds. The timely decisions of each second from the burst's start were:
+
+  | Clients | Burst | After it |
+  | --- | --- | --- |
+  | Current | 1,375, 1,488, 1,555 | 730, 750, 750 |
+  | Old, before | 1,268, 802, 656 | 202, 258, 308 |
+  | Old, after | 1,557, 1,385, 1,395 | 747, 750, 750 |
+
+  The time in a request's ID (considered) would depend on the sites' clocks. The price is that an old client's repeat of an `unknown` request also waits for the overload's end.
 - **Test.** `tests/gateway/test_burst_recovery.py::test_most_decisions_are_timely_a_second_after_a_burst_of_old_clients`, the second row.

@@ -64,6 +64,7 @@ class SenderTable:
             fields["site_key"][index] = sender.site_key
             for name in ("violation_time", "careless_end_time", "sample_end_time"):
                 fields[name][index] = -math.inf
+            fields["rejected_tag"][index] = -1
             fields["generation"][index] = fields["generation"][index] + 1 & _GENERATION_MASK
             start_times, end_times, priorities = self._pause_fields
             start_times[index], end_times[index], priorities[index] = sender.last_pause

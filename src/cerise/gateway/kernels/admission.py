@@ -101,6 +101,7 @@ def count_read(state: State, sender: Record, now: float) -> None:
 @compile_checked_subroutine
 def sample_rejection(sender: Record, record: Words, pause_seconds: float, now: float) -> None:
     """Count a sender as careless if it repeats a request in spite of a long pause."""
+    sender.rejected_tag = max(sender.rejected_tag, int64(record[REQUEST_TAG_WORD]))
     key = int64(record[REQUEST_TAG_WORD]) << 32 | int64(record[ID_WORD_COUNT - 1])
     if now < sender.sample_end_time:
         if key == sender.sample_key:
@@ -112,6 +113,20 @@ def sample_rejection(sender: Record, record: Words, pause_seconds: float, now: f
 @compile_checked_subroutine
 def are_pauses_ignored(state: State) -> Any:
     return state.careless_read_count > _MAX_CARELESS_SHARE * state.read_count
+
+
+@compile_checked_subroutine
+def is_excess_repeat(state: State, sender: Record, record: Words, now: float) -> Any:
+    """Return whether `record` must yield to new requests, which can still be decided in time.
+
+    Careless clients repeat for 5 s, so their backlog would outlast a burst. Their tags increase.
+    """
+    return (
+        state.open_count > state.window.repeat_limit
+        and record[REQUEST_TAG_WORD] <= sender.rejected_tag
+        and now < sender.careless_end_time
+        and are_pauses_ignored(state)
+    )
 
 
 @compile_checked_subroutine

@@ -128,6 +128,8 @@ SENDER_DTYPE = np.dtype(
         # One request that was rejected with a long pause, and until when its return is awaited.
         ("sample_end_time", "<f8"),
         ("sample_key", "<i8"),
+        # The highest tag that began a rejected frame, or -1.
+        ("rejected_tag", "<i8"),
         ("site_key", "<u4"),
         # The number of senders that have had this record.
         ("generation", "<u4"),

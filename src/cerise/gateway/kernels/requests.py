@@ -13,6 +13,7 @@ from cerise.gateway.kernels.admission import (
     count_read,
     decay_usages,
     is_budget_empty,
+    is_excess_repeat,
     pause_sender,
     sample_rejection,
     should_return_probe,
@@ -109,6 +110,7 @@ def _submit_frame(
             or are_pauses_ignored(state)
         )
         and not (is_blocked and has_charged)
+        and not (urgent_count < count and is_excess_repeat(state, sender, words, now))
         and admit_frame(state, sender, count, urgent_count, priority, now)
     )
     admits_urgent = admits_all or (

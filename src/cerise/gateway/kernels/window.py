@@ -74,6 +74,8 @@ WINDOW_DTYPE = np.dtype(
         # disregards the socket delay.
         ("limits", "<f8", (3, 2)),
         ("region_limits", "<f8", (3, 2)),
+        # For the repeats of careless clients. It leaves room for new requests, and little queue.
+        ("repeat_limit", "<f8"),
         ("usual_latency_seconds", "<f8"),
         ("target_seconds", "<f8"),
         ("congested_seconds", "<f8"),
@@ -142,6 +144,8 @@ def _set_limits(window: Window, latency_seconds: float, headroom: float, max_lim
     )
     limit = min(region_limit, max_limit)
     light_limit = min(4 * max_limit, limit + margin)
+    fast_limit = window.peak_rate * _FAST_TARGET_SHARE * window.target_seconds
+    window.repeat_limit = fast_limit + _OVERLOADED_HEADROOM / window.gateway_count / 2
     _fill_limits(window.limits, lookup_limit, limit, light_limit, urgent_limit)
 
 
