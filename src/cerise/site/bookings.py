@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from cerise.client import Shift, create_shift_id
 from cerise.learning import sites
 from cerise.protocol.shifts import add_daemon_mark, has_daemon_mark
+from cerise.protocol.sink_names import parse_placeholder
 from cerise.site.placement import ROUNDING_KW, place_jobs
 from cerise.site.settings import SiteSettings
 from cerise.site.state import Booking, Commitment, RemoteLoad, SiteState
@@ -25,9 +26,11 @@ def record_acceptance(shift_id: str, booking: Booking) -> None:
     booking.status = "accepted" if has_daemon_mark(shift_id) else "unconfirmed"
 
 
-def _create_booking(shift: Shift) -> Booking:
+def _create_booking(shift: Shift, sink_by_region: dict[str, str]) -> Booking:
     start, end = (int(time.timestamp()) if time else 0 for time in (shift.start, shift.end))
-    return Booking(shift.destination or "", start, end, shift.power_kw or 0)
+    region = shift.destination or ""
+    sink = sink_by_region.get(region) if parse_placeholder(shift.sink) else shift.sink
+    return Booking(region, start, end, shift.power_kw or 0, sink=sink)
 
 
 class Bookings:
@@ -36,6 +39,7 @@ class Bookings:
     def __init__(self, settings: SiteSettings, state: SiteState, region: str) -> None:
         self.by_id = state.bookings
         self.region = region
+        self.sink_by_region = settings.sinks
         # No revocation can arrive while this is set, so no shift carries load.
         self.is_token_refused = False
         # The site's clock and the log time differ, so load would run outside its shift's window.
@@ -74,7 +78,7 @@ class Bookings:
         self._unmarked, self.is_token_refused, adopted = [], False, []
         self.has_listing_failed = False
         for shift in shifts:
-            listed, stored = _create_booking(shift), self.by_id.get(shift.id)
+            listed, stored = _create_booking(shift, self.sink_by_region), self.by_id.get(shift.id)
             if not self.controls_shift(shift):
                 if shift.status not in ("cancelling", "cancelled"):
                     self._unmarked.append(listed)
@@ -153,7 +157,7 @@ class Bookings:
             booking, start = self.by_id[shift_id], min(powers_kw)
             end, power_kw = self._select_kept_load(powers_kw)
             first = booking.start if start <= now else max(start, booking.start)
-            parts[shift_id] = Booking(booking.region, first, min(end, booking.end), power_kw)
+            parts[shift_id] = booking.create_part(first, min(end, booking.end), power_kw)
         return parts
 
     def _select_kept_load(self, powers_kw: dict[int, int]) -> tuple[int, int]:

@@ -88,6 +88,9 @@ class Site:
         token = token.strip()
         self.settings = settings
         self.region = get_home_region(view.alliance, token)
+        for region in settings.sinks.keys() - view.list_destinations(self.region):
+            names = ", ".join(view.list_destinations(self.region))
+            raise InputError(f"sinks has the region {region!r}; use any of {names}")
         self._view = view
         self._token = token
         self._on_shift = on_shift

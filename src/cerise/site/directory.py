@@ -136,10 +136,13 @@ class SiteDirectory(NodeDirectory):
         create_private_directory(self.path)
         fields = {"format_version": FORMAT_VERSION, **msgspec.structs.asdict(settings)}
         command = msgspec.json.encode(fields.pop("apply_command")).decode()
+        sinks = ", ".join(f'"{region}" = "{name}"' for region, name in fields.pop("sinks").items())
         lines = [
             f"{name} = {str(value).lower() if isinstance(value, bool) else repr(value)}\n"
             for name, value in fields.items()
         ]
+        if sinks:
+            lines.append(f"sinks = {{ {sinks} }}\n")
         if settings.apply_command:
             lines.append(f"apply_command = {command}\n")
         write_file_atomically(self.path / MANIFEST_FILE_NAME, manifest)

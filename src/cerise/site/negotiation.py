@@ -8,6 +8,7 @@ import structlog
 
 from cerise.client import Shift
 from cerise.learning import sites
+from cerise.learning.history.series import Values
 from cerise.learning.model.dimensions import QUANTILE_COUNT
 from cerise.learning.outlook import create_outlook
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS
@@ -16,6 +17,7 @@ from cerise.site.bookings import Bookings
 from cerise.site.clock import SchedulingClock
 from cerise.site.forecasts import ForecastSource
 from cerise.site.freshness import FreshnessGuard, Selection
+from cerise.site.offers import fetch_sink_prices
 from cerise.site.settings import SiteSettings
 from cerise.site.shift_requests import ShiftRequester
 from cerise.site.state import SiteState
@@ -58,11 +60,16 @@ class Negotiator:
         if tariff.demand_price:
             meters = self.meter.read_history(origin).values()
             tariff = compute_current_tariff(self.settings, self.state, meters, origin)
+        sink_prices = None
+        if self.settings.sinks:
+            # A site that cannot request shifts does not wait for other regions.
+            sinks = self.settings.sinks if may_request else {}
+            sink_prices = await fetch_sink_prices(self.requester.client, sinks, origin, step)
         while True:
             # The model is selected for each plan, because a request may outlast its validity.
             selection = self.guard.select_model()
             outlook = self._create_outlook(
-                selection, origin, 0 if remaining_count else window_count
+                selection, origin, 0 if remaining_count else window_count, sink_prices
             )
             accepted, unusable = (
                 self.bookings.list_accepted(start),
@@ -76,6 +83,8 @@ class Negotiator:
             shifts = [shift for shift in schedule.plan.shifts if shift.start_index < window_count]
             if not shifts:
                 return selection, schedule
+            if self.settings.sinks:
+                shifts = [replace(shift, alternative_regions=()) for shift in shifts]
             remaining_count -= 1
             responses = await self.requester.request_shifts(origin, step, shifts)
             for shift, response in zip(shifts, responses, strict=True):
@@ -103,7 +112,13 @@ class Negotiator:
             regions = [shift.region, *shift.alternative_regions]
         return [replace(shift, region=region) for region in regions]
 
-    def _create_outlook(self, selection: Selection, origin: int, home_count: int) -> sites.Outlook:
+    def _create_outlook(
+        self,
+        selection: Selection,
+        origin: int,
+        home_count: int,
+        sink_prices: dict[str, Values] | None,
+    ) -> sites.Outlook:
         """Return the forecasts. No new shift is possible in the first `home_count` intervals."""
         step, home_region = self.settings.interval_seconds, self.bookings.region
         starts = np.arange(origin, origin + HORIZON_SECONDS, step)
@@ -122,8 +137,8 @@ class Negotiator:
         last_start = now + HORIZON_INTERVAL_COUNT * INTERVAL_SECONDS - step
         is_bookable = has_price & (first_start <= starts) & (starts <= last_start)
         remote_prices = {
-            region: np.where(is_bookable, prices[region], np.nan)
-            for region in prices
+            region: np.where(is_bookable, values, np.nan)
+            for region, values in (prices if sink_prices is None else sink_prices).items()
             if self.settings.movable_kw and region in self.view.list_destinations(home_region)
         }
         return create_outlook(step, home_prices, base_load_kw, remote_prices)

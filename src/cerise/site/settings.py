@@ -9,6 +9,7 @@ import msgspec
 from cerise.errors import InputError
 from cerise.learning import sites
 from cerise.learning.history.formats.timezones import load_timezone
+from cerise.protocol.sink_names import normalize_name
 
 _Time = Annotated[datetime, msgspec.Meta(tz=True)]
 _MIN_POWER_KW = 0.001
@@ -97,6 +98,8 @@ class SiteSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_o
     billing_timezone: str = "UTC"
     movable_kw: float = 0.0
     shift_price: float = 0.0
+    # By region, the sink that hosts the moved load. If there is any, no other region gets load.
+    sinks: dict[str, str] = {}
     # Off, because other programs with the site's token may run those shifts. Turn it on to take
     # over the shifts of a lost 0.2.0 site directory (journal/site-bookings.md).
     adopt_unmarked_shifts: bool = False
@@ -109,6 +112,10 @@ class SiteSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_o
     def __post_init__(self) -> None:
         if self.movable_kw and self.kind != "data_center":
             raise InputError(f"a {self.kind} cannot move load; remove movable_kw")
+        if self.sinks and not self.movable_kw:
+            raise InputError("sinks needs a movable_kw above 0")
+        sinks = {region: normalize_name(name) for region, name in self.sinks.items()}
+        msgspec.structs.force_setattr(self, "sinks", sinks)
         if bool(self.capacity_kwh) != (self.kind == "battery_bank"):
             raise InputError("a battery_bank, and no other kind, needs a capacity_kwh above 0")
         if not self.capacity_kwh and (self.min_kwh or self.cycle_price or self.max_kwh < math.inf):

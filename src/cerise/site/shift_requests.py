@@ -120,16 +120,19 @@ class ShiftRequester:
         for shift in shifts:
             start = origin + shift.start_index * interval_seconds
             end = start + shift.interval_count * interval_seconds
+            sink = self._bookings.sink_by_region.get(shift.region)
             request = ShiftRequest(
                 id=create_marked_id(),
                 source=self._bookings.region,
                 destination=(shift.region, *shift.alternative_regions),
+                sink=sink,
                 power_kw=shift.power_kw,
                 min_power_kw=math.ceil(MIN_GRANT_SHARE * shift.power_kw),
                 start=_convert_time(start),
                 end=_convert_time(end),
             )
-            self._bookings.by_id[request.id] = Booking(shift.region, start, end, shift.power_kw)
+            booking = Booking(shift.region, start, end, shift.power_kw, sink=sink)
+            self._bookings.by_id[request.id] = booking
             self._equipment.record_new_shift(request.id)
             requests.append(request)
         return await self._send_requests(requests)
@@ -200,7 +203,7 @@ class ShiftRequester:
                 continue
             booking.status = "abandoned"
             if start < booking.end:
-                part = Booking(booking.region, start, booking.end, booking.power_kw)
+                part = booking.create_part(start, booking.end, booking.power_kw)
                 requests.append(self._create_replacement(shift_id, part, earliest_start))
                 by_id[requests[-1].id] = part
         if requests:
@@ -218,6 +221,7 @@ class ShiftRequester:
             id=create_marked_id(),
             source=self._bookings.region,
             destination=part.region,
+            sink=part.sink,
             power_kw=part.power_kw,
             start=_convert_time(max(part.start, earliest_start)),
             end=_convert_time(part.end),
@@ -231,7 +235,7 @@ class ShiftRequester:
             if self._equipment.may_run_shift(shift_id, booking, now):
                 load_end = self._equipment.get_load_end(shift_id)
                 end = min(booking.end, math.ceil(load_end / INTERVAL_SECONDS) * INTERVAL_SECONDS)
-                parts[shift_id] = Booking(booking.region, booking.start, end, booking.power_kw)
+                parts[shift_id] = booking.create_part(booking.start, end, booking.power_kw)
         return parts
 
     async def _send_requests(self, requests: list[ShiftRequest]) -> list[Shift]:

@@ -70,6 +70,11 @@ class Booking(msgspec.Struct):
     end: int
     power_kw: int
     status: Literal["accepted", "unconfirmed", "abandoned", "revoked"] = "abandoned"
+    sink: str | None = None
+
+    def create_part(self, start: int, end: int, power_kw: int) -> "Booking":
+        """Return the booking of a shift that is to replace this one."""
+        return Booking(self.region, start, end, power_kw, sink=self.sink)
 
 
 class SiteState(msgspec.Struct):
