@@ -29,9 +29,11 @@ from cerise.config.alliance import Alliance, Node, Role
 from cerise.config.topology_file import load_topology
 from cerise.native.frames import create_frame_queue, take_frames
 from cerise.native.registers import view_for_kernels
-from cerise.protocol.codes import INTERVAL_MS, Flag, Kind, Status
+from cerise.protocol.changes import SinkOffer
+from cerise.protocol.codes import INTERVAL_MS, MAX_POWER_KW, Flag, Kind, Status
 from cerise.protocol.records import REQUEST_DTYPE, RESPONSE_DTYPE, copy_prefixes
 from cerise.protocol.replica_wire import FrameKind
+from cerise.protocol.sinks import encode_sink_change
 from cerise.raft.core.clock import ClockReading
 from cerise.raft.interface import Entry
 from cerise.raft.shared import ClockRegisters, SharedArrays, StatusRegisters, get_clock_time_ms
@@ -43,6 +45,7 @@ from cerise.reservations.destinations import (
 )
 from cerise.reservations.host import TICK_SECONDS
 from cerise.reservations.node.allocator import retain_freed_memory
+from cerise.reservations.node.control_service import handle_call
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.precompile import load_kernels
 from cerise.reservations.state.batch import FORMAT_VERSION
@@ -55,6 +58,7 @@ COMMIT_SECONDS = 0.004
 ONE_WAY_SECONDS = 0.015
 # Background jobs return after a fixed time, so that a faster one changes no entry.
 JOB_SECONDS = {"sealing": 0.4, "tables": 0.1, "maintenance": 1.0}
+SINK_NAME = "benchmark"
 KIND_BY_ACTION = {Action.CANCEL: Kind.CANCEL, Action.TIMED_LOOKUP: Kind.LOOKUP}
 
 
@@ -232,6 +236,7 @@ def schedule_frames(nodes, topology, arguments):
         batch_size=arguments.batch_size,
         seed=0,
         traffic=workload.Traffic(arguments.traffic),
+        sink_name=SINK_NAME if arguments.sinks else None,
     )
     message_count = round(load.request_count / load.batch_size)
     partition = workload.Partition(0, 1, list(range(load.site_count)), message_count)
@@ -254,7 +259,7 @@ def schedule_frames(nodes, topology, arguments):
 
 
 def measure_leaders(arguments, directory):
-    topology = load_topology(None)
+    topology = load_topology(arguments.topology)
     regions = range(len(topology.regions))
     gateways = tuple(
         Node(f"gateway{region}-{index}", Role.GATEWAY, region, index, "", 0, 0, 0, 0)
@@ -268,6 +273,10 @@ def measure_leaders(arguments, directory):
     for region in regions:
         (path := directory / str(region)).mkdir()
         nodes.append(SimulatedNode(loop, nodes, alliance, region, path, arguments.entry_ms / 1000))
+    for node in nodes if arguments.sinks else ():
+        offer = encode_sink_change(topology, SINK_NAME, SinkOffer(power_kw=MAX_POWER_KW))
+        offer = msgspec.structs.replace(offer, caller_index=0, caller_time_ms=START_TIME_MS)
+        node.call_later(0.5, "callbacks", handle_call, node.replica, offer, lambda _result: None)
     schedule_frames(nodes, topology, arguments)
     gc.freeze()
     # The first third fills the tables and the heap.
@@ -302,6 +311,8 @@ def main():
     parser.add_argument("--traffic", choices=list(workload.Traffic), default="real")
     parser.add_argument("--duration", type=float, default=15, help="simulated seconds")
     parser.add_argument("--entry-ms", type=float, default=8)
+    parser.add_argument("--topology", type=Path)
+    parser.add_argument("--sinks", action="store_true", help="book one without alternatives")
     parser.add_argument("--entries-path", type=Path, help="for benchmarks/apply_cost.py")
     arguments = parser.parse_args()
     retain_freed_memory()
