@@ -6,7 +6,10 @@ import ssl
 from datetime import datetime, timedelta
 
 import msgspec
+import pytest
 
+from cerise.client import SinkOffer
+from cerise.errors import InputError
 from cerise.identity.tokens import TokenRole
 from cerise.protocol import wire
 from cerise.protocol.capacity import ReadHints
@@ -46,6 +49,22 @@ def test_every_interface_shows_a_transit_booking(cluster):
     wait_until(lambda: run_cerise_json(*command)["periods"] == expected)
     assert "for the whole window: " in run_cerise(*command).stdout
     assert call_api(cluster, token, "GET", "/v1/capacity?destination=north")[0] == 400
+
+
+def test_sink_bounds_the_power_of_its_routes(cluster):
+    start = allocate_start()
+    offer = SinkOffer(power_kw=2550, start=start, end=start + timedelta(minutes=20))
+    with create_client(cluster, TokenRole.CONTROL, 1) as owner:
+        owner.change_sink("capacity-hall", "south", offer)
+    with create_client(cluster, site_index=44) as site:
+        request = msgspec.structs.replace(create_request(start, 50), sink="capacity-hall")
+        assert site.request_shift(request).status == "accepted"
+
+        result = site.read_capacity("north", "south", start, 5, sink="Capacity-Hall")
+
+        assert [each.power_kw for each in result.periods] == [2500, 2550, 0]
+        with pytest.raises(InputError, match="not offered to you"):
+            site.read_capacity("north", "south", sink="capacity")
 
 
 def test_stream_reports_capacity_that_frees_up(cluster):

@@ -1,7 +1,6 @@
 """`cerise capacity`."""
 
 import sys
-from datetime import datetime
 from functools import partial
 from typing import Any
 
@@ -56,6 +55,7 @@ async def _print_capacity(client: AsyncClient, follow: bool, **query: Any) -> No
 @access_options
 @click.option("--from", "source", required=True, help="The region that the load leaves.")
 @click.option("--to", "destination", required=True, help="The region that takes it.")
+@click.option("--sink", help="Also count the free power of this sink in the destination.")
 @window_options
 @click.option("--follow", is_flag=True, help="Print it again after each change.")
 def command(
@@ -65,11 +65,9 @@ def command(
 
     It is rounded down to two digits, and reserves nothing.
     """
-    start_time: datetime | None
-    start_time, interval_count = parse_interval_range(start, end, duration)
-    if start is None and end is None:
-        # The window then moves with the region's time.
-        start_time = None
+    first_time, interval_count = parse_interval_range(start, end, duration)
+    # Without a bound, the window moves with the region's time.
+    start_time = first_time if start or end else None
     token = access.find_token(TokenRole.SITE, TokenRole.OPERATOR, TokenRole.VIEWER)
     access.run_client(
         token,

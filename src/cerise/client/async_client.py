@@ -348,10 +348,12 @@ class AsyncClient:
         start: datetime | None = None,
         interval_count: int = 12,
         *,
+        sink: str | None = None,
         changed_from: capacity.RouteCapacity | None = None,
     ) -> capacity.RouteCapacity:
         """Return what the token's site or operator can book, from `start` (default: now).
 
+        `sink` is one in `destination`, whose leader is then asked too.
         With `changed_from`, an earlier result, check once a second until the result differs.
         """
         topology = self.alliance.topology
@@ -373,6 +375,11 @@ class AsyncClient:
                 await asyncio.sleep(capacity.REFRESH_SECONDS)
             channel = self._get_channel(source_index)
             report = await channel.call(call, capacity.CapacityReport, self.timeout_seconds)
+            if sink is not None:
+                execute = self._bind_region(destination_index)[0]
+                window = report.start_interval, interval_count
+                sink_report = await sinks.read_sink(execute, sink, *window)
+                report = capacity.limit_to_sink(report, sink_report)
             result = capacity.describe_capacity(topology, source_index, destination_index, report)
             if changed_from is None or result != msgspec.structs.replace(
                 changed_from, time=result.time

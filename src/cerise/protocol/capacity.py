@@ -10,7 +10,7 @@ import msgspec
 from cerise.config.routes import Route
 from cerise.config.topology import MAX_REGION_COUNT, Topology
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT
-from cerise.protocol.control import Call
+from cerise.protocol.control import Call, SinkReport
 from cerise.protocol.shifts import MAX_INTERVAL, get_interval_start
 from cerise.protocol.times import AwareTime
 
@@ -105,6 +105,19 @@ def list_choices(routes: Sequence[RoutePower], interval_count: int) -> list[Choi
             for choice, power_kw in zip(choices, each.powers_kw, strict=True)
         ]
     return choices
+
+
+def limit_to_sink(report: CapacityReport, sink: SinkReport) -> CapacityReport:
+    """Return `report` with no more power than `sink` has free in the same intervals."""
+    free_kw = [0] * report.interval_count
+    for period in () if sink.unconfirmed else sink.periods:
+        for interval in range(period.start_interval, period.end_interval):
+            free_kw[interval - report.start_interval] = max(period.limit_kw - period.reserved_kw, 0)
+    routes = {
+        destination: [RoutePower(x.route, list(map(min, x.powers_kw, free_kw))) for x in powers]
+        for destination, powers in report.routes.items()
+    }
+    return msgspec.structs.replace(report, routes=routes)
 
 
 def compute_window_power(routes: Sequence[RoutePower]) -> int:

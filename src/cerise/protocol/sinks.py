@@ -150,6 +150,20 @@ async def list_sinks(
     return [_describe_sink(topology, region_index, report) for report in reports]
 
 
+async def read_sink(
+    execute: RegionCaller, name: str, start_interval: int, interval_count: int
+) -> control.SinkReport:
+    """Return one sink, or raise InputError unless the token's operator may book it."""
+    name = sink_names.normalize_name(name)
+    call = control.ListSinks(
+        start_interval=start_interval, interval_count=interval_count, first_name=name
+    )
+    reports = (await execute(call, control.SinkPage)).sinks
+    if not reports or reports[0].name != name:
+        raise InputError(f"sink={name!r} is not offered to you there; see `cerise sink list`")
+    return reports[0]
+
+
 def _describe_sink(topology: Topology, region_index: int, report: control.SinkReport) -> SinkStatus:
     periods = [
         SinkPeriod(

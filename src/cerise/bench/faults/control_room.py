@@ -318,7 +318,9 @@ class ControlRoom:
         steps = (await retry_call(lambda: client.read_schedule(*names, start, end))).steps
         marked = [(each.limit_kw, each.changed_at) for each in steps if each.start >= marked_start]
         expected = [(steps[0].limit_kw, steps[0].changed_at)] * _MARKED_STEP_COUNT
-        update.was_incomplete |= steps[0].cap and marked != expected
+        # The initial limit of an interface is a cap too.
+        is_schedule = steps[0].cap and steps[0].changed_at is not None
+        update.was_incomplete |= is_schedule and marked != expected
 
     async def _read_setting(self, client: AsyncClient, update: LineUpdate) -> tuple[int, bool]:
         """Return the value of what `update` changes, and whether a change may be pending."""
