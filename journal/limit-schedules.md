@@ -55,7 +55,7 @@ With a week of history for all 254 directions, a snapshot has 8.7 MB instead of 
 and restoring 0.54 s instead of 0.11. The settings are encoded in parts, of which the longest held the GIL for 0.3 ms. Most of the bytes are change IDs. Steps without them would be the next gain.
 
 ## Checks
-- `region-loss-schedules` passed 750 seeds, 150 of them with interfaces, with 1,262 stored caps that were still pending. It fails if peers lose the tolerance, some steps or the whole
+- `region-loss-schedules` passed 900 seeds, 200 of them with interfaces. The first 750 had 1,262 stored caps that were still pending. It fails if peers lose the tolerance, some steps or the whole
   copy, if receipts come early, or if the cells ignore a cap.
 - `cerise bench faults` had no violation in one run with 8 faults, region losses among the kinds, and 243 caps. Its three new checks fail on forged records.
 - Of 165 variants of three files, as spreadsheets and people write them, 96 gave the expected result, and the others an error that names the cause. That showed that errors masked

@@ -58,7 +58,9 @@ class ScheduleRecord(Record):
 class ScheduleControlRoom(ControlRoom):
     def change_setting(self, direction, subject, allowed_kw, repeat_probability=0.9):
         # The audit repeats a limit until it is applied, which a cap may never be.
-        if subject != LIMIT or repeat_probability == 1 or self._generator.random() < 0.15:
+        is_plain = subject != LIMIT or repeat_probability == 1
+        # A sink takes only offers.
+        if is_plain or direction in self._record.sink_names or self._generator.random() < 0.15:
             super().change_setting(direction, subject, allowed_kw, repeat_probability)
         else:
             is_cap, is_schedule = self._generator.choice([(1, 1), (1, 1), (1, 0), (0, 1)])
@@ -163,6 +165,8 @@ class ScheduleAudit(Audit):
     def check_record(self):
         super().check_record()
         for direction, region in self._record.counter_regions.items():
+            if direction in self._record.sink_names:
+                continue
             (export,) = self._read_exports([(region, control.ReadSchedule(direction=direction))])
             self._run.checker.check_schedule(direction, export.pages[0].steps)
 

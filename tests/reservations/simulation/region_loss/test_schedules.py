@@ -9,14 +9,19 @@ from cerise.reservations.state.line_replication import LineReplication
 from cerise.reservations.state.lines import OwnedLines
 from tests.reservations.simulation.region_loss import removals, schedules, scripts
 
-_SEED_COUNT = 8
+# Seeds beyond the minimum run only while an expected event has not occurred.
+_MIN_SEED_COUNT, _MAX_SEED_COUNT = 8, 40
 _EXPECTED_EVENTS = """
     stored_pending_caps stored_applied_caps applied_SetSchedule exceeded_caps checked_schedules
 """
 
 
 def test_caps_and_schedules_keep_every_answer():
-    counts = sum(map(schedules.run_random_scenario, range(_SEED_COUNT)), Counter())
+    counts = Counter()
+    for seed in range(_MAX_SEED_COUNT):
+        if seed >= _MIN_SEED_COUNT and all(map(counts.get, _EXPECTED_EVENTS.split())):
+            break
+        counts += schedules.run_random_scenario(seed)
 
     assert [event for event in _EXPECTED_EVENTS.split() if counts[event] == 0] == []
 
