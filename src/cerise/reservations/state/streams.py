@@ -197,8 +197,8 @@ class Streams:
 
     def has_spilled_backlog(self) -> bool:
         """Return whether an unacknowledged message has left its ring."""
-        outboxes = self.outboxes
-        return bool((outboxes.spilled_sequences > outboxes.streams["acknowledged_sequence"]).any())
+        sequences = enumerate(self.outboxes.spilled_sequences.tolist())
+        return any(end and end > self.get_positions(peer)[0] for peer, end in sequences)
 
     def has_long_backlog(self) -> bool:
         """Return whether `spill_outboxes` would move any message."""
