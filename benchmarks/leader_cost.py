@@ -32,7 +32,7 @@ from cerise.native.registers import view_for_kernels
 from cerise.protocol.changes import SinkOffer
 from cerise.protocol.codes import INTERVAL_MS, MAX_POWER_KW, Flag, Kind, Status
 from cerise.protocol.records import REQUEST_DTYPE, RESPONSE_DTYPE, copy_prefixes
-from cerise.protocol.replica_wire import FrameKind
+from cerise.protocol.replica_wire import CONTINUES_BATCH_MASK, FrameKind
 from cerise.protocol.sinks import encode_sink_change
 from cerise.raft.core.clock import ClockReading
 from cerise.raft.interface import Entry
@@ -244,6 +244,8 @@ def schedule_frames(nodes, topology, arguments):
     schedule["id_high"] += np.uint64(1000 << 16)
     schedule["replaced_id_high"] += np.uint64(1000 << 16)
     requests = convert_schedule(schedule)
+    is_first = np.arange(len(requests)) % arguments.batch_size == 0
+    requests["route_mask"][~is_first] = CONTINUES_BATCH_MASK
     steps = (schedule["time"] * 1000 / arguments.entry_ms).astype(np.int64)
     frame_numbers = steps * arguments.gateways + schedule["site_key"] // 6 % arguments.gateways
     for region, node in enumerate(nodes):

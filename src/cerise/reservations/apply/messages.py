@@ -100,6 +100,7 @@ from cerise.reservations.transitions.outcomes import (
     refuse_hold,
     refuse_shift,
 )
+from cerise.reservations.transitions.protection import prefetch_outcome
 from cerise.reservations.transitions.replacement import (
     is_replaceable,
     load_replaced_shift,
@@ -124,6 +125,7 @@ def apply_messages(state: State, data: Bytes, peer: int) -> int:
     options = state.outboxes.received_options[peer]
     for message_index, message in enumerate(messages):
         prefetch_lookups(state.table, messages, message_index)
+        prefetch_outcome(state.queue, messages, message_index, Kind.RELEASED.value)
         if message.kind == Kind.OPTIONS:
             copy_prefix(options, message)
             continue

@@ -64,7 +64,7 @@ from cerise.reservations.transitions.outcomes import (
     refuse_shift,
     start_cancellation,
 )
-from cerise.reservations.transitions.protection import has_unprotected_release
+from cerise.reservations.transitions.protection import has_unprotected_release, prefetch_outcome
 from cerise.reservations.transitions.replacement import (
     find_replacement_error,
     is_replaceable,
@@ -86,6 +86,7 @@ def apply_requests(state: State, data: Bytes) -> int:
     is_rebuilding = registers.rebuilding_mask != 0 and takes_epochs_from_manifest(version)
     for request_index, request in enumerate(requests):
         prefetch_lookups(state.table, requests, request_index)
+        prefetch_outcome(state.queue, requests, request_index, Kind.CANCEL.value)
         validation_error = _find_format_validation_error(state, request)
         if validation_error != InvalidField.NONE:
             _reject_invalid(state, request, validation_error)

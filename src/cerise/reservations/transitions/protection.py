@@ -19,7 +19,14 @@ from cerise.protocol.records import Records
 from cerise.reservations.capacity.ledger import add_unprotected_usage, measure_freed_capacity
 from cerise.reservations.table.index import hash_key, view_as_booking, view_as_key
 from cerise.reservations.table.layout import VOID_SEQUENCE, Key, OutcomeQueue, State
-from cerise.reservations.table.memory import Record, clear_record, copy_prefix, mix_word
+from cerise.reservations.table.memory import (
+    Record,
+    clear_record,
+    copy_prefix,
+    mix_word,
+    prefetch,
+    prefetch_address,
+)
 from cerise.reservations.table.scanning import ANY, Selection, is_route_selected
 from cerise.reservations.table.shifts import (
     count_hops,
@@ -29,11 +36,23 @@ from cerise.reservations.table.shifts import (
 
 # The index of the witness in `sequences`, after those of the route's regions.
 WITNESS_INDEX = MAX_ROUTE_LENGTH
+_PREFETCH_DISTANCE = 6
 
 
 @compile_subroutine
 def _get_bucket_index(queue: OutcomeQueue, key: Record) -> Any:
     return np.int64(hash_key(queue.header[0].hash_seed, key)) & (len(queue.buckets) - 1)
+
+
+@compile_subroutine
+def prefetch_outcome(queue: OutcomeQueue, records: Records, index: int, kind: int) -> None:
+    """Call at each of `records` in a loop that finds the outcomes of those of `kind`."""
+    key = records[min(index + 2 * _PREFETCH_DISTANCE, len(records) - 1)]
+    if key.kind == kind:
+        prefetch_address(np.int64(queue.buckets[_get_bucket_index(queue, key) :].ctypes.data))
+    key = records[min(index + _PREFETCH_DISTANCE, len(records) - 1)]
+    if key.kind == kind:
+        prefetch(queue.outcomes[max(queue.buckets[_get_bucket_index(queue, key)], 0)])
 
 
 @compile_subroutine

@@ -28,8 +28,8 @@ NO_ENTRY: Any = np.int64(0)
 # The bits of a slot's `route_mask`. With _CANCELLING, the request has had that interim response.
 _IN_USE, _HAS_COPIES, _CANCELLING = 1, 2, 4
 _PREFETCH_DISTANCE = 8
-# A leader has this many recent holds at about 120,000 reservations a second.
-_MAX_BATCH_HOLD_COUNT = 16384
+# A leader has this many recent holds at about 60,000 reservations a second.
+_MAX_BATCH_HOLD_COUNT = 8192
 # Copies differ in `tag`, `gateway_index` and `route_mask`, which are the low bytes of this word.
 _SENDER_WORD_INDEX, _SENDER_BIT_COUNT = 4, 48
 _WORD_COUNT = REQUEST_DTYPE.itemsize // 8
