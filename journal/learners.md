@@ -46,6 +46,7 @@ for the next revision only. To the group the move is a pause of one member. A re
 | Rule | Without it, in `tests/raft/test_succession.py` |
 | --- | --- |
 | The successor's durable log is as up to date as the retired one | A committed entry is lost, with no disk fault |
+| That includes the entries that the retired process is still writing. The first version reported its durable position | A leader with a slow disk commits an entry after its report, and the entry is lost |
 | It inherits the vote | Two leaders in one term |
 | The others get the retiring revision first, and take that slot's closed connection for no crash until 2 s after the handover | The slot is fenced after 0.2 s, and needs the `Rejoin` after all |
 

@@ -6,6 +6,7 @@ import pytest
 
 from cerise.raft.core import fencing, succession
 from cerise.raft.core.messages import Append, VoteRequest
+from cerise.raft.member.member import RaftMember
 from tests.raft.membership_scenarios import run_move_scenario
 from tests.raft.planted_bugs import mutate_function
 from tests.raft.scenario import Scenario
@@ -98,6 +99,33 @@ def test_successor_inherits_only_with_the_entries_of_its_predecessor(has_bug):
     move.retire_predecessor()
     leader.pause()
     assert not move.is_successor_current()
+    with expect_violation(has_bug):
+        move.hand_over() if has_bug else move.reinstate_predecessor()
+        scenario.run_for(1.0)
+        finish_scenario(scenario)
+
+
+@pytest.mark.parametrize("has_bug", [False, True])
+def test_successor_needs_the_entries_that_a_retired_leader_is_still_writing(has_bug, monkeypatch):
+    """The leader may commit them after its report, with an earlier acknowledgement."""
+    if has_bug:
+        monkeypatch.setattr(RaftMember, "get_final_position", RaftMember.get_durable_position)
+    scenario = Scenario()
+    predecessor, holder, third = scenario.list_nodes_leader_first()
+    move = InheritingMove(scenario.group, predecessor.slot)
+    scenario.commit_payload(b"before the move")
+    scenario.run_until(lambda: scenario.has_final_state(move.successor))
+    scenario.network.partition([predecessor.name, holder.name], [third.name, move.successor.name])
+    predecessor.sync_seconds = 0.02
+    predecessor.application.propose(b"late")
+    scenario.run_for(0.005)
+    move.retire_predecessor()
+    assert not scenario.is_committed(b"late")
+    scenario.run_until(lambda: scenario.is_committed(b"late"))
+    holder.pause()
+    scenario.network.heal()
+
+    assert move.is_successor_current() == has_bug
     with expect_violation(has_bug):
         move.hand_over() if has_bug else move.reinstate_predecessor()
         scenario.run_for(1.0)

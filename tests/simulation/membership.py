@@ -130,7 +130,7 @@ class InheritingMove(Move):
         predecessor.simulation.network.register(predecessor.name, group.name, lambda *_: None)
         # Messages that are in flight must not change what it has described.
         predecessor._dispatch_message = lambda *_: None
-        self._final_position = predecessor.raft.get_durable_position()
+        self._final_position = predecessor.raft.get_final_position()
         self._incarnation = describe_incarnation(predecessor.raft.state)
 
     def reinstate_predecessor(self) -> None:

@@ -3,7 +3,7 @@
 To the group that is a pause of one member, provided that:
 
 1. The predecessor sends nothing after it has described its incarnation.
-2. The successor's durable log is at least as up to date as the predecessor's was then.
+2. The successor's durable log is at least as up to date as the predecessor's whole log was then.
 3. Only the successor's process that met the second condition inherits it.
 """
 

@@ -277,6 +277,10 @@ class RaftMember:
         log = self.state.log
         return log.get_term(log.durable_index) or 0, log.durable_index
 
+    def get_final_position(self) -> tuple[int, int]:
+        """Return what a successor must have. A leader may yet commit the entries it is writing."""
+        return self.state.log.last_term, self.state.log.last_index
+
     def begin_stop(self) -> None:
         """Hand over leadership, if any, and campaign only if no other member can win."""
         self.core.begin_stop()

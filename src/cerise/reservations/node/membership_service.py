@@ -22,7 +22,8 @@ class MembershipStatus(msgspec.Struct, frozen=True):
     applied_index: int = 0
     # The member count once the end of a growth is committed, and 0 before.
     grown_member_count: int = 0
-    # The term and index of the last durable entry. None if this process has not loaded its log.
+    # The term and index of the last durable entry, or of a retired process's last entry. None if
+    # this process has not loaded its log.
     position: tuple[int, int] | None = None
     # Whether this process has left its group, and its stored manifest keeps the next one out too.
     is_retired: bool = False
@@ -118,13 +119,14 @@ class MembershipService:
         status = MembershipStatus(revision, is_retired=is_retired)
         if self._driver is not None:
             member = self._driver.member
+            get_position = member.get_final_position if is_retired else member.get_durable_position
             status = msgspec.structs.replace(
                 status,
                 is_ready=not self.is_retired and context.is_ready(),
                 is_leader=member.is_leader,
                 applied_index=member.applied_index,
                 grown_member_count=member.state.log.count_members(member.state.commit_index)[1],
-                position=member.get_durable_position(),
+                position=get_position(),
                 incarnation=describe_incarnation(member.state) if is_retired else None,
             )
         return msgspec.msgpack.encode(status)
