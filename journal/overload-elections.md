@@ -16,7 +16,8 @@ The followers' timeout was extended only if the process had been *on* a processo
 
 Three smaller changes came with it, which were not measured alone:
 
-- The extension is three times the delay, less the 24 ms that the timeout already tolerates. It was twice the delay. So waits of up to 8 ms, which a busy machine always has, no longer delay a real failover.
+- The extension is three times the delay, less the 24 ms that the timeout already tolerates. So waits of up to 8 ms, which a busy machine always has, delay no real failover. For the leader's own work it is also
+  at least twice the delay, as before. My first version dropped that, and a simulated leader whose steps grew from 20 to 60 ms was deposed.
 - It follows the longest delay of the last second. Before, when the longest expired, the *next* one replaced it, however short.
 - Followers record their delays too, so a successor starts with an extension.
 

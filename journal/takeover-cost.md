@@ -40,3 +40,13 @@ until its first frame, and take it for cut off. That fits the run with 59 timeou
 
 On real processes at 3,000 requests a second, a replica's first takeover took 4.7 to 10.0 ms in six cases, on a busy machine. The runs were not alternated with the old version, and the rated load was not run.
 Two runs of `--fault repeated-stalls` had no late decision and no timeout (the slowest took 131 ms), and one late decision and 27 timeouts. Other work shared the cores in the second, which was not traced.
+
+## Notices from the start of the election
+Those refusals had one cause. A follower sent its [notice](participant-failover.md) only in reply to a frame, and by the time the sources' copies arrived, the voter already followed the winner.
+So the sources saw no majority, and only the winner's first frame, within about 75 ms of the fault, prevented a timeout. Now each replica also notifies every other region when it loses its leader.
+In the simulator, a start of 70 ms refused shifts in six seeds of six, and now in none.
+
+## A member that never slept
+While a member campaigned, recovered or handed over, every step needed Python, and the engine runs a step after each return from Python. So a restarted replica spun until it had rejoined, and both
+candidates spun during an election, holding the GIL. The simulator runs steps only for inputs, and so could not show it. Such a member now needs Python only after a frame, a write or an applied entry.
+A replica without a leader went from 1.00 cores to 0.08.

@@ -20,6 +20,9 @@ The leader measures its own commit time, and assumes the same of its peers.
 | Measure each peer's time to acknowledge (considered) | It covers a single slow region. But an election or a stall inflates it, just before a partition may need the short timeout |
 | Add the 20 ms of slack to the silence too | A one-way partition with a round trip of 50 ms was refused after 192 ms, where its test allows 190 |
 
+An idle stream's round trip is overestimated by up to 15 ms, since an echo waits for a heartbeat. With 15 ms for each flush, the 20 ms on top of that made a partition's refusals
+late in half of 16 seeds, by up to 6 ms; the test's one seed had hidden it. A peer that sends nothing now gets no slack that alone would make the refusal late.
+
 ## Results
 Two regions 30 ms apart, 300 requests a second, 30 ms more for each flush, on a busy machine. The last rows are on tmpfs, so that only the added delay counts.
 Each row includes those above it, and all have one durable write for each commit.

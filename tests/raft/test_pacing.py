@@ -163,6 +163,22 @@ def test_steady_state_needs_python_only_for_rare_ticks() -> None:
         assert 8 <= counts["_run_tick"] == counts["_run_control"] <= 11
 
 
+def test_candidate_needs_no_python_in_a_step_without_input() -> None:
+    """A server's engine runs a step after each return from Python, so it would never sleep."""
+    scenario = create_fast_scenario()
+    *others, candidate = scenario.list_nodes_leader_first()
+    for node in others:
+        node.pause()
+    scenario.run_until(lambda: candidate.raft.core.campaign is not None)
+    raft_loop = candidate._raft_loop
+    raft_loop.run_step()
+    raft_loop.phase_counts.clear()
+
+    raft_loop.run_step()
+
+    assert not raft_loop.phase_counts
+
+
 def test_idle_leader_proposes_at_once() -> None:
     scenario = create_fast_scenario()
     leader = scenario.get_leader()

@@ -1,5 +1,7 @@
 """A participant that is slow or changes its leader refuses no shift that fits."""
 
+from functools import partial
+
 import pytest
 
 from cerise.protocol.codes import Status
@@ -42,6 +44,28 @@ def test_slow_election_refuses_nothing(region):
 
     assert statuses == {Status.ACCEPTED}
     assert max_seconds > 0.2
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_slow_start_of_the_successor_refuses_nothing(seed):
+    grid = SimulatedGrid(seed)
+    group = grid.groups[SOUTH]
+
+    def start_slowly(node, handle_leadership_change):
+        if node.raft.is_leader:
+            node.pause()
+            grid.simulation.call_later(0.07, node.resume)
+            node.call_later(0, handle_leadership_change)
+        else:
+            handle_leadership_change()
+
+    for node in group.nodes:
+        handler = node.application.handle_leadership_change
+        node.application.handle_leadership_change = partial(start_slowly, node, handler)
+
+    statuses, _ = request_around_fault(grid, group.get_leader().pause, fault_step=20)
+
+    assert statuses == {Status.ACCEPTED}
 
 
 def check_backlog(region, seed, fixed_sync_seconds=None, max_write_count=1):

@@ -46,8 +46,9 @@ def test_disks_too_slow_for_the_deadline_refuse_nothing(version, gap_seconds, sy
     assert min(shift.answer_seconds for shift in shifts) > DEADLINE_SECONDS
 
 
-def test_partition_is_refused_in_time_on_slow_disks():
-    grid, shifts = create_slow_grid(0, 0.015), []
+@pytest.mark.parametrize("seed", range(4))
+def test_partition_is_refused_in_time_on_slow_disks(seed):
+    grid, shifts = create_slow_grid(seed, 0.015), []
     grid.simulation.run_for(1)
 
     grid.simulation.network.partition(*(grid.groups[each].node_names for each in (NORTH, SOUTH)))

@@ -50,8 +50,8 @@ _RESPONSE_TYPES = (VoteResponse, AppendResponse)
 class RaftCore:
     """Consumes messages and time, and fills `state.outbox` and `state.log`.
 
-    It gets the messages that the kernels have declined. After any input, and while `is_settled`
-    returns False, a step must call `advance`.
+    It gets the messages that the kernels have declined. A step must call `advance` after each, and
+    while `is_settled` returns False also after every other frame and finished write.
     """
 
     def __init__(self, state: MemberState) -> None:

@@ -83,6 +83,8 @@ class StepRegisters(Registers):
     # Python has work in the control phase, or in the phase of its effects.
     needs_control: bool
     has_effects: bool
+    # Whether the control phase awaits a frame, a finished write or an applied entry.
+    is_unsettled: bool
     # Whether a read is pending, and the confirmation that the first one awaits.
     has_reads: bool
     awaited_read_sequence: int

@@ -22,6 +22,8 @@ _MAX_BACKOFF_COUNT = 16
 # A leader whose loop was delayed by its work, or by the wait for a core, has the followers tolerate
 # this many times that delay, for the given time (journal/overload-elections.md).
 _EXTENSION_FACTOR = 3
+# Unlike short waits for a core, short delays by its work also extend the timeout, by this factor.
+_WORK_EXTENSION_FACTOR = 2
 _EXTENSION_LIFETIME_SECONDS = 1.0
 # The longest extension, in election timeouts.
 _MAX_EXTENSION_FACTOR = 7
@@ -108,7 +110,7 @@ class FailureDetector:
         self._options = options
         # The terms that have ended without a commit, since the last one with a commit.
         self.failed_election_count = 0
-        # The time and length of each recent delay that no later one has exceeded.
+        # The time and length of each recent extension that no later one has exceeded.
         self._overloads: deque[tuple[float, float]] = deque()
 
     def get_timeout_seconds(self) -> float:
@@ -119,11 +121,16 @@ class FailureDetector:
         max_seconds = max(options.max_election_timeout_seconds, options.election_timeout_seconds)
         return min(timeout_seconds, max_seconds)
 
-    def record_overload(self, now: float, delay_seconds: float) -> None:
+    def record_overload(self, now: float, delay_seconds: float, is_own_work: bool) -> None:
         """Record that the machine's load has delayed a step by `delay_seconds`."""
-        while self._overloads and self._overloads[-1][1] <= delay_seconds:
+        slack_seconds = self._options.election_timeout_seconds - self._options.heartbeat_seconds
+        extension_seconds = max(
+            _EXTENSION_FACTOR * delay_seconds - slack_seconds,
+            _WORK_EXTENSION_FACTOR * delay_seconds * is_own_work,
+        )
+        while self._overloads and self._overloads[-1][1] <= extension_seconds:
             self._overloads.pop()
-        self._overloads.append((now, delay_seconds))
+        self._overloads.append((now, extension_seconds))
         self._expire_overloads(now)
 
     def get_startup_extension_ms(self) -> int:
@@ -139,10 +146,8 @@ class FailureDetector:
         A successor would have the same load, and get every unanswered request again.
         """
         self._expire_overloads(now)
-        options, delay_seconds = self._options, self._overloads[0][1] if self._overloads else 0.0
-        slack_seconds = options.election_timeout_seconds - options.heartbeat_seconds
-        extension_seconds = max(_EXTENSION_FACTOR * delay_seconds - slack_seconds, 0.0)
-        max_seconds = _MAX_EXTENSION_FACTOR * options.election_timeout_seconds
+        extension_seconds = self._overloads[0][1] if self._overloads else 0.0
+        max_seconds = _MAX_EXTENSION_FACTOR * self._options.election_timeout_seconds
         return round(1000 * min(extension_seconds, max_seconds))
 
     def _expire_overloads(self, now: float) -> None:

@@ -39,6 +39,7 @@ def handle_frame(raft: RaftArrays, data: Any, slot: int, kind: int, now_ns: int)
     raft.member.now = max(raft.member.now, now_ns / 1e9)
     if step.has_stalled(raft):
         return NEEDS_PYTHON
+    raft.step.needs_control |= raft.step.is_unsettled
     if kind == APPEND_KIND and following.receive_append(raft, data, slot):
         return OK
     if kind == RESPONSE_KIND and responses.receive_response(raft, data, slot):

@@ -185,6 +185,7 @@ def _finish_step(raft: RaftArrays) -> None:
         if now >= step.next_input_time:
             step.next_input_time = now + TICK_HEARTBEATS * raft.options.heartbeat_seconds
         deadline = member.election_deadline
+    step.needs_control |= step.is_unsettled and step.is_applying
     # The entries may have been a part of those committed, or have made a new leader current.
     if step.has_backlog or (step.is_applying and member.has_leader_role and not member.is_leader):
         deadline = now

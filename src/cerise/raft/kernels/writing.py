@@ -67,5 +67,6 @@ def finish_writes(raft: RaftArrays) -> None:
         member.durable_revision = write.hard_state_revision
         finish_write(log, raft.options.max_cached_bytes + extra_bytes)
     step.finished_write_count = 0
+    step.needs_control |= step.is_unsettled
     if member.has_leader_role:
         advance_commit_index(raft)

@@ -344,7 +344,8 @@ class RaftMember:
         is_overload = busy_seconds + queued_seconds >= _MIN_OVERLOAD_SHARE * elapsed_seconds
         # A follower records it too, since a takeover only adds to its load.
         overload_seconds = delay_seconds if is_overload else min(delay_seconds, queued_seconds)
-        self.state.detector.record_overload(now, overload_seconds)
+        is_own_work = busy_seconds >= _MIN_OVERLOAD_SHARE * elapsed_seconds
+        self.state.detector.record_overload(now, overload_seconds, is_own_work)
         if leader is not None:
             leader.update_extension()
         self._advance_tick()
@@ -412,7 +413,8 @@ class RaftMember:
         step.may_apply = not (snapshots.is_installing or snapshots.is_incomplete)
         step.has_effects |= has_changed or bool(self._storage_effects)
         # Snapshots wait only for messages, jobs and ticks, each of which sets it.
-        step.needs_control = not core.is_settled() or (leader is not None and not is_leader)
+        step.needs_control = False
+        step.is_unsettled = not core.is_settled() or (leader is not None and not is_leader)
 
     def take_write(self) -> LogWrite:
         """Return the next group commit, and record it as pending."""

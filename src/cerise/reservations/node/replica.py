@@ -151,6 +151,8 @@ class Replica:
         if self.leader is not None and self.raft.is_leader and self.leader.term == self.raft.term:
             return
         self._end_leadership()
+        if self.raft.core.is_failing_over(self.host.get_monotonic_seconds()):
+            self.peers.send_notices()
         if self.raft.is_leader:
             self.leader = RegionLeader(
                 self.machine, self.raft, self.host, self.alliance, self.peers, self.row_reader

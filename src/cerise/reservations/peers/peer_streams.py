@@ -16,7 +16,7 @@ from cerise.config.failover import derive_failover_timers
 from cerise.native.buffers import copy_to_array
 from cerise.native.frames import take_frames
 from cerise.native.reference import create_reference, update_reference
-from cerise.native.stages import OK, Stage
+from cerise.native.stages import NO_DATA, OK, Stage
 from cerise.protocol.codes import NO_REGION
 from cerise.raft.core.clock import ClockReading
 from cerise.raft.shared import SharedArrays
@@ -35,9 +35,11 @@ from cerise.reservations.peers.layout import NO_SLOT, PREFETCH_STAGE, Control
 from cerise.reservations.peers.validation import FrameError
 from cerise.reservations.state.hints import encode_hints
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.table.packing import Bytes
 from cerise.transport import ProtocolError
 
 _HINT_SECONDS = 0.1
+_NOTICE_SECONDS = 0.02
 _MAX_FRAME_COUNT = 1024
 # While a peer changes its leader, a shift waits this many times `prepare_timeout_ms`.
 _FAILOVER_TIMEOUT_FACTOR = 3
@@ -65,8 +67,8 @@ class PeerStreams:
         self.channel_peers: list[int] = []
         self._epochs: list[int] = []
         self._handle_new_channel: Callable[[int], None] = lambda _peer: None
-        self._next_hint_seconds = 0.0
         self._own_hints: dict[int, bytes] = {}
+        self._next_hint_seconds = self._next_notice_seconds = 0.0
         self.update_alliance(alliance)
 
     @cached_property
@@ -167,6 +169,16 @@ class PeerStreams:
         """Send this leader's time to every replica of every other region in the manifest."""
         fields = FRAME_MARKER, FrameType.CLOCK, self._machine.region, *reading
         frame = np.array([fields], CLOCK_FRAME_DTYPE).view(np.uint8)
+        self._broadcast_frame(frame)
+
+    def send_notices(self) -> None:
+        """Tell every other region of an election here, without waiting for a frame to reply to."""
+        now = self._host.get_monotonic_seconds()
+        if now >= self._next_notice_seconds:
+            self._next_notice_seconds = now + _NOTICE_SECONDS
+            self._broadcast_frame(NO_DATA)
+
+    def _broadcast_frame(self, frame: Bytes) -> None:
         for peer, region in enumerate(self._alliance.topology.regions):
             slot_count = max(region.replica_count, self.get_leader_slot(peer) + 1)
             for slot in range(slot_count) if peer != self._machine.region else ():

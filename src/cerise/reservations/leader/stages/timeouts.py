@@ -82,6 +82,9 @@ def _get_timeout_seconds(leader: LeaderState, peers: Peers, peer: int, now: floa
     # These are the gaps that a lost vote leaves by the early timeout.
     progress_age_seconds = now - channel.progress_seconds
     is_silent = now - get_contact_seconds(peers, peer) >= gap_seconds
+    # The slack must not be what makes the refusal of a partition late.
+    if is_silent and vote_seconds - _VOTE_SLACK_SECONDS <= early_seconds:
+        vote_seconds = early_seconds
     is_silent |= progress_age_seconds >= max(gap_seconds, reply_seconds)
     if is_silent and is_measured and _get_witness_seconds(leader, peers) > 0:
         # A distant peer seems silent until its first reply.
