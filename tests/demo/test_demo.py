@@ -65,6 +65,8 @@ def test_demo_keeps_the_promises_and_leaves_nothing() -> None:
         for terms in ("", ", within two hours")
     )
     assert later_start != first_start
+    assert any(line.endswith("plans 2 MW of its job in hall-1") for line in narration)
+    assert sum(line.endswith("exports 2 MWh in hall-1, for 85.00 EUR") for line in narration) == 2
     assert [check.status for check in report.promises] == ["held"] * 5
     assert "a standby in south follows north" in narration
     assert "replica" in report.killed_leader

@@ -25,6 +25,7 @@ from cerise.config.alliance import Role
 from cerise.config.units import format_power
 from cerise.dashboard.server import Dashboard
 from cerise.demo import report
+from cerise.demo.hosting import run_hosted_job
 from cerise.demo.monitors import CiphertextMonitor, LineMonitor, ModelMonitor
 from cerise.demo.provisioning import (
     Scale,
@@ -149,6 +150,7 @@ class _Scenario:
                 f"no model was published in {FIRST_MODEL_TIMEOUT_SECONDS:g} s; free some CPU"
             ) from None
         await self._compete_for_line()
+        await run_hosted_job(self._cluster.path, self._alliance, self._narrate)
         stop_event = asyncio.Event()
 
         async def generate_requests() -> None:
