@@ -10,7 +10,7 @@ from cerise.protocol.control import SetClosed, SetLimit, SetQuota
 from cerise.reservations.leader.background_scans import create_commands
 from cerise.reservations.state.batch import create_configuration
 from tests.reservations.recovery import force_recovery, resend_records
-from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
+from tests.reservations.scripted import START_INTERVAL, ScriptedGrid, ScriptedRegion
 from tests.reservations.support import (
     CENTRAL,
     CENTRAL_TO_SOUTH,
@@ -23,6 +23,7 @@ from tests.reservations.support import (
     create_change,
     shrink_store,
 )
+from tests.reservations.test_faulty_peers import create_message, deliver_message
 
 COUNTER = 253
 EXPORTS = Interface("exports", NORTH, (NORTH_TO_CENTRAL, NORTH_TO_SOUTH), (1000, 500), 300_000)
@@ -48,7 +49,7 @@ def commit_change(grid, region, change_type, **fields):
 
 def add_interfaces(grid, *interfaces):
     topology = replace(grid.alliance.topology, interfaces=interfaces)
-    grid.alliance = replace(grid.alliance, revision=2, topology=topology)
+    grid.alliance = replace(grid.alliance, revision=9, topology=topology)
     for region in grid.regions:
         region.commit(configuration=create_configuration(grid.alliance, region.index))
 
@@ -193,6 +194,49 @@ def test_destination_refuses_an_interval_that_has_passed_on_its_clock():
     central.send_to(south)
 
     assert south.get_reserved_kw(COUNTER, START_INTERVAL) == 0
+
+
+def test_repeated_prepare_does_not_turn_a_destinations_no_vote_into_a_hold():
+    """An added region and one with an epoch resend to each other, although neither rebuilds."""
+    grid = ScriptedGrid(lines=((0, 1),))
+    north = grid.regions[0]
+    force_recovery(north, None)
+    resend_records(grid)
+    grid.alliance = replace(
+        grid.alliance, topology=ScriptedGrid(lines=((0, 1), (0, 2))).alliance.topology
+    )
+    add_interfaces(grid, Interface("imports", 2, (2,), (1000,), 0))
+    grid.regions.append(added := ScriptedRegion(grid, 2))
+    request = grid.create_request(added.index, 1000)
+    north.submit(request)
+    north.send_to(added)
+    added.commit(changes=[create_change(SetLimit, COUNTER, limit_kw=1000)])
+    # North gets the request for a resend, but not yet the vote.
+    north.commit(chunks=[added.create_chunk(north, max_message_count=1)])
+    north.run_bulk_work()
+    north.send_to(added)
+    added.send_to(north)
+    assert north.get_last_response(request)["status"] == Status.REFUSED
+
+    force_recovery(north, None)
+    resend_records(grid)
+
+    assert north.get_status(request) != Status.ACCEPTED
+
+
+@pytest.mark.parametrize(
+    ("power_kw", "expected_kw", "expected_replies"),
+    [(300_000, 300_000, []), (300_001, 0, [Kind.REVOKE])],
+)
+def test_destination_restores_an_unknown_shift_only_if_it_fits(
+    power_kw, expected_kw, expected_replies
+):
+    grid = create_grid(IMPORTS)
+    north, _, south = grid.regions
+    restore = create_message(Kind.RESTORE, grid.create_request(SOUTH, power_kw))
+
+    assert deliver_message(north, south, restore) == expected_replies
+    assert south.get_reserved_kw(COUNTER) == expected_kw
 
 
 def test_curtailment_revokes_the_newest_shifts_by_their_weighted_power():
