@@ -130,3 +130,21 @@ def test_both_parties_export_the_booked_energy(energies_by_reader, is_violation)
     record.stored = np.frombuffer(record.responses.tobytes(), STORED_DTYPE)
 
     assert count_violations(record) == ({"sink_settlement": 1} if is_violation else {})
+
+
+@pytest.mark.parametrize(
+    ("status", "fields", "is_violation"),
+    [
+        (Status.PENDING, SINK_FIELDS, False),
+        (Status.PENDING, {}, True),
+        (Status.ACCEPTED, SINK_FIELDS, True),
+    ],
+)
+def test_recovery_may_lose_only_an_undecided_shift_that_its_destination_counts(
+    status, fields, is_violation
+):
+    record = create_record(create_request(0, status, power_kw=1, **fields))
+    record.observations.exports = [record.responses.tobytes()]
+    record.stored = np.zeros(0, STORED_DTYPE)
+
+    assert ("export_changed" in count_violations(record)) == is_violation

@@ -105,6 +105,12 @@ def check_recovered_shifts(history: ShiftHistory) -> Iterator[Violation]:
         return
     rows_by_number = history.index_rows(history.stored)
     before = history.exported
+    # A no vote stores nothing, so no peer need have an undecided shift that its destination counts.
+    is_lost = np.zeros(len(before), bool)
+    for index in history.list_further_counters():
+        is_counted = history.compute_charges(before, index) > 0
+        is_lost |= is_counted & (before["destination"] == history.counters[index].region)
+    before = select_rows(before, ~is_lost | (before["status"] != Status.PENDING))
     after = select_rows(rows_by_number, before["number"])
     is_changed = (before["route"] != after["route"]).any(axis=1)
     for field in ("site_key", "power_kw", "start", "interval_count"):
