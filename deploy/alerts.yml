@@ -162,3 +162,8 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The apply_command of {{ $labels.instance }} keeps failing."}
+      - alert: CeriseFleetSiteStopped
+        expr: cerise_fleet_stopped_sites > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Sites of {{ $labels.instance }} do not run; see its /v1/sites."}

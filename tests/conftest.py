@@ -36,6 +36,7 @@ _CLUSTER_TEST_PREFIXES = (
     "tests/rounds/test_process_",
     "tests/site/test_api",
     "tests/site/test_bookings",
+    "tests/site/test_fleet",
     "tests/site/test_past_setpoints",
     "tests/site/test_proxy",
     "tests/site/test_rounds",

@@ -33,8 +33,8 @@ def labels_by_metric(tmp_path_factory):
 
 def test_alerts_name_exported_metrics(labels_by_metric):
     names = _METRIC_PATTERN.findall((REPOSITORY / "deploy/alerts.yml").read_text())
-    # tests/site/test_token_renewal.py checks those of the site daemon.
-    node_names = {name for name in names if not name.startswith("cerise_site_")}
+    # tests/site/test_token_renewal.py and test_fleet.py check those of the daemons.
+    node_names = {name for name in names if not name.startswith(("cerise_site_", "cerise_fleet_"))}
 
     assert node_names and node_names - labels_by_metric.keys() == set()
 

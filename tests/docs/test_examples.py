@@ -42,6 +42,7 @@ EXPECTED_OUTPUT_BY_PAGES = {
     ("docs/deployment.md",): ["status  accepted", '"status":"accepted"'],
     ("docs/data-import.md", "docs/privacy.md"): ["[166. 156.]", "epsilon"],
     ("docs/site-api.md",): ['"added_count":1', '"region":"south","power_kw":2000', "site-8"],
+    ("docs/fleets.md",): ["site 2  ", "Decided for 3 sites", "['accepted', 'accepted']"],
     ("docs/sites.md",): ['"nightly-batch"', "violations  none", "rejected: {}"],
 }
 # The tests of these pages' packages run their examples, on fixtures that they share.

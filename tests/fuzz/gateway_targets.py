@@ -38,7 +38,7 @@ from tests.support.clusters import create_cluster, format_topology, issue_test_t
 
 # Stands for a valid token of the role with this number, which a mutation could never produce.
 _TOKEN_PLACEHOLDERS = {b"token-%d" % index: role for index, role in enumerate(TokenRole)}
-_SITE_TOKEN, _OPERATOR_TOKEN, _CONTROL_TOKEN, _VIEWER_TOKEN = _TOKEN_PLACEHOLDERS
+_SITE_TOKEN, _OPERATOR_TOKEN, _CONTROL_TOKEN, _VIEWER_TOKEN, _FLEET_TOKEN = _TOKEN_PLACEHOLDERS
 _PROBES = [wire.encode_frame(kind) for kind in (wire.SiteFrame.PING, wire.SiteFrame.CAPACITY)]
 
 
@@ -68,6 +68,7 @@ class _Stream:
 
     handler: StreamHandler
     descriptor = 0
+    has_unsent_output = False
 
     def __init__(self) -> None:
         self.output = bytearray()
@@ -103,14 +104,15 @@ class _Gateway:
         with tempfile.TemporaryDirectory() as name:
             cluster = create_cluster(Path(name), format_topology(has_long_timeouts=False))
             tokens = {
-                key: issue_test_token(cluster, role) for key, role in _TOKEN_PLACEHOLDERS.items()
+                key: issue_test_token(cluster, role, fleet_size=1)
+                for key, role in _TOKEN_PLACEHOLDERS.items()
             }
             context = NodeContext(cluster.get_node_directory("north-gateway-0"))
         with mock.patch("cerise.gateway.services.ReplicaGroup", lambda *_: _Replicas()):
             self.services = create_services(context)
         authenticate_token = self.services.authenticate_token
-        cast(Any, self.services).authenticate_token = lambda token: authenticate_token(
-            tokens[token].encode() if token in tokens else token
+        cast(Any, self.services).authenticate_token = lambda token, *rest: authenticate_token(
+            tokens[token].encode() if token in tokens else token, *rest
         )
         self.application = create_application(self.services, RoundEndpoints(context))
         self._loop = asyncio.new_event_loop()
@@ -123,7 +125,7 @@ class _Gateway:
         stream = _Stream()
         stream.handler = create_handler(stream)
         self._loop.run_until_complete(self._deliver_data(stream, data))
-        assert self.services.site_connection_count == 0
+        assert self.services.site_connection_count == self.services.stream_counts.total() == 0
         return bytes(stream.output)
 
     async def _deliver_data(self, stream: _Stream, data: bytes) -> None:
@@ -172,6 +174,11 @@ def create_site_protocol_parser() -> tuple[Callable[[bytes], None], list[bytes]]
         + wire.encode_frame(wire.SiteFrame.REQUESTS, encode_record() + encode_record()),
         encode_session(_OPERATOR_TOKEN, control.ScanShifts(filter=shift_filter)),
         encode_session(_CONTROL_TOKEN, change, control.ListLines(), control.GetStatus()),
+        wire.encode_frame(wire.SiteFrame.FLEET_HELLO, _FLEET_TOKEN)
+        + b"".join(
+            wire.encode_frame(wire.SiteFrame.STREAM, wire.STREAM_HEADER.pack(number) + data)
+            for number, data in ((0, encode_session(_SITE_TOKEN)), (1, b"\0"), (0, b""))
+        ),
     ]
 
 

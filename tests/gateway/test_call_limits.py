@@ -76,7 +76,9 @@ async def test_one_sites_frames_delay_no_other_site(tmp_path):
     with mock.patch("cerise.gateway.services.ReplicaGroup"):
         context = NodeContext(cluster.get_node_directory("north-gateway-0"))
         services = create_services(context)
-    services.authenticate_token = lambda token: services.verifier.verify_signature(token.decode())
+    services.authenticate_token = lambda token, _: services.verifier.verify_signature(
+        token.decode()
+    )
     services.dispatcher.set_leader(0)
     connections, site_indexes = [], []
 

@@ -100,6 +100,9 @@ _check_times_option = click.option(
     "--sinks", "has_sinks", is_flag=True, help="Offer a sink in each region, and book it."
 )
 @click.option(
+    "--fleets", "has_fleets", is_flag=True, help="The client library's sites use fleet tokens."
+)
+@click.option(
     "--record",
     "record_directory",
     type=LocalPath(file_okay=False, resolve_path=True),
@@ -125,6 +128,7 @@ def command(
     is_flexible: bool,
     has_interfaces: bool,
     has_sinks: bool,
+    has_fleets: bool,
     record_directory: Path | None,
     should_check_times: bool,
 ) -> None:
@@ -162,6 +166,7 @@ def command(
         is_flexible=is_flexible,
         has_interfaces=has_interfaces,
         has_sinks=has_sinks,
+        has_fleets=has_fleets,
         record_directory=record_directory,
     )
     if cluster_directory is None:

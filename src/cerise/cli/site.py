@@ -2,8 +2,6 @@
 
 import asyncio
 import contextlib
-import shlex
-import signal
 from pathlib import Path
 from typing import Any, TextIO
 
@@ -18,45 +16,31 @@ from cerise.cli.common import (
     is_json_selected,
     print_result,
 )
+from cerise.cli.site_options import (
+    INTERVAL_MINUTES,
+    api_port_option,
+    create_stop_event,
+    format_decision,
+    parse_settings,
+    read_renewal_secret,
+    settings_options,
+    token_option,
+    warn_unless_renewable,
+)
 from cerise.concurrency import run_until_first
 from cerise.config.alliance import load_alliance
-from cerise.config.units import format_power, format_time, parse_duration_seconds, parse_power_kw
+from cerise.config.units import format_power, parse_duration_seconds, parse_power_kw
 from cerise.errors import CeriseError, InputError
-from cerise.identity.principal import MAX_TOKEN_LENGTH, read_unverified_principal
-from cerise.identity.renewal import get_secret_path
-from cerise.identity.tokens import compute_secret_digest
+from cerise.identity.principal import MAX_TOKEN_LENGTH, SITE_SEPARATOR
 from cerise.runtime.lock import lock_node_directory
 from cerise.runtime.logs import configure_logging
 from cerise.runtime.process import raise_file_limit
 from cerise.site.api import serve_api
 from cerise.site.controller import get_home_region
 from cerise.site.daemon import SiteDaemon
-from cerise.site.directory import DaemonSettings, SiteDirectory
+from cerise.site.directory import SiteDirectory
 from cerise.site.setpoints import Decision
 from cerise.site.simulator import MAX_SITE_COUNT, SimulationReport, SiteSimulator
-
-_INTERVAL_MINUTES = click.Choice([5, 10, 15, 20, 30, 60])
-
-
-def _create_stop_event() -> asyncio.Event:
-    stop_event = asyncio.Event()
-    for signal_number in (signal.SIGTERM, signal.SIGINT):
-        asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
-    return stop_event
-
-
-def _format_decision(decision: Decision) -> str:
-    setpoint = decision.setpoint
-    parts = [f"{setpoint.start:%Y-%m-%dT%H:%MZ}  {setpoint.home_kw:.0f} kW at home"]
-    parts += [f"{load.power_kw:.0f} kW in {load.region}" for load in setpoint.remote_loads]
-    if decision.model_version is None:
-        parts.append(f"local policy ({decision.fallback_reason})")
-    else:
-        learned_round = decision.model_learned_round
-        suffix = "" if learned_round is None else f", last learned in round {learned_round}"
-        parts.append(f"model {decision.model_version} (age {decision.model_age_rounds}{suffix})")
-    parts += [f"job {name!r} misses {kwh:.1f} kWh" for name, kwh in decision.missed_kwh.items()]
-    return ", ".join(parts)
 
 
 def _format_report(report: SimulationReport) -> str:
@@ -72,21 +56,6 @@ def _format_report(report: SimulationReport) -> str:
     )
 
 
-def _read_renewal_secret(token_path: Path, token: str) -> str | None:
-    path, terms = get_secret_path(token_path), read_unverified_principal(token).renewal
-    if terms is None or not path.exists():
-        return None
-    try:
-        secret = path.read_text("utf-8-sig", errors="replace").strip()
-    except OSError as error:
-        raise InputError(f"cannot read {path} ({error.strerror})") from None
-    if compute_secret_digest(secret) != terms.secret_digest:
-        raise InputError(
-            f"{path} is not the secret of {token_path}; copy both from one `cerise token issue`"
-        )
-    return secret
-
-
 @click.group("site")
 def command() -> None:
     """Run one site, or simulate many."""
@@ -95,62 +64,22 @@ def command() -> None:
 @command.command("init")
 @click.argument("directory", type=LocalPath(file_okay=False))
 @cluster_option
-@click.option(
-    "--token-file",
-    type=click.File(encoding="utf-8-sig", errors="replace"),
-    required=True,
-    help="The site's token from `cerise token issue`; - reads standard input. Its renewal secret "
-    "is read from the same path plus .secret.",
-)
-@click.option(
-    "--kind", type=click.Choice(["data_center", "charging_depot", "battery_bank"]), required=True
-)
-@click.option("--power-cap", required=True, help="Limit of the flexible load, such as 5MW.")
-@click.option("--movable", default="0kW", help="A data center's load that may run elsewhere.")
-@click.option(
-    "--apply-command",
-    default="",
-    help="Makes the equipment follow the setpoints file that it is given. Required with --movable.",
-)
-@click.option("--capacity-kwh", type=float, default=0.0, help="A battery bank's capacity.")
-@click.option("--interval-minutes", type=_INTERVAL_MINUTES, default=5, show_default=True)
-@click.option(
-    "--api-port", type=click.IntRange(0, 65_535), default=0, help="Default: any free port."
-)
+@token_option
+@settings_options
+@api_port_option
 @format_option
 def create_site(
-    directory: Path,
-    cluster_directory: Path,
-    token_file: TextIO,
-    power_cap: str,
-    movable: str,
-    apply_command: str,
-    **fields: Any,
+    directory: Path, cluster_directory: Path, token_file: TextIO, **options: Any
 ) -> None:
     """Create the site directory DIRECTORY. Edit its site.toml for the tariff."""
-    try:
-        arguments = tuple(shlex.split(apply_command))
-    except ValueError as error:
-        raise InputError(
-            f"--apply-command {apply_command!r}: {error}; quote it as for a shell"
-        ) from None
-    settings = DaemonSettings(
-        apply_command=arguments,
-        power_cap_kw=parse_power_kw(power_cap),
-        movable_kw=parse_power_kw(movable, allow_zero=True),
-        **fields,
-    )
+    settings = parse_settings(**options)
     token = token_file.read(2 * MAX_TOKEN_LENGTH).strip()
+    if SITE_SEPARATOR in token:
+        raise InputError("the token is a fleet's; use `cerise fleet init`, or the site's own token")
     region = get_home_region(load_alliance(cluster_directory), token)
-    secret = _read_renewal_secret(Path(token_file.name), token)
+    secret = read_renewal_secret(Path(token_file.name), token)
     SiteDirectory(directory).create_files(cluster_directory, token, settings, secret)
-    if secret is None:
-        expiry = format_time(read_unverified_principal(token).expiry_seconds)
-        click.echo(
-            f"Warning: the token has no renewal secret beside it, so it stops working at {expiry}. "
-            "`cerise token issue --output` writes both files.",
-            err=True,
-        )
+    warn_unless_renewable(token, secret)
     print_result(
         {"directory": directory, "region": region, "is_renewable": secret is not None},
         lambda: (
@@ -179,11 +108,11 @@ def run_site(directory: Path, once: bool) -> None:
         last_decision = decision
         # The output may be a file on a full disk.
         with contextlib.nullcontext() if once else contextlib.suppress(OSError):
-            click.echo(_format_decision(decision), err=is_json_selected())
+            click.echo(format_decision(decision), err=is_json_selected())
 
     async def run_daemon() -> None:
         daemon = SiteDaemon(site_directory)
-        stop_event = _create_stop_event()
+        stop_event = create_stop_event()
         async with contextlib.nullcontext() if once else serve_api(daemon):
             await run_until_first(stop_event.wait(), daemon.run(report_decision, is_single=once))
 
@@ -200,7 +129,7 @@ def run_site(directory: Path, once: bool) -> None:
 )
 @click.option("--duration", default="50s", show_default=True, help="Real time to run.")
 @click.option("--power-cap", default="2MW", show_default=True, help="Flexible load of each site.")
-@click.option("--interval-minutes", type=_INTERVAL_MINUTES, default=60, show_default=True)
+@click.option("--interval-minutes", type=INTERVAL_MINUTES, default=60, show_default=True)
 @click.option(
     "--step-seconds",
     type=click.FloatRange(0, 3600),
@@ -222,7 +151,7 @@ def simulate_sites(cluster_directory: Path, duration: str, power_cap: str, **opt
     simulator = SiteSimulator(cluster_directory, power_cap_kw=parse_power_kw(power_cap), **options)
 
     async def run_simulator() -> None:
-        stop_event = _create_stop_event()
+        stop_event = create_stop_event()
         asyncio.get_running_loop().call_later(duration_seconds, stop_event.set)
         await simulator.run(stop_event)
 

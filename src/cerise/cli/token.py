@@ -46,6 +46,7 @@ from cerise.identity.tokens import (
 from cerise.protocol.codes import SITE_INDEX_BITS
 
 _MAX_TOKEN_COUNT = 100_000
+_SITE_ROLES = (TokenRole.SITE, TokenRole.FLEET)
 _operator_option = click.option(
     "--operator",
     "operator_name",
@@ -149,6 +150,10 @@ def _read_token(file: BinaryIO) -> str:
     return file.read(2 * MAX_TOKEN_LENGTH).decode("utf-8-sig", errors="replace").strip()
 
 
+def _format_sites(principal: Principal) -> str:
+    return f"{principal.site_indexes.start}-{principal.site_indexes.stop - 1}"
+
+
 def _describe_principal(alliance: Alliance, principal: Principal) -> dict[str, object]:
     return {
         "id": principal.token_id,
@@ -156,6 +161,7 @@ def _describe_principal(alliance: Alliance, principal: Principal) -> dict[str, o
         "operator": alliance.topology.operators[principal.operator_index].name,
         "subject": principal.subject,
         "site_index": principal.site_index if principal.role is TokenRole.SITE else None,
+        **({"sites": _format_sites(principal)} if principal.role is TokenRole.FLEET else {}),
         "region": alliance.topology.regions[principal.region_index].name,
         "expiry": format_time(principal.expiry_seconds),
         "is_renewable": principal.renewal is not None,
@@ -174,7 +180,12 @@ def command() -> None:
     "--role", type=click.Choice(list(map(str, TokenRole))), default="site", show_default=True
 )
 @click.option("--site", "site_index", type=int, help="The site's number within the operator.")
-@click.option("--sites", "site_ranges", help="Many site numbers instead, such as 0-642 or 1,5-9.")
+@click.option(
+    "--sites",
+    "site_ranges",
+    help="Many site numbers instead, such as 0-642 or 1,5-9. With --role fleet, one range, which "
+    "gets one token.",
+)
 @click.option("--region", help="The site's home region. Default: the operator's.")
 @click.option("--subject", help="Who holds the token, for audit trails.")
 @click.option("--lifetime", default="90d", show_default=True, help="At most 730d.")
@@ -211,29 +222,33 @@ def issue_access_token(
     ids_path: Path | None,
 ) -> None:
     """Sign a new token. It works at once, and no node needs to be told."""
-    if site_ranges is not None or output_directory is not None:
+    site_indexes = [site_index or 0] if site_ranges is None else parse_site_ranges(site_ranges)
+    if role == TokenRole.FLEET:
+        if site_ranges is None or (site_index, output_directory) != (None, None):
+            raise InputError("pass --role fleet with --sites, without --site or --output-directory")
+        if site_indexes[-1] - site_indexes[0] >= len(site_indexes):
+            raise InputError(f"--sites {site_ranges} has a gap; issue one token for each range")
+    elif site_ranges is not None or output_directory is not None:
         if None in (site_ranges, output_directory) or (site_index, output_path) != (None, None):
             raise InputError("pass --sites with --output-directory, and without --site or --output")
     elif role == TokenRole.SITE and site_index is None:
         raise InputError("--site is missing; pass the site's number, or another --role")
-    if role != TokenRole.SITE and (site_index, site_ranges) != (None, None):
+    has_sites = role in _SITE_ROLES
+    if not has_sites and (site_index, site_ranges) != (None, None):
         raise InputError(f"--site has no meaning with --role {role}; remove one of them")
-    if role != TokenRole.SITE and ids_path is not None:
+    if not has_sites and ids_path is not None:
         raise InputError(f"--privacy-ids has no meaning with --role {role}; remove one of them")
     # A site's token must outrank every revocation of that site.
-    load = _load_current_alliance if role == TokenRole.SITE else load_alliance
+    load = _load_current_alliance if has_sites else load_alliance
     alliance = load(cluster_directory)
     operator_index, key = _load_operator_key(
         cluster_directory, alliance, operator_name, may_be_any=role == TokenRole.VIEWER
     )
 
-    paths_by_site = {site_index or 0: output_path}
-    if site_ranges is not None and output_directory is not None:
-        paths_by_site = {
-            index: output_directory / f"site-{index}.token"
-            for index in _parse_site_ranges(site_ranges)
-        }
-    is_renewable = role == TokenRole.SITE and None not in paths_by_site.values()
+    paths_by_site = {site_indexes[0]: output_path}
+    if output_directory is not None:
+        paths_by_site = {index: output_directory / f"site-{index}.token" for index in site_indexes}
+    is_renewable = has_sites and None not in paths_by_site.values()
     renewal_secrets = [secrets.token_urlsafe() if is_renewable else None for _ in paths_by_site]
     tokens = [
         issue_token(
@@ -242,6 +257,7 @@ def issue_access_token(
             operator_index=operator_index,
             role=TokenRole(role),
             site_index=index,
+            fleet_size=len(site_indexes) if role == TokenRole.FLEET else 0,
             region_index=None if region is None else alliance.topology.get_region_index(region),
             subject=subject,
             lifetime_seconds=_parse_lifetime_seconds(lifetime),
@@ -252,17 +268,17 @@ def issue_access_token(
     principals = list(map(read_unverified_principal, tokens))
     directory = _list_inventory_directories(cluster_directory, alliance, operator_index)[0]
     notice = ""
-    if role == TokenRole.SITE:
+    if has_sites:
         # Its import takes longer than the rest of most commands.
         from cerise.cli.site_registration import register_forwarding_sites
 
-        notice = register_forwarding_sites(NodeDirectory(directory), list(paths_by_site), ids_path)
+        notice = register_forwarding_sites(NodeDirectory(directory), site_indexes, ids_path)
     # Recorded first, so that a crash leaves no token that the list lacks.
     try:
         record_tokens(directory, principals)
     except StorageError:
         # Only `token revoke --id` reads the other roles' records.
-        if role == TokenRole.SITE:
+        if has_sites:
             raise
     for path, token, secret in zip(paths_by_site.values(), tokens, renewal_secrets, strict=True):
         if path is None:
@@ -298,7 +314,7 @@ def issue_access_token(
         )
 
 
-def _parse_site_ranges(text: str) -> list[int]:
+def parse_site_ranges(text: str) -> list[int]:
     indexes: set[int] = set()
     for part in text.split(","):
         match = re.fullmatch(r"\s*(\d{1,8})\s*(?:-\s*(\d{1,8})\s*)?", part)
@@ -328,7 +344,7 @@ def _parse_lifetime_seconds(text: str) -> float:
 @click.option("--site", "site_index", type=int, help="Only the tokens of this site.")
 @format_option
 def list_tokens(cluster_directory: Path, operator_name: str | None, site_index: int | None) -> None:
-    """List the operator's site tokens, the first to expire first.
+    """List the operator's site and fleet tokens, the first to expire first.
 
     Run it on the operator's machine, where its node records each renewal. Tokens that expired
     over 90 days ago, or that release 0.2.0 or earlier issued, are not shown.
@@ -336,7 +352,7 @@ def list_tokens(cluster_directory: Path, operator_name: str | None, site_index: 
     alliance = _load_current_alliance(cluster_directory)
     operator_index, _ = _load_operator_key(cluster_directory, alliance, operator_name)
     issued = _load_issued_tokens(cluster_directory, alliance, operator_index)
-    stored = [each for each in issued if each.role is TokenRole.SITE]
+    stored = [each for each in issued if each.role in _SITE_ROLES]
     latest = {each.token_id: each for each in sorted(stored, key=lambda each: each.expiry_seconds)}
     verifier, now = TokenVerifier(alliance), time.time()
 
@@ -348,12 +364,15 @@ def list_tokens(cluster_directory: Path, operator_name: str | None, site_index: 
     tokens = [
         {**_describe_principal(alliance, each), "state": get_state(each)}
         for each in sorted(latest.values(), key=lambda each: (each.expiry_seconds, each.site_index))
-        if site_index in (None, each.site_index)
+        if (site_index is None or site_index in each.site_indexes)
         and now < each.expiry_seconds + RENEWAL_GRACE_SECONDS
     ]
-    fields = ("site_index", "region", "id", "expiry", "state", "is_renewable", "subject")
+    fields = ("region", "id", "expiry", "state", "is_renewable", "subject")
     header = ("SITE", "REGION", "ID", "EXPIRY", "STATE", "RENEWABLE", "SUBJECT")
-    rows = [[token[field] for field in fields] for token in tokens]
+    rows = [
+        [token.get("sites", token["site_index"]), *(token[field] for field in fields)]
+        for token in tokens
+    ]
     print_result({"tokens": tokens}, lambda: format_table(header, rows))
 
 
@@ -364,7 +383,8 @@ def list_tokens(cluster_directory: Path, operator_name: str | None, site_index: 
 def inspect_token(cluster_directory: Path, token_file: BinaryIO) -> None:
     """Verify the token in TOKEN_FILE (- for standard input) and show its claims."""
     alliance = _load_current_alliance(cluster_directory)
-    claims = _describe_principal(alliance, TokenVerifier(alliance).verify(_read_token(token_file)))
+    principal = TokenVerifier(alliance).verify_claims(_read_token(token_file))
+    claims = _describe_principal(alliance, principal)
     lines = [f"{name}: {value}" for name, value in claims.items() if value is not None]
     print_result(claims, lambda: "\n".join(lines))
 

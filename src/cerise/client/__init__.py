@@ -2,6 +2,7 @@
 
 from cerise.client.async_client import AsyncClient
 from cerise.client.blocking import Client
+from cerise.client.fleet import AsyncFleetClient
 from cerise.config.alliance import load_alliance
 from cerise.protocol.changes import (
     ClosureChange,
@@ -18,6 +19,7 @@ from cerise.protocol.shifts import Shift, ShiftRequest, create_shift_id
 
 __all__ = [
     "AsyncClient",
+    "AsyncFleetClient",
     "Client",
     "ClosureChange",
     "LimitChange",

@@ -12,6 +12,7 @@ from typing import TypeVar, cast
 import msgspec
 
 from cerise.client.connection import GatewayConnection
+from cerise.client.fleet_connection import SiteStream, open_stream
 from cerise.client.link import Link, LinkState
 from cerise.client.manifest import ManifestTracker
 from cerise.client.pool import CONNECT_TIMEOUT_SECONDS, compute_backoff_seconds
@@ -19,6 +20,7 @@ from cerise.client.session import SiteSession
 from cerise.concurrency import ChangeSignal
 from cerise.config.alliance import Node, Role
 from cerise.errors import AuthorizationError, CeriseError, UnavailableError
+from cerise.identity.principal import SITE_SEPARATOR
 from cerise.protocol import wire
 from cerise.protocol.control import Call
 from cerise.protocol.shifts import RequestFields, Shift, format_shift_id, pack_requests
@@ -121,7 +123,7 @@ class RegionChannel:
         )
         self._pool.set_gateways(gateways, time.monotonic())
         for link in list(self._pool.links):
-            cast(GatewayConnection, link.transport).close_if_revoked()
+            cast(GatewayConnection | SiteStream, link.transport).close_if_revoked()
 
     def request_manifest(self) -> None:
         """Ask on each open connection. A new connection asks by itself, before any request."""
@@ -200,12 +202,15 @@ class RegionChannel:
                     raise
                 await asyncio.sleep(delay_seconds)
 
-    def open_connection(self, link: Link) -> GatewayConnection:
+    def open_connection(self, link: Link) -> GatewayConnection | SiteStream:
         ask = None if self._is_manifest_check else self._ask_other_gateways
         now = time.monotonic()
         self._outage_time = math.inf if self.is_connected else min(self._outage_time, now)
         if ask is not None and now - self._outage_time > _OUTAGE_SECONDS:
             ask(link.gateway.name)
+        fleet_token, separator, _ = self._token.partition(SITE_SEPARATOR)
+        if separator and ask is not None:
+            return open_stream(fleet_token, self._session, link, self._tracker, self._signal, ask)
         return GatewayConnection(self._session, link, self._tracker, self._signal, ask)
 
     def call_at(self, due_time: float, callback: Callable[[float], None]) -> None:

@@ -5,12 +5,12 @@ import contextlib
 import secrets
 import time
 from collections.abc import Callable
+from typing import Protocol
 
 from cerise.client.link import Link
 from cerise.client.manifest import ManifestTracker
-from cerise.client.session import SiteSession
 from cerise.concurrency import ChangeSignal
-from cerise.errors import UnavailableError
+from cerise.errors import CeriseError, UnavailableError
 from cerise.identity.tls import get_peer_fingerprint, get_server_name, is_peer_key_revoked
 from cerise.protocol.frames import FrameError
 from cerise.protocol.wire import NONCE_SIZE, SiteFrame, encode_frame
@@ -23,12 +23,26 @@ _PROOF_WAIT_SECONDS = 0.25
 _POLL_SECONDS = 0.1
 
 
+class LinkHandler(Protocol):
+    """Takes the events of a connection, as `SiteSession` describes them."""
+
+    def handle_connected(self, link: Link, now: float, /) -> None: ...
+
+    def handle_data(self, link: Link, data: bytes, now: float, /) -> None: ...
+
+    def handle_delay(self, link: Link, error: UnavailableError, /) -> None: ...
+
+    def handle_close(self, link: Link, error: CeriseError, now: float, /) -> None: ...
+
+    def close(self) -> None: ...
+
+
 class GatewayConnection(asyncio.Protocol):
     """Connects from its construction. A gateway with a revoked key never receives the token."""
 
     def __init__(
         self,
-        session: SiteSession,
+        session: LinkHandler,
         link: Link,
         tracker: ManifestTracker,
         signal: ChangeSignal,
@@ -119,14 +133,15 @@ class GatewayConnection(asyncio.Protocol):
             self._has_reply.clear()
             is_overdue = get_boot_seconds() > self._proof_request[1] + _PROOF_WAIT_SECONDS
             if not is_trusted() and (has_reply or is_overdue):
-                self._session.pool.error = self._link.timeout_error = UnavailableError(
+                error = UnavailableError(
                     f"{name} has not proven that most of its region's replicas accept its key; "
                     "check that they run, or get the latest alliance.json"
                 )
+                self._session.handle_delay(self._link, error)
                 if self._ask_other_gateways is not None:
                     self._ask_other_gateways(name)
                 elif has_reply:
-                    self._report_failure(str(self._link.timeout_error))
+                    self._report_failure(str(error))
                     return
         self._proof_request = self._link.timeout_error = None
 

@@ -181,6 +181,10 @@ class SiteSession:
         link.ping_time = now
         link.transport.write(encode_frame(SiteFrame.HELLO, self._token.encode()))
 
+    def handle_delay(self, link: Link, error: UnavailableError) -> None:
+        """Record why a connection is not open yet."""
+        self.pool.error = link.timeout_error = error
+
     def handle_close(self, link: Link, error: CeriseError, now: float) -> None:
         """Handle a failed or closed connection. A repetition has no effect."""
         self.pool.fail_link(link, error, now)

@@ -204,7 +204,7 @@ def write_default_tokens(
         for entry in alliance.revoked_tokens
         if entry.operator_index == operator_index
     }
-    for role in TokenRole:
+    for role in (each for each in TokenRole if each is not TokenRole.FLEET):
         token_path = ClusterDirectory(path).get_token_path(operator_name, role)
         token_ids = _iterate_default_token_ids(token_path, signing_key, role, has_revocations)
         token = issue_token(

@@ -76,6 +76,10 @@ class SenderTable:
     def disconnect_sender(self, sender: Sender) -> None:
         """Stop writing to the sender's descriptor, which another connection may get next."""
         sender.descriptor = NO_DESCRIPTOR
+        self.update_sender(sender)
+
+    def update_sender(self, sender: Sender) -> None:
+        """Apply the changed attributes of `sender`, without keeping a record that is not needed."""
         self.register_sender(sender)
         self.release_if_idle(sender)
 

@@ -77,16 +77,19 @@ class GatewayServices:
         # For the reads of the binary protocol that the kernel does not take.
         self.scheduler = CallerScheduler()
         self.site_connection_count = 0
+        # The open streams of fleets' connections, by operator index.
+        self.stream_counts: Counter[int] = Counter()
         # Closed binary connections by FailureCode.
         self.failure_counts: Counter[str] = Counter()
         # GetStatus has its own slots, because it must succeed in an outage, in which the calls that
         # await a leader fill the others.
         self._call_slots: dict[tuple[int, TokenRole, bool], CallSlots] = defaultdict(CallSlots)
 
-    def authenticate_token(self, token: bytes) -> Principal:
+    def authenticate_token(self, token: bytes, may_be_fleet: bool = False) -> Principal:
         """Return the principal of `token`, or raise AuthorizationError or UnavailableError."""
+        verify = self.verifier.verify_claims if may_be_fleet else self.verifier.verify
         try:
-            return self.verifier.verify(token.decode("latin-1").strip())
+            return verify(token.decode("latin-1").strip())
         except TokenTimeError:
             if self.replicas.clock.is_known:
                 raise

@@ -1,8 +1,10 @@
 """The gateway's side of one connection of the binary site protocol."""
 
 import asyncio
+import functools
 import time
 from collections.abc import Hashable
+from typing import cast
 
 import msgspec
 
@@ -10,6 +12,7 @@ from cerise.config.alliance import read_manifest
 from cerise.errors import AuthorizationError, CeriseError, InputError, UnavailableError
 from cerise.gateway.authorization import get_site_key
 from cerise.gateway.call_slots import MAX_CONCURRENT_CALL_COUNT
+from cerise.gateway.fleet_streams import FleetStream, FleetStreams
 from cerise.gateway.revocations import Subscription
 from cerise.gateway.senders import Sender
 from cerise.gateway.services import GatewayServices, identify_caller
@@ -28,8 +31,10 @@ _SiteCall = ControlCall | ReadCapacity
 _call_decoder: msgspec.msgpack.Decoder[_SiteCall] = msgspec.msgpack.Decoder(_SiteCall)
 
 # The frames that a client may send, with their largest payloads.
-_LIMITS_AFTER_NONCE = {SiteFrame.HELLO.value: wire.MAX_HELLO_BYTES}
+_LIMITS_OF_STREAM = {SiteFrame.HELLO.value: wire.MAX_HELLO_BYTES}
+_LIMITS_AFTER_NONCE = _LIMITS_OF_STREAM | {SiteFrame.FLEET_HELLO.value: wire.MAX_HELLO_BYTES}
 _LIMITS_BEFORE_HELLO = _LIMITS_AFTER_NONCE | {SiteFrame.KEY_PROOF.value: wire.NONCE_SIZE}
+_LIMITS_OF_FLEET = {SiteFrame.STREAM.value: wire.STREAM_HEADER.size + wire.MAX_STREAM_BYTES}
 _LIMITS_AFTER_HELLO = {
     **{kind: wire.MAX_RECORDS_PER_FRAME * size for kind, size in wire.REQUEST_SIZES.items()},
     SiteFrame.CALL.value: wire.MAX_CALL_BYTES,
@@ -45,11 +50,13 @@ class SiteConnection:
     """Parses frames and timestamps the token's site on every request. Any error closes it.
 
     A read that holds only whole request frames, or one probe, goes to the kernels instead.
+    A fleet's connection only carries streams, each of which has its own SiteConnection.
     """
 
     __slots__ = (
         "_call_tasks",
         "_connections",
+        "_fleet_streams",
         "_parser",
         "_principal",
         "_sender",
@@ -63,13 +70,19 @@ class SiteConnection:
     )
 
     def __init__(
-        self, services: GatewayServices, connections: set["SiteConnection"], stream: BatchStream
+        self,
+        services: GatewayServices,
+        connections: set["SiteConnection"],
+        stream: BatchStream | FleetStream,
     ) -> None:
         """`connections` holds this connection while it is authenticated."""
         self._services = services
         self._connections = connections
         self._stream = stream
-        self._parser = SiteFrameParser(_LIMITS_BEFORE_HELLO)
+        self._parser = SiteFrameParser(
+            _LIMITS_OF_STREAM if isinstance(stream, FleetStream) else _LIMITS_BEFORE_HELLO
+        )
+        self._fleet_streams: FleetStreams | None = None
         self._principal: Principal | None = None
         self.token_start_seconds = self.token_expiry_seconds = 0.0
         # Both are set while the connection is open with a site's token.
@@ -81,6 +94,9 @@ class SiteConnection:
 
     def handle_data(self, data: bytes) -> None:
         """Process the complete frames in `data`, now or in the caller's turn."""
+        if self._fleet_streams is not None:
+            self._handle_fleet_data(self._fleet_streams, data)
+            return
         is_deferred = bool(self._unparsed)
         self._unparsed += data
         if self._principal is None:
@@ -93,6 +109,12 @@ class SiteConnection:
                 self._stream.set_owner(NO_OWNER)
                 self._stream.set_reading_paused(True)
                 scheduler.defer_call(caller, lambda: self._resume_reading(caller))
+
+    def _handle_fleet_data(self, streams: FleetStreams, data: bytes) -> None:
+        try:
+            streams.handle_frames(payload for _, payload in self._parser.parse_frames(data))
+        except FrameError as error:
+            self._fail_connection(error.code, str(error))
 
     def _resume_reading(self, caller: Hashable) -> None:
         if not self._unparsed:
@@ -139,6 +161,8 @@ class SiteConnection:
             )
         for task in self._call_tasks:
             task.cancel()
+        if self._fleet_streams is not None:
+            self._fleet_streams.close()
         self._connections.discard(self)
         self._services.replicas.key_prover.discard_request(self._send_proof)
         self._parser.limits, self._unparsed = {}, b""
@@ -153,14 +177,16 @@ class SiteConnection:
 
     def send_goaway(self) -> None:
         """Ask the client to move to another gateway, unless the connection has closed."""
-        if self in self._connections:
+        if self in self._connections and self._fleet_streams is None:
             self._stream.write(encode_frame(SiteFrame.GOAWAY))
 
     def close_if_idle(self) -> None:
         """Close the connection unless it awaits something."""
         senders = self._services.dispatcher.senders
         has_requests = self._sender is not None and senders.get_open_count(self._sender)
-        if not (has_requests or self._call_tasks or self._unparsed or self._parser.partial_frame):
+        has_streams = self._fleet_streams is not None and self._fleet_streams.has_streams
+        has_input = self._unparsed or self._parser.partial_frame
+        if not (has_requests or has_streams or has_input or self._call_tasks):
             self._stream.close()
 
     def check_token(self) -> None:
@@ -207,7 +233,9 @@ class SiteConnection:
             self._parser.limits = _LIMITS_AFTER_NONCE
             self._services.replicas.key_prover.request_proof(payload, self._send_proof)
         elif self._principal is None:
-            self._handle_hello(payload)
+            self._handle_hello(payload, kind == SiteFrame.FLEET_HELLO)
+        elif self._fleet_streams is not None:
+            self._fleet_streams.handle_frames([payload])
         elif kind in (SiteFrame.PING, SiteFrame.CAPACITY):
             dispatcher = self._services.dispatcher
             if dispatcher.should_return_probe(kind == SiteFrame.CAPACITY, time.monotonic()):
@@ -223,15 +251,25 @@ class SiteConnection:
                 self._services.replicas.watchers.add_watcher(site_key, self._send_change)
         elif self._sender is not None:
             self._sender.has_receipts = True
-            self._services.dispatcher.senders.register_sender(self._sender)
+            self._services.dispatcher.senders.update_sender(self._sender)
 
-    def _handle_hello(self, token: bytes) -> None:
+    def _handle_hello(self, token: bytes, is_fleet: bool) -> None:
         services = self._services
         services.replicas.key_prover.discard_request(self._send_proof)
-        principal = self._principal = services.authenticate_token(token)
+        principal = services.authenticate_token(token, is_fleet)
+        if is_fleet and principal.role is not TokenRole.FLEET:
+            raise AuthorizationError(f"FLEET_HELLO needs role=fleet, not role={principal.role}")
+        self._principal = principal
         self.token_start_seconds = principal.start_seconds
         self.token_expiry_seconds = principal.expiry_seconds
-        self._parser.limits = _LIMITS_AFTER_HELLO
+        self._parser.limits = _LIMITS_OF_FLEET if is_fleet else _LIMITS_AFTER_HELLO
+        if is_fleet:
+            self._fleet_streams = FleetStreams(
+                services,
+                principal,
+                cast(BatchStream, self._stream),
+                functools.partial(SiteConnection, services, self._connections),
+            )
         self._stream.mark_authenticated()
         self._connections.add(self)
         site_key = get_site_key(principal) if principal.role is TokenRole.SITE else None
@@ -250,7 +288,7 @@ class SiteConnection:
             self._sender.send_empty_frame = self._stream.write
             self._sender.suspend_reading = self._suspend_reading
             self._sender.descriptor = self._stream.descriptor
-            services.dispatcher.senders.register_sender(self._sender)
+            services.dispatcher.senders.update_sender(self._sender)
             self._subscription = Subscription(site_key, self._send_revocations)
             services.revocations.add_subscription(self._subscription)
 

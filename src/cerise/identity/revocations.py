@@ -49,9 +49,13 @@ def compute_site_generations(alliance: Alliance) -> dict[tuple[int, int], int]:
 def create_site_revocation_id(alliance: Alliance, operator_index: int, site_index: int) -> str:
     """Return the ID that revokes every token that the site has now.
 
-    The generation is at least the Unix time, in case `alliance` lacks an earlier revocation.
+    The generation is at least the Unix time, in case `alliance` lacks an earlier revocation. It
+    exceeds those of the operator's other sites, because a fleet's token has the highest of its own.
     """
-    previous = compute_site_generations(alliance).get((operator_index, site_index), 0)
+    generations = compute_site_generations(alliance)
+    previous = max(
+        (value for key, value in generations.items() if key[0] == operator_index), default=0
+    )
     return f"site-{site_index}-{max(previous + 1, int(time.time()))}"
 
 

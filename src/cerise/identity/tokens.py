@@ -13,8 +13,10 @@ from cerise.config.alliance import Alliance
 from cerise.config.units import format_time
 from cerise.errors import AuthorizationError, InputError
 from cerise.identity.principal import (
+    MAX_FLEET_SITE_COUNT,
     MAX_SITE_INDEX,
     MAX_TOKEN_LENGTH,
+    SITE_SEPARATOR,
     Principal,
     RenewalTerms,
     TokenRole,
@@ -45,6 +47,7 @@ def issue_token(
     operator_index: int,
     role: TokenRole,
     site_index: int = 0,
+    fleet_size: int = 0,
     region_index: int | None = None,
     subject: str | None = None,
     lifetime_seconds: float = DEFAULT_LIFETIME_SECONDS,
@@ -57,6 +60,8 @@ def issue_token(
     """
     if not 0 <= site_index <= MAX_SITE_INDEX:
         raise InputError(f"site_index={site_index} is out of range; use 0 to {MAX_SITE_INDEX}")
+    if role is TokenRole.FLEET and not 0 < fleet_size <= MAX_FLEET_SITE_COUNT:
+        raise InputError(f"a fleet cannot have {fleet_size} sites; use 1 to {MAX_FLEET_SITE_COUNT}")
     if subject is not None and not subject.isprintable():
         raise InputError(f"subject={subject[:128]!r} is not printable text; use a plain name")
     operator = alliance.topology.operators[operator_index]
@@ -64,16 +69,21 @@ def issue_token(
     lifetime_seconds, renewal = min(lifetime_seconds, MAX_LIFETIME_SECONDS), None
     if renewal_secret is not None:
         renewal = RenewalTerms(compute_secret_digest(renewal_secret), int(lifetime_seconds))
+    generations = compute_site_generations(alliance)
     principal = Principal(
         role=role,
         operator_index=operator_index,
         site_index=site_index,
+        fleet_size=fleet_size,
         region_index=operator.region_index if region_index is None else region_index,
         subject=subject or default_subject,
         cluster_id=alliance.cluster_id,
         expiry_seconds=int(time.time() + lifetime_seconds),
         token_id=token_id or secrets.token_hex(8),
-        site_generation=compute_site_generations(alliance).get((operator_index, site_index), 0),
+        site_generation=max(
+            generations.get((operator_index, site_index + offset), 0)
+            for offset in range(fleet_size or 1)
+        ),
         renewal=renewal,
     )
     return sign_token(signing_key, principal)
@@ -86,7 +96,7 @@ def compute_secret_digest(renewal_secret: str) -> bytes:
 def sign_token(signing_key: Ed25519PrivateKey, principal: Principal) -> str:
     """Return the token with the claims `principal`."""
     claims = msgspec.to_builtins(principal)
-    for name in ("site_generation", "renewal", "nbf"):
+    for name in ("fleet_size", "site_generation", "renewal", "nbf"):
         if not claims[name]:
             del claims[name]
     token = jwt.encode(claims, jwt.Key.load(signing_key, _ALGORITHM), _ALGORITHM)
@@ -123,6 +133,22 @@ class TokenVerifier:
 
     def verify(self, token: str) -> Principal:
         """Return the principal of `token`, or raise AuthorizationError with the cause.
+
+        A fleet's token must name a site, and has that site's principal.
+        """
+        token, separator, site_number = token.partition(SITE_SEPARATOR)
+        principal = self.verify_claims(token)
+        if separator:
+            principal = principal.select_site(site_number)
+            self.check_revocation(principal)
+        elif principal.role is TokenRole.FLEET:
+            raise AuthorizationError(
+                f"a fleet's token must name a site; append {SITE_SEPARATOR} and the site's number"
+            )
+        return principal
+
+    def verify_claims(self, token: str) -> Principal:
+        """Return the signed claims of a valid `token`, also a fleet's, or raise AuthorizationError.
 
         The signature of a recently seen token is not checked again.
         """
@@ -175,7 +201,8 @@ class TokenVerifier:
             )
 
     def verify_signature(self, token: str) -> Principal:
-        """Return the principal of an authentic token, even if it is expired or revoked."""
+        """Return the signed claims of an authentic token, even if it is expired or revoked."""
+        token = token.partition(SITE_SEPARATOR)[0]
         principal = read_unverified_principal(token)
         if principal.cluster_id != self._alliance.cluster_id:
             raise AuthorizationError(

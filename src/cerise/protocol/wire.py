@@ -46,6 +46,9 @@ MAX_HELLO_BYTES = 4096
 NONCE_SIZE = 16
 MAX_CALL_BYTES = 65_536
 MAX_RECORDS_PER_FRAME = 4096
+# The number of a stream, and the most bytes that a client may send after it.
+STREAM_HEADER = struct.Struct("<Q")
+MAX_STREAM_BYTES = 1 << 20
 # CALL, PING and MANIFEST frames that a client may send without waiting for a reply.
 MAX_PIPELINED_FRAME_COUNT = 32
 # Bounds every frame that a gateway sends.
@@ -95,6 +98,11 @@ class SiteFrame(IntEnum):
     # Client, once before HELLO: NONCE_SIZE random bytes. Gateway: a `key_proofs.KeyProof` in JSON,
     # as soon as it has one.
     KEY_PROOF = 17
+    # Client, instead of HELLO: a fleet's token. Only STREAM frames follow the WELCOME.
+    FLEET_HELLO = 18
+    # Both: STREAM_HEADER and the next bytes of one site's connection, which start with its HELLO.
+    # A number above all earlier ones opens a stream, and a frame without bytes closes it.
+    STREAM = 19
 
 
 class ShiftChange(IntFlag):

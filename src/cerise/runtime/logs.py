@@ -66,6 +66,7 @@ def configure_logging(node_name: str) -> None:
 
     # Tracebacks are formatted without local variables, which can hold keys and readings.
     processors: list[structlog.typing.Processor] = [
+        structlog.contextvars.merge_contextvars,
         structlog.processors.add_log_level,
         structlog.processors.TimeStamper(fmt="iso"),
         add_node_name,

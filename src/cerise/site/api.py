@@ -2,14 +2,16 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import hmac
 from collections.abc import AsyncGenerator
 from datetime import datetime
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 import numpy as np
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
+from prometheus_client.registry import Collector
 
 from cerise.config.alliance import LOOPBACK_HOST
 from cerise.errors import AuthorizationError, InputError, UnavailableError
@@ -20,6 +22,7 @@ from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import AppendResult
 from cerise.learning.history.units import classify_unit, convert_to_rate, parse_unit
 from cerise.site.daemon import SiteDaemon
+from cerise.site.directory import SiteDirectory
 from cerise.site.limits import MAX_LIMIT_COUNT
 from cerise.site.metrics import SiteCollector
 from cerise.site.readings import Reading, store_readings
@@ -100,29 +103,34 @@ def _create_response(document: object) -> Response:
     return Response(msgspec.json.encode(document))
 
 
-class _Endpoints:
+class SiteEndpoints:
+    """The handlers for one daemon."""
+
     def __init__(self, daemon: SiteDaemon) -> None:
         self._daemon = daemon
         self._store = daemon.directory.history
-        self._store_lock = asyncio.Lock()
+        self._store_lock = daemon.history_lock
 
-    def list_endpoints(self) -> list[Endpoint[None]]:
+    @classmethod
+    def list_endpoints(cls) -> list[Endpoint[None]]:
+        """Return the endpoints, whose handlers still need an instance as their first argument."""
+        methods: Any = cls
         posts = [
-            ("/v1/readings", self.add_readings, AppendResult, Readings),
-            ("/v1/prices", self.add_prices, AppendResult, Prices),
-            ("/v1/jobs", self.add_jobs, JobList, NewJobs),
-            ("/v1/jobs/{name}/progress", self.set_progress, JobList, MeasuredProgress),
-            ("/v1/limits", self.set_limits, SitePlan, Limits),
-            ("/v1/stored-energy", self.set_stored_energy, SitePlan, StoredEnergy),
+            ("/v1/readings", methods.add_readings, AppendResult, Readings),
+            ("/v1/prices", methods.add_prices, AppendResult, Prices),
+            ("/v1/jobs", methods.add_jobs, JobList, NewJobs),
+            ("/v1/jobs/{name}/progress", methods.set_progress, JobList, MeasuredProgress),
+            ("/v1/limits", methods.set_limits, SitePlan, Limits),
+            ("/v1/stored-energy", methods.set_stored_energy, SitePlan, StoredEnergy),
         ]
         return [
             *(Endpoint("POST", *post, max_body_bytes=_MAX_BODY_BYTES) for post in posts),
-            Endpoint("GET", "/v1/jobs", self.list_jobs, JobList),
-            Endpoint("DELETE", "/v1/jobs/{name}", self.remove_job, JobList),
-            Endpoint("GET", "/v1/limits", self.list_limits, Limits),
-            Endpoint("GET", "/v1/plan", self.get_plan, SitePlan),
-            Endpoint("GET", "/v1/setpoints", self.get_setpoints, SetpointList),
-            Endpoint("GET", "/v1/events", self.follow_changes, StreamingResponse),
+            Endpoint("GET", "/v1/jobs", methods.list_jobs, JobList),
+            Endpoint("DELETE", "/v1/jobs/{name}", methods.remove_job, JobList),
+            Endpoint("GET", "/v1/limits", methods.list_limits, Limits),
+            Endpoint("GET", "/v1/plan", methods.get_plan, SitePlan),
+            Endpoint("GET", "/v1/setpoints", methods.get_setpoints, SetpointList),
+            Endpoint("GET", "/v1/events", methods.follow_changes, StreamingResponse),
         ]
 
     async def add_readings(self, request: Request[None]) -> Response:
@@ -236,7 +244,7 @@ class _Endpoints:
             current = {b"setpoints": site.get_setpoints(), b"plan": site.get_plan()}
             return [(name, value) for name, value in current.items() if value != sent.get(name)]
 
-        while True:
+        while not self._daemon.stopped.is_set():
             if not await site.changes.wait_until(list_changes, _KEEP_ALIVE_SECONDS):
                 yield KEEPALIVE_EVENT
             for name, value in list_changes()[:1]:
@@ -249,26 +257,28 @@ class _Endpoints:
 
 
 @contextlib.asynccontextmanager
-async def serve_api(daemon: SiteDaemon) -> AsyncGenerator[None, None]:
-    """Listen on loopback, and keep the address in `api.url` meanwhile."""
-    directory, port = daemon.directory, daemon.settings.api_port
+async def serve_endpoints(
+    directory: SiteDirectory, port: int, endpoints: list[Endpoint[None]], collector: Collector
+) -> AsyncGenerator[None, None]:
+    """Listen on loopback, and keep the address in the directory's `api.url` meanwhile."""
     expected_token = directory.load_api_token().encode()
 
     def check_token(token: bytes) -> None:
         if not hmac.compare_digest(token, expected_token):
-            raise AuthorizationError("the token is not the one in the site's api.token")
+            raise AuthorizationError("the token is not the one in api.token")
 
     def get_metrics(_request: Request[None]) -> Response:
-        return Response(generate_latest(SiteCollector(daemon)), 200, CONTENT_TYPE_LATEST)
+        return Response(generate_latest(collector), 200, CONTENT_TYPE_LATEST)
 
     info = {"title": "Cerise Grid site", "version": str(API_VERSION)}
-    routes = create_routes(_Endpoints(daemon).list_endpoints(), info)
+    routes = create_routes(endpoints, info)
     routes.append(Route("GET", "/metrics", get_metrics, is_public=True))
     try:
         server = await start_plain_server(HttpApplication(routes, check_token), LOOPBACK_HOST, port)
     except OSError as error:
         raise UnavailableError(
-            f"cannot listen on api_port={port} ({error.strerror}); change it in site.toml"
+            f"cannot listen on api_port={port} ({error.strerror}); change it in "
+            f"{directory.settings_path.name}"
         ) from None
     url = f"http://{LOOPBACK_HOST}:{server.sockets[0].getsockname()[1]}"
     write_file_atomically(directory.api_url_path, f"{url}\n".encode())
@@ -277,3 +287,14 @@ async def serve_api(daemon: SiteDaemon) -> AsyncGenerator[None, None]:
     finally:
         directory.api_url_path.unlink(missing_ok=True)
         server.close()
+
+
+def serve_api(daemon: SiteDaemon) -> contextlib.AbstractAsyncContextManager[None]:
+    """Serve the API of one site."""
+    handlers = SiteEndpoints(daemon)
+    endpoints = [
+        dataclasses.replace(each, handle=getattr(handlers, each.handle.__name__))
+        for each in SiteEndpoints.list_endpoints()
+    ]
+    port = daemon.settings.api_port
+    return serve_endpoints(daemon.directory, port, endpoints, SiteCollector(daemon))

@@ -53,7 +53,7 @@ def get_home_region(alliance: Alliance, token: str) -> str:
     if (
         principal.role is not TokenRole.SITE
         or not is_own
-        or not re.fullmatch(r"[\w.-]+", token, re.ASCII)
+        or not re.fullmatch(r"[\w.~-]+", token, re.ASCII)
     ):
         raise AuthorizationError(
             "the token is not a site token of this alliance; issue one with `cerise token issue`"

@@ -9,6 +9,7 @@ import random
 import time
 from collections import deque
 from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -20,7 +21,6 @@ from cerise.config.alliance import Role, load_alliance
 from cerise.config.units import format_time
 from cerise.errors import CeriseError, InputError
 from cerise.files import create_private_directory, exclude_writers, write_file_atomically
-from cerise.identity.manifests import install_manifest
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.planning.flow import load_kernel
 from cerise.site.apply_command import APPLY_TIMEOUT_SECONDS, FAST_APPLY_SECONDS, ApplyCommand
@@ -67,11 +67,32 @@ def _get_file_time_ns(path: Path) -> int:
         return 0
 
 
+@dataclass(frozen=True)
+class FleetMembership:
+    """What a fleet gives each of its sites. The fleet runs `renewer` and passes on its tokens."""
+
+    view: AllianceView
+    token: str
+    renewer: TokenRenewer
+    # The site decides this much earlier, so that the fleet's sites do not all plan at once.
+    lead_seconds: float
+
+
 class SiteDaemon:
     """Runs the site in `directory`. A bad job or history file is logged and does not stop it."""
 
-    def __init__(self, directory: SiteDirectory, clocks: Clocks | None = None) -> None:
+    def __init__(
+        self,
+        directory: SiteDirectory,
+        clocks: Clocks | None = None,
+        membership: FleetMembership | None = None,
+    ) -> None:
         self.directory = directory
+        self._membership = membership
+        # Set when `run` has ended.
+        self.stopped = asyncio.Event()
+        # Held while the API writes to the history.
+        self.history_lock = asyncio.Lock()
         self.settings = directory.load_site_settings()
         self._file_jobs = directory.load_file_jobs()
         self._saved_file_jobs: list[Job] | None = None
@@ -90,7 +111,12 @@ class SiteDaemon:
         self._command = ApplyCommand(
             self.settings.apply_command, directory.data_directory / "apply.lock"
         )
-        self.view = view = AllianceView(load_alliance(directory.path), self._store_manifest)
+        if membership is None:
+            view = AllianceView(load_alliance(directory.path), directory.store_manifest)
+            token = directory.load_token()
+        else:
+            view, token = membership.view, membership.token
+        self.view = view
         self._sources = prices, meter = tuple(
             ForecastSource(
                 functools.partial(self._read_history, kind),
@@ -99,7 +125,6 @@ class SiteDaemon:
             )
             for kind in (SeriesKind.PRICE, SeriesKind.LOAD)
         )
-        token = directory.load_token()
         self.site = Site(
             view,
             token,
@@ -112,8 +137,11 @@ class SiteDaemon:
             clocks=clocks,
         )
         self.forwarder = ReadingForwarder(view, token, directory.history)
-        self.renewer = TokenRenewer(
-            view, directory, token, self.site.follower.guard.get_time_seconds, self._replace_token
+        get_time_seconds = self.site.follower.guard.get_time_seconds
+        self.renewer = (
+            TokenRenewer(view, directory, token, get_time_seconds, self.replace_token)
+            if membership is None
+            else membership.renewer
         )
         if self.site.measurement_id is None:
             # Release 0.1.0 recorded no ID. It had read a file that is older than its state.
@@ -135,11 +163,15 @@ class SiteDaemon:
                 self._maintain_shifts(),
                 self._poll_shifts(),
                 self._list_changed_shifts(),
-                self.renewer.run(),
             ]
+            if self._membership is None:
+                tasks.append(self.renewer.run())
         if self.settings.forward_readings and self.view.alliance.list_nodes(Role.AGGREGATOR):
             tasks.append(self.forwarder.run())
-        await run_until_first(*tasks)
+        try:
+            await run_until_first(*tasks)
+        finally:
+            self.stopped.set()
 
     def get_datetime(self) -> datetime:
         """Return the time by which the setpoints go."""
@@ -193,17 +225,12 @@ class SiteDaemon:
         self.request_plan()
         return has_replaced
 
-    async def _replace_token(self, token: str) -> None:
+    async def replace_token(self, token: str) -> None:
+        """Use `token`, which must be of the same site."""
         self.forwarder.replace_token(token)
         await self.site.replace_token(token)
         # The previous token may have been refused, which brought all load home.
         self.request_plan()
-
-    def _store_manifest(self, content: bytes) -> None:
-        try:
-            install_manifest(self.directory.path, content, "the served manifest")
-        except OSError as error:
-            _logger.error("manifest_not_stored", reason=str(error))
 
     def _get_apply_delay(self) -> float:
         """Return how long a slow `apply_command` may take to follow a change, or 0 if it is fast.
@@ -224,6 +251,7 @@ class SiteDaemon:
         lead_seconds = self.site.clock.get_lead_seconds("operator")
         if not 0 < lead_seconds <= _MAX_OPERATOR_LEAD_SECONDS:
             lead_seconds = 0
+        lead_seconds += self._membership.lead_seconds if self._membership else 0
         spare_seconds = remaining_seconds - lead_seconds - DECISION_LEAD_SECONDS
         return spare_seconds <= self._get_apply_delay() or (
             bool(self.settings.apply_command)

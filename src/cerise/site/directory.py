@@ -15,6 +15,7 @@ from cerise.config.alliance import MANIFEST_FILE_NAME, read_manifest
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError
 from cerise.files import create_private_directory, write_file_atomically
+from cerise.identity.manifests import install_manifest
 from cerise.identity.renewal import get_secret_path
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore, SeriesSummary
@@ -129,11 +130,30 @@ class SiteDirectory(NodeDirectory):
         renewal_secret: str | None = None,
     ) -> None:
         """Create the directory with the manifest of `cluster_directory`."""
+        self.create_credentials(cluster_directory, token, renewal_secret)
+        self.save_site_settings(settings)
+
+    def create_credentials(
+        self, cluster_directory: Path, token: str, renewal_secret: str | None
+    ) -> None:
         if self.path.exists() and any(self.path.iterdir()):
             raise InputError(f"{self.path} is not empty; choose a new directory")
         manifest = read_manifest(cluster_directory)
         self.path.parent.mkdir(parents=True, exist_ok=True)
         create_private_directory(self.path)
+        write_file_atomically(self.path / MANIFEST_FILE_NAME, manifest)
+        write_file_atomically(self.token_path, token.encode())
+        if renewal_secret is not None:
+            write_file_atomically(self.secret_path, renewal_secret.encode())
+
+    def store_manifest(self, content: bytes) -> None:
+        """Install a served manifest, or log why that failed."""
+        try:
+            install_manifest(self.path, content, "the served manifest")
+        except OSError as error:
+            _logger.error("manifest_not_stored", reason=str(error))
+
+    def save_site_settings(self, settings: DaemonSettings) -> None:
         fields = {"format_version": FORMAT_VERSION, **msgspec.structs.asdict(settings)}
         command = msgspec.json.encode(fields.pop("apply_command")).decode()
         sinks = ", ".join(f'"{region}" = "{name}"' for region, name in fields.pop("sinks").items())
@@ -145,15 +165,11 @@ class SiteDirectory(NodeDirectory):
             lines.append(f"sinks = {{ {sinks} }}\n")
         if settings.apply_command:
             lines.append(f"apply_command = {command}\n")
-        write_file_atomically(self.path / MANIFEST_FILE_NAME, manifest)
-        write_file_atomically(self.token_path, token.encode())
-        if renewal_secret is not None:
-            write_file_atomically(self.secret_path, renewal_secret.encode())
         write_file_atomically(self.settings_path, "".join(lines).encode())
 
     def load_site_settings(self) -> DaemonSettings:
         """Read `site.toml`."""
-        return _decode_toml(self.settings_path, DaemonSettings)
+        return decode_toml(self.settings_path, DaemonSettings)
 
     def load_token(self) -> str:
         """Read `site.token`."""
@@ -170,7 +186,7 @@ class SiteDirectory(NodeDirectory):
 
     def load_inputs(self) -> Inputs:
         """Read `jobs.toml`. A missing file means no jobs."""
-        return _decode_toml(self.inputs_path, Inputs) if self.inputs_path.exists() else Inputs()
+        return decode_toml(self.inputs_path, Inputs) if self.inputs_path.exists() else Inputs()
 
     def list_prices(self, home_region: str) -> dict[str, SeriesSummary]:
         """Return by region the stored prices that the site uses."""
@@ -238,7 +254,7 @@ def _read_text(path: Path) -> str:
         raise InputError(f"{path} is not UTF-8 text; save it as UTF-8") from None
 
 
-def _decode_toml(path: Path, document_type: type[_Document]) -> _Document:
+def decode_toml(path: Path, document_type: type[_Document]) -> _Document:
     try:
         fields = tomllib.loads(_read_text(path))
         version = fields.pop("format_version", FORMAT_VERSION)

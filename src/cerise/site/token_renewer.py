@@ -32,7 +32,7 @@ _logger = structlog.get_logger(__name__)
 
 
 def _get_site_identity(principal: Principal) -> tuple[object, ...]:
-    return principal.role, principal.operator_index, principal.site_index, principal.region_index
+    return principal.role, principal.operator_index, principal.site_indexes, principal.region_index
 
 
 class TokenRenewer:
@@ -64,7 +64,8 @@ class TokenRenewer:
             _logger.warning(
                 "token_not_renewable",
                 expiry=format_time(self.principal.expiry_seconds),
-                action="install site.token and site.token.secret from `cerise token issue`",
+                action=f"install {self._directory.token_path.name} and its secret from "
+                "`cerise token issue`",
             )
         while True:
             await self.renew_if_due()

@@ -53,6 +53,7 @@ class RunOptions:
     # Whether a local cluster's topology gets those of interfaces.toml.
     has_interfaces: bool = False
     has_sinks: bool = False
+    has_fleets: bool = False
     record_directory: Path | None = None
 
     @property
@@ -76,7 +77,13 @@ def _plan_load(
     )
     count = min(math.ceil(options.rate / _GENERATOR_RATE), options.site_count // region_count)
     return [
-        GeneratorPlan(str(cluster_directory), str(directory / f"load-{each.index}"), each, workload)
+        GeneratorPlan(
+            str(cluster_directory),
+            str(directory / f"load-{each.index}"),
+            each,
+            workload,
+            has_fleets=options.has_fleets and each.uses_library,
+        )
         for each in split_workload(workload, region_count, count)
     ]
 

@@ -3,6 +3,7 @@
 A process reads a GeneratorPlan and then commands, and replies to each with a GeneratorStatus.
 """
 
+import functools
 import itertools
 import time
 from collections.abc import Iterable, Iterator
@@ -11,6 +12,7 @@ from typing import Literal
 
 import msgspec
 import numpy as np
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from cerise.bench.load.contended_mix import ContendedMix
 from cerise.bench.load.exchange_log import ExchangeLog
@@ -35,6 +37,7 @@ from cerise.bench.load.workload import (
 from cerise.config.alliance import load_alliance
 from cerise.identity.credentials import find_signing_key_path
 from cerise.identity.keys import load_signing_key
+from cerise.identity.principal import MAX_FLEET_SITE_COUNT, format_site_token
 from cerise.identity.tokens import TokenRole, issue_token
 from cerise.protocol.codes import SITE_INDEX_BITS, Kind
 
@@ -67,6 +70,8 @@ class GeneratorPlan(msgspec.Struct, frozen=True):
     retries_overload: bool = True
     # The sites of the operators with a lower index ignore pauses and have no retry budget.
     careless_operator_count: int = 0
+    # The sites of one operator in one region share a token. Only for the client library.
+    has_fleets: bool = False
 
     @property
     def sink_name(self) -> str | None:
@@ -88,24 +93,35 @@ class Command(msgspec.Struct, frozen=True):
     has_slow_stops: bool = False
 
 
-def issue_site_tokens(cluster_directory: Path, connection_keys: Iterable[int]) -> dict[int, str]:
+def issue_site_tokens(
+    cluster_directory: Path, connection_keys: Iterable[int], has_fleets: bool = False
+) -> dict[int, str]:
     """Return a token for each `site_key << 8 | region`, signed with the operators' keys."""
     alliance = load_alliance(cluster_directory)
-    signing_keys, tokens = {}, {}
-    for key in connection_keys:
-        operator_index, site_index = divmod(key >> 8, 1 << SITE_INDEX_BITS)
-        if operator_index not in signing_keys:
-            key_path = find_signing_key_path(cluster_directory, alliance, operator_index)
-            signing_keys[operator_index] = load_signing_key(key_path)
-        tokens[key] = issue_token(
+
+    @functools.cache
+    def load_key(operator_index: int) -> Ed25519PrivateKey:
+        return load_signing_key(find_signing_key_path(cluster_directory, alliance, operator_index))
+
+    @functools.cache
+    def issue_once(operator_index: int, site_index: int, region_index: int) -> str:
+        return issue_token(
             alliance,
-            signing_keys[operator_index],
+            load_key(operator_index),
             operator_index=operator_index,
-            role=TokenRole.SITE,
+            role=TokenRole.FLEET if has_fleets else TokenRole.SITE,
             site_index=site_index,
-            region_index=key & 255,
+            fleet_size=MAX_FLEET_SITE_COUNT * has_fleets,
+            region_index=region_index,
             lifetime_seconds=_TOKEN_LIFETIME_SECONDS,
         )
+
+    tokens = {}
+    for key in connection_keys:
+        operator_index, site_index = divmod(key >> 8, 1 << SITE_INDEX_BITS)
+        first_site = site_index - site_index % MAX_FLEET_SITE_COUNT if has_fleets else site_index
+        token = issue_once(operator_index, first_site, key & 255)
+        tokens[key] = format_site_token(token, site_index) if has_fleets else token
     return tokens
 
 
@@ -157,7 +173,9 @@ class Generator:
         # A finite schedule is prepared before the run.
         self._schedules = list(prepared) if isinstance(self._schedules, list) else prepared
         self.log = ExchangeLog(plan.batch_size * plan.partition.message_count)
-        self.tokens = issue_site_tokens(Path(plan.cluster_directory), keys.tolist())
+        self.tokens = issue_site_tokens(
+            Path(plan.cluster_directory), keys.tolist(), plan.has_fleets
+        )
         self.status = GeneratorStatus(
             plan.partition.is_flood, len(keys), disconnected_count=len(keys)
         )

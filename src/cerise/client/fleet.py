@@ -1,0 +1,107 @@
+"""The asyncio client of a fleet: one token and one connection to each gateway for many sites."""
+
+import asyncio
+import functools
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Sequence
+from pathlib import Path
+from typing import Self
+
+from cerise.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient
+from cerise.client.manifest import ManifestTracker
+from cerise.config.alliance import Alliance
+from cerise.errors import AuthorizationError, UnknownNameError
+from cerise.identity.principal import TokenRole, format_site_token, read_unverified_principal
+from cerise.protocol.shifts import Shift, ShiftRequest
+
+FleetCallback = Callable[[int, Shift], Awaitable[None] | None]
+
+
+class AsyncFleetClient:
+    """Has an AsyncClient for each site of a fleet's token. Use it as an async context manager.
+
+    `on_revocation` gets the site's number and its revoked shift, which is acknowledged when the
+    callback returns. A slow or failing call delays no other site's. The other parameters are those
+    of AsyncClient, and `on_token_refused` gets the site's number too.
+    """
+
+    def __init__(
+        self,
+        alliance: Alliance | Path,
+        token: str,
+        *,
+        on_revocation: FleetCallback | None = None,
+        on_token_refused: Callable[[int], object] = lambda _: None,
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> None:
+        self._token = token.strip()
+        principal = read_unverified_principal(self._token)
+        if principal.role is not TokenRole.FLEET:
+            raise AuthorizationError(
+                f"the token has role={principal.role}; issue one with `cerise token issue --role "
+                "fleet`"
+            )
+        self.site_indexes = principal.site_indexes
+        self._tracker = ManifestTracker(alliance, self._share_alliance, None)
+        self._on_revocation = on_revocation
+        self._on_token_refused = on_token_refused
+        self._timeout_seconds = timeout_seconds
+        self._clients: dict[int, AsyncClient] = {}
+
+    async def __aenter__(self) -> Self:
+        if self._on_revocation is not None:
+            for site_index in self.site_indexes:
+                await self.get_site(site_index).__aenter__()
+        return self
+
+    async def __aexit__(self, *_exception: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """Close the connections. Unacknowledged revocations go to the fleet's next client."""
+        await asyncio.gather(*(client.close() for client in self._clients.values()))
+
+    def get_site(self, site_index: int) -> AsyncClient:
+        """Return the client that acts as one site, or raise AuthorizationError."""
+        if site_index not in self._clients:
+            callback = self._on_revocation
+            self._clients[site_index] = AsyncClient(
+                self._tracker.alliance,
+                format_site_token(self._token, site_index),
+                on_revocation=None if callback is None else functools.partial(callback, site_index),
+                on_token_refused=functools.partial(self._on_token_refused, site_index),
+                on_manifest=lambda content: self._tracker.adopt_manifest(content, "a gateway"),
+                timeout_seconds=self._timeout_seconds,
+            )
+        return self._clients[site_index]
+
+    async def request_shifts(self, requests: Sequence[tuple[int, ShiftRequest]]) -> list[Shift]:
+        """Return the decision on each (site number, request), in order.
+
+        A site beyond the token's range or a malformed value raises before anything is sent.
+        """
+        indexes_by_client: defaultdict[AsyncClient, list[int]] = defaultdict(list)
+        for index, (site_index, _) in enumerate(requests):
+            indexes_by_client[self.get_site(site_index)].append(index)
+        try:
+            self._validate_requests(requests)
+        except UnknownNameError:
+            await next(iter(indexes_by_client)).refresh_manifest()
+            self._validate_requests(requests)
+        shifts: dict[int, Shift] = {}
+
+        async def request_for_site(client: AsyncClient, indexes: list[int]) -> None:
+            results = await client.request_shifts([requests[index][1] for index in indexes])
+            shifts.update(zip(indexes, results, strict=True))
+
+        await asyncio.gather(*(request_for_site(*item) for item in indexes_by_client.items()))
+        return [shifts[index] for index in range(len(requests))]
+
+    def _validate_requests(self, requests: Sequence[tuple[int, ShiftRequest]]) -> None:
+        for _, request in requests:
+            self._tracker.codec.get_region_index(request.source)
+            self._tracker.codec.encode_request(request)
+
+    def _share_alliance(self) -> None:
+        for client in self._clients.values():
+            client.adopt_alliance(self._tracker.alliance)

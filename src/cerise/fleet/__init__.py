@@ -1,0 +1,1 @@
+"""Many site daemons in one process, with one token (docs/fleets.md)."""

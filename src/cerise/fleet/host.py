@@ -1,0 +1,151 @@
+"""Runs a SiteDaemon for each site of a fleet, and restarts it as a service manager would."""
+
+import asyncio
+import contextlib
+import functools
+import time
+from collections.abc import Callable
+
+import structlog
+
+from cerise.concurrency import ChangeSignal, cancel_tasks, run_all, run_until_first
+from cerise.config.alliance import load_alliance
+from cerise.errors import CeriseError, InputError
+from cerise.fleet.directory import FleetDirectory, get_fleet_region
+from cerise.identity.principal import format_site_token
+from cerise.site.daemon import FleetMembership, SiteDaemon
+from cerise.site.setpoints import Decision
+from cerise.site.token_renewer import TokenRenewer
+from cerise.site.view import AllianceView
+
+# How often it looks for new sites and changed settings, and restarts a site that has failed.
+_POLL_SECONDS = 5.0
+# The sites start and decide this far apart, which is about the time of one decision
+# (journal/fleets.md). All at once, they would delay each other's requests beyond their timeouts.
+_SPACING_SECONDS = 0.04
+_MAX_OFFSET_SECONDS = 60.0
+_MAX_CONCURRENT_DECISION_COUNT = 32
+_logger = structlog.get_logger(__name__)
+
+
+class FleetHost:
+    """A site that fails, or whose files are invalid, stops no other."""
+
+    def __init__(
+        self, directory: FleetDirectory, on_decision: Callable[[int, Decision], None]
+    ) -> None:
+        self.directory = directory
+        self.settings = directory.load_fleet_settings()
+        self._on_decision = on_decision
+        self._view = AllianceView(load_alliance(directory.path), directory.store_manifest)
+        self._token = directory.load_token()
+        self._token_change = ChangeSignal()
+        get_fleet_region(self._view.alliance, self._token)
+        self.renewer = TokenRenewer(
+            self._view, directory, self._token, self._get_time_seconds, self._replace_token
+        )
+        # By site index: the running daemons, and why each other site does not run.
+        self.daemons: dict[int, SiteDaemon] = {}
+        self.errors: dict[int, str] = {}
+        self._tasks: dict[int, asyncio.Task[None]] = {}
+
+    async def run(self) -> None:
+        """Run every site until cancelled."""
+        try:
+            await run_until_first(self.renewer.run(), self._start_sites())
+        finally:
+            await cancel_tasks(list(self._tasks.values()))
+
+    async def decide_once(self) -> None:
+        """Decide every site's next interval now. `errors` then has the sites that failed."""
+        slots = asyncio.Semaphore(_MAX_CONCURRENT_DECISION_COUNT)
+
+        async def decide_site(site_index: int) -> None:
+            async with slots:
+                await self._run_site(site_index, is_single=True)
+
+        await run_all(*map(decide_site, self.directory.list_site_indexes()))
+
+    async def _start_sites(self) -> None:
+        while True:
+            site_indexes = self.directory.list_site_indexes()
+            self.errors = {
+                index: self.errors.get(index, "it is starting")
+                for index in site_indexes
+                if index not in self.daemons
+            }
+            for index in site_indexes:
+                if index not in self._tasks or self._tasks[index].done():
+                    self._tasks[index] = asyncio.create_task(self._run_site(index, is_single=False))
+                    await asyncio.sleep(_SPACING_SECONDS)
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def _run_site(self, site_index: int, is_single: bool) -> None:
+        structlog.contextvars.bind_contextvars(site=site_index)
+        try:
+            self.renewer.principal.select_site(str(site_index))
+            membership = FleetMembership(
+                self._view,
+                format_site_token(self._token, site_index),
+                self.renewer,
+                self._get_offset_seconds(site_index),
+            )
+            daemon = SiteDaemon(self.directory.get_site_directory(site_index), None, membership)
+            self.daemons[site_index] = daemon
+            self.errors.pop(site_index, None)
+            on_decision = functools.partial(self._on_decision, site_index)
+            await run_until_first(
+                daemon.run(on_decision, is_single=is_single),
+                self._follow_token(daemon, site_index, self._token),
+                *(() if is_single else [_wait_for_new_settings(daemon)]),
+            )
+            if not is_single:
+                self.errors[site_index] = "its site.toml has changed"
+        except Exception as error:
+            reason = str(error) or type(error).__name__
+            if reason != self.errors.get(site_index):
+                is_expected = isinstance(error, CeriseError | OSError)
+                _logger.error("site_stopped", reason=reason, exc_info=not is_expected)
+            self.errors[site_index] = reason
+        finally:
+            self.daemons.pop(site_index, None)
+
+    def _get_time_seconds(self) -> float:
+        """Return the time by one site, which also knows the operator's clock."""
+        daemon = next(iter(self.daemons.values()), None)
+        return time.time() if daemon is None else daemon.site.follower.guard.get_time_seconds()
+
+    async def _replace_token(self, token: str) -> None:
+        self._token = token
+        self._token_change.notify_waiters()
+
+    async def _follow_token(self, daemon: SiteDaemon, site_index: int, token: str) -> None:
+        """Give `daemon` each successor of the fleet's `token`."""
+        while True:
+            while self._token == token:
+                await self._token_change.wait_for_change()
+            await asyncio.sleep(self._get_offset_seconds(site_index))
+            token = self._token
+            await daemon.replace_token(format_site_token(token, site_index))
+
+    def _get_offset_seconds(self, site_index: int) -> float:
+        rank = site_index - self.renewer.principal.site_index
+        return rank * _SPACING_SECONDS % _MAX_OFFSET_SECONDS
+
+
+async def _wait_for_new_settings(daemon: SiteDaemon) -> None:
+    """Return once `site.toml` is gone, or has other valid settings at two polls in a row."""
+    path = daemon.directory.settings_path
+    checked_time_ns = previous_time_ns = 0
+    with contextlib.suppress(FileNotFoundError):
+        while True:
+            time_ns = path.stat().st_mtime_ns
+            if checked_time_ns != time_ns == previous_time_ns:
+                checked_time_ns = time_ns
+                try:
+                    if daemon.directory.load_site_settings() != daemon.settings:
+                        return
+                except InputError as error:
+                    _logger.error("settings_not_updated", reason=str(error))
+            previous_time_ns = time_ns
+            await asyncio.sleep(_POLL_SECONDS)

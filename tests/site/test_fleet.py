@@ -1,0 +1,268 @@
+"""Fleets: one token and one connection for many sites, and their daemons in one process."""
+
+import asyncio
+import contextlib
+import itertools
+import json
+import re
+import subprocess
+import sys
+import time
+import urllib.error
+import urllib.request
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+from cerise.client import AsyncClient, AsyncFleetClient, LimitChange, ShiftRequest, connection
+from cerise.errors import AuthorizationError, InputError
+from cerise.identity.principal import TokenRole
+from cerise.protocol import wire
+from cerise.protocol.wire import SiteFrame, encode_frame
+from tests.gateway.support import RawSite
+from tests.support.clusters import (
+    format_topology,
+    issue_test_token,
+    run_cerise,
+    run_cerise_json,
+    run_cluster,
+    wait_until,
+)
+from tests.support.documentation import REPOSITORY
+from tests.support.event_loop import run_in_loop, wait_until_true
+
+_hour_offsets = itertools.count(20)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    topology = format_topology(("north", "central"), gateway_count=2)
+    with run_cluster(tmp_path_factory.mktemp("fleet"), topology) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture
+def window():
+    start = datetime.fromtimestamp((time.time() // 3600 + next(_hour_offsets)) * 3600, UTC)
+    return {"start": start, "end": start + timedelta(minutes=10)}
+
+
+def issue_fleet_token(cluster, first_site, fleet_size):
+    return issue_test_token(cluster, TokenRole.FLEET, site_index=first_site, fleet_size=fleet_size)
+
+
+def create_request(window, power_kw=100, destination="central"):
+    return ShiftRequest(source="north", destination=destination, power_kw=power_kw, **window)
+
+
+async def set_limit(cluster, limit_kw, **window):
+    token = issue_test_token(cluster, TokenRole.CONTROL)
+    async with AsyncClient(cluster.alliance, token, timeout_seconds=30) as client:
+        change = LimitChange(limit_kw=limit_kw, curtail=True, **window)
+        await client.change_line("north-central", "north", change)
+
+
+async def list_site_shifts(cluster, site_index):
+    """Return what the site's own token sees."""
+    token = issue_test_token(cluster, site_index=site_index)
+    async with AsyncClient(cluster.alliance, token, timeout_seconds=30) as client:
+        return (await client.list_shifts("north")).shifts
+
+
+@run_in_loop
+async def test_batch_mixes_sites_on_one_connection_for_each_gateway(cluster, window, monkeypatch):
+    connected_ports, connect_socket = [], connection.connect_socket
+
+    async def record_connection(host, port):
+        connected_ports.append(port)
+        return await connect_socket(host, port)
+
+    token = issue_fleet_token(cluster, 100, 200)
+    requests = [(100 + index % 200, create_request(window, 1 + index)) for index in range(400)]
+    async with AsyncFleetClient(cluster.alliance, token, timeout_seconds=30) as fleet:
+        with pytest.raises(AuthorizationError, match=r"site='300' is not among .* 100 to 299"):
+            await fleet.request_shifts([*requests, (300, create_request(window))])
+        with pytest.raises(InputError, match="nowhere"):
+            await fleet.request_shifts([*requests, (100, create_request(window, 1, "nowhere"))])
+        assert await list_site_shifts(cluster, 107) == []
+
+        with monkeypatch.context() as patch:
+            patch.setattr(connection, "connect_socket", record_connection)
+            shifts = await fleet.request_shifts(requests)
+
+        assert len(connected_ports) == len(set(connected_ports)) == 2
+        assert [(each.status, each.power_kw) for each in shifts] == [
+            ("accepted", power_kw) for power_kw in range(1, 401)
+        ]
+        assert {each.power_kw for each in await list_site_shifts(cluster, 107)} == {8, 208}
+        assert (await fleet.get_site(108).get_shift(shifts[7].id)).reason == "not_found"
+        assert (await fleet.get_site(107).cancel_shift(shifts[7].id)).status == "cancelled"
+
+
+@run_in_loop
+async def test_revocation_waits_only_for_its_own_site_and_survives_a_gateway(cluster, window):
+    revoked_sites, release = set(), asyncio.Event()
+
+    async def stop_load(site_index, _shift):
+        revoked_sites.add(site_index)
+        if site_index == 400:
+            await release.wait()
+
+    token = issue_fleet_token(cluster, 400, 20)
+    options = {"on_revocation": stop_load, "timeout_seconds": 30}
+    async with AsyncFleetClient(cluster.alliance, token, **options) as fleet:
+        requests = [(index, create_request(window)) for index in fleet.site_indexes]
+        await fleet.request_shifts(requests[:10])
+        await asyncio.to_thread(cluster.kill_node, "north-gateway-0")
+        try:
+            shifts = await fleet.request_shifts(requests)
+            assert {each.status for each in shifts} == {"accepted"}
+            await set_limit(cluster, 0, **window)
+            await wait_until_true(lambda: revoked_sites == set(fleet.site_indexes))
+            async with asyncio.timeout(60):
+                while await list_site_shifts(cluster, 419):
+                    await asyncio.sleep(0.05)
+                assert len(await list_site_shifts(cluster, 400)) >= 1
+                release.set()
+                while await list_site_shifts(cluster, 400):
+                    await asyncio.sleep(0.05)
+        finally:
+            await asyncio.to_thread(cluster.start_node, "north-gateway-0")
+
+
+@run_in_loop
+async def test_revoked_site_leaves_the_fleet_and_revoked_fleet_stops(cluster, window, tmp_path):
+    arguments = ("--cluster", cluster.path, "--operator", "op0")
+    token_path, refused_sites = tmp_path / "fleet.token", set()
+    options = ("--role", "fleet", "--sites", "500-502", "--output", token_path)
+    assert run_cerise_json("token", "issue", *arguments, *options)["sites"] == "500-502"
+    assert "500-502" in run_cerise("token", "list", *arguments, "--site", 501).stdout
+    callbacks = {"on_revocation": lambda *_: None, "on_token_refused": refused_sites.add}
+    async with AsyncFleetClient(cluster.path, token_path.read_text(), **callbacks) as fleet:
+        await wait_until_true(lambda: fleet.get_site(501).is_connected("north"))
+        await asyncio.to_thread(run_cerise, "token", "revoke", *arguments, "--site", 501)
+
+        shifts = await fleet.request_shifts([(each, create_request(window)) for each in (500, 501)])
+        assert [each.reason for each in shifts] == [None, "unauthorized"]
+        await wait_until_true(lambda: refused_sites == {501})
+
+        await asyncio.to_thread(run_cerise, "token", "revoke", *arguments, token_path)
+        await wait_until_true(lambda: refused_sites == {500, 501, 502})
+
+
+@pytest.mark.parametrize(
+    ("role", "suffix", "expected"),
+    [
+        (TokenRole.FLEET, "", "must name a site"),
+        (TokenRole.FLEET, "~603", "site='603' is not among"),
+        (TokenRole.FLEET, "~-1", "site='-1' is not among"),
+        (TokenRole.SITE, "~601", "cannot name a site"),
+        (TokenRole.CONTROL, "~600", "cannot name a site"),
+    ],
+)
+def test_gateway_refuses_a_site_beyond_the_token(cluster, role, suffix, expected):
+    token = issue_test_token(cluster, role, site_index=600, fleet_size=3) + suffix
+    with RawSite(cluster, None) as site:
+        site.send_frame(SiteFrame.HELLO, token.encode())
+        assert expected in site.read_failure()["message"]
+
+
+def test_invalid_stream_closes_alone(cluster):
+    def send_bytes(number, data):
+        site.send_frame(SiteFrame.STREAM, wire.STREAM_HEADER.pack(number) + data)
+
+    def read_stream():
+        kind, payload = site.read_frame()
+        assert kind == SiteFrame.STREAM
+        data = payload[wire.STREAM_HEADER.size :]
+        inner_kind = wire.FRAME_HEADER.unpack_from(data)[1] if data else None
+        return *wire.STREAM_HEADER.unpack_from(payload), inner_kind
+
+    token = issue_fleet_token(cluster, 600, 3).encode()
+    with RawSite(cluster, None) as site:
+        site.send_frame(SiteFrame.FLEET_HELLO, token)
+        assert site.read_frame()[0] == SiteFrame.WELCOME
+        send_bytes(0, encode_frame(SiteFrame.FLEET_HELLO, token))
+        assert [read_stream(), read_stream()] == [(0, SiteFrame.ERROR), (0, None)]
+        hello = encode_frame(SiteFrame.HELLO, token + b"~602")
+        for number, data in ((0, hello), (1, hello[:9]), (1, hello[9:])):
+            send_bytes(number, data)
+        assert read_stream() == (1, SiteFrame.WELCOME)
+
+
+@contextlib.contextmanager
+def run_fleet(path):
+    """Yield a function that calls the API."""
+
+    def call_api(target, body=None, status=200):
+        request = urllib.request.Request(
+            (path / "api.url").read_text().strip() + target,
+            body and json.dumps(body).encode(),
+            {"authorization": f"Bearer {(path / 'api.token').read_text().strip()}"},
+        )
+        try:
+            response = urllib.request.urlopen(request)
+        except urllib.error.HTTPError as error:
+            response = error
+        assert response.status == status, response.read()
+        return response.read().decode() if target == "/metrics" else json.load(response)
+
+    with subprocess.Popen([sys.executable, "-m", "cerise", "fleet", "run", path]) as process:
+        try:
+            wait_until((path / "api.url").exists)
+            yield call_api
+        finally:
+            process.kill()
+
+
+def test_failing_site_or_equipment_stops_no_other_site(cluster, tmp_path):
+    path, token_path = tmp_path / "fleet", tmp_path / "fleet.token"
+    token_path.write_text(issue_fleet_token(cluster, 700, 4))
+    run_cerise("fleet", "init", path, "--cluster", cluster.path, "--token-file", token_path)
+    options = ("--kind", "data_center", "--power-cap", "1MW", "--movable", "1MW")
+    options += ("--apply-command", """sh -c 'test ! -e "$0.failure"'""")
+    result = run_cerise(
+        "fleet", "add", path, "--sites", "702-704", *options, exit_code=AuthorizationError.exit_code
+    )
+    assert "site='704'" in result.stderr
+    assert not (path / "sites").exists()
+    run_cerise("fleet", "add", path, "--sites", "700-702", *options)
+    (path / "sites/702/site.toml").write_text("kind = 1")
+    now = datetime.now(UTC)
+    hour, end = now.replace(minute=0, second=0, microsecond=0), now + timedelta(hours=1)
+    job = {"name": "batch", "energy_kwh": 800, "max_power_kw": 1000}
+    job |= {"release": now.isoformat(), "deadline": end.isoformat()}
+
+    def list_shifts(site_index):
+        return asyncio.run(list_site_shifts(cluster, site_index))
+
+    def list_running_sites():
+        return [each["site"] for each in call_api("/v1/sites")["sites"] if not each["error"]]
+
+    with run_fleet(path) as call_api:
+        wait_until(lambda: list_running_sites() == [700, 701])
+        assert "site.toml" in wait_until(
+            lambda: call_api("/v1/sites/702/plan", status=503)["detail"]
+        )
+        call_api("/v1/sites/703/plan", status=404)
+        for site_index in (700, 701):
+            for region, price in (("north", 300), ("central", 20)):
+                prices = {"region": region, "unit": "EUR/MWh", "start": hour.isoformat()}
+                prices |= {"interval_minutes": 60, "prices": [price] * 4}
+                call_api(f"/v1/sites/{site_index}/prices", prices)
+            assert call_api(f"/v1/sites/{site_index}/jobs", {"jobs": [job]})["jobs"]
+        wait_until(lambda: list_shifts(700) and list_shifts(701))
+
+        (failure_path := path / "sites/700/setpoints.json.failure").touch()
+        asyncio.run(set_limit(cluster, 0, end=hour + timedelta(hours=4)))
+        wait_until(lambda: not list_shifts(701))
+        wait_until(lambda: 'equipment_failing{site="700"} 1.0' in call_api("/metrics"))
+        assert list_shifts(700)
+        alerts = (REPOSITORY / "deploy/alerts.yml").read_text()
+        (name,) = re.findall(r"cerise_fleet_\w+", alerts)
+        assert f"{name} 1.0" in call_api("/metrics")
+        failure_path.unlink()
+        wait_until(lambda: not list_shifts(700))
+
+        run_cerise("fleet", "add", path, "--sites", "703", *options)
+        wait_until(lambda: list_running_sites() == [700, 701, 703])
