@@ -13,6 +13,7 @@ import urllib.request
 from datetime import UTC, datetime, timedelta
 
 import pytest
+from msgspec.structs import replace
 
 from cerise.client import AsyncClient, AsyncFleetClient, LimitChange, ShiftRequest, connection
 from cerise.errors import AuthorizationError, InputError
@@ -128,6 +129,64 @@ async def test_revocation_waits_only_for_its_own_site_and_survives_a_gateway(clu
                     await asyncio.sleep(0.05)
         finally:
             await asyncio.to_thread(cluster.start_node, "north-gateway-0")
+
+
+def delay_site(fleet, site_index, monkeypatch):
+    """Return an event until which the site's requests wait."""
+    event, client = asyncio.Event(), fleet.get_site(site_index)
+    request_shifts = client.request_shifts
+
+    async def request_later(requests):
+        await event.wait()
+        return await request_shifts(requests)
+
+    monkeypatch.setattr(client, "request_shifts", request_later)
+    return event
+
+
+async def wait_for_shift_count(cluster, site_index, count):
+    async with asyncio.timeout(60):
+        while len(await list_site_shifts(cluster, site_index)) != count:
+            await asyncio.sleep(0.05)
+
+
+@run_in_loop
+async def test_batch_reports_a_revocation_during_its_wait_for_another_site(
+    cluster, window, monkeypatch
+):
+    token = issue_fleet_token(cluster, 450, 2)
+    options = {"on_revocation": lambda *_: None, "timeout_seconds": 30}
+    async with AsyncFleetClient(cluster.alliance, token, **options) as fleet:
+        release = delay_site(fleet, 451, monkeypatch)
+        requests = [(index, create_request(window)) for index in fleet.site_indexes]
+        batch = asyncio.create_task(fleet.request_shifts(requests))
+        await wait_for_shift_count(cluster, 450, 1)
+        await set_limit(cluster, 0, **window)
+        await wait_for_shift_count(cluster, 450, 0)
+        release.set()
+
+        assert [each.status for each in await batch] == ["revoked", "refused"]
+
+
+@run_in_loop
+async def test_replaced_shift_holds_capacity_until_the_batch_returns(cluster, window, monkeypatch):
+    token = issue_fleet_token(cluster, 460, 2)
+    async with AsyncFleetClient(cluster.alliance, token, timeout_seconds=30) as fleet:
+        (shift,) = await fleet.request_shifts([(460, create_request(window))])
+        replacement = replace(create_request(window, 50), replaces=shift.id)
+        release = delay_site(fleet, 461, monkeypatch)
+        requests = [(460, replacement), (461, create_request(window))]
+        batch = asyncio.create_task(fleet.request_shifts(requests))
+        async with asyncio.timeout(60):
+            while 50 not in {each.power_kw for each in await list_site_shifts(cluster, 460)}:
+                await asyncio.sleep(0.05)
+        # This answer follows any acknowledgement that the replacement's answer has caused.
+        await fleet.get_site(460).request_shift(create_request(window, 10))
+
+        assert {each.power_kw for each in await list_site_shifts(cluster, 460)} == {10, 50, 100}
+        release.set()
+        await batch
+        await wait_for_shift_count(cluster, 460, 2)
 
 
 @run_in_loop

@@ -172,6 +172,8 @@ class AsyncClient:
             on_token_refused,
             is_site_daemon,
         )
+        # For a caller in this package that returns shifts later than it gets them.
+        self.endings = self._revocations.endings
 
     @property
     def alliance(self) -> Alliance:

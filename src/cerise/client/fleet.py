@@ -9,6 +9,8 @@ from typing import Self
 
 from cerise.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient
 from cerise.client.manifest import ManifestTracker
+from cerise.client.revocations import ResultDelivery, current_delivery
+from cerise.concurrency import run_all
 from cerise.config.alliance import Alliance
 from cerise.errors import AuthorizationError, UnknownNameError
 from cerise.identity.principal import TokenRole, format_site_token, read_unverified_principal
@@ -88,13 +90,13 @@ class AsyncFleetClient:
         except UnknownNameError:
             await next(iter(indexes_by_client)).refresh_manifest()
             self._validate_requests(requests)
+        batches = {
+            client: [requests[index][1] for index in indexes]
+            for client, indexes in indexes_by_client.items()
+        }
         shifts: dict[int, Shift] = {}
-
-        async def request_for_site(client: AsyncClient, indexes: list[int]) -> None:
-            results = await client.request_shifts([requests[index][1] for index in indexes])
-            shifts.update(zip(indexes, results, strict=True))
-
-        await asyncio.gather(*(request_for_site(*item) for item in indexes_by_client.items()))
+        for client, results in (await _request_batches(batches)).items():
+            shifts.update(zip(indexes_by_client[client], results, strict=True))
         return [shifts[index] for index in range(len(requests))]
 
     def _validate_requests(self, requests: Sequence[tuple[int, ShiftRequest]]) -> None:
@@ -105,3 +107,28 @@ class AsyncFleetClient:
     def _share_alliance(self) -> None:
         for client in self._clients.values():
             client.adopt_alliance(self._tracker.alliance)
+
+
+async def _request_batches(
+    batches: dict[AsyncClient, list[ShiftRequest]],
+) -> dict[AsyncClient, list[Shift]]:
+    """Return each site's decisions, which reach the caller only with those of the slowest site.
+
+    Until then an ending overrides an acceptance, and no replaced shift is acknowledged.
+    """
+    calls = {client: (client.endings.start_call(), ResultDelivery()) for client in batches}
+    decisions: dict[AsyncClient, list[Shift]] = {}
+
+    async def request_batch(client: AsyncClient) -> list[Shift]:
+        current_delivery.set(calls[client][1])
+        return await client.request_shifts(batches[client])
+
+    try:
+        decisions = dict(zip(batches, await run_all(*map(request_batch, batches)), strict=True))
+    finally:
+        for client, (number, delivery) in calls.items():
+            shifts = list(decisions.get(client, ()))
+            client.endings.finish_call(number, decisions.get(client, []))
+            # If an acceptance is not returned, `on_revocation` gets the shift that it replaced.
+            delivery.is_returned = shifts == decisions.get(client)
+    return decisions
