@@ -54,7 +54,8 @@ A leader whose own timers are late compares nothing. A member that has handed ov
 
 ## Another leader, and the gateways
 These took the connection lists' 5 s, because their connections carry load and were never pinged. A queue can delay a ping, but hardly all ten for over 150 ms while the leader's timers are
-punctual. So they are now pinged too, and only total loss counts there. The trigger for gateways is a ping of the leader's own every 0.2 s, since an idle gateway sends only a keepalive every 0.25 s.
+punctual. So they are now pinged too while they are silent, and only total loss counts there. My first version pinged them in every comparison, and a starved leader then handled more pings than entries.
+A leader now also stops its pings once its own timer is late, since it would discard the result. The trigger for gateways is a ping of the leader's own every 0.2 s, since an idle gateway sends only a keepalive every 0.25 s.
 
 | Link blocked; real processes, three idle regions, one trial each | Handover before, s | After |
 | --- | --- | --- |

@@ -62,19 +62,20 @@ class ProbeHost(Protocol):
 
 
 class Probe:
-    """Sends PING_COUNT pings to each target, and records their replies."""
+    """Sends PING_COUNT pings to each target, unless a timer is `max_lag_seconds` late."""
 
-    def __init__(self, host: ProbeHost, targets: Sequence[Target]) -> None:
-        self._host, self._targets = host, targets
+    def __init__(
+        self, host: ProbeHost, targets: Sequence[Target], max_lag_seconds: float = math.inf
+    ) -> None:
+        self._host, self._targets, self._max_lag_seconds = host, targets, max_lag_seconds
         self.round_trips: RoundTrips = np.full((len(targets), PING_COUNT), math.inf)
-        # The longest time by which this process was late for a timer.
-        self.max_lag_seconds = 0.0
+        self.is_lagging = False
         self._send_pings(0, host.get_monotonic_seconds())
 
     def _send_pings(self, ping_index: int, due_seconds: float) -> None:
         now = self._host.get_monotonic_seconds()
-        self.max_lag_seconds = max(self.max_lag_seconds, now - due_seconds)
-        if ping_index == PING_COUNT:
+        self.is_lagging = now - due_seconds >= self._max_lag_seconds
+        if ping_index == PING_COUNT or self.is_lagging:
             return
         for index, target in enumerate(self._targets):
             self._host.send_ping(target, partial(self._record_reply, index, ping_index, now))
@@ -183,20 +184,29 @@ class PathComparison:
     def _get_tolerance_seconds(self) -> float:
         return self._replica.peers.control.peer_silence_seconds
 
+    def _select_targets(self, impaired_regions: list[int]) -> dict[Target, int]:
+        """Return each target's group. A node with load is pinged only if it is silent."""
+        replica, peers, groups = self._replica, self._replica.peers, {}
+        silence_time = self._host.get_monotonic_seconds() - 2 * self._get_tolerance_seconds()
+        for peer in peers.channel_peers:
+            for slot in range(replica.alliance.topology.regions[peer].replica_count):
+                if slot != peers.get_leader_slot(peer):
+                    groups[peer, slot] = peer
+                elif peers.get_contact_seconds(peer) < silence_time:
+                    groups[peer, slot] = peer + MAX_REGION_COUNT
+        if (region := replica.machine.region) in impaired_regions:
+            groups |= dict.fromkeys(self._list_gateways(), region + MAX_REGION_COUNT)
+        return groups
+
     def _start_comparison(self, impaired_regions: list[int]) -> None:
         replica, host = self._replica, self._host
-        regions = replica.alliance.topology.regions
-        group_by_target = {
-            (peer, slot): peer + MAX_REGION_COUNT * (slot == replica.peers.get_leader_slot(peer))
-            for peer in replica.peers.channel_peers
-            for slot in range(regions[peer].replica_count)
-        } | dict.fromkeys(self._list_gateways(), replica.machine.region + MAX_REGION_COUNT)
+        group_by_target = self._select_targets(impaired_regions)
         targets = list(group_by_target)
         comparison = _Comparison(
             replica.raft.term,
             np.array(list(group_by_target.values()), np.int64),
             impaired_regions,
-            Probe(host, targets),
+            Probe(host, targets, self._get_tolerance_seconds() / 2),
             {},
         )
         # After a growth, the log may have members that an old manifest lacks.
@@ -220,7 +230,7 @@ class PathComparison:
         tolerance_seconds = self._get_tolerance_seconds()
         previous_advantages, self._advantage_by_slot = self._advantage_by_slot, {}
         # A busy loop sends and reads its pings late, and so would a successor's.
-        if comparison.term == raft.term and probe.max_lag_seconds < tolerance_seconds / 2:
+        if comparison.term == raft.term and not probe.is_lagging:
             for slot, round_trips in comparison.round_trips_by_slot.items():
                 if advantage := compute_advantage(
                     probe.round_trips,
