@@ -45,6 +45,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A spare connection for the first lost packet](spare-connection.md)
 - [Resending only what changed](incremental-resend.md)
 - [How long a shift waits for its votes](vote-timeouts.md)
+- [Limit schedules and caps](limit-schedules.md)
 
 ## The request path's speed
 
@@ -74,6 +75,11 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [An index for the search of old shifts](row-search.md)
 - [What limits the throughput of one machine](saturation.md)
 - [What a takeover costs](takeover-cost.md)
+- [The tenth minute](aged-store.md)
+- [The busiest leader in batches](batch-roofline.md)
+- [Timeouts and curtailments in the compiled stage](compiled-commands.md)
+- [A replica's memory](replica-memory.md)
+- [The compiled data plane on separate machines](separate-machines-0.5.0.md)
 
 ## Gateways and clients
 
@@ -89,6 +95,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [The gateway in the engine](gateway-engine.md)
 - [Repeats at the gateway](gateway-repeats.md)
 - [A gateway proves its key](key-proofs.md)
+- [Bookable power by route](bookable-power.md)
 
 ## Replication
 
@@ -111,6 +118,8 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Learners: moving a replica, and growing a region](learners.md)
 - [One durable write for each commit](one-durable-write.md)
 - [Raft's steady state in kernels](raft-kernels.md)
+- [Elections on starved cores](overload-elections.md)
+- [A standby in another region](standby.md)
 
 ## Training and privacy
 
@@ -131,6 +140,9 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Declared privacy IDs](privacy-ids.md)
 - [What a round can prove about an operator or an aggregator](round-attribution.md)
 - [Training time that does not depend on the sample](sample-independent-training.md)
+- [A committee of key holders for 32 operators](key-committee.md)
+- [Operators that do not train](line-owners.md)
+- [Training after every clock was ahead](round-offset.md)
 
 ## Sites and the policy
 
@@ -148,6 +160,8 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A revocation rewrote past setpoints](site-past-setpoints.md)
 - [Telling a site that another program changed its shifts](site-shift-events.md)
 - [A site's time from two of three clocks](site-time.md)
+- [Setpoints that equipment can follow](equipment-constraints.md)
+- [Fleets](fleets.md)
 
 ## Operations and checks
 
