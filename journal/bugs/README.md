@@ -184,6 +184,7 @@ A timer was adapted to one fault and delayed the reaction to another, or a membe
 - [A region stopped if a replica stalled during another one's planned stop](replication/stall-during-planned-stop.md)
 - [Stalls make decisions late](replication/stalls.md)
 - [A leader that its clients could not reach kept leading](replication/unreachable-leader-keeps-leading.md)
+- [A leader stopped reading its input after it had offered a snapshot](replication/leader-stops-reading-during-transfer.md)
 - [A region stops if its leader fails while a wiped replica refills](replication/wipe-then-leader-loss-stops-region.md)
 
 ## Gateways and HTTP

@@ -288,3 +288,16 @@ def test_save_that_awaits_a_transfer_leaves_the_steps_to_the_kernels() -> None:
 
     assert leader.raft.snapshot_index == snapshot_index
     scenario.run_until(lambda: leader.raft.snapshot_index > snapshot_index)
+
+
+def test_member_that_catches_up_leaves_its_idle_steps_to_the_kernels() -> None:
+    scenario = create_idle_scenario()
+    _, wiped, _ = scenario.list_nodes_leader_first()
+    scenario.network.should_hold = lambda packet: isinstance(packet.message, ChunkResponse)
+    wiped.wipe_disk()
+    wiped.start()
+    scenario.run_until(lambda: scenario.network.held_packets)
+
+    scenario.run_until(lambda: not wiped.raft.state.step.needs_control, 0.1)
+
+    assert wiped.raft.is_recovering

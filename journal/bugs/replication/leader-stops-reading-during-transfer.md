@@ -7,6 +7,6 @@
   believed it resumed and did not read it either. The loop also ran without sleeping.
 - **Evidence.** `ss` showed unread bytes on the leader's five input connections, while it answered `/status` and committed its periodic entries.
 - **Wrong guesses.** The delay proxy, a reused endpoint index, and a stalled disk.
-- **Fix.** The engine takes the flag from every step, and a waiting save no longer asks for the control phase.
-- **What remains.** The loop of a recovering member or a candidate still does not sleep, since `is_settled` is false. That costs a core while it catches up.
+- **Fix.** The engine takes the flag from every step, and neither a waiting save nor a member that catches up asks for the control phase.
+- **What remains.** The loop of a candidate, or of a member whose `Rejoin` is not committed, still does not sleep.
 - **Tests.** `tests/transport/test_engine.py::test_step_that_always_needs_python_resumes_the_input`, `tests/raft/test_transfer.py::test_save_that_awaits_a_transfer_leaves_the_steps_to_the_kernels`.

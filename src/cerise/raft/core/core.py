@@ -190,7 +190,7 @@ class RaftCore:
         return not (
             self.campaign is not None
             or self._pending_vote is not None
-            or (self.state.is_recovering and not self.state.is_learner)
+            or self._awaits_rejoin()
             or self.state.hard_state.disk_state is DiskState.FORCED
             or (self.leader is not None and self.leader.is_resigning)
         )
@@ -291,6 +291,11 @@ class RaftCore:
     def step_down(self) -> None:
         self._abandon_role()
         self._restart_election_timer()
+
+    def _awaits_rejoin(self) -> bool:
+        """Whether only a write or a commit, which the kernels take, delays the recovery's end."""
+        state = self.state
+        return state.is_recovering and state.log.is_admitted(state.slot, state.incarnation_id)
 
     def _handle_election_timeout(self) -> None:
         state = self.state
