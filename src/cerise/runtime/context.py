@@ -30,6 +30,7 @@ from cerise.identity.authority import verify_first_manifest
 from cerise.identity.keys import compute_key_fingerprint, load_signing_key, load_tls_key
 from cerise.identity.tls import NodeTls, get_node_identity
 from cerise.runtime.boot_clock import get_boot_seconds
+from cerise.runtime.logs import drain_logs
 from cerise.transport import Connection, Router
 from cerise.transport.addresses import ALL_ADDRESSES, is_ip_address
 
@@ -179,6 +180,7 @@ class NodeContext:
         """
         if not self.stop_event.is_set():
             self.logger.info("node_restarting")
+            drain_logs()
             os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 
     def set_readiness(self, is_ready: Callable[[], bool]) -> None:

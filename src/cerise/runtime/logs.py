@@ -16,6 +16,7 @@ from cerise.errors import InputError
 _LEVEL_NAMES = ("debug", "info", "warning", "error")
 _MAX_QUEUED_LINE_COUNT = 10_000
 _DRAIN_TIMEOUT_SECONDS = 1.0
+_writers: list["_LineWriter"] = []
 
 
 class _LineWriter:
@@ -28,7 +29,7 @@ class _LineWriter:
         self._lines: queue.SimpleQueue[str | None] = queue.SimpleQueue()
         self._thread = threading.Thread(target=self._write_lines, name="log", daemon=True)
         self._thread.start()
-        atexit.register(self._drain_lines)
+        _writers.append(self)
 
     def write(self, text: str) -> None:
         if self._lines.qsize() < _MAX_QUEUED_LINE_COUNT:
@@ -44,9 +45,16 @@ class _LineWriter:
                 while data:
                     data = data[os.write(sys.stderr.fileno(), data) :]
 
-    def _drain_lines(self) -> None:
+    def drain_lines(self) -> None:
         self._lines.put(None)
         self._thread.join(_DRAIN_TIMEOUT_SECONDS)
+
+
+@atexit.register
+def drain_logs() -> None:
+    """Write the queued lines, and no later ones. Call it before the process is replaced."""
+    for writer in _writers:
+        writer.drain_lines()
 
 
 def configure_logging(node_name: str) -> None:
