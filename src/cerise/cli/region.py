@@ -164,8 +164,8 @@ def _format_plan(region_name: str, plan: RecoveryPlan) -> str:
         )
     if plan.unreachable_names:
         lines.append(
-            f"No answer from {', '.join(plan.unreachable_names)}. The new group needs every "
-            "replica, so start or replace them."
+            f"No answer from {', '.join(plan.unreachable_names)}, which may have a better "
+            "copy. Start or replace them."
         )
     return "\n".join(lines)
 
