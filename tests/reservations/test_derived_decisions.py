@@ -512,6 +512,8 @@ def test_repeated_prepare_does_not_turn_a_no_vote_into_a_hold():
     north.submit(request)
     north.send_to(transit)
     transit.commit(changes=[create_change(SetLimit, 4, limit_kw=1000)])
+    # North gets the request for a resend, but not yet the vote.
+    north.commit(chunks=[transit.create_chunk(north, max_message_count=1)])
     north.run_bulk_work()
     for participant in (destination, transit):
         exchange_vote(north, participant)
