@@ -100,6 +100,7 @@ class SimulatedNode:
             confirm_by_readings=lambda _now, _readings: None,
         )
         self.snapshot_store = SimpleNamespace()
+        self.core = SimpleNamespace(is_failing_over=lambda _now: False)
         self.replica = Replica(alliance, region, self, self)
         self.call_later(0, "callbacks", self.replica.handle_leadership_change)
         loop.call_later(entry_seconds * region / 6, self._propose_entry)
