@@ -210,13 +210,13 @@ def test_queue_under_overload_does_not_raise_the_target():
     assert window.target_seconds == pytest.approx(0.1)
 
 
-def test_window_covers_most_of_the_deadline_until_requests_are_shed():
+def test_window_covers_a_stall_at_the_sustained_rate_until_requests_are_shed():
     dispatcher = ScriptedDispatcher()
     window = dispatcher.window
     run_window(window, 0, 1, latency_seconds=0.04)
 
     run_window(window, 1, 0.3, latency_seconds=0.09)
-    assert dispatcher.admission_limit == pytest.approx(1500 + REGION_HEADROOM, rel=0.01)
+    assert dispatcher.admission_limit == pytest.approx(1600 + REGION_HEADROOM, rel=0.01)
     window.has_shed = True
     run_window(window, 1.3, 0.1, latency_seconds=0.09)
     assert dispatcher.admission_limit < REGION_HEADROOM / 3

@@ -43,10 +43,13 @@ _QUEUE_SECONDS = 0.04
 _SAMPLE_SECONDS = 0.1
 _MIN_SAMPLE_RESPONSE_COUNT = 50
 _SAMPLE_COUNT = 50
-# The limit is higher unless requests are shed and decisions take this share of the target. One
-# rejection pauses a site for long, so a queue that still meets the deadline must cause none.
+# While no decision takes this share of the target, little is queued, so the limit is higher.
 _FAST_TARGET_SHARE = 0.7
 _FAST_FACTOR = 1.5
+# Near saturation decisions are never fast, but a short stall must not pause the sites. So until a
+# request is shed, the limit also covers this share of the target at the rate of the last period.
+_STALL_TARGET_SHARE = 0.6
+_SUSTAINED_SECONDS = 0.4
 # A slower decision does not count as throughput, or fast routes would hide a saturated one.
 _CONGESTED_TARGET_FACTOR = 1.3
 _MAX_CONGESTED_DEADLINE_SHARE = 0.9
@@ -93,6 +96,10 @@ WINDOW_DTYPE = np.dtype(
         ("delay_start_time", "<f8"),
         ("peak_rate", "<f8"),
         ("peak_time", "<f8"),
+        # The throughput of the last whole period of _SUSTAINED_SECONDS, and the one in progress.
+        ("sustained_rate", "<f8"),
+        ("period_start_time", "<f8"),
+        ("period_decision_count", "<i8"),
         # A ring of the decisions in each part of _RATE_SECONDS, its newest part, and its sum.
         ("bucket_counts", "<i8", (_RATE_BUCKET_COUNT,)),
         ("bucket_number", "<i8"),
@@ -159,18 +166,21 @@ def _update_limits(window: Window, now: float) -> None:
     seconds, headroom = window.target_seconds, REGION_HEADROOM
     if now >= window.failover_end_time:
         window.failover_limit = 0.0
-    if now - min(window.slow_time, window.shed_time) > _OVERLOAD_MEMORY_SECONDS:
+    stall_count = 0.0
+    if now - window.slow_time > _OVERLOAD_MEMORY_SECONDS:
         seconds *= _FAST_FACTOR
-    else:
+    elif now - window.shed_time < _OVERLOAD_MEMORY_SECONDS:
         headroom = _OVERLOADED_HEADROOM
         if now - window.late_time < _RATE_SECONDS:
             seconds -= _SHEDDING_MARGIN_SECONDS
+    else:
+        stall_count = window.sustained_rate * _STALL_TARGET_SHARE * seconds
     max_limit = math.inf
     if is_saturated:
         delay_seconds = max(window.socket_delay_seconds, _MIN_DELAY_SECONDS)
         share = (TARGET_DELAY_SECONDS / delay_seconds) ** _DELAY_EXPONENT
         max_limit = window.peak_rate * window.usual_latency_seconds * share
-    _set_limits(window, seconds, headroom / window.gateway_count, max_limit)
+    _set_limits(window, seconds, headroom / window.gateway_count + stall_count, max_limit)
 
 
 @compile_checked_subroutine
@@ -216,6 +226,11 @@ def _count_decisions(window: Window, count: int, now: float) -> None:
     window.bucket_number = number
     window.bucket_counts[number % _RATE_BUCKET_COUNT] += count
     window.decision_count += count
+    seconds = now - window.period_start_time
+    if seconds >= _SUSTAINED_SECONDS:
+        window.sustained_rate = window.period_decision_count / seconds
+        window.period_start_time, window.period_decision_count = now, 0
+    window.period_decision_count += count
 
 
 @compile_checked_kernel
