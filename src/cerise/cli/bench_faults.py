@@ -99,9 +99,7 @@ _check_times_option = click.option(
 @click.option(
     "--sinks", "has_sinks", is_flag=True, help="Offer a sink in each region, and book it."
 )
-@click.option(
-    "--fleets", "has_fleets", is_flag=True, help="The client library's sites use fleet tokens."
-)
+@click.option("--fleets", "has_fleets", is_flag=True, help="Put 40% of the sites in fleets.")
 @click.option(
     "--record",
     "record_directory",

@@ -74,16 +74,11 @@ def _plan_load(
         first_site=_FIRST_SITE_INDEX + options.window_index * MAX_SITE_COUNT,
         is_flexible=options.is_flexible,
         sink_name=options.sink_name,
+        has_fleets=options.has_fleets,
     )
     count = min(math.ceil(options.rate / _GENERATOR_RATE), options.site_count // region_count)
     return [
-        GeneratorPlan(
-            str(cluster_directory),
-            str(directory / f"load-{each.index}"),
-            each,
-            workload,
-            has_fleets=options.has_fleets and each.uses_library,
-        )
+        GeneratorPlan(str(cluster_directory), str(directory / f"load-{each.index}"), each, workload)
         for each in split_workload(workload, region_count, count)
     ]
 

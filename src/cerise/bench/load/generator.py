@@ -70,8 +70,10 @@ class GeneratorPlan(msgspec.Struct, frozen=True):
     retries_overload: bool = True
     # The sites of the operators with a lower index ignore pauses and have no retry budget.
     careless_operator_count: int = 0
-    # The sites of one operator in one region share a token. Only for the client library.
-    has_fleets: bool = False
+
+    @property
+    def has_fleets(self) -> bool:
+        return bool(self.workload and self.workload.has_fleets and self.partition.uses_library)
 
     @property
     def sink_name(self) -> str | None:

@@ -30,6 +30,7 @@ _MAX_SMALL_POWER_KW = 500
 _MAX_DELAY_INTERVALS = 288
 # The share of the sites that are an AsyncClient, and what their one process may send in a second.
 _LIBRARY_SHARE = 0.01
+_FLEET_SHARE = 0.4
 _MAX_LIBRARY_MESSAGE_RATE = 500
 _MAX_LIBRARY_REQUEST_RATE = 2000
 # The store is filled at this rate, in messages of this size.
@@ -93,6 +94,8 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     flood_rate: float = 0.0
     # The sink that requests without alternatives name, in every destination.
     sink_name: str | None = None
+    # More sites use the client library, and those of one operator and region share a token.
+    has_fleets: bool = False
 
     @property
     def flood_request_count(self) -> int:
@@ -130,7 +133,8 @@ def split_workload(workload: Workload, region_count: int, generator_count: int) 
     sites = workload.first_site + np.arange(workload.site_count)
     total_count = round(workload.request_count / workload.batch_size)
     has_spare_sites = workload.site_count // region_count > 3 * generator_count
-    library_group_count = max(1, int(groups[-1] * _LIBRARY_SHARE)) * has_spare_sites
+    share = _FLEET_SHARE if workload.has_fleets else _LIBRARY_SHARE
+    library_group_count = max(1, int(groups[-1] * share)) * has_spare_sites
     is_library = groups < library_group_count
     max_rate = min(_MAX_LIBRARY_MESSAGE_RATE * workload.batch_size, _MAX_LIBRARY_REQUEST_RATE)
     library_count = int(total_count * min(is_library.mean(), max_rate / workload.rate))
