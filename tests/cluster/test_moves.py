@@ -170,19 +170,28 @@ def test_running_replica_moves_after_a_cancelled_move(tmp_path):
             )
 
 
-def test_region_serves_without_a_replica_that_is_lost_during_the_handover(tmp_path):
+def test_region_serves_without_a_replica_that_is_lost_during_the_handover(tmp_path, monkeypatch):
+    # After either timeout, the command would reinstate the old replica instead.
+    monkeypatch.setattr(moving, "_FINAL_ENTRIES_TIMEOUT_SECONDS", 60)
+    monkeypatch.setattr("cerise.cluster.region_access._CALL_TIMEOUT_SECONDS", 60)
     with run_cluster(tmp_path / "grid", TOPOLOGY, [Role.REPLICA]) as cluster:
         directory, path = ClusterDirectory(cluster.path), tmp_path / "new"
         begin_move(cluster, path)
         publish_directory(cluster.path)
         with LocalCluster(path) as machine:
             machine.start_node(NAME)
-            wait_until(lambda: cluster.wait_for_leader(0) != NAME)
-            moving.set_retired(RegionAccess(directory, 0), *cluster.alliance.moves, is_retired=True)
-            (lost_name,) = {"north-replica-0", "north-replica-2"} - {cluster.wait_for_leader(0)}
-            cluster.kill_node(lost_name)
+            access = RegionAccess(directory, 0)
+            moving.set_retired(access, *access.alliance.moves, is_retired=True)
+            nodes = access.alliance.get_node(NAME), *access.alliance.learners
 
-            run_cerise("member", "move", NAME, "--cluster", cluster.path, "--wait", "60s")
+            def is_successor_current():
+                old, new = map(access.fetch_statuses(nodes).get, nodes)
+                return old and new and new.position >= old.position
+
+            wait_until(is_successor_current)
+            cluster.kill_node("north-replica-2")
+
+            moving.finish_move(directory, NAME, 60, print)
 
             applied_index = machine.get_node_status(NAME)["applied_index"]
             wait_until(lambda: machine.get_node_status(NAME)["applied_index"] > applied_index + 1)
