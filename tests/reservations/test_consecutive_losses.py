@@ -111,6 +111,8 @@ def test_timeout_on_a_rolled_back_disk_is_not_resent_to_a_participant_that_holds
     north.machine.recovery.halt()
 
     force_recovery(north, north.take_snapshot())
+    # A resend waits for the peer's request.
+    grid.exchange_messages()
     north.run_bulk_work()
     finish_rebuild(grid)
 

@@ -22,6 +22,13 @@ from tests.site.test_workload import START, HourlyWorkload, create_job, decide_h
 FLAT_PRICES = np.full(24, 50.0)
 
 
+@pytest.fixture(autouse=True)
+def extend_solver_timeouts(monkeypatch):
+    """Otherwise the machine's load would decide which plan is found."""
+    monkeypatch.setattr(switching, "_TIMEOUT_SECONDS", 60)
+    monkeypatch.setattr("cerise.site.run_planner._SEARCH_SECONDS", 60)
+
+
 def create_van(name, energy_kwh, release, deadline, min_power_kw=4.1, min_run_minutes=30, **fields):
     job = create_job(name, energy_kwh, fields.pop("max_power_kw", 11), release, deadline)
     return replace(job, min_power_kw=min_power_kw, min_run_minutes=min_run_minutes, **fields)

@@ -259,5 +259,7 @@ async def test_correction_ends_the_skew_although_the_region_reports_no_time(harn
         await harness.post_jobs(harness.create_job(0, 600))
 
         # A clock step credits whole seconds, so the job may have had one more.
-        booked_kws = sum(kw * (end - start) for kw, start, end in await harness.list_bookings())
+        bookings = await harness.list_bookings()
+        assert all(kw <= 2000 and 0 <= start < end <= 600 for kw, start, end in bookings), bookings
+        booked_kws = sum(kw * (end - start) for kw, start, end in bookings)
         assert 2000 * 598 <= booked_kws <= 2000 * 600
