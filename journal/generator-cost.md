@@ -46,6 +46,7 @@ which the client library's process sends late. It now covers timed requests only
 
 **The aim of half of a gateway's cost is missed.** At 200,000 a second on 32 cores, the generators used 7.6 cores and the gateways 8.1.
 Both make the same system and TLS calls for each request, and those are most of the cost. A generator in C (considered) would make them too.
+[Single requests](single-requests.md#roofline) has their limit.
 
 ## Where the client's rules are
 `SiteSession.get_direct_link` says where a request may go without the session, and its `Throttle` until when it is paused.
