@@ -31,8 +31,8 @@ A destination used to guard no capacity, so it could vote yes while it was rebui
 6. A new interface counts the stored shifts, and its initial limit is a cap. So does a sink that is created during a rebuild, or after an inexact recovery.
 7. A region takes no offer during a cold start or a rebuild, because it may lack the bookings that fix a price.
 
-Each rule was removed once, except that of offers in a rebuild and the recounts, which have direct tests. Simulator scripts fail without the guard of rule 1,
-without rule 2, and without the copies of an interface's limit. Unit tests fail without rule 3, rule 4 and the expiry. Nothing failed without the guard against a
+Each rule was removed once, except the recounts, which have direct tests, and the offers in a rebuild, which share the guard of all line changes. Simulator scripts fail without the guard of rule 1,
+without rule 2, and without the copies of an interface's limit. Unit tests fail without rule 3, rule 4, the expiry and the guard of a cold start. Nothing failed without the guard against a
 repeated prepare or without rule 5, so each got a test. The existing test of a transit region's repeated prepare passed without its rule too, because a resend now waits for a request. It is repaired.
 
 ## Results
@@ -41,6 +41,7 @@ repeated prepare or without rule 5, so each got a test. The existing test of a t
 | --- | --- |
 | `region-loss-counters`, 240 seeds, 518 recoveries | No failure |
 | `bench faults --sinks` with four interfaces and longer timers: 30 kinds of fault, three of them recoveries | 32,213 interface and 8,722 sink grants, 1,061 and 144 refusals, 700 settlement rows. One `export_changed`, see below |
+| The same with recoveries from an empty disk, a backup and a survivor, three mass curtailments and three kills | 13,923 and 3,450 grants, 548 and 122 refusals. No violation |
 | A client of 0.4.0 against a cluster with both | It lists lines, events and exports, and reads an interface's refusal as `capacity` of the line. A sink's refusal, which it cannot request, has no reason |
 | Applying requests that use neither, in ns for each record | 160 before and 154 after interfaces; 150 before and 152 after sinks |
 

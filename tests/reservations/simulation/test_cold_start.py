@@ -9,10 +9,12 @@ from cerise.protocol.control import (
     AcknowledgeSite,
     AttestStopped,
     ListLines,
+    OfferSink,
     ScanShifts,
     SetLimit,
     ShiftFilter,
 )
+from cerise.protocol.sink_names import compute_counter
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS
 from cerise.reservations.node.control_service import get_status
 from cerise.reservations.node.metrics import describe_replica
@@ -458,3 +460,17 @@ def test_old_manifest_hides_no_region_from_the_quorum(monkeypatch, region_count,
     restart_regions(grid, CENTRAL)
 
     assert get_rejection_cause(grid) == expected_cause
+
+
+def test_offer_waits_for_the_bookings_that_may_fix_its_price():
+    grid = SimulatedGrid(0)
+    fields = {"name": "hall", "limit_kw": 1, "price": 1, "caller_index": 0}
+    offer = create_change(OfferSink, compute_counter("hall"), **fields)
+    cut_off_central(grid, NORTH)
+    restart_regions(grid, CENTRAL)
+
+    assert isinstance(call_leader(grid, offer), UnavailableError)
+
+    grid.simulation.network.heal()
+    grid.simulation.run_for(2)
+    assert call_leader(grid, offer).status == "applied"
