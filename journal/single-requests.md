@@ -35,6 +35,7 @@ So a site hears as often as before, a site with one request does not wait, and t
 
 The price is a p99 of about 100 ms above 12,000 requests a second at one gateway, which is over twice the busiest one's share of the rated load. The second row shows
 that receipts add two thirds once decisions take over 50 ms. This change was not run alone on the dedicated machine.
+**A mistake:** the wait first scaled with `deadline_ms` alone. `benchmarks/gateway_cost.py`, whose deadline is long, showed a p99 of 275 ms. It now ends at an age of 100 ms at most.
 
 ## What failed next was admission
 With that change the machine carried the load, but most runs rejected 2 to 4% of it, all in the busiest region, in episodes of 1 to 1.5 s. Each variant ran once, in this order, on one machine:

@@ -52,9 +52,9 @@ class Gateway:
         return step_count / 1000
 
 
-def simulate_sites(rate, leader_ms, site_count=750, duration_ms=1000):
+def simulate_sites(rate, leader_ms, site_count=750, duration_ms=1000, deadline_seconds=0.2):
     """Send Poisson requests. Return the time, site and request ages in ms of each write."""
-    dispatcher, generator = ScriptedDispatcher(), np.random.default_rng(0)
+    dispatcher, generator = ScriptedDispatcher(0, deadline_seconds), np.random.default_rng(0)
     dispatcher.connect_leader(pytest.fail)
     senders = [Sender(site_key, pytest.fail) for site_key in range(site_count)]
     for sender in senders:
@@ -117,6 +117,12 @@ def test_busy_site_gets_few_writes_but_no_late_answer_and_no_silence(leader_ms):
         silence_ms = min(time_ms - last_write_ms.get(site, 0), max(each, default=0))
         assert silence_ms <= RECEIPT_INTERVAL_MS + 1000 * responses.TICK_SECONDS
         last_write_ms[site] = time_ms
+
+
+def test_long_deadline_does_not_prolong_the_wait():
+    writes = simulate_sites(rate=30_000, leader_ms=40, duration_ms=500, deadline_seconds=5.0)
+
+    assert max(max(ages_ms) for _, _, ages_ms in writes) <= 100
 
 
 def test_answer_to_the_only_open_request_of_a_site_waits_at_most_8_ms():

@@ -38,7 +38,8 @@ _MAX_FLUSH_INTERVAL_SECONDS = 0.004
 # How long an answer may wait for others to the same site. It is within the deadline's margin.
 _MAX_COALESCING_SECONDS = 0.008
 _COALESCING_DEADLINE_SHARE = 0.04
-# If that saves too few writes, it may wait for the site's next answers until this share.
+# If that saves too few writes, it may wait for the site's next answers until this age.
+_MAX_DEFERRAL_AGE_SECONDS = 0.1
 _DEFERRAL_DEADLINE_SHARE = 0.5
 # How often Python reads the region's time from the leader's announcements.
 _ANNOUNCEMENT_SECONDS = 0.25
@@ -186,7 +187,9 @@ def _create_states(region_index: int, deadline_seconds: float) -> Any:
     states["max_coalescing_seconds"] = min(
         deadline_seconds * _COALESCING_DEADLINE_SHARE, _MAX_COALESCING_SECONDS
     )
-    states["max_deferral_age_seconds"] = deadline_seconds * _DEFERRAL_DEADLINE_SHARE
+    states["max_deferral_age_seconds"] = min(
+        deadline_seconds * _DEFERRAL_DEADLINE_SHARE, _MAX_DEFERRAL_AGE_SECONDS
+    )
     timers = derive_failover_timers(round(1000 * deadline_seconds))
     states["receipt_seconds"] = timers.receipt_seconds
     states["budget_seconds"] = MAX_SITE_BURST / admission.SITE_REQUESTS_PER_SECOND
