@@ -102,3 +102,32 @@ and the same six machines cut off in turn:
 It does remove the discovery, but that is now only 50 ms, and it does nothing for the election. Its doubled load made stalls
 without a fault worse, in the quieter of the two runs. It also halves what a gateway can carry. The merge is in Python, so a
 compiled one would narrow the difference.
+
+## Details for maintainers
+
+**The Python client's rules in full.**
+
+1. **Connect twice.** Put the region's gateways in a random order. Stay connected to the first that works, and to the
+   next on another `host`. Send RECEIPT and PING on both, and requests on the first. A connection's
+   *round trip* is the shortest time in which it has replied to HELLO or PING, at most `receipt_interval_ms` (50).
+2. **Detect silence.** While it has outstanding requests and a leader, a gateway sends a response or a RECEIPT in every
+   receipt interval. A slow decision is no reason to repeat. A connection is **silent** in these cases:
+
+   | Case | Timeout |
+   | --- | --- |
+   | It has outstanding requests, and no frame has arrived since the last one or since it had none | 1.6 receipt intervals and a round trip |
+   | TCP has acknowledged nothing since a request was sent (on Linux, `tcpi_unacked` and `tcpi_last_ack_recv`) | A receipt interval, at least 50 ms, and a round trip |
+   | PING has no reply | 1 s |
+   | A response is `no_leader` | At once |
+
+3. **Repeat.** When a connection is silent or closes, repeat its requests on the other, and send new ones there.
+   Keep a silent one open, and take the first final response from either. If both are
+   silent, send new requests on the one that had a frame last. Unless TCP's acknowledgement is missing,
+   repeat for silence at most five times in a row, then once in 2 s, and not on a silent connection with outstanding requests. After a close or a response that
+   is not final, wait 2.5 to 5 ms, and twice as long each further time, up to 500 ms.
+4. **Probe.** PING an idle connection every 5 to 10 s, and a silent one every second. A reply, a RECEIPT or a decision
+   ends the silence, but prefer the other connection for a random 1 to 10 s more. Close a silent
+   connection after 10 s without a frame, or after 2.8 s if it has outstanding requests.
+5. **Reconnect slowly.** While one connection works, wait a random 1 to 10 s before each attempt to replace the other. If both are
+   silent, wait 1 to 2 s before opening a third. Try an earlier gateway again after 4 to 40 s, or all sites end up on the same gateways.
+6. **Leave a stopping gateway.** After GOAWAY, move to another connection as soon as one is open. Close the old one once it is idle.

@@ -74,3 +74,10 @@ The test of region counts had passed only because its setup broke the peer's str
 - A confirming peer that has itself lost its disks, or was rolled back, knows less. That is an overlap of two losses.
 - A copy from before the activation of version 6, with its old manifest, starts under version 5.
 - A shift that only unreachable peers store is found when they return, not at the confirmation. Its region then halts.
+
+## Details for maintainers
+
+**What a region serves during a cold start.** After a power loss a region cannot tell whether its disks are old copies. So it rejects requests with `rebuilding`, grants no line and serves no listings, exports, acknowledgements or attestations until
+every other region has confirmed its streams, or an administrator resumes it. Its leader shows `rejection_cause: cold_start` and the `awaited_regions` meanwhile.
+It takes limits, closures and quotas, which stay `pending`. At the end it accepts each undecided shift that has every vote, however late, since its site may have been told so.
+A site that saw `unknown` pays for that shift until it cancels it.

@@ -84,3 +84,22 @@ whole loop in `benchmarks/leader_cost.py` took 1,379 and 1,292 ns for each reque
 while a bit must be read before anything can be prefetched.
 
 On a less busy machine that loop took 1,040 ns, without Raft and sockets. Applying is a third of it; proposing and delivering are most of the rest.
+
+## Details for maintainers
+
+**The layout of an entry.** An entry is a header of 88 bytes, followed by sections in any order. `reservations/entry/layout.py` has the fields, which are little-endian. The first byte
+is 0xC1 and the second is the version. Before version 6, an entry is a MessagePack array that starts with its version (`reservations/legacy/entries.py`).
+
+A section has its kind, its subject, a command and the size of its data in 8 bytes. A prefix and the data follow, padded to a multiple of 8 bytes.
+Sections are applied by kind, and those of one kind in their order.
+
+| Kind | Subject | Prefix | Data |
+| --- | --- | --- | --- |
+| 0, hint | Line direction | | Runs of free capacity |
+| 1, stored rows | | The timestamp of the read | Rows, possibly packed |
+| 2, resumption | Peer | Two epochs | The sequences of earlier deferred messages |
+| 3, deferrals | Peer, at most once | | The ascending sequences of the messages that wait for their rows |
+| 4, chunk | Peer | Two epochs, four sequences and the running hash | Messages, possibly packed |
+| 5, commands | The shifts' source | | Keys |
+| 6, rare content, at most once | | | MessagePack: the configuration, further commands, line changes and invalid changes |
+| 7, requests | | | Requests, possibly packed |

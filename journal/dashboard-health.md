@@ -27,3 +27,23 @@ gateway, and not the slow region.
 The dashboard verifies a token against its manifest, which may lack a revocation. While every gateway was down it showed the topology and the nodes'
 states to such a token. It now answers 503 with "no gateway is reachable" until a gateway has accepted that token in this process. An open page keeps
 showing an outage in full. A token that is revoked during the outage stays usable until a gateway returns.
+
+## Details for maintainers
+
+**The states of the banner.** A node behind a firewall shows as `unreachable`.
+
+It reads every gateway, and its p99 covers all of their answers. The banner names each node with a fault:
+
+| State | Meaning |
+| --- | --- |
+| `down` | The node refuses connections, or does not complete a handshake |
+| `not answering` | The node completes a handshake, but does not report its status |
+| `cut off from …` | The gateway cannot reach its replicas, its leader or a follower. Or the replica does not hear from its region's leader |
+| `without a lease` | The gateway serves only health, because most of its replicas have not confirmed its revoked tokens |
+| `low on disk` | The replica, aggregator or operator is below `min_free_disk_mib` |
+| `refusing your token` | The gateway refuses a token that another in its region accepts |
+
+The banner and the map also show, for 15 s, each gateway whose requests time out, get no decision or are rejected for overload or a missing leader.
+A region that turns every request away is an outage. If it needs a command, the banner names it.
+
+A token reads nothing until a gateway has accepted it. Once the cluster has refused it, so does the dashboard, until every region accepts it.

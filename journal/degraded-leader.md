@@ -69,3 +69,13 @@ Considered: gateways that tell the followers of a silent leader. It needs a new 
 - A processor that is merely slower, or steal time that the guest books as CPU time, looks like overload.
 - Slow reads of sealed rows on the leader's disk move nothing. Followers read none, so there is nothing to compare.
 - The stalling machine's gateway stays in use while it answers within the sites' timeouts.
+
+## Details for maintainers
+
+**When a leader hands over.**
+
+- The leader's machine is stopped for over a fifth of the time, as by a busy host. Waiting for a core takes 30%: It hands over within about half a second, to a follower that is stopped for under 8% and writes as fast as the majority. A leader that is only overloaded stays, and so does one whose processor is merely slower
+- The leader loses packets to or from another region, or is cut off from its leader or from all gateways: All members ping those nodes, and it hands over to a follower that loses none and is no worse toward any others. That takes about half a second at total loss, and 1 to 2 s at 20%
+- The fault follows the leadership: A member that has handed over for stops or loss is no successor in such a handover for 30 s
+- The leader has a corrupt sealed file, or cannot write one: It hands over to a follower without such a fault
+- A leader lacks such connections from its start, or an aggregator those to 10 operators: It hands over within about 5 s, if a follower has them, and more in total

@@ -17,3 +17,9 @@ A repeated `fdatasync` succeeds after a failed one, because Linux has marked the
 attempt reads what the disk has.
 
 A disk error of over 5 s on most replicas at once still stops the region. The files are kept, and a [recovery](../docs/operations.md) loses no answer.
+
+## Details for maintainers
+
+**The rule.**
+
+- A read fails at a start: A disk error that lasts 5 s counts as corruption. After any other error the process exits, and moves nothing

@@ -145,3 +145,13 @@ An operator's share uses the table that quotas use. A site's needs one row for e
 direction, 4 KiB each, so rows exist only while `site_percent` is set and the site books that far
 ahead. Clients of 0.1.0 refuse an unknown setting but ignore an unknown key of the topology, so every
 later setting is stored under one such key.
+
+## Details for maintainers
+
+**Hints, retries and searches.**
+
+- On a very busy line, hints have only the quotas and site shares with the least left, in at most 512 ranges of intervals for all sites.
+- A `quota` or `capacity` vote names the starts around the chosen one that it excludes too. The source avoids them for 60 s if the site asks again with the same duration and minimum power.
+  The answer is `contended` while other choices remain, then `capacity` if each is full, or else `quota`. Those two rely on a vote over 250 ms old only if the line's hint confirms it. These answers and an acceptance end the retries.
+- If other sources keep taking the earliest free start, the source picks later ones at random.
+- Long searches get about 30% of a leader's time, shared equally by the operators. Those that wait too long are rejected as `overloaded`.

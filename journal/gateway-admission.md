@@ -69,3 +69,22 @@ were refused and the rest rejected. The burst is large
 because the busiest site of a benchmark in batches has several hundred thousand refusals. A limit on all
 requests was considered, and would cap legitimate batches. Accepted shifts of 1 kW remain bounded only by
 the lines and the default share.
+
+## Details for maintainers
+
+**The Python client's rules under overload, in full.**
+
+1. **Pause.** After `overloaded`, pause for a random 1 to 2 times the response's pause, at most 1 s, and prefer the other connection for 1 to 10 s
+   unless it too had one in the last 10 s. If the pause is 0, stay, and pause for 10 ms, or for 100 to 500 ms without a retry budget. If only
+   lookups were rejected, stay, and pause only lookups. When you change connections, send CAPACITY on the new one, and hold requests
+   for 20 ms and a round trip. If it returns, the pause ends.
+2. **Send less.** During a pause, send only new urgent requests, on any connection to the region. Hold another new
+   request if the pause ends within 50 ms, and otherwise report it as `overloaded` without sending it.
+   Repeats wait for the end of the pause. A gateway reads less from a connection that ignores it.
+3. **Limit repeats.** Keep a retry budget of at most 5 frames, to which each new frame adds 0.1. A repeat after a
+   response takes 1, except after `no_leader`. Its delay is 2.5 to 5 ms, and doubles up to 500 ms.
+4. **Give up early.** Repeat a reservation or lookup after `overloaded` only if the budget has 1 and the pause ends within
+   50 ms. A pause of 0 has other causes too, such as a full disk, so up to 500 requests may then wait
+   and be repeated until their timeout.
+5. **Finish what matters.** Never give up an urgent request, or one whose response is not final, because of overload. Without a
+   budget, wait at least 100 to 500 ms before the repeat.

@@ -136,3 +136,17 @@ Variants of eleven of these files and of two real exports found one silent error
 Not solved: a day of 25 hours whose extra hour is numbered 25 but lies after hour 2.
 
 One variant ended with SIGABRT instead of exit code 2. After a malformed row, Arrow releases the Python stream on its own thread, which aborts if the interpreter is finalizing. On the busy machine 4 of 60 runs of `cerise data inspect` aborted. With an exit handler that waits for the release, 0 of 200 did. No test covers it, because a run takes a second and fails only by chance.
+
+## Details for maintainers
+
+**Tables that were added to version 2 of the history store.** The history store keeps version 2 with these additions. A missing table is created when it is needed.
+
+| Table | Content |
+| --- | --- |
+| `registry` | One JSON document: each privacy ID with its former IDs, its series and whether it was declared new; the ledger keys of removed IDs; `may_have_rejoined`; and `site_capacity` |
+| `unconfirmed`, `disjoint`, `indistinct`, `confirmed`, `ledger_names` | What release 0.4.0 reads instead. A load that is in neither of the first two is registered under its ledger name. Each write leaves 0.4.0 one series of each ID to train |
+| `mappings` | One JSON column mapping for each header row. Release 0.4.0 ignores it |
+| `trained_by` | The operator that has trained on the store |
+| `shapes` | Also a window for each day that repeats the previous one |
+| `reindexed` | The start of each 28-day period whose rows in `shapes` were all recomputed to add those windows |
+| `fingerprints` | Also, under a site's name plus a line feed, the hashes of forwarded readings that the site has replaced |

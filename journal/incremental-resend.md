@@ -40,3 +40,11 @@ From an empty disk, a halted log or a disk without commit records, and when the 
 
 ## Checks
 `tests/reservations/test_watermarks.py` has a test for each condition. With all of them removed at once, those 8 tests and 7 of 35 region-loss seeds failed. The simulator sends watermarks every 5 to 200 ms, since its runs are short.
+
+## Details for maintainers
+
+**What is resent.** 2. **They send north its shifts and line changes back,** so they must all be reachable: any of them may alone store an accepted shift. The leader's status names the `awaited_regions`. Meanwhile north rejects every request with
+   `rebuilding`, refuses other regions' shifts through its lines, interfaces and sinks with `line_closed`, and serves no line listings, line changes, events or exports.
+   It passes curtailments on at once, so a site may get one for a shift that it has cancelled. The cancellation stands.
+   They resend only what changed since the copy, at 25 to 55 s for each million shifts or refusals. That is everything for an empty disk, a rolled-back
+   one, or a copy from before an earlier recovery of north or the last but one of another region.

@@ -98,3 +98,13 @@ These runs precede the inherited incarnation.
 - The first runs had a second of late decisions just after a handover. The benchmark deleted the old directory then, which stalled the shared file system.
 - A command that was killed after signing the handover took 30 s when it was repeated. The successor still had the learner's certificate, so nothing could push the
   revision to it. A learner now pulls every second.
+
+## Details for maintainers
+
+**The entries of a growth.** A group grows by three kinds of entry. Each count is in force as soon as a log has it:
+
+| Entry | When | Effect |
+| --- | --- | --- |
+| A `Rejoin` for each of two learners | They have caught up, and every member is healthy and unfenced | Their recovery ends, and their disks are established |
+| The member count, as the ID of slot 8 | Both have recovered | Every quorum needs a majority of the old members and one of all. No member is fenced |
+| The old member count, as the ID of slot 9 | Every old member has the previous entry | A majority of all suffices. Two old disks now find no third member that has missed the growth |

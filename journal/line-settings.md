@@ -93,3 +93,19 @@ A randomized model of four regions with partitions, recoveries from any prefix a
 of the resend. 3,000 seeds with 8,522 recoveries had no violation. Without the wait for a receipt, seeds 16 and 58 lose a limit.
 Sending the settings before every peer has reported caused no violation in 1,500 seeds. The product waits anyway: before then, a region
 with an empty disk would publish the manifest's initial limit, which the model does not have. It has no steps, activation or clocks either.
+
+## Details for maintainers
+
+**Receipts and bounds.** Every region stores the limits, closures, quotas and confirmations of all the others, and the newest 1,000 changes of each direction.
+It answers each change with a receipt, once the change's 5-minute interval has begun on its own clock.
+
+A change is `applied` once the reachable regions, and at least half of all the others, rounded up, have sent that receipt. After 0.45 s, that half is enough.
+Otherwise the answer is `pending`. Until cluster version 6 is active, the others only learn that there was a change, and one is enough.
+
+| For each direction | Bound |
+| --- | --- |
+| Steps of the limit, or of the closure | Each is kept for `retention_seconds` after its end, and at least 21 hours. At 120,000, only single changes that restrict the line or have no end are valid |
+| Changes in the audit trail | 10,000. The oldest are dropped, first those that decide no interval any more. Repeating one of the last 131,072 dropped IDs is an error |
+| Schedules in the audit trail | 50, and 1,024 dropped IDs |
+| Attestations, refused limits | 10,000 each. A recovery forgets the refused limits since its backup |
+| Acknowledgements | 2,000 of each operator, for all directions together |

@@ -65,3 +65,10 @@ repeated that. There were three causes:
 
 The three were not measured alone. One search for all waiting calls of a line was considered. It needs state on the leader, and
 gains nothing where the rows, not the calls, take the time.
+
+## Details for maintainers
+
+**When an attestation stays pending.** An attestation stays `pending` while the source of one of the site's shifts on the line is cut off, since it may have revoked that shift.
+It also waits while only the line's own region has a revocation, which a recovery would lose.
+It covers the shifts that were revoked before its first call. If a late revocation is too close to that call to tell, within the
+60 s by which two regions' clocks can differ, it stays `pending` and lists the shift. Then run the command again, or use a new `change_id`.

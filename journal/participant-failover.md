@@ -38,3 +38,9 @@ The first version took the first leader that a replica heard of for a new one. F
 disk was then refused after 370 ms. Only a leader that replaces a known one counts now.
 
 The source sends to every replica after 35 ms of silence instead of 50, so that the prepares are there when the shorter election ends.
+
+## Details for maintainers
+
+**Copies of stream messages.** Messages that a region has not acknowledged after 35 ms (17.5% of `deadline_ms`) also go to its followers, so that a new leader has them at once.
+Between regions that are further apart than that, streams therefore cause two to three times the traffic. If a lost packet blocks a connection, a second one takes its frames too.
+Neither happens while more than 4,096 messages are unacknowledged.

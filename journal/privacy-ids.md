@@ -91,3 +91,10 @@ number of years from its true start stay within the documented table.
 ## `data remove`
 With another connection open, SQLite does not checkpoint on close, so the log and the database kept the readings.
 The command now truncates the log, and fails if a reader prevents that for 60 s.
+
+## Details for maintainers
+
+**Formats.** The ledger's `parent_by_site` links the keys of merged privacy IDs. Its encrypted copy has these links between the entries and the trailer, as 16,384 indexes of 16 bits.
+Release 0.4.0 drops them, and the next upgrade restores those that the registry has.
+
+`data/privacy/daily-round` holds, in decimal, the first round in which sites trained without a current ledger.

@@ -108,3 +108,12 @@ timeout still loses its leadership, because that cannot be told from a failure w
 ## Since then
 The timeout is now 32 ms, and the exit threads are gone: a late reset costs no more than that timeout.
 [failover-budget.md](failover-budget.md) has the reasons and figures. The threads' code is `raft/driver/exit_order.py` in 107a49e.
+
+## Details for maintainers
+
+**Timeouts that stretch.**
+
+- An election commits nothing: The election timeout grows by half, until the next commit
+- The leader's work, or its wait for a core, delays its heartbeats: For 1 s, followers tolerate three times that delay, and at most eight timeouts
+- A new leader's application takes long to start: Until it has started, followers wait eight timeouts
+- The leader changes during a snapshot download: The download continues from the former leader, unless that one ends, sends a corrupt file or stays silent for up to 5 s (aggregators: 20 s)

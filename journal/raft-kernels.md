@@ -57,3 +57,22 @@ ticks every 48 ms, and any unusual message, stall or disconnection restores the 
   and the log has a small reference of its own. Forty seeds still take 6.9 s instead of 3.2 s, since every message is converted twice so that tests can inspect it.
 - **A download left a healthy source.** Another seed showed it: a new offer reset the timeout, every chunk was requested four times, and the answers to the copies did not count as signs of life.
 - **Three tests passed by their seed.** One needed a restarted leader to win a race that it wins in half of 40 seeds, before and after this change. They now arrange what they need.
+
+## Details for maintainers
+
+**What runs where.**
+
+| Part | Runs as | Code in `raft/` |
+| --- | --- | --- |
+| Appending, acknowledging, fan-out, flow control, heartbeats, the commit rule, log time, the step | Kernels, also in the simulator and on the aggregators | `kernels/` |
+| Elections, conflicts, admissions, fences, handovers, clock agreement, reads | Python, on the same arrays | `core/` |
+| Snapshots, catch-up from disk, and a check of the member's health every 48 ms, or every 6 ms after anything unusual | Python | `member/` |
+
+The metric `cerise_raft_python_phases_total` counts the phases of a step that needed Python.
+
+**The layout of an Append.** An Append (frame kind 3) and its response (kind 4) start with i64 fields, none of them negative. Eight bytes follow: one for each flag, and zeros. All other messages are MessagePack arrays.
+
+| Message | Fields | Flags | Then |
+| --- | --- | --- | --- |
+| Append | Epoch, term, slot, incarnation ID, generation, previous index, previous term, commit index, read sequence, replicated index, log clock, its step count, timeout extension in ms | Fence pending, has stop notice | Records, as in a log frame |
+| Response | Epoch, term, slot, incarnation ID, generation, match index, read sequence, wall time, saved time, conflict index, conflict term | Has conflict, recovering, eligible, stopping, slow | The member's health as MessagePack |

@@ -47,3 +47,22 @@ testing about 13 s of seeds to catch, against milliseconds for the script.
   at every start after a forced recovery. The snapshot manifest now records the epoch.
 - **A stopping leader waited for a successor that could not exist** when the whole group stopped,
   which made `cerise cluster stop` take 6 s. It now waits only while a majority is connected.
+
+## Details for maintainers
+
+**Admissions and elections while members recover.** If the third member of three does not write the `Rejoin` within the disk stall time, its confirmation of the leader's term replaces the commit. That
+needs no write. Beside a fence, in a group of five, or if the leader has changed since that disk hung, an election admits the member instead.
+
+Votes and acknowledgements carry the incarnation ID, and count only while it is the member's latest. So a delayed message from an earlier process has no effect.
+
+If too many members are recovering to form a majority, other rules elect the leader:
+
+| Situation | A candidate wins with |
+| --- | --- |
+| The first start | Every vote, if all logs are empty and most disks are newly initialized |
+| After a power loss | Every vote, if most disks are *established*: in use, and not wiped, corrupted or restored since |
+| A disk has hung for the disk stall time | Every vote, if most are on disk and most disks are established. That member votes in memory |
+| After `cerise node resume` | A majority of established disks. Beside a fence, all that were attested |
+| One of three or two of five are fenced, and another restarts | The votes of all unfenced members |
+| A member is absent while an unfenced one catches up | A majority with the latter's vote, if its `Rejoin` is committed. Commits wait until it has caught up |
+| As many are fenced, and another has made a planned stop | A fenced member's vote in its place, if that disk is established and needs no snapshot. That ends its fence |

@@ -103,3 +103,10 @@ replica, since the benchmark starts them before the command.
 | `empty` | 10.5 | 36 |
 | `backup` | 8.9 | 36 |
 | `survivor` | 9.8 | 34 |
+
+## Details for maintainers
+
+**Repeats and unusable copies.**
+
+- You can interrupt and repeat it. It leaves a region with a working leader alone, and lists those shifts again.
+- It skips a copy that is corrupt, whose time is ahead, or that extends past the starting point of an earlier recovery.

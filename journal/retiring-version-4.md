@@ -62,3 +62,8 @@ through a later recovery from empty disks. A backup of 0.3.0 was recovered under
 The round log's random simulation used the lowest cluster version, so it first ran version 5 when that became the lowest. 13 of 150 seeds then reopened or dropped an aborted round.
 The first guess, the new slew limit of the log clock, was wrong. A leader may follow its wall clock 1 s ahead, and the next leader discarded rounds that were over one period ahead,
 which in that test is 0.5 s. The tolerance is now that second plus one period, and all 150 seeds pass. A default period of 5 minutes was never affected.
+
+## Details for maintainers
+
+**Entries before version 5.** A region's entry before version 5 records no commit index, so a recovery from such a disk applies it whole, and lets the other regions' records
+replace what never committed. The first leader after such an entry times out no undecided shift, which its site may already run.

@@ -75,3 +75,27 @@ at activation, which is why [Changing a format](../docs/development.md#changing-
 On another, slower 32-core machine with nothing else running, in this order, for 135 s each: an upgrade had no late decision, a rolling
 restart 8,152 (disturbed), and an upgrade 1,761 (disturbed). None had a violation. The restarts outlasted the load there, so both
 activations came after it. With the [earlier pair](measurements-0.3.0.md), these runs show neither that an upgrade is worse than a restart nor that it is not.
+
+## Details for maintainers
+
+**The fields of cluster version 6.** Version 6 adds these:
+
+| Subject | Format |
+| --- | --- |
+| Manifest | `recoveries` has each recovery's `region_index`, `epoch`, `founder_id`, `source_epoch`, `source_index` and `is_promotion`. `standbys` has the nodes with `is_standby`. `learners` has nodes whose `index` is a learner's slot, and `moves` each move's `replica_name`, `successor_name`, `address` and `is_retired`. `growths` has each growth's `region_index`, `old_replica_count` and `phase`, and the log its counts |
+| Time of the hold | A prepare and a report of kind 56 have it, and an unaccepted row keeps it in `acceptance_offset_ms`. A recovery revokes an undecided shift without it |
+| Recovery | `Configuration` has `epochs` and `max_vote_delay_ms`, and a snapshot further registers and `recovered_acceptances`. A marker of kind 67 has the reason `rebuilding` if its sender had lost entries |
+| Protected outcomes | A stream chunk has `applied_sequence`, an entry `responsive_peers`, and a snapshot `unprotected`. Message kind 39 carries an outcome to a witness, or a refusal to a participant after a recovery, and command kind 24 replaces the witness. In a row's `counts_for_site`, 2 marks a protected outcome, and 3 plus a region's index its witness |
+| Line settings | Messages of kind 69 carry them and their receipts as MessagePack (`reservations/state/line_replication.py`). Byte 30 is the kind, and byte 31 the number of payload bytes among the other 46. A payload ends with the first message that is not full. A snapshot has every region's settings in `lines`, instead of `change_records`. Both list the IDs that have left an audit trail as 8-byte BLAKE2b digests |
+| Watermarks | Message kinds 70 and 71 have a timestamp in `id_high` and its epoch in `id_low`. A log sends kind 70 in its first entry of each 1,000 ms |
+| Cold start | Command kinds 29 to 31, bit 10 of an undecided row's `awaited_mask`, `cold_region_count` in a snapshot, and `region_count` in a stream frame |
+| `quota` and `capacity` votes | On a flexible shift, `granted_kw` has how many earlier and later starts the vote excludes, in 16 bits each. A snapshot keeps them in `quota_refusals` |
+| Overlaps | A replaced row has the power in `tag`, and the window in `limiting_interval`. Message kind 65 with flag 4 carries both (`reservations/table/overlaps.py`), and kind 37 the replacement's booking. Totals have the reason 64. Earlier replacements have 0 |
+| Interfaces | The topology and `Configuration` have `interfaces`. Interface `i` is direction 253 - `i` in changes, filters and hints. The top byte of a `limiting_interval` names it, and a row's flag 32 marks an attestation of the entering line |
+| Sinks | A sink is direction 256 plus its number. Bytes 8 and 9 of a stored or streamed route are the number's complement. Line settings have `sinks` and prices, and a snapshot `sink_counters` |
+| Round log snapshot | The fault search has `candidates` |
+| Key committee | Only with over 18 operators: a key's context ends with `non_holders`, its certificate has `tag_seeds`, its summary `non_holder_indexes`, and a proposal `recipient_keys`. A chunk's mask indexes all members |
+| Ledger of a block alliance | `conversion_round`. Only its encrypted copy has version 3 |
+
+Release 0.4.0 ignores the other new fields: `upload_delay_seconds` in the manifest, `reason_counts` and `has_lease` in a gateway's health, `has_lease` and `start_id` in a pull's reply,
+the wall clocks beside a stream frame's running clock, `supports_watch`, `ShiftPage.overlaps` and `RouteTotal.overlap_mwh`.

@@ -77,3 +77,10 @@ is itself only in memory, and a vote already reports it. So a leader whose `Rejo
 ## A planned stop without a leader
 A stopping member never campaigned. If the other one ran only 20 ms between stalls of 150 ms, it never reached its own timeout, and the stop gave up after 1 s.
 Waiting longer (considered) would delay every stop of a whole group. The stopping member now campaigns after 0.2 s without a leader, and leads until the fence.
+
+## Details for maintainers
+
+**When a member is fenced.** **Fencing** lets a member restart while one of three, or two of five, are down (reasons). The leader commits an entry that excludes an absent member, 0.2 s after its
+process ends. If only a majority is left, it also does so after 30 s of silence, or after 1 s if another member gets SIGTERM, which waits up to 5 s for that.
+With the aggregators' heartbeats, the shortest of these times is up to 2 s. Every later commit needs all others, so each that has not restarted holds every committed entry. A fenced member
+rejoins by itself once it has caught up.

@@ -48,3 +48,22 @@ are stored apart instead, and the one that covers more events wins.
 A replaced shift adds no cancelled energy: its row does not know how much its replacement kept, and counting
 all of it would charge for an extension. A site can therefore give up capacity unnoticed by replacing a shift
 with a tiny one.
+
+## Details for maintainers
+
+**Totals that wrap.** A settlement total with bit 7 of its reason set estimates cancelled or replaced energy in units of 4,096 kW ms, which tells how often the exact
+64-bit sum has wrapped around.
+
+**After a recovery.** Of shifts that are past retention in another region, only the totals are restored, and their IDs
+are `forgotten`. A region that was cut off beyond retention may get a shift's termination only in those totals. Its lines then serve that period only with `--summary`.
+
+**When an export is unavailable.** The export of a line exits with 4 while a source that is cut off or rebuilding may have accepted, ended or released a matching shift.
+The `--summary` of a period that ended a minute before the outage stays available, until the line's region changes its leader
+or the source is recovered. So do its rows, if their shifts had ended by then too.
+A period's last 5-minute interval must have no undecided shift. Any export first awaits the votes on shifts that have begun, and exits with 4 while it would show an ending that
+only its source has.
+
+An export writes all of its rows or none. Without `--output`, it collects them in `TMPDIR` first.
+
+Without `--line`, the export covers every operator whose token the directory holds. The shifts of one that has left are read
+with the line owners' `control` tokens. If one is missing, or with `--include-refused`, the export exits with 5; pass `--operator`.

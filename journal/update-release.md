@@ -77,3 +77,8 @@ It was left, and each option was only considered:
 ## Removed sites
 `cerise policy budget` listed only stored meters, so removing a site lowered the reported epsilon. It now also lists the ledger's other
 sites as `removed`. The ledger has no time of removal, so their figure is the upper bound of a site that stayed.
+
+## Details for maintainers
+
+**A contribution without a gradient.** A contribution's `activity` is multiplied by 2^-60 if it has no gradient, which every release
+counts as no sites. Its `sample_count` has the round's noised count and the expected one. Key holders check both fields of a manifest.

@@ -45,3 +45,14 @@ late decisions of the first 4 s came from a limit of one write in flight, which 
   refused within the deadline, and the refusal must start about 40 ms before it. So a longer stall is refused too. That is safe, since every hold is released, and the site may ask again at once.
 - **With 15 ms for each flush, a partition can make one refusal slightly late** (204 ms in the simulator): that of a shift whose vote was on its way. Detecting silence takes three heartbeats.
 - Only the source's commit time is measured. By calculation, shifts through a single region whose commits take over about 60 ms can be refused.
+
+## Details for maintainers
+
+**How long a shift waits.** Committing and protecting a timeout takes about as long as a decision. So the time that a shift waits depends on what its source knows of the participant.
+
+| The participant | The shift waits for |
+| --- | --- |
+| Is silent, or acknowledges nothing | `prepare_timeout_ms`, less the round trip to a witness, and less still if commits are slow. Never less than the vote needs |
+| Acknowledges messages | 1 s. If a refusal needs at most 25 ms, it comes in time instead |
+| Is electing a leader | Three times `prepare_timeout_ms` |
+| Has had a new leader for under 1 s | 1 s |
