@@ -52,7 +52,22 @@ over the whole horizon, which is the worst case. These are single runs of a tigh
 The second row lacks the exact filters of recent files, which the old search used. Runs took 370 MB, and filters 19 to 32 MB at the full rate.
 In an hour at that rate, filters and runs took 11 s of a replica's background threads, beside 74 s for seals and merges, and a restart takes 0.3 s longer.
 What remains after two days is two or three pages of runs, the index of both kinds of `accepted` file, and the row. Few of those are in the leader's own
-64 MiB, so each costs a system call and a checksum. The event loop has a budget of a tenth of its time for that, and threads do the rest.
+64 MiB, so each costs a system call and a checksum. The event loop has a budget for that, and threads do the rest.
+
+### The budget is half of the loop's time
+It was a tenth, so that a busy leader would leave the rest to threads. At five times the load, on [separate machines](separate-machines-0.5.0.md), the loops reached it at 17,000 to 19,000 rows a second,
+and ever more decisions were late. The first guess was that the budget was too large, since it really took 0.22 of the loop there. Two runs changed it every 10 s (08adbf36, both disturbed):
+
+| Offered a second | Budget | Rows a second on south's loop | Its loop; its process, cores | Entries a second | Late or `timeout` in each period of 10 s |
+| --- | --- | --- | --- | --- | --- |
+| 125,000 | A hundredth | 2,300 | 0.72; 1.30 | 355 | 8,000 to 205,000 |
+| | A 25th | 8,000 | 0.76; 1.17 | 376 | 1,200 to 195,000 |
+| | A tenth | 19,300 | 0.79; 1.20 | 435 | 19 to 30,000 |
+| 150,000 | A tenth | 19,100 | 0.81; 1.28 | 401 | 12,000 to 294,000 |
+| | **Half** | 26,000 | 0.79; 1.02 | 509 | 18,000 to 263,000 |
+
+Deferring, scanning and resuming a row cost the loop about as much as a search of cached pages, and the threads' time comes on top. Central's process likewise fell from 1.27 to 0.95 cores, with its loop at 0.75.
+The second run shows no gain in late decisions: most came from a third region, whose leader shared its machine with a gateway. The late counts are the median load machine's, times 19.
 
 ## Beyond the page cache, and a new leader
 The machine has 125 GB of memory, so the benchmark evicts the files instead. At 5,000 rows a second through a new leader's threads:

@@ -68,8 +68,9 @@ _MAX_CALL_BYTE_COUNT = 64 << 10
 _MAX_CONCURRENT_CALL_COUNT = 1024
 # A step releases the GIL about 40 times, and by default a thread may keep it for 5 ms each time.
 _GIL_SWITCH_SECONDS = 0.0002
-# About 0.2 ms, or 40 rows. Threads read the rest.
-READ_BUDGET = 500
+# About 1 ms, or 200 rows. Threads read the rest, but a deferred row costs the loop as much as a
+# cached one that it searches itself (journal/row-search.md).
+READ_BUDGET = 2500
 _FETCH_METHOD = 49
 _FETCH_TIMEOUT_SECONDS = 10.0
 
