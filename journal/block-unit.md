@@ -25,3 +25,14 @@ unknown, and count as spent. Unlike in 0.4.0, the rounds are no longer postponed
 ## What remains
 A converted alliance's sites still show the model only their last week. They cannot tell whether the model has
 trained on 28 days yet, and a block never held more than a week. That loss was not measured.
+
+## Details for maintainers
+
+**What an alliance with these settings does.** A new alliance cannot set `unit = "block"` or `budget_start = "backlog"`. One whose topology has them keeps those lines, and trains by site:
+
+| Setting | Effect |
+| --- | --- |
+| `unit = "block"` | Readings from before `cerise member activate` never train again, so each 8-day block keeps its epsilon. A site starts the usual schedule once it has 30 days of later readings. Its forecasts still read only the last week |
+| `budget_start = "backlog"` | A lifetime budget. Sites with readings from before `cerise init` spend it in the backlog rounds, and others from their own start |
+
+`policy budget` reports the configured epsilon for blocks, and no `site_epsilon_spent`. `import_delay_hours` has no effect.

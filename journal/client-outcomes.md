@@ -64,3 +64,16 @@ resolves, unless the pushed revocation has arrived with all fields.
 If one copy of such a request is uncertain, it stays `unknown` until its ID expires after 60 s. That is the true state: a delayed copy of
 the old shift may still be accepted, and then a delayed copy of the replacement. Cancelling the replacement ends it at once. Storing the
 rejection was considered. It would make `rejected` final for that ID, and give invalid requests a row each.
+
+## Details for maintainers
+
+**Subscriptions and acknowledgements among forked processes.** Subscriptions carry over to the next event loop, a booking after `AsyncClient.close()` and a forked process.
+Once a region's last subscriber among forked processes has ended or closed, an open one with the fewest forks from the creator subscribes within a second.
+`subscribe` fetches the manifest before it refuses a name. In `AsyncClient`, that blocks the event loop for at most 5 s or `timeout_seconds`, whichever is less.
+
+A forked process connects at its first call. Until then it receives no revocation, so a program that daemonizes must make a call afterwards, such as
+`subscribe([])`. The callback runs in every connected process, but only the process that requested a shift acknowledges it. If that process has ended or called `close()`, or none requested the shift, this passes to the region's subscribers that are the fewest
+forks away from the client's creator. Another process that replaces the shift waits for the responsible one's callback.
+That callback must also stop any load that was handed to another process. A process that has closed its
+inherited file descriptors acknowledges any shift, like another client of the site. A process remembers about its last 200,000 requests.
+Once it has made more, a process that did not request a shift also waits for that process's callback before it acknowledges.

@@ -52,3 +52,12 @@ starts with 0, and an NMI may have no digit (`QAAAVZZZZZ`). Such an NMI is now v
   exports asked because of a column such as `Voltage (V)` or `Estimated Cost Inc. Tax (p)`, which has no unit of a load and so could never be stored.
 - A saved `--interval-minutes 15` applied to a later hourly file, and stored 6 kWh as 24 kW. A saved interval must now agree with the rows' spacing.
 - The first version kept the catalog of mappings in the caller's `ReadOptions`, so one accepted read changed later ones. The reader now creates it.
+
+## Details for maintainers
+
+**Saved mappings.**
+
+- The store saves the mapping with those options, so later files with that header row need no option. A mapping file replaces the decisions that it lists.
+- A new column needs a decision, as does a sum that has lost one, and a spacing of rows that contradicts a saved interval. A column that names a stored series needs none.
+- `--accept-mapping` also saves the options of a table that needs no mapping. `--series NAME` imports just those series, and needs no mapping.
+- `inspect` opens no store, so it shows the proposal and its series, or those of `--mapping FILE`.

@@ -113,3 +113,17 @@ The whole-site unit has 643 units per operator instead of about 17,000, and lear
 it is not the default. The noise multiplier of 2 was chosen by calculation, not measured: by the
 central limit approximation it keeps 94% of the signal-to-noise ratio of an unlimited multiplier,
 and the computation grows in proportion to it.
+
+## Details for maintainers
+
+**How the ledger survives a restored disk.** Suppose that a site began in March, and in June the operator's disk is restored from February. The site would look new, and
+spend its budget again. To prevent that:
+
+1. In every round, the operator stores an encrypted copy of its ledger with the aggregators.
+2. The other operators record the round of that copy. A new site trains only once 10 have recorded a copy that lists it.
+3. After a start, the operator asks the others for the round of its latest copy. Here they say June, so it downloads that copy, and the site keeps its start in March.
+
+If the aggregators' copy is outdated too, the operator sets `cerise_privacy_ledger_missing` until you restore a current `ledger.json`.
+Its sites then train only in the daily rounds, which every schedule includes, and not at all under a lifetime budget.
+Two IDs that were registered after the loss may be one meter's, so each waits for the ledger or for `data confirm --new`. Backups include the records of step 2. A budget is spent twice only if many operators are restored at once
+from backups that precede the site's start, and the aggregators are also restored or dishonest.

@@ -28,3 +28,23 @@ Python for the stages that did not exist yet. It also serves the rare content an
   considered); one forgotten holder would have written to freed memory.
 - **Bounds checks.** The cache's key omitted `NUMBA_BOUNDSCHECK`, so a fuzz test would have loaded unchecked code without notice. It is now
   part of the key. The views of `native/buffers.py` check their range always, at two comparisons for each view.
+
+## Details for maintainers
+
+**A replica's stages, in order.** A stage is a kernel that is called through a pointer. A replica has these:
+
+| Order | Stage | What it does | Code under `src/cerise` |
+| --- | --- | --- | --- |
+| Frame | Requests | Queues a gateway's requests on the leader | `reservations/leader/stages/admission.py` |
+| Frame | Stream | Buffers another region's prepares, votes and outcomes | `reservations/peers/receiving.py` |
+| Frame | Raft | Appends the leader's entries, or counts a follower's acknowledgement | `raft/kernels/stages.py` |
+| Step | Raft | Calls the following, in this order | `raft/kernels/step.py` |
+| 1 | `reap` | Counts the finished log writes, which may commit earlier entries | `raft/storage/log_writer.py` |
+| 2 | `input` | Reads the gateways and regions, whose frames do not wake a busy leader | `transport/engine/receiving.py` |
+| 3 | `timer` | Every 10 ms, sends heartbeats to the regions and finds overdue votes | `reservations/leader/stages/timers.py` |
+| 4 | `propose` | Composes an entry in the log's ring, at most every millisecond | `reservations/leader/stages/proposal.py` |
+| 5 | `flush`, `write` | Sends the entry to the followers, and starts writing it | `transport/engine/sending.py`, `raft/storage/log_writer.py` |
+| 6 | `apply` | Decides a committed entry, on every replica | `reservations/apply/entries.py` |
+| 7 | `deliver` | Sends that entry's answers and messages, on the leader | `reservations/leader/stages/delivery.py` |
+
+A gateway binds its own stages to the same engine. Aggregators use Raft's, with their application in Python.

@@ -404,3 +404,46 @@ and recorded 2.1 million requests. They do not check the deadline, clock steps, 
 - A transit line still held a replaced shift's 40 kW, 7 s after the acknowledgement was sent. The source had no leader meanwhile and had not confirmed it. The checker allows 5 s after a fault.
 
 Neither breaks a promise. The checker was not changed.
+
+## Details for maintainers
+
+**Every check by name, and what a region's loss excuses.** A violation is reported under the name of its check. The checker shares no logic with the servers, except to decode
+snapshots and log entries, and to recompute a model.
+
+| Checks | What must hold |
+| --- | --- |
+| `contributor_count`, `signature_count`, `small_sum_decrypted` | A published round has 10 distinct contributors and signatures, and no smaller sum is decrypted |
+| `model_sum` | The model is a step on the plaintext sum. Needs `trainer = "regression"` |
+| `round_outcome`, `model_parent`, `model_bytes` | A round has one outcome, follows the previous model, and has the same bytes everywhere |
+| `privacy_budget` | Spent budget stays within its limit and never falls. Needs `--topology benchmarks/policy_faults.toml` |
+| `site_version_order`, `site_model_age` | A site's models increase in version, and are at most 3 rounds old |
+| `not_on_majority`, `disks_differ` | An acceptance is on a majority of the disks in each region of its route |
+| `acceptance_lost`, `cancellation_lost`, `refusal_booked`, `rejection_had_effect` | The final listing agrees with every response |
+| `limit_exceeded`, `released_early` | The shifts that sites may be running fit each limit in force, and the line counts them |
+| `line_total`, `limit_change_lost`, `closure_ignored`, `quota_exceeded` | Line totals add up, and changes take effect |
+| `cap_ignored`, `revoked_under_cap`, `schedule_incomplete` | A stored cap admits nothing above it and revokes nothing, and a schedule is whole |
+| `attestation_lost`, `unfounded_attestation` | An attestation covers exactly the revoked shifts on its line |
+| `unfounded_refusal`, `unfounded_choice`, `unfounded_revocation` | A shift is refused, reduced, delayed or revoked only if a line could have been full. `refusal_without_fault` covers timeouts |
+| `one_decision`, `listed_twice`, `shift_fields` | An ID has one decision, within its request's terms |
+| `replaced_by_nothing`, `replaced_shift_kept`, `replaced_twice`, `replacement_settlement` | The old shift ends exactly when its replacement is accepted |
+| `event_feed`, `settlement_total` | The feed has each event once, and the totals of each operator and line match the shifts |
+| `sink_settlement` | A sink's owner and the buyer export the same, correct energy and amount, and no other operator gets them |
+| `export_changed`, `unfounded_listing` | A recovery changes no exported term or time, and each shift that it lists is accepted |
+| `stale_answer`, `answer_identity`, `answer_status` | Each request has one well-formed, current response. `rebuilding` comes only in a recovery, or at the end of an outage |
+| `unrequested_cancellation`, `ignored_cancellation`, `revocation_not_delivered` | Only the site cancels, and it hears of revocations |
+| `hold_left`, `shift_left_open`, `no_recovery` | Everything recovers within 120 s of the last fault |
+
+The loss of one region excuses only its own refusals without a timeout or a transit region's vote, and the `pending` changes and unacknowledged revocations of its last second, or of a fault that lasted until the loss.
+Its events may repeat once, and it refuses shifts through its lines, interfaces and sinks while it rebuilds. If two losses overlap, or before this release is activated, the shifts that involve the
+region are excused from 1 s before the fault until its end.
+
+`--check-times` adds these, which a machine with too few cores fails:
+
+| Checks | What must hold |
+| --- | --- |
+| `gateway_deadline` | A gateway without a fault responds within the deadline, plus 30 ms for the network and the client |
+| `late_during_failover`, `late_during_rejoin` | No decision is late when one machine fails or a wiped replica rejoins |
+| `late_during_membership_change` | Nor when a replica moves or a region grows |
+| `refusal_without_fault` | A shift gets `timeout` or `region_unreachable` only during a fault, or within 60 s after it |
+| `no_refusal_in_time`, `bystander_latency` | While a region is isolated, its shifts are refused in time, and other routes keep their latency. Its holds in flight get `unknown` in time |
+| `unprotected_answer` | An isolated region reports no new timeout or cancellation |

@@ -150,3 +150,23 @@ One variant ended with SIGABRT instead of exit code 2. After a malformed row, Ar
 | `shapes` | Also a window for each day that repeats the previous one |
 | `reindexed` | The start of each 28-day period whose rows in `shapes` were all recomputed to add those windows |
 | `fingerprints` | Also, under a site's name plus a line feed, the hashes of forwarded readings that the site has replaced |
+
+**Registers, channels and regions.**
+
+- Energy that only rises, apart from resets and rare wrong readings, is refused as a cumulative register, unless you pass `--allow-rising`.
+  A load that rises through each day has the same values, so only you can tell. The answer is saved for that series and header row.
+- A NEM12 interval is a gap, and listed as left out, unless every `E` channel of its NMI configuration has a value. A file without
+  any data for one is refused, unless `--series` selects the channels. The files of one archive count as one file.
+- An empty tariff register makes the sum a gap if it usually has a value beside the others, and counts as 0 if it never counts while
+  another does. Other tables need `--empty-register zero` or `gap`. With `--replace`, it counts as 0 only if no row has two registers.
+- A stored price keeps its region: another region needs another `--name`, or `data remove` first.
+
+**Intervals, dates and zones.**
+
+- A range, a column of ends or a resolution such as `PT15M` states a row's interval, and takes precedence over `--interval-minutes`.
+  Otherwise the rows' spacing shows it, and a change of resolution takes 12 rows.
+- Local times without an offset must be in time order, or its reverse, around the repeated autumn hour. Hour 25 must be beside hour 24.
+- A range such as `10:00-10:15` gives its start, whatever the header says. A header that may name an end needs `--timestamps`.
+- A date such as `25/03/14` or `25-Mar-14` needs `--date-order`, unless the file's other dates show that the year comes last.
+- A header with summer time or two offsets, such as `GMT/BST`, needs `--timezone`. A plain header such as `start_utc` takes
+  precedence over that option. Any other zone in the headers must agree with it.

@@ -86,3 +86,16 @@ No command failed, but the page left out the import of history: four rounds publ
 digest, because a network without examples takes no step. The digest changed in the first round after
 `cerise data import`. The page also told readers to remove the `[training]` table, whose period cannot
 change later, and called no file secret although one is a token.
+
+## Details for maintainers
+
+**Who may use each listener.**
+
+| Listener | Who may use it |
+| --- | --- |
+| Gateway | Tokens, by their role |
+| Replica | Its region's gateways and replicas. Another region's replicas, only for that region's stream |
+| Aggregator | Its peers, and each current operator as itself. Gateways and the administrator may read rounds and models, and the administrator may retry a round or rotate the key |
+| Operator | Its own sites' tokens, for models, readings and renewal, and its other tokens for `/v1/sites` |
+| Manifest port | Any certificate that is not revoked. What it carries is signed. Only the administrator may read a node's status there, or prepare a recovery |
+| Admin port | Anybody who reaches it. It is read-only, and on loopback by default |

@@ -42,3 +42,13 @@ A depot with 1,000 vehicles, in processor seconds for admission and plan (one ru
 | 1,500 kW | 680 admitted, 2.5 + 1.5 s | 688 admitted, 2.0 + 4.1 s, and the plan ignores costs |
 | 2,400 kW | All admitted, 0.9 + 1.0 s | 0.8 + 1.5 s |
 | 4,000 kW | All admitted, 0.7 + 0.2 s | 0.3 + 0.5 s |
+
+## Details for maintainers
+
+**Reused names, and later tests of a job.** To start a new job under an old name, give it a new
+  release and deadline. The old job must be finished, withdrawn, or due by that release. If it is both finished and withdrawn or past its
+  deadline, a new deadline is enough.
+- A job is *admitted* if it and every admitted job can finish at home. New jobs are tested in their order. Others get the capacity that is left, and each decision's `missed_kwh` says what they will lack.
+  An admitted job stays admitted after a change, a progress report or a lower power cap, unless it no longer fits beside the other admitted jobs.
+  A new or changed job without spare time is tested again if the first `apply_command` that runs it takes over 5 s. It must then fit although the next call is as slow.
+- With hundreds of jobs that leave almost no spare capacity, a plan may meet the deadlines without regard to prices. The daemon then logs `plan_ignores_costs`.

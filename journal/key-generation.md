@@ -47,3 +47,18 @@ the fuzzer learned a valid CRC from the comparison. The target now recomputes th
 mutation also showed that deep nesting makes a bare msgspec decoder raise `RecursionError`; the
 targets for log entries and calls count that as a refusal. Guidance is weak where msgspec does the
 parsing, because its C code is not instrumented: the Raft message target sees only 5 edges.
+
+## Details for maintainers
+
+**The phases.** The aggregators' leader relays the holders' signed statements. It can delay a key, but cannot weaken one, because each holder
+checks every statement of a phase before the next:
+
+1. **Proposal.** Each holder posts a single-use X25519 key. `a` derives from all of them, so nobody chooses it.
+2. **Seeds.** The holders exchange encrypted contributions to their common seeds.
+3. **Commitment and list.** Each signs the hash of its share of `b`, and then the list of all hashes, so the last cannot choose `b`.
+4. **Reveal.** Each checks that all shares lie on one polynomial.
+5. **Certification.** Each stores its key share and signs the public key. The round log commits 10 signatures.
+
+**Failed attempts.** The leader logs `key_generation_failed`
+with the suspects, and leaves out for up to an hour those that fail repeatedly. With exactly 10 holders, a wrong share of `b`
+shows only when the epoch's first sum fails to open. The leader then starts another epoch.

@@ -33,3 +33,19 @@ region each. It asks its own gateway first, because the second may be the stolen
 A client with an old manifest sends its token to whichever gateway it tries first, which may be the
 stolen one. Asking a second gateway before every first connection (considered) would double the
 handshakes of each command, and whoever can redirect the traffic can block that question.
+
+## Details for maintainers
+
+**Former members' keys.**
+
+- **Former members' keys.** An operator remains a member, and can be one of the deviating ones, until the other operators have the
+  manifest without it. Its signatures count for the rounds until it left, and for later ones in which they signed that it was still a contributor or member.
+  Remove at most 5 before the nodes have the new manifest. An unerased key share counts toward the 10 that
+  decrypt recorded rounds of its epoch, and dishonest aggregators can delay the next epoch.
+
+**When the Python client asks for a manifest.** It asks with every listing and every
+call to all regions, before it refuses an unknown name, and on `AsyncClient.refresh_manifest()`. At least every five minutes it asks until two
+gateways have replied, because one with a stolen key would hide the revision. It stores each revision in its directory, or only in memory if it was
+given `load_alliance(directory)`. Before it sends its token, it has the gateway prove its key, which needs
+most replicas of one region, or gateways of most regions. A client that can reach none of its gateways needs a new copy of `alliance.json`.
+`AsyncClient.is_connected` does not fetch the manifest, so await `refresh_manifest()` before you pass it a newly added region.

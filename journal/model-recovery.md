@@ -45,3 +45,13 @@ meters and a budget large enough for 560 sites. Its one complete run:
 The old alert, at 1.1 of the rule's loss, would have stayed silent. Three simpler faults, each a fixed
 vector in an output layer, did no harm in 40 to 70 rounds: the honest gradients compensated in the other
 weights. The benchmark's fault follows the gradient of a higher forecast through the whole network.
+
+## Details for maintainers
+
+**Further failures.**
+
+- An update or contribution is malformed: It is left out, and the round continues
+- An operator's clock is behind: It may miss rounds
+- A minority of aggregators stops or loses its disks: Rounds continue. Each upload is on two aggregators, and its operator replaces lost copies. If both holders of the partial decryptions stop, that round waits for one or aborts
+- A follower aggregator's link is slow: After 2 s, operators upload to the others, and prefer them for 5 minutes
+- A forced recovery of the round log loses the latest model: Operators supply it from their disks. Older models can stay unavailable, and `round list` omits the rounds whose outcome was lost

@@ -98,3 +98,13 @@ The command now truncates the log, and fails if a reader prevents that for 60 s.
 Release 0.4.0 drops them, and the next upgrade restores those that the registry has.
 
 `data/privacy/daily-round` holds, in decimal, the first round in which sites trained without a current ledger.
+
+**Changed IDs, and when `--new` is needed.**
+
+- **A change of ID keeps what was spent.** `data confirm NAME --id ID` moves the budget to the new ID, with every series that shares it.
+  `data rename OLD NEW` moves readings and merges the two IDs. Merged IDs follow the earlier schedule, and the ledger keeps them merged for good.
+- **A meter that may be a known one needs `--new`.** That applies to a new ID while the ledger has one without a series, as after `data remove`,
+  or if it differs from another only in case or punctuation. `data confirm` then fails, and `data import` and `token issue` leave the meter unconfirmed.
+  A new ID in a file also needs `--register`. Neither option is needed while all of the operator's IDs are metering-point IDs.
+- **An operator that may have rejoined under a new name needs `--new` for every new ID.** That is one that was added to a running alliance, or that had
+  no ledger entry when another had left. Its first round unregisters the other new IDs.

@@ -99,3 +99,22 @@ activations came after it. With the [earlier pair](measurements-0.3.0.md), these
 
 Release 0.4.0 ignores the other new fields: `upload_delay_seconds` in the manifest, `reason_counts` and `has_lease` in a gateway's health, `has_lease` and `start_id` in a pull's reply,
 the wall clocks beside a stream frame's running clock, `supports_watch`, `ShiftPage.overlaps` and `RouteTotal.overlap_mwh`.
+
+**Which version selects a change.**
+
+| What changes | Select it by |
+| --- | --- |
+| A region's rule | The register `entry_version`, which in a stored log can be below the minimum. Never the manifest, which replicas get at different times |
+| A log entry | The `version` in its header, which is `Batch.format_version` |
+| A snapshot, sealed file or stream frame | `StateMachine.log_version`, or the received frame's `log_version` |
+| The round log | `LogState.entry_version` |
+| What operators sign or compute together | The version of the entry that opened the round |
+| A gateway's frame, a Raft message, another file | `Alliance.active_version` |
+| A setting | `config/added_settings.py` |
+
+Each log activates at its own moment, which has three consequences:
+
+- Old messages stay in outboxes and logs. Give a changed message a new `kind`, and keep the old kind and old hints readable.
+- A gateway or operator can be ahead of a log or behind it. Give a changed frame or call a new number, and accept both.
+  A leader that gets the new one calls `raise_version`.
+- A shift or round can span the activation. A new rule must not refuse a shift whose site was already told `accepted`.

@@ -42,3 +42,10 @@ certificates of its last 2,016 served models, and `cerise round list` verifies t
 aggregators, or a round that finishes in between would look like a lie. The files are not synced or backed up, because a missing one only leaves a row
 uncorrected. The HTTP API and the dashboard have no operator's disk, and show the report as it is.
 Tests: `tests/rounds/simulation/test_false_reports.py`, and `test_round_list_corrects_a_false_report_from_the_certificates` on real processes.
+
+## Details for maintainers
+
+**The search for a faulty operator.** With 14, one of the next four rounds publishes, and by the sixth a suspect is left out of 12 rounds, and up to 288 if it keeps failing.
+`cerise round list` names it only once no other operator was in every failed sum, which takes up to 46 rounds. Colluding operators can still frame an honest one.
+
+After 8 decryptions without a publication, holders skip more and more rounds, so that dishonest aggregators get few sums on one model.

@@ -117,3 +117,22 @@ one site was normal, empty, 45% gaps, subnormal or near 1e12, and that site's no
 
 I had expected equal figures. But a withheld round no longer draws window positions, so the seeded stream gives other noise from then on. With those draws restored,
 24 rounds at full width with seed 1 gave the same model bytes as 0.4.0. The simulation neither pads nor reads ahead; `test_trainer_timeout.py` checks that those change no update and no rate.
+
+## Details for maintainers
+
+**Slots.** The time reveals nothing about the sample, because the operator pads it to a fixed number of *slots*: 86 for a `site_capacity` of 1,024.
+A larger sample is cut, which has a probability below 1e-16 and is part of delta. If the slots take over 85% of a delay
+of at least 3 s, the operator logs an error and withholds its gradient.
+
+**Calls of a custom trainer.** Unless the privacy unit is `"none"`, each call runs in a forked process with a timeout, so that no site affects another:
+
+| Case | Result |
+| --- | --- |
+| A call raises, crashes, returns NaN or times out | The operator logs an error, and uses the default trainer for that site |
+| A call returns only zeros | The site adds no gradient and no count |
+| Either happens on both synthetic sites that start each round | The default trainer computes the whole round |
+
+The timeout is 0.23 s by default: 67.5% of `upload_delay_seconds`, divided by the slots plus 3.
+For more, lower `cerise data capacity`, or have the alliance raise that setting. A capacity of 256 gives 0.47 s, and a delay of 90 s gives 0.68 s.
+OpenMP gets one thread. Imports and a first call precede the fork, and do not count. If the trainer then fails, as those with threads or a GPU context do, each call imports
+it anew within its timeout. The global random generators of Python, NumPy and PyTorch are reseeded for each call; create any other inside the function.

@@ -113,3 +113,19 @@ of CPU during the first two pairs:
 
 The p99 of the acceptances barely shows the stall, because the requests that it hit were answered
 `unknown` or `rejected`. `late_count` does.
+
+## Details for maintainers
+
+**Further keys of the report.**
+
+- `timeout_count`: Refusals with `timeout`. They are not late
+- `stages_by_region`: The servers' own times: `batch`, `commit`, `peer` and `gateway`
+- `snapshot_accepted_p99_ms`, `no_snapshot_accepted_p99_ms`: In the second of a snapshot, and otherwise
+- `burst_timely_per_second`: Timely decisions `before`, `during` and `after` a burst
+- `repeat_count`, `election_count`: Requests that went to a second gateway, and new Raft terms
+- `longest_gap_ms`: The longest time without an acceptance in a region
+- `frames_per_write`: A generator that is behind joins a site's overdue frames, which spares the gateways
+- `reconnect_seconds`: The length of a reconnect storm
+- `accepted_energy_ratio`: Accepted energy over that of a greedy serial arbiter
+- `server_cores`, `usage_by_role`, `steal_cores`: CPU and memory in use, and cores that a host withheld
+- `library_*`, `*_series`: A figure for the sites that use `AsyncClient`, and over equal parts of the run

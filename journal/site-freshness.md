@@ -43,3 +43,8 @@ Counting the signed time from when the answer arrives lets a delayed answer make
 A stored acceptance may have been revoked and acknowledged since, and is then not pushed again. After a start, every stored shift runs at home until a lookup confirms it. A request is saved as abandoned before it is sent, so a crash or a lost answer ends in a cancellation instead of a booking that nobody uses.
 
 The first draft fixed an interval's load and then asked for shifts. After a refusal, load that had been placed there for a cheap remote price would have run at an expensive home price. The site now negotiates first, and decides 15 s early to leave time for it.
+
+## Details for maintainers
+
+**A model's age.** by the latest of the three clocks. It may be at most one round ahead. After a restart, the operator must first
+  confirm the current round.

@@ -19,3 +19,10 @@ The state keeps the remote loads of the last setpoints that the equipment was gi
 
 The first decision after a restart kept the running interval at its old power. Withdrawing that interval passed the test in four lines (the initial plan's figure), but left its rest without
 a setpoint. The decision now plans the rest first, and repeats the admissions, which had counted on the old power. No setpoint above the cap is given to the equipment, even a past one.
+
+## Details for maintainers
+
+**Deciding earlier for slow equipment.** It decides 60 s earlier if a job could not make up for a slow `apply_command`.
+If a recent call of `apply_command` took over 5 s, it
+decides earlier by twice that duration, and a new job must fit after that delay. A changed input then takes effect after that delay too, unless it withdraws a job,
+the present setpoints exceed a job's new limits, or an admitted job could not finish. `--once` decides the next interval, also if that is already decided.

@@ -34,3 +34,8 @@ In all, 26% more load moves and the saving rises by 1.0%. The new requests alone
 save 0.06%, far less than expected. The likely reason is that 70 sites with 200 MW requests already
 fill lines whose limits are round numbers, so that only remainders are left. The single site of the
 problem gains nearly everything.
+
+## Details for maintainers
+
+**Reading `jobs.toml`.** `jobs.toml` is read whenever it changes; if it does not parse, the earlier jobs stay, also across a restart.
+If the daemon's user owns the file, the daemon waits up to 30 s for a writer to close it; a decision that is due meanwhile uses the earlier jobs, and its setpoints are revised afterwards, also with `--once`. Otherwise, rename a complete file into place.

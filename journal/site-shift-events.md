@@ -34,3 +34,8 @@ These are single runs on a loaded machine:
 
 A site whose other programs book all the time lists in every decision. If hundreds of one operator's sites do, some of those listings fail, and those sites request no shift in that decision.
 That load was not run.
+
+## Details for maintainers
+
+**Confirming shifts.** The shifts are confirmed again in each decision, 15 s before their load starts and before each retry of `apply_command`, so the load of a site that reaches no gateway runs at home.
+  Another program's cancellation frees the line before the daemon can stop the load, so withdraw the job instead. The gateways report it at once; while none does, the daemon looks up running shifts every 10 s.

@@ -54,3 +54,15 @@ If the site's and the operator's clocks are both slow and no gateway answers, a 
 **A model of a future round** was selected as current: version 388 in round 100. Comparing it with the current round did not help, because an operator
 announces the round of its latest model if that is higher. The bound is the latest clock's round plus 1. Such a model is not downloaded. If it is already stored,
 it is not used, but remains the lowest version that the site accepts.
+
+## Details for maintainers
+
+**When clocks disagree.** The daemon reads log time at its start and while clocks disagree, so let every site reach its region's gateways.
+
+| Situation | The daemon |
+| --- | --- |
+| No two clocks agree | Keeps counting from its last time, and decides earlier while the operator's clock is up to 5 minutes ahead |
+| Neither the operator nor the region has answered since the machine's clock stepped, nor for 2 minutes | Follows the machine's clock |
+| The machine's clock is over 20 s from log time | Logs `clock_differs_from_region`, runs all load at home and cancels its shifts |
+
+Without training there is no operator's clock, and a region whose time is `unknown` or `ahead` gives none.

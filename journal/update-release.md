@@ -82,3 +82,16 @@ sites as `removed`. The ledger has no time of removal, so their figure is the up
 
 **A contribution without a gradient.** A contribution's `activity` is multiplied by 2^-60 if it has no gradient, which every release
 counts as no sites. Its `sample_count` has the round's noised count and the expected one. Key holders check both fields of a manifest.
+
+**The rules of the gradient quorum.**
+
+1. An operator adds its gradient only if 10 operators were active in the previous round of the same phase, and most counts did not fall. Otherwise it sends
+   noise and its count, logs a warning, and sets `cerise_gradient_withheld`. The round publishes the model unchanged.
+2. Key holders decrypt a sum only if it has no gradient, or those of at least 6 operators that are at least half as active. Four of the
+   10 can therefore stop, but aggregators cannot choose a sum that exposes one. A refused round aborts, which can also happen once in each phase after most
+   operators have restarted.
+3. Key holders also refuse a sum if that round's own noised counts show that nearly all operators had no gradient, as when their
+   phase ends. Gradients are then withheld until the counts recover.
+
+An operator also withholds its gradient after a timeout, in its first round after a start, and if it missed the previous published round of the
+phase. Its header declares that, so rule 2 counts these operators exactly.
