@@ -81,3 +81,7 @@ The test of region counts had passed only because its setup broke the peer's str
 every other region has confirmed its streams, or an administrator resumes it. Its leader shows `rejection_cause: cold_start` and the `awaited_regions` meanwhile.
 It takes limits, closures and quotas, which stay `pending`. At the end it accepts each undecided shift that has every vote, however late, since its site may have been told so.
 A site that saw `unknown` pays for that shift until it cancels it.
+
+**A region that finds itself rolled back.** If one side has lost committed messages, the stream halts. Shifts over it are refused until that side is recovered.
+A region halts all its streams if any peer has seen more of its messages, other ones, or a later term than its log has.
+Until its recovery, it then rejects with `rebuilding` every ID up to `admission_window_seconds` after its leader learned of that, refuses later ones, serves no calls or pages of revocations, and shows `rejection_cause: rolled_back` in its leader's status.

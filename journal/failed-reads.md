@@ -23,3 +23,10 @@ A disk error of over 5 s on most replicas at once still stops the region. The fi
 **The rule.**
 
 - A read fails at a start: A disk error that lasts 5 s counts as corruption. After any other error the process exits, and moves nothing
+
+**Files that cannot be repaired by page.** If a file is missing, or the replica cannot go on without the corrupt page, it takes a whole snapshot from the leader. It may exit once to do so.
+It keeps its log and its other files meanwhile, and counts toward commits and elections. A file with an I/O error
+is used again if the next start can read it.
+
+If no replica has a whole snapshot, they replay their logs to a common entry and repair each other there. The region stays
+stopped if no other replica can read the same shifts, or if each replay needs its corrupt page before it reaches the next replica's snapshot.

@@ -57,3 +57,10 @@ and so may a replica that catches up from it. Rule 3's last check excludes that 
 ## Tests
 
 `tests/identity/test_leases.py` has the rules, `tests/gateway/test_lease.py` a gateway whose lease ends, and `tests/cluster/test_gateway_leases.py` real processes.
+
+## Details for maintainers
+
+**When a restarted replica's reply counts.** A replica's disk may be old, so after each start its reply counts only once it has pulled from one of these:
+
+- a gateway of its region that has a lease
+- most replicas of another region, or of its own if their replies count

@@ -36,7 +36,7 @@ handshakes of each command, and whoever can redirect the traffic can block that 
 
 ## Details for maintainers
 
-**Former members' keys.**
+**What the manual does not protect.**
 
 - **Former members' keys.** An operator remains a member, and can be one of the deviating ones, until the other operators have the
   manifest without it. Its signatures count for the rounds until it left, and for later ones in which they signed that it was still a contributor or member.

@@ -66,9 +66,3 @@ finished before the loss, and one that was booked after it.
   unacknowledged after its window and a second forced recovery. Keeping the first recovery's interval
   would fix that, but let sites disown every shift between the two. Neither can overload a line.
   Both were fixed later (`restored-times.md`).
-
-## Details for maintainers
-
-**A region that finds itself rolled back.** If one side has lost committed messages, the stream halts. Shifts over it are refused until that side is recovered.
-A region halts all its streams if any peer has seen more of its messages, other ones, or a later term than its log has.
-Until its recovery, it then rejects with `rebuilding` every ID up to `admission_window_seconds` after its leader learned of that, refuses later ones, serves no calls or pages of revocations, and shows `rejection_cause: rolled_back` in its leader's status.

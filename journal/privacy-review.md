@@ -64,3 +64,17 @@ The schedule's changes to existing tests are as strict as before. The budget tes
 recomputed (0.993), and the price test follows a deliberate change. Two tests asserted a case from the table
 above, and now assert the opposite or avoid it: the same readings under `site-1` and, after a wipe, `site-7`;
 and `depot-8` in a month of its own.
+
+## Details for maintainers
+
+**Attacks on training, and their defences.** Each key holder makes these checks itself.
+
+| Attack | Defence |
+| --- | --- |
+| Decrypt sums of 11 and of 10, and subtract | A holder endorses one manifest per round, and decrypts only with 10 endorsements. Two sets of 10 share an honest holder |
+| The same, against holders restored from old disks | After a start, a holder endorses only rounds that began later, as its own clock and most other operators confirm |
+| Pad a victim's update with forged or replayed ones | 10 holders must have signed contributions for this key, round and parent model |
+| Pad a victim's update with those of operators that have no data | The gradient quorum |
+| Cancel or copy a ciphertext, or alter the sum | A proof of knowledge and an integrity tag |
+| Repeat a decrypted round without the victim | Fresh noise in every round, charged even if the round aborts |
+| Run rounds early to spend the privacy budget | Operators wait for their own clocks |

@@ -87,3 +87,15 @@ The round trip comes from the time that each frame echoes. The existing sample, 
 ## Cost to acceptances
 None that `benchmarks/state_machine.py` resolves on a busy machine. CPU time of the source for each acceptance in batches of 1,000, in three alternating runs:
 335, 365 and 353 ns before; 396, 401 and 353 ns after. An acceptance that replaces no shift calls none of the new code.
+
+## Details for maintainers
+
+**What waits for protection.**
+
+| Until an outcome is protected | Result |
+| --- | --- |
+| Its request, a repeat or a lookup | Waits, and gets `unknown` at the deadline |
+| Its capacity on the first line | Stays held. Other shifts get `contended`, and a lower limit is `pending` |
+| A listing or export that would show it | Waits for 0.6 s, and then fails as unavailable |
+| The event feed | Ends before a refusal or cancellation |
+| Further cancellations and acknowledgements | Are rejected as `overloaded` while 65,536 outcomes wait |

@@ -51,3 +51,25 @@ own row checksums, so a start now checks their sizes and only a transfer or back
   instead of counting as damage.
 - Simulator, 4 of 12,000 seeds: a full disk between a download and its installation stopped the
   process. The installation is now abandoned and repeated.
+
+## Details for maintainers
+
+**The bytes of a segment, which the fault checker reads by this description.** Integers are little-endian, and checksums are CRC-32.
+A segment starts with a block of 4,096 bytes: `CERISLOG`, u32 version, u64 sequence, u64 size, 8 random bytes of salt, u32 checksum, zeros. A frame follows for each
+group commit, with the hard state and entries that replace everything after `previous_index`. Frame numbers are consecutive across segments. A frame has these parts:
+
+1. Twelve i64: salt, checksum, size of the records, frame number, number of frames that were durable at its submission, `previous_index`, its term, epoch, term, the vote's slot (or -1) and incarnation, disk state.
+2. The records. Each has an i64 term, i64 time, u32 payload size, u16 number of admissions, u16 flag, the payload padded to 8 bytes, and 16 bytes for each admission.
+3. Zeros up to a block boundary, and a parity block: the XOR of the frame's other blocks.
+
+The checksum is the sum of `(2i + 1) * crc(i)` over the blocks before the parity block. `crc(i)` covers the part of block `i` from byte 16 of the frame to the end
+of the records, and its initial value is the frame's offset divided by 4,096.
+
+`log/end-marker` has two blocks, which are written in turn. Each has the u64 sequence and u64 offset at which the durable frames end, a u32 checksum, the u64 sequence of
+a segment that must exist, and its u32 checksum. A missing or invalid marker is ignored. A frame is acknowledged once a marker names its segment, and a marker covers it about 20 ms later.
+
+| At a start | Result |
+| --- | --- |
+| One block of a frame is invalid | It is restored from the parity block |
+| A frame is lost that a marker covers, or that a later frame shows as durable; the named segment is missing | Corruption. The member fetches the rest from a peer |
+| Any other frame is invalid | A torn write. It is dropped, with the frames after it |

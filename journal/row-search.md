@@ -101,3 +101,13 @@ was 71 ms against 188. Curtailing 600,000 shifts took 27 to 32 s against 22, wit
 ## Wrong guesses
 - That searching the newest file first would help the common case. Proving that a key is absent is the cost.
 - That ten minutes show the steady state. Merges hold the count of small files level, and the large ones begin only after about 20 minutes.
+
+## Details for maintainers
+
+**Who reads a sealed shift.** A disk read must not delay other requests. So only the leader reads a sealed shift, and puts it into the log entry that needs it. Its event loop
+reads cached pages, for about half of its time at most, and threads read the rest. Only requests and messages about that shift, and the rest of
+an HTTP batch that replaces it, wait. The regions of a replacement's routes read the replaced shift at the same time.
+
+A search reads a few pages, however many files there are. Files that will still be merged have Bloom filters in memory, and `data/raft/index/` says
+which of the other `overlay` files have a shift. That directory takes 4 bytes for each cancellation. A replica rebuilds what it lacks of it in the
+background, and searches more slowly until then.

@@ -127,3 +127,8 @@ The benchmark's history took 6 µs a shift on one core. Each core now books one 
 The whole command for such a moment, over two days of 200 million shifts, took 5.4 to 6.7 s for 2.2 million rows on four shared cores. That extrapolates
 to about a minute, against a target of 13 to 19 s. The old layout was not run that way. Per row, the replica's scan takes 0.5 µs where rows are dense
 and 2 to 3 µs where they are sparse and cold, and the command 0.6 to 0.9 µs to convert and write. A line's scan has one thread, which waits for each page's transfer.
+
+## Details for maintainers
+
+**When and how a replica seals.** A full table, or a full outbox to another region, causes a snapshot at once. A thread prepares the next table in advance.
+Shifts that end within 3 hours of their request get their own files, which `--at` mostly skips. No decision depends on a replica's layout.

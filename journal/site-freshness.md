@@ -46,5 +46,5 @@ The first draft fixed an interval's load and then asked for shifts. After a refu
 
 ## Details for maintainers
 
-**A model's age.** by the latest of the three clocks. It may be at most one round ahead. After a restart, the operator must first
+**A model's age.** It is at most 3 rounds by the latest of the three clocks. It may be at most one round ahead. After a restart, the operator must first
   confirm the current round.

@@ -48,3 +48,16 @@ A cancellation did not, and so refunded a shift that had run.
 The time goes into a field that a cancellation did not use, so the frame is unchanged. A caller whose own clock is over a minute fast cannot cancel a shift that has
 begun by that clock; it cannot book either. The site daemon states its agreed time, so that it can bring load home beside a wrong wall clock. A caller that states
 no time, on machines that have never had a time service and all boot slow, is still unprotected: no input differs from a short power loss.
+
+## Details for maintainers
+
+**When a region takes a wall clock.** A region that is new, has restarted or was suspended must set its log time. It takes a replica's wall clock in any of these cases:
+
+- Most other regions show that time. On a machine that has ever had a time service, that service or the uptime must show it too, unless a running region does.
+  Run one wherever machines lack a hardware clock, or they may all boot at the time of their power loss.
+- It has restarted within 30 s of its last entry, and no running region disagrees. One replica must verify that time by its machine's uptime,
+  so it must have had the log time since its last reboot. A restored replica has not.
+- You confirm the time, and most reachable regions do not dispute it.
+
+**Objections.** If a replica's machine has had the log time since its last reboot, its region objects to wall clocks that are over 30 s behind that time plus the uptime since.
+Regions that hear it take such clocks only from a running region or a confirmation, unless a replica of their own verifies them. An objection confirms no time, and a rebuild ends it.
