@@ -86,6 +86,8 @@ cores, in alternating runs, replicas took 2.03, 1.88 and 1.92 cores against 0.4.
 against 0.41, 0.48 and 0.45. The p50 was 49, 54 and 54 ms against 50, 51 and 49. The cost is spread over the conversions.
 
 ## The sender thread
+Superseded in part by [a thread for saturated leaders](batch-roofline.md#a-sender-thread).
+
 0.4.0 moved large sends to a thread, for a gain of 0.03 cores. It cannot share a TLS session with the engine, so I measured what it could
 take instead of porting it. With two regions at 150,000 requests a second in batches of 500, `perf` put 37 ms of each second of a leader's
 loop in `send`, and 24 ms in OpenSSL for both directions, of 423 ms. At 5,000 single requests a second it was 52 and 23 ms of 348. So the
