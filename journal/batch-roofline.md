@@ -31,10 +31,10 @@ scanning a long queue for stalled releases less often (8 ms), and four times as 
 **A backlog stayed for good.** A step proposed one entry and applied one. Entries that had committed together, as after a slow write, therefore remained a queue for as long as the leader was saturated.
 In the simulator a backlog of 20 entries was still 20 after 200 ms. A leader with a backlog now proposes only every 4 ms, and has at most 5 left.
 
-**A saturated leader took its own steps for stalls.** A step over 4 ms late goes to Python, and the rest of that step then ran with the GIL, which the sealing thread needs. That was 56% of the loop's time.
+**A saturated leader took its own steps for stalls.** A step over 4 ms late goes to Python, and the rest of that step then ran with the GIL, which the sealing thread needs. That was 0.56 cores.
 The step now releases the GIL, and a full step gets twice as long.
 
-**One spill kept Python in every tick.** The busiest stream has about 50,000 messages in flight, so snapshots moved them to files. The test for spilled messages then never became false again: 82 Python ticks a second instead of 20, at 0.65 ms each.
+**One spill kept Python in every tick.** The busiest stream has about 50,000 messages in flight, so snapshots moved them to files. The test for spilled messages then never became false again. That is the likely cause of a measured 82 Python ticks a second instead of 20, at 0.65 ms each.
 
 ### A sender thread
 [The engine's loop](engine-loop.md#the-sender-thread) had dropped 0.4.0's thread, since a TLS session cannot be shared. Now the two take turns instead. Applying does no I/O, so the step hands all connections to the thread
@@ -70,7 +70,7 @@ Some of the gain from the second machine to the third is therefore not the code'
 - That the last changes (the spill, the stall threshold and the thread's reading) would give 15%. Python fell to 53 ms a second, but the rate rose by only 4%, which the machines' difference may explain.
 
 ## What stands in the way
-**The target is missed by a fifth, and the loop is about four times its limit.** At 754,000 a second, the busiest leader's loop ran 852 ms of each second, or 1,130 ns for each request of the alliance:
+**The target is missed by a fifth, and the loop is about four times its limit.** At 754,000 a second, the busiest leader's loop ran 852 ms of each second, or 1,130 ns for each request of the alliance. The three groups of kernels are approximate.
 
 | Part | ms of each second | Limit at that rate, and how it was counted |
 | --- | --- | --- |
