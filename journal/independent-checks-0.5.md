@@ -1,0 +1,73 @@
+# Independent checks of the rules of 0.5
+
+A tester, a model that had written none of this code, read each new rule and ran it with new seeds. The machine's load average was 60 to 190, so these runs say nothing about times.
+
+## Findings
+
+| Finding | Reproduction | State |
+| --- | --- | --- |
+| A move could lose a committed entry. The retired process keeps running, and reported its *durable* position. If it led, it could finish a slow write and commit after that report, while the successor lacked the entry | `test_successor_needs_the_entries_that_a_retired_leader_is_still_writing` | Fixed: it reports its last entry |
+| A fleet's batch returned `accepted` for a shift that had been revoked and acknowledged while the batch awaited another site | `test_batch_reports_a_revocation_during_its_wait_for_another_site` | Fixed |
+| A fleet's batch acknowledged a replaced shift before the caller had the replacement | `test_replaced_shift_holds_capacity_until_the_batch_returns` | Fixed |
+| A plan with minimum powers blocks the event loop for [1.2 to 2.2 s](equipment-constraints.md), and a fleet's sites share one. That delays the others' revocations and requests, and about 250 such sites would fill a 5-minute interval | Only read and computed | Open, and stated in the manual. The solver belongs on another thread or process |
+
+Reading found all four. The random moves had passed before the first fix, since their retired process rarely leads with a write in progress.
+
+## Simulators
+`python -m benchmarks.simulation --scenario NAME --first-seed SEED --count COUNT`. No seed failed.
+
+| Scenario | First seed | Count | Commit | Events |
+| --- | --- | --- | --- | --- |
+| `region-loss` | 7100000 | 2,000 | 42e1a6e0 | 4,384 recoveries, 1,788 incremental resends |
+| `region-loss-counters` | 7200000; 8400000 | 200; 150 | 42e1a6e0; 2f5af972 | 763 recoveries |
+| `region-loss-schedules` | 7300000; 8500000 | 100; 100 | The same two | |
+| `fencing-five` | 7400000 | 1,000 | 42e1a6e0 | 429 resumptions |
+| `promotion` | 7500000 | 1,000 | 42e1a6e0 | 3,845 promotions |
+| `raft` | 7600000 | 2,000 | 42e1a6e0 | |
+| `flexible` | 7700000 | 400 | 42e1a6e0 | |
+| `operators` | 7800000 | 60 | 42e1a6e0 | One seed has a committee |
+| `run_move_scenario` with `InheritingMove` | 7900000 | 600 | 2f5af972 | 3,711 moves |
+| `liveness`; `fencing` | 8000000; 8100000 | 480; 720 | 2f5af972 | |
+| `early-answers`; `reservations-liveness` | 8200000; 8300000 | 240; 240 | 2f5af972 | |
+
+## Real processes
+`cerise bench faults --sinks --no-models --rate 150 --gap 3`, on three cores: three regions of three replicas, a standby and the four interfaces of `--interfaces`. No run had a violation.
+The default topology with training had not finished after 7 minutes on those cores, and its source had changed meanwhile, so that run was stopped and does not count.
+
+| Seed | Commit | Faults | Requests | Caps | Sink grants |
+| --- | --- | --- | --- | --- | --- |
+| 9102 | 08adbf36 | 6 region losses, forced recoveries and promotions | 34,024 | 301 | 3,165 |
+| 9103 | 08adbf36 | 20 of the default kinds | 14,617 | 109 | 1,090 |
+| 9104 | 08adbf36 | 10 moves with kills, region losses, slow disks and mass curtailments | 45,799 | 340 | 3,474 |
+| 9105, with `--fleets` | 2f5af972 | 14, among them gateway kills, a promotion and mass curtailments | 19,763 | 138 | 1,054 |
+
+One site of a fleet booked 30,000 shifts in one batch and had them revoked. Another site's requests meanwhile took at most 0.26 s, and its revocations were acknowledged after 0.9 s, against 3.6 s for all.
+
+## Equipment
+A script, which was not kept, ran 1,000 random sites for 14 hours each, with 3,910 limits, 2,458 relaxed jobs and 12,771 revisions inside an interval. In 998, all 2,977 jobs that stayed admitted finished
+within their powers, and those that no change touched kept their run times. The other two stopped at a limit of 15 kW that rounding exceeded by 0.01 W, which is within the planner's tolerance.
+
+## Changed tests and checkers, since 4fc6f81b
+
+| Change | As strict? |
+| --- | --- |
+| An extra exchange in `test_derived_decisions` and `test_lost_vote_is_not_counted` | Yes. It delivers the request that a resend now needs, and the assertions are the same |
+| Other scripted tests that call `run_bulk_work` | A probe listed each direct call that found its resend waiting. One in `test_consecutive_losses` did nothing any more, and is repaired. The other two tests still resend what they need |
+| Region-loss tests that add seeds until rare events occur | Yes. Every earlier seed still runs, any violation fails, and the count is bounded |
+| The rounds checker | Stricter: it derives the endorsement quorum from the members |
+| The Raft checker's sole voter | Yes. It excuses only entries of a promoted standby's term that the standby has synced |
+| `test_correction_ends_the_skew` | No: it had stopped checking the bookings' times and power. Repaired, with the tolerance of 2 s kept |
+| `check_line_updates` | Stricter: a pending change that was stored must survive |
+| Closures, quotas and refusals in `line_checks.py` | The same without interfaces. A replacement is judged by an interface's most lenient weights |
+| `cap_checks.py` | New. Any earlier limit that is no cap explains a revocation, whatever its value, so `revoked_under_cap` can miss one |
+| `check_replacements` | Weaker only for a run without a final listing whose generator left requests unresolved |
+| `export_changed`, and the simulator's `_may_get_no_vote` | The same without destination counters. With them, they excuse an undecided row and a lost `timeout`, because a no vote stores nothing. They do so wherever such a vote was possible. No acceptance is excused |
+
+The new tests with real processes or timers passed twice at the lowest priority, the second time at a load average of 180. `test_equipment.py` depended on a solver timeout of four times its need, which it now extends.
+`test_process_line_owners.py` took 170 s there.
+
+## Not checked
+- Only read: watermarks beyond the retention, the committee's handling of a dishonest relay, members that do not train, the age of votes behind a final refusal, a document's revisions, sink prices and the handover's pings.
+- Not read: the committee's noise bounds, the limit files' readers, and the details of five-member elections.
+- Not run: training under faults on real processes, five real replicas, the rated load, rolling upgrades, and `cerise fleet run` under faults.
+- No rule was removed to see a changed test fail. Commits after 2f5af972 were not run.
