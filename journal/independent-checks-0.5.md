@@ -6,21 +6,23 @@ A tester, a model that had written none of this code, read each new rule and ran
 
 | Finding | Reproduction | State |
 | --- | --- | --- |
+| A rolled-back region ended its cold start and served, and its healthy peer halted the stream. The peer had acknowledged other messages, but the leader skipped the hash, because that part of its outbox was in an unread file | `region-loss-schedules` seed 8500079 on 2f5af972, and `test_acknowledgement_counts_only_once_its_hash_has_been_read` | Fixed: the acknowledgement confirms nothing until the file is read. If the leader changes meanwhile, the region stays in its cold start and needs an administrator |
 | A move could lose a committed entry. The retired process keeps running, and reported its *durable* position. If it led, it could finish a slow write and commit after that report, while the successor lacked the entry | `test_successor_needs_the_entries_that_a_retired_leader_is_still_writing` | Fixed: it reports its last entry |
 | A fleet's batch returned `accepted` for a shift that had been revoked and acknowledged while the batch awaited another site | `test_batch_reports_a_revocation_during_its_wait_for_another_site` | Fixed |
 | A fleet's batch acknowledged a replaced shift before the caller had the replacement | `test_replaced_shift_holds_capacity_until_the_batch_returns` | Fixed |
 | A plan with minimum powers blocks the event loop for [1.2 to 2.2 s](equipment-constraints.md), and a fleet's sites share one. That delays the others' revocations and requests, and about 250 such sites would fill a 5-minute interval | Only read and computed | Open, and stated in the manual. The solver belongs on another thread or process |
 
-Reading found all four. The random moves had passed before the first fix, since their retired process rarely leads with a write in progress.
+One of 2,550 region-loss seeds found the first, and reading the others. The random moves had passed before their fix, since their retired process rarely leads with a write in progress.
 
 ## Simulators
-`python -m benchmarks.simulation --scenario NAME --first-seed SEED --count COUNT`. No seed failed.
+`python -m benchmarks.simulation --scenario NAME --first-seed SEED --count COUNT`. Only seed 8500079 failed.
 
 | Scenario | First seed | Count | Commit | Events |
 | --- | --- | --- | --- | --- |
 | `region-loss` | 7100000 | 2,000 | 42e1a6e0 | 4,384 recoveries, 1,788 incremental resends |
 | `region-loss-counters` | 7200000; 8400000 | 200; 150 | 42e1a6e0; 2f5af972 | 763 recoveries |
 | `region-loss-schedules` | 7300000; 8500000 | 100; 100 | The same two | |
+| `region-loss --step 8`, whose outboxes spill to files | 8600007 | 200 | With the first fix | 55 rollbacks |
 | `fencing-five` | 7400000 | 1,000 | 42e1a6e0 | 429 resumptions |
 | `promotion` | 7500000 | 1,000 | 42e1a6e0 | 3,845 promotions |
 | `raft` | 7600000 | 2,000 | 42e1a6e0 | |
@@ -57,6 +59,8 @@ within their powers, and those that no change touched kept their run times. The 
 | The rounds checker | Stricter: it derives the endorsement quorum from the members |
 | The Raft checker's sole voter | Yes. It excuses only entries of a promoted standby's term that the standby has synced |
 | `test_correction_ends_the_skew` | No: it had stopped checking the bookings' times and power. Repaired, with the tolerance of 2 s kept |
+| The benchmark's region losses and session | Yes. They still check the recovery's source and its unconfirmed lines |
+| Timeouts of 60 s in the test of a loss during a move's handover | Yes for its assertion. It no longer ensures that the killed replica is a follower |
 | `check_line_updates` | Stricter: a pending change that was stored must survive |
 | Closures, quotas and refusals in `line_checks.py` | The same without interfaces. A replacement is judged by an interface's most lenient weights |
 | `cap_checks.py` | New. Any earlier limit that is no cap explains a revocation, whatever its value, so `revoked_under_cap` can miss one |
@@ -67,7 +71,7 @@ The new tests with real processes or timers passed twice at the lowest priority,
 `test_process_line_owners.py` took 170 s there.
 
 ## Not checked
-- Only read: watermarks beyond the retention, the committee's handling of a dishonest relay, members that do not train, the age of votes behind a final refusal, a document's revisions, sink prices and the handover's pings.
-- Not read: the committee's noise bounds, the limit files' readers, and the details of five-member elections.
+- Only read: a promotion's choice of process, watermarks beyond the retention, the committee's handling of a dishonest relay, members that do not train, the age of votes behind a final refusal, a document's revisions, sink prices and the handover's pings.
+- Not read: a standby's leases and forked logs, the committee's noise bounds, the limit files' readers, and the details of five-member elections.
 - Not run: training under faults on real processes, five real replicas, the rated load, rolling upgrades, and `cerise fleet run` under faults.
-- No rule was removed to see a changed test fail. Commits after 2f5af972 were not run.
+- No rule was removed to see a changed test fail. Commits after 2f5af972 had only the 200 seeds above.

@@ -180,6 +180,26 @@ def test_acknowledgement_with_another_hash_shows_a_rollback(
     assert leader.peers.detect_rollback() == bool(hash_error)
 
 
+@pytest.mark.parametrize("hash_error", [0, 1])
+def test_acknowledgement_counts_only_once_its_hash_has_been_read(grid, monkeypatch, hash_error):
+    submit_requests(grid, 2)
+    spill_outbox(grid, monkeypatch)
+    north_streams, leader = grid.regions[NORTH].machine.streams, create_leader(grid)
+    (segment,) = north_streams.spill_outboxes()[CENTRAL]
+    content, segment.content = segment.content, None
+
+    leader.receive(create_frame(received_sequence=2, received_hash=content[1].item(1) ^ hash_error))
+    # The log records the acknowledgement, and drops the segment, before the read ends.
+    north_streams.outboxes.streams["acknowledged_sequence"][CENTRAL] = 2
+    north_streams.spill_outboxes()
+    assert not leader.peers.is_acknowledged(CENTRAL, 1)
+    segment.content = content
+    leader.peers.finish_tick(0.0)
+
+    assert leader.peers.is_acknowledged(CENTRAL, 1) != bool(hash_error)
+    assert leader.peers.detect_rollback() == bool(hash_error)
+
+
 @pytest.mark.parametrize(
     "fields",
     [

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 
@@ -35,6 +36,7 @@ from cerise.reservations.peers.layout import NO_SLOT, PREFETCH_STAGE, Control
 from cerise.reservations.peers.validation import FrameError
 from cerise.reservations.state.hints import encode_hints
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.store.outbox_files import OutboxSegment
 from cerise.reservations.table.packing import Bytes
 from cerise.transport import ProtocolError
 
@@ -45,6 +47,14 @@ _MAX_FRAME_COUNT = 1024
 _FAILOVER_TIMEOUT_FACTOR = 3
 # The index of `log_version` in a frame.
 _VERSION_OFFSET = 3
+
+
+class _Acknowledgement(NamedTuple):
+    """It keeps `segment`, which the log may drop before it has been read."""
+
+    end_sequence: int
+    running_hash: int
+    segment: OutboxSegment
 
 
 class PeerStreams:
@@ -66,6 +76,8 @@ class PeerStreams:
         # The peers that have a channel.
         self.channel_peers: list[int] = []
         self._epochs: list[int] = []
+        # The latest acknowledgement of a spilled message, until its hash is known to match.
+        self._unverified_by_peer: dict[int, _Acknowledgement] = {}
         self._handle_new_channel: Callable[[int], None] = lambda _peer: None
         self._own_hints: dict[int, bytes] = {}
         self._next_hint_seconds = self._next_notice_seconds = 0.0
@@ -113,7 +125,7 @@ class PeerStreams:
         self._open_channels()
 
     def end_term(self) -> None:
-        self.control.is_leading, self.channel_peers = False, []
+        self.control.is_leading, self.channel_peers, self._unverified_by_peer = False, [], {}
         self.control.channel_mask = self.control.unreachable_mask = 0
         self._handle_new_channel = lambda _peer: None
         self.bind_prefetch_stage(None)
@@ -143,6 +155,8 @@ class PeerStreams:
 
     def finish_tick(self, now: float) -> float:
         """Do what `timers.handle_tick` leaves to Python. Return when that is due again."""
+        for peer in list(self._unverified_by_peer):
+            self._verify_acknowledgement(peer)
         if has_spilled := self._machine.streams.has_spilled_backlog():
             for peer in self.channel_peers:
                 self._compare_spilled_hash(peer)
@@ -210,6 +224,9 @@ class PeerStreams:
 
     def is_acknowledged(self, peer: int, end_sequence: int) -> bool:
         """Return whether the peer has committed every message before `end_sequence`."""
+        if unverified := self._unverified_by_peer.get(peer):
+            # The hash of a later acknowledgement covers its messages too.
+            end_sequence = max(end_sequence, unverified.end_sequence + 1)
         return bool(self._arrays.channels["acknowledged_sequence"][peer] >= end_sequence)
 
     def is_reachable(self, peer: int) -> bool:
@@ -267,6 +284,7 @@ class PeerStreams:
             is_open = peer in self.channel_peers and epochs == streams.get_epochs(peer)
             if peer != self._machine.region and not is_open:
                 reset_channel(self._arrays, peer, self._count_voters(peer), now)
+                self._unverified_by_peer.pop(peer, None)
                 self.control.channel_mask |= 1 << peer
                 self.channel_peers = sorted({*self.channel_peers, peer})
                 self._compare_spilled_hash(peer)
@@ -274,13 +292,21 @@ class PeerStreams:
 
     def _compare_spilled_hash(self, peer: int) -> None:
         """Do what `compare_hash` does, if the last acknowledged message has left the ring."""
-        end, streams = (
-            channels.find_spilled_acknowledgement(self.arrays, peer),
-            self._machine.streams,
-        )
-        if end > 0 and streams.load_messages(peer, end - 1, self._host):
-            running_hash = streams.read_messages(peer, end - 1, end)[1].item()
-            if running_hash != self._arrays.headers["received_hash"].item(peer):
+        if end := channels.find_spilled_acknowledgement(self.arrays, peer):
+            streams = self._machine.streams
+            streams.load_messages(peer, end - 1, self._host)
+            segment = streams.find_segments(peer, end - 1)[0]
+            running_hash = self._arrays.headers["received_hash"].item(peer)
+            self._unverified_by_peer[peer] = _Acknowledgement(end, running_hash, segment)
+            self._verify_acknowledgement(peer)
+
+    def _verify_acknowledgement(self, peer: int) -> None:
+        end, running_hash, segment = self._unverified_by_peer[peer]
+        if segment.content is not None:
+            hashes = segment.content[1].view(np.uint64)
+            if hashes.item(end - 1 - segment.first_sequence) == running_hash:
+                del self._unverified_by_peer[peer]
+            else:
                 self._arrays.channels["has_other_hash"][peer] = True
 
     def _send_spilled_messages(self, peer: int, now: float) -> None:

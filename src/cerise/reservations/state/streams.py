@@ -241,12 +241,13 @@ class Streams:
         if start >= self.outboxes.spilled_sequences[peer]:
             return True
         self._drop_segments(peer, self.get_positions(peer)[0])
-        segments = self._find_segments(peer, start)
+        segments = self.find_segments(peer, start)
         for segment in segments:
             segment.start_loading(host)
         return any(x.first_sequence <= start and x.content is not None for x in segments)
 
-    def _find_segments(self, peer: int, start: int) -> list[OutboxSegment]:
+    def find_segments(self, peer: int, start: int) -> list[OutboxSegment]:
+        """Return the segment of the spilled sequence `start`, and those to read ahead."""
         segments = self._segments[peer]
         index = bisect.bisect_right(segments, start, key=attrgetter("end_sequence"))
         return list(islice(segments, index, index + _LOADED_SEGMENT_COUNT))
@@ -261,7 +262,7 @@ class Streams:
     def read_messages(self, peer: int, start: int, end: int) -> tuple[Records, Records]:
         """Return the messages from sequence `start`, at most up to `end`, and each one's hash."""
         if start < self.outboxes.spilled_sequences[peer]:
-            segment = self._find_segments(peer, start)[0]
+            segment = self.find_segments(peer, start)[0]
             (messages, hashes), first = segment.content or (), start - segment.first_sequence
         else:
             messages, hashes = self.outboxes.messages[peer], self.outboxes.hashes[peer]
