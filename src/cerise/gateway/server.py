@@ -26,7 +26,7 @@ from cerise.transport.tls_server import TlsServer
 _LEADER_CHECK_SECONDS = 0.25
 _GARBAGE_CHECK_SECONDS = 5.0
 _TOKEN_CHECK_SECONDS = 1.0
-_TOKEN_CHECKS_PER_SLICE = 2000
+_TOKEN_CHECKS_PER_SLICE = 250
 _GOAWAY_SECONDS = 5.0
 _MIN_GOAWAYS_PER_SECOND = 250.0
 # How long a connection is served after its GOAWAY. It covers one failed attempt of the client.
