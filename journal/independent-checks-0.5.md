@@ -1,6 +1,6 @@
 # Independent checks of the rules of 0.5
 
-A tester, a model that had written none of this code, read each new rule and ran it with new seeds. The machine's load average was 60 to 190, so these runs say nothing about times.
+A tester, a model that had written none of this code, read each new rule and ran it with new seeds. The machine's load average was 20 to 190, so these runs say nothing about times.
 
 ## Findings
 
@@ -43,6 +43,15 @@ The default topology with training had not finished after 7 minutes on those cor
 | 9104 | 08adbf36 | 10 moves with kills, region losses, slow disks and mass curtailments | 45,799 | 340 | 3,474 |
 | 9105, with `--fleets` | 2f5af972 | 14, among them gateway kills, a promotion and mass curtailments | 19,763 | 138 | 1,054 |
 
+`cerise bench shifts --sites 120` with batches, on three regions at dfb72afc, had no violation either. Whether each run reached the leader's sender thread was not recorded.
+
+| Fault | Seed | Rate; batch size | Accepted |
+| --- | --- | --- | --- |
+| `kill-leader` | 9111 | 600,000; 4,096 | 1,904,640 |
+| `pause-leader` | 9112 | The same | 2,300,345 |
+| `partition-region` | 9113 | The same | 1,288,210 |
+| `destroy-region`, from a survivor | 9114 | 150,000; 1,000 | 783,129 |
+
 One site of a fleet booked 30,000 shifts in one batch and had them revoked. Another site's requests meanwhile took at most 0.26 s, and its revocations were acknowledged after 0.9 s, against 3.6 s for all.
 
 ## Equipment
@@ -73,5 +82,5 @@ The new tests with real processes or timers passed twice at the lowest priority,
 ## Not checked
 - Only read: a promotion's choice of process, watermarks beyond the retention, the committee's handling of a dishonest relay, members that do not train, the age of votes behind a final refusal, a document's revisions, sink prices and the handover's pings.
 - Not read: a standby's leases and forked logs, the committee's noise bounds, the limit files' readers, and the details of five-member elections.
-- Not run: training under faults on real processes, five real replicas, the rated load, rolling upgrades, and `cerise fleet run` under faults.
-- No rule was removed to see a changed test fail. Commits after 2f5af972 had only the 200 seeds above.
+- Not run: training under faults on real processes, five real replicas, 9,000 sites, rolling upgrades, and `cerise fleet run` under faults.
+- No rule was removed to see a changed test fail. Commits after 2f5af972 had only the 200 seeds and the batches above.
