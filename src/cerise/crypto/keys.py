@@ -36,9 +36,7 @@ Seed = Annotated[bytes, msgspec.Meta(min_length=SEED_BYTES, max_length=SEED_BYTE
 Unsigned = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 
 
-class KeyContext(
-    msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, omit_defaults=True
-):
+class KeyContext(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """What the holders fix before they generate a key. It determines the polynomial `a`."""
 
     parameter_set_name: str
@@ -76,9 +74,14 @@ class KeyContext(
         counts = len(self.holders), self.threshold, len(self.members)
         return derive_noise_budget(self.parameters, *counts)
 
+    def to_record(self) -> tuple[object, ...]:
+        """Return the encoded fields. Without a committee, they omit `non_holders`."""
+        fields = msgspec.structs.astuple(self)
+        return fields if self.non_holders else fields[:-1]
+
     def derive_label(self, purpose: str, *parts: bytes | int) -> bytes:
         """Return a label that is unique to this context, `purpose` and `parts`."""
-        return derive_seed(purpose, encode_record(self), *parts)
+        return derive_seed(purpose, encode_record(self.to_record()), *parts)
 
     def derive_a(self) -> Residues:
         return self.ring.derive_uniform(self.derive_label("a"))
@@ -131,7 +134,7 @@ class PublicKey:
         return self.context.ring.prepare_multiplier(self.context.decode_polynomial(self.b, "b"))
 
     def to_bytes(self) -> bytes:
-        return encode_record((self.context, self.b))
+        return encode_record((self.context.to_record(), self.b))
 
     @classmethod
     def from_bytes(cls, data: bytes) -> "PublicKey":

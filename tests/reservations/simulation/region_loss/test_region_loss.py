@@ -30,25 +30,23 @@ _EXPECTED_EVENTS = """
 """
 
 
-def _list_missing_events(counts):
-    return [event for event in _EXPECTED_EVENTS.split() if counts[event] == 0]
+def _run_seeds(seed_count, expected_events, *arguments):
+    """Run at least `seed_count` seeds, and return the `expected_events` that none had."""
+    counts, missing_events = Counter(), expected_events.split()
+    # Any change of the protocol changes which seeds have the rarest events.
+    for seed in range(max(3 * seed_count, 40)):
+        if seed < seed_count or missing_events:
+            counts += scenario.run_random_scenario(seed, *arguments)
+            missing_events = [event for event in missing_events if counts[event] == 0]
+    return missing_events
 
 
 def test_no_answer_is_lost_and_no_line_is_overloaded():
-    counts = sum(map(scenario.run_random_scenario, range(_SEED_COUNT)), Counter())
-    # Any change of the protocol changes which seeds have the rarest events.
-    for seed in range(_SEED_COUNT, 3 * _SEED_COUNT):
-        if _list_missing_events(counts):
-            counts += scenario.run_random_scenario(seed)
-
-    assert _list_missing_events(counts) == []
+    assert _run_seeds(_SEED_COUNT, _EXPECTED_EVENTS) == []
 
 
 def test_no_interface_or_sink_is_overloaded():
-    seeds = range(_COUNTER_SEED_COUNT)
-    counts = sum((scenario.run_random_scenario(seed, True) for seed in seeds), Counter())
-
-    assert [event for event in _COUNTER_EVENTS.split() if counts[event] == 0] == []
+    assert _run_seeds(_COUNTER_SEED_COUNT, _COUNTER_EVENTS, True) == []
 
 
 _LOST_CHANGE = "applied (setting|change) is lost"
