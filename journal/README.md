@@ -46,6 +46,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Resending only what changed](incremental-resend.md)
 - [How long a shift waits for its votes](vote-timeouts.md)
 - [Limit schedules and caps](limit-schedules.md)
+- [Further counters: interfaces and sinks](further-counters.md)
 
 ## The request path's speed
 
@@ -80,6 +81,8 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Timeouts and curtailments in the compiled stage](compiled-commands.md)
 - [A replica's memory](replica-memory.md)
 - [The compiled data plane on separate machines](separate-machines-0.5.0.md)
+- [300,000 single requests a second on one machine](single-requests.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Gateways and clients
 
@@ -187,6 +190,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Retiring cluster version 4](retiring-version-4.md)
 - [Backups that leave the machine](backup-archives.md)
 - [The first compilation](compile-time.md)
+- [Independent checks of the rules of 0.5](independent-checks-0.5.md)
 
 ## Bugs
 
