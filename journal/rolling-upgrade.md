@@ -118,3 +118,5 @@ Each log activates at its own moment, which has three consequences:
 - A gateway or operator can be ahead of a log or behind it. Give a changed frame or call a new number, and accept both.
   A leader that gets the new one calls `raise_version`.
 - A shift or round can span the activation. A new rule must not refuse a shift whose site was already told `accepted`.
+
+Version 6 also adds `second_fenced_slot` to a vote, `max_model_round` to a restart attestation, `gateway_revision` to a key proof and `round_offset_days` to the training settings. Release 0.4.0 ignores `action` in a replica's status.
