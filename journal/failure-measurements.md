@@ -24,7 +24,7 @@ Before the last, most of the machine's memory was written once and the disk was 
   At 80 ms a decision takes about 90, and a site needs up to 80 to leave a stopped gateway, which leaves about 30 ms for any other delay.
 - **The application's start is flat.** In a profile its largest parts were the first tick (30%), the leader's arrays (14%) and the streams' reset (11%). Building the leader's state in advance on followers was only considered.
 - **With 30 ms for each flush,** three commits and a round trip take 120 ms. Bursts of late decisions then begin with commits of 30 ms and votes that take over 150. I did not trace them.
-- **Handovers on a host that steals from everybody.** With 12 cores of steal time, the rolling restart had 37 elections instead of 6, nearly all of those inspected handovers to a follower that was briefly below 8%. With 7 cores it had none extra.
+- **Handovers on a host that steals from everybody.** With 12 cores of steal time, the rolling restart had 37 elections instead of 6. Those that I inspected were handovers, presumably to a follower that was briefly below 8%. With 7 cores it had none extra.
   Remembering a follower's stalls for some seconds would stop that, but would keep a bad leader where hosts take turns. It was only considered.
 
 ## A false violation

@@ -35,7 +35,7 @@ A sampler read the machine's steal time and disk statistics four times a second.
   Whether the host or the servers' own writes slowed the disk is not known.
 - The slowest of the third run's 13 million refusals took 143 ms.
 
-A [rolling upgrade from 0.3.0](../../../docs/performance/operations.md#rolling-restart) still had one burst of late decisions, and shifts refused with `timeout`. It was not traced.
+A rolling upgrade from 0.3.0 still had one burst of late decisions, and shifts refused with `timeout`. It was not traced.
 
 ## What remains
 A region whose processes get no CPU time for 150 ms cannot vote, and the source cannot tell that from a partition. A longer election
