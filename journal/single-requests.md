@@ -92,7 +92,7 @@ Only considered:
 - **Fewer TCP acknowledgements.** They are a third of the segments, but failover and the recovery of lost packets rely on their timing.
 
 ## Results
-The first rule ran alternately with the previous code for 10 s each, on a host that **disturbed every run**. The parentheses have the cores that it withheld.
+**The final rule has not run on the dedicated machine, and neither has an aged store at 250,000.** The first rule ran alternately with the previous code for 10 s each, on a host that **disturbed every run**. The parentheses have the cores that it withheld.
 
 | Decided of 300,000 | | | |
 | --- | --- | --- | --- |
