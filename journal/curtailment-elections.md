@@ -43,6 +43,6 @@ Two further runs overlapped each other by mistake: the engine took 59 s and 23 t
 ## Left
 - **The four changes alone did not remove the elections on a starved machine**, and the final code was run there only in the overlapping pair. Where the loop waits over 32 ms for a core, a fixed timeout elects, and 0.4.0 lengthened its own.
 - The ordinary p99 was above 0.4.0's in three runs of four. The hook's run did not show why, and no run was on a quiet machine.
-- The proposer puts commands into the entry's MessagePack section, so Python applies each of these entries on every replica, for about 0.5 ms more. The entry format and the `apply` stage already take them as sections.
+- The proposer puts commands into the entry's MessagePack section, so Python applies each of these entries on every replica, for about 0.5 ms more. That is superseded by [compiled-commands.md](compiled-commands.md).
 - The one remaining copy of the live rows grows with the table.
 - A leader that is deposed finishes its scan, and the count repeats the leader's own scan.

@@ -82,3 +82,17 @@ that io_uring has cancelled for lack of a worker. It starts with the node, becau
 
 On btrfs every overwrite needed free space, and `ENOSPC` stopped the replica. Segments and the marker now get the no-copy-on-write flag while they are empty.
 Where an overwrite still fails, as after a reflink, the same buffer is written again every 250 ms. Any other error still stops the member.
+
+## Two gaps that stay
+Both were only reasoned about.
+
+**Two destroyed blocks in the last frame.** A frame of two blocks then leaves no trace, so only a second durable write before the acknowledgement can reveal it, and that is the cost which this design removed.
+
+| Option | Why not |
+| --- | --- |
+| A marker more often | Under load the next frame already covers a frame within a millisecond, and an idle log writes its marker at once. Some frame is always the last |
+| An unsynced marker before each acknowledgement | It covers only the crash of a process, after which the disk would have to fail before the restart. A buffered write can block the loop, and a mapped one ends the process on a full disk |
+| Distrust every damaged tail | Each power loss could leave a whole region unverified, and a frame of zeros still goes unnoticed |
+
+**Lookups on a full disk after a reflink.** A lookup of a recent shift passes through the log, and a leader whose write is stuck resigns. Serving them would need a leader that stays without writing, and would end at the next election, since a vote is a write.
+A reserve file frees nothing once a snapshot shares it. The manual states the limit.

@@ -111,3 +111,9 @@ an HTTP batch that replaces it, wait. The regions of a replacement's routes read
 A search reads a few pages, however many files there are. Files that will still be merged have Bloom filters in memory, and `data/raft/index/` says
 which of the other `overlay` files have a shift. That directory takes 4 bytes for each cancellation. A replica rebuilds what it lacks of it in the
 background, and searches more slowly until then.
+
+## Runs that grow with the load
+A run stopped growing at 128 files, so at ten times the rated load a search would have read about 15 of their pages. Runs now grow further, in two more ranges of counts, until they also span the horizon of 48 hours.
+A shift changes only within the horizon, so at any load at most two such runs surround its ID, and one for each range. The rated load is unaffected. In a test, 384 files that are two minutes apart form one run instead of three.
+That size was not run with full files: at ten times the load, the largest merge would rewrite about 30 GB, and no other merge runs meanwhile.
+Merging all runs regardless of their span was only considered. With a long retention it would rewrite runs that no search reads together.
