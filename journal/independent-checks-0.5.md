@@ -84,3 +84,27 @@ The new tests with real processes or timers passed twice at the lowest priority,
 - Not read: a standby's leases and forked logs, the committee's noise bounds, the limit files' readers, and the details of five-member elections.
 - Not run: training under faults on real processes, five real replicas, 9,000 sites, rolling upgrades, and `cerise fleet run` under faults.
 - No rule was removed to see a changed test fail. Commits after 2f5af972 had only the 200 seeds and the batches above.
+
+## Privacy of the round offset, the committee, line owners and fleets
+A second model, which had written none of this code, read it at eeb989f6 and ran single-process tests.
+
+| Finding | Reproduction on eeb989f6 | Fix |
+| --- | --- | --- |
+| **Former members could give an operator a key of their own.** A member outside the committee took its key from any valid certificate, whose signers choose `first_round`, and so can date it before their departure. Ten keys of former and deviating members, with the aggregators, could then read its noised update. That held with 14 operators too. In 0.4.0 an operator encrypted only under a key that it had helped to generate | `test_member_gets_no_share_of_a_key_that_former_members_certify` shows that the key is adopted. The encryption under it was only read | Take the tag seed only if the key's members are the current roster |
+| **A manifest without the new offset acted as a slow clock in the restart rule.** Two operators restored from before the offset, four whose manifest is withheld and four deviating ones could endorse a second manifest. The two sums differ by one update | `test_old_disks_and_manifests_without_the_offset_do_not_allow_a_second_endorsement`, with scripted round numbers | On a new offset, refuse every round up to the current one |
+| **Aggregators could run the skipped rounds,** since operators wait only for future ones. A real year could then have more eligible rounds than the manual states. The ledger counts them, so nothing was spent unrecorded | `test_operators_refuse_the_rounds_that_an_offset_skips` | The same |
+
+The tests come with the fixes, in a separate commit.
+
+**Run, with no finding.** Twelve values of a key without a committee are equal in 0.4.0 and eeb989f6: a label, the public key, its digest, a share, the noise budget, the endorsement quorum, a proposal,
+its digest, an epoch statement, an attestation, a key summary and a chunk header.
+
+**Read, with no finding.**
+- The relay can choose 10 to 18 holders, but not the threshold or the members. Two quorums of one key share five members, and the flooding and both noise bounds count all members.
+- The tag seed goes only to keys that current members signed, and each pad depends on the attempt and the recipient.
+- The offset cannot fall, and the ledger's schedule ignores it. Any ten signers include an honest one of those that bound `max_model_round`.
+- An operator that never trained is in no roster, and aggregators refuse the calls of any that does not train.
+- The operator's server refuses a bare fleet token, checks each site's range, operator and revocation, and derives the series from the site. A renewal keeps the generation.
+
+**Not checked.** The derivation of the noise formulas, the proofs, the gradient quorum's statistics with 32 operators, a site's freshness across an offset, fleet streams at the gateway, and anything on real processes.
+Former members can still stop an operator's training with a backdated certificate of a high epoch, as in 0.4.0. That was only read.
