@@ -14,7 +14,8 @@ If most aggregators and ten operators are ahead together, they certify a model o
 | **An offset of whole days, in the manifest, which never falls** | Built |
 
 **Privacy.** A skip is a multiple of the daily interval, so every period keeps its phase. A site's rounds only get sparser with their number, so no real year has more
-eligible rounds than without the skip. The rounds that are skipped still count as spent.
+eligible rounds than without the skip. The rounds that are skipped still count as spent. Operators refuse them, and the round in which they adopt the offset,
+since aggregators could otherwise [run them or repeat one](independent-checks-0.5.md).
 
 ## Limits
 - A running site loses about two models, since it remembers the announced time that it read by the old numbering.

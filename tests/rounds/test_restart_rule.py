@@ -65,6 +65,31 @@ def test_old_disks_and_slow_clocks_do_not_allow_a_second_endorsement(
     run_script(tmp_path, script)
 
 
+@pytest.mark.parametrize("skips_rounds", [True, False])
+def test_old_disks_and_manifests_without_the_offset_do_not_allow_a_second_endorsement(
+    tmp_path: Path, skips_rounds: bool
+) -> None:
+    async def script(aggregator: ScriptedAggregator) -> None:
+        headers = await aggregator.collect_headers(ROUND, FIRST_QUORUM)
+        first = await aggregator.show_manifest(ROUND, headers, FIRST_QUORUM)
+        restore_old_disks(aggregator)
+        # Every clock is right, but only operators 4 to 7 have the manifest with the offset.
+        aggregator.exchange_attestations([ROUND * (4 <= index < 8) for index in OPERATORS])
+        for index in RESTORED_INDEXES if skips_rounds else ():
+            aggregator.services[index].restart_rule.skip_rounds(ROUND)
+        headers = headers | await aggregator.collect_headers(ROUND, [VICTIM])
+
+        second = await aggregator.show_manifest(ROUND, headers, SECOND_QUORUM)
+
+        if skips_rounds:
+            assert len(second.endorsements) == 8
+            assert not second.partial_decryptions
+        else:
+            assert_difference_is_victim(aggregator, second, first)
+
+    run_script(tmp_path, script)
+
+
 def restore_old_disks(aggregator: ScriptedAggregator) -> None:
     """Make six holders forget the round. The dishonest ones also ignore the restart rule."""
     for index in (*RESTORED_INDEXES, *DISHONEST_INDEXES):

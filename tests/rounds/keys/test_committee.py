@@ -1,11 +1,24 @@
 """Above 18 operators, a committee holds the key and the others get only the tag seed."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
-from cerise.crypto import RoundCipher, UpdateFormat
+from cerise.crypto import RoundCipher, UpdateFormat, generate_local_key_shares
+from cerise.crypto.serialization import encode_record
 from cerise.errors import InputError
-from tests.rounds.keys.network import ROUND_SECONDS, KeyNetwork
+from cerise.rounds.keys.messages import (
+    EpochStatement,
+    ExchangeKeyStatement,
+    KeyReply,
+    KeyRequest,
+    compute_roster_digest,
+    decode_message,
+)
+from cerise.rounds.keys.tag_seeds import encrypt_tag_seed
+from cerise.rounds.signing import Certificate, decode_statement, encode_statement
+from tests.rounds.keys.network import PARAMETER_SET_NAME, ROUND_SECONDS, KeyNetwork
 
 
 def test_sum_of_32_updates_opens_for_a_member_without_a_share(tmp_path):
@@ -65,3 +78,29 @@ def test_18_members_have_no_committee(tmp_path):
 
     assert certificate.public_key.members == tuple(range(11))
     assert b"tag_seeds" not in certificate.encoded
+
+
+@pytest.mark.parametrize("member_count", [14, 20])
+def test_member_gets_no_share_of_a_key_that_former_members_certify(tmp_path, member_count):
+    network = KeyNetwork(tmp_path, member_count)
+    # Four deviating members and six that left in round 100 date their key before that round.
+    former_indexes = range(26, 32)
+    holders = (1, 2, 3, 4, *former_indexes)
+    network.roster = replace(network.roster, departure_rounds=dict.fromkeys(former_indexes, 100))
+    network.restart_operator(0)
+    manager = network.managers[0]
+    request = decode_message(manager.create_request(), KeyRequest)
+    exchange_key = decode_statement(request.exchange_key.payload, ExchangeKeyStatement).exchange_key
+    share = generate_local_key_shares(holders, 10, PARAMETER_SET_NAME, non_holders=(0,))[1]
+    statement = EpochStatement(
+        first_round=50,
+        roster_digest=compute_roster_digest(network.roster),
+        public_key=share.public_key.to_bytes(),
+        tag_seeds=encrypt_tag_seed(share.public_key.context, share.tag_seed, [exchange_key]),
+    )
+    signatures = {i: network.signers[i].sign_statement(statement).signature for i in holders}
+    certificate = encode_record(Certificate(encode_statement(statement), signatures))
+
+    manager.handle_reply(encode_record(KeyReply(certificate=certificate)), 200)
+
+    assert manager.get_key_share(200) is None

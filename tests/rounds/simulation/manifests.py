@@ -1,5 +1,8 @@
 """Revisions of the manifest for running simulated nodes."""
 
+import asyncio
+import contextlib
+
 from msgspec.structs import replace
 
 from tests.rounds.simulation import nodes
@@ -14,7 +17,8 @@ class ManifestUpdates:
 
         def record_context(alliance, name):
             context = self._context_by_name[name] = create_context(alliance, name)
-            context.callbacks = []
+            # An operator's callback reads the clock of its loop's machine.
+            context.callbacks, context.loop = [], asyncio._get_running_loop()
             context.on_alliance_change = context.callbacks.append
             return context
 
@@ -24,5 +28,6 @@ class ManifestUpdates:
         alliance.manifest = replace(alliance.manifest, **changes)
         for context in self._context_by_name.values():
             context.alliance = alliance.manifest
-            for callback in context.callbacks:
-                callback(alliance.manifest)
+            with context.loop.enter_loop() if context.loop else contextlib.nullcontext():
+                for callback in context.callbacks:
+                    callback(alliance.manifest)

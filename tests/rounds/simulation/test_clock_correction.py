@@ -6,11 +6,12 @@ from msgspec.structs import replace
 from cerise.config.training import TrainingSettings
 from cerise.raft.core.clock import PERSISTENCE_SECONDS
 from cerise.raft.driver.administrator_calls import describe_member
+from cerise.rounds.aggregator import leader
 from cerise.rounds.log import commands
 from cerise.rounds.log.deadlines import describe_future_round, find_next_deadline
 from cerise.rounds.log.state import LogState
 from cerise.rounds.log.transitions import apply_command
-from cerise.rounds.schedule import RoundSchedule
+from cerise.rounds.schedule import RoundSchedule, create_schedule
 from tests.rounds.log_commands import activate_epoch, contribute
 from tests.rounds.simulation.alliance import simulate_alliance
 from tests.rounds.simulation.manifests import ManifestUpdates
@@ -127,3 +128,20 @@ def test_training_resumes_after_the_operators_clocks_were_ahead_too(updates, all
 
     assert_training_continues(alliance)
     assert get_action() is None
+
+
+def test_operators_refuse_the_rounds_that_an_offset_skips(updates, alliance, monkeypatch):
+    # The aggregators open a skipped round, whose time has passed for every operator.
+    first_round = alliance.get_clock_round() + 2
+    schedule = create_schedule(alliance.manifest)
+    monkeypatch.setattr(leader, "create_schedule", lambda _: schedule)
+    topology = alliance.manifest.topology
+    training = replace(topology.training, round_offset_days=1)
+    updates.apply_changes(alliance, topology=replace(topology, training=training))
+
+    alliance.simulation.run_for(5 * training.period_seconds)
+
+    summaries = alliance.get_leader_state().list_summaries()
+    skipped = [each for each in summaries if each.round_number >= first_round]
+    assert skipped
+    assert not any(each.contributor_indexes for each in skipped)

@@ -107,7 +107,9 @@ class KeyManager:
         if certificate.epoch <= self._get_known_epoch():
             return
         public_key, index = certificate.public_key, self._signer.operator_index
-        if certificate.tag_seeds is not None and index in public_key.context.non_holders:
+        # Former members can sign a certificate with an early `first_round`, for a key of their own.
+        is_current = public_key.members == self._roster.active_indexes
+        if is_current and certificate.tag_seeds and index in public_key.context.non_holders:
             seed = decrypt_tag_seed(public_key.context, certificate.tag_seeds, self._exchange_key)
             if seed is not None:
                 self._store.save_share(KeyShare(public_key, index, b"", seed))

@@ -166,7 +166,9 @@ class Operator:
         )
 
     def _adopt_alliance(self, alliance: Alliance) -> None:
-        self._schedule = create_schedule(alliance)
+        if (schedule := create_schedule(alliance)) != self._schedule:
+            self._schedule = schedule
+            self._services.restart_rule.skip_rounds(self._get_clock_round())
         self._services.links.update_alliance(alliance)
         self._services.mirror.roster = create_roster(alliance)
         if self._producer is not None and self._services.has_noise:

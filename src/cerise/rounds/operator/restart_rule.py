@@ -55,6 +55,14 @@ class RestartRule:
             self._confirmed_round = min(self._confirmed_round, round_number)
         return round_number >= self._confirmed_round
 
+    def skip_rounds(self, clock_round: int) -> None:
+        """Refuse the rounds up to `clock_round`, to which a new `round_offset_days` has led.
+
+        An earlier process may have signed in them, and they must not spend a privacy budget.
+        """
+        self._start_round = clock_round
+        self._confirmed_round = max(self._confirmed_round, clock_round + 1)
+
     def find_max_model_round(self, roster: Roster) -> int | None:
         """Return a round above which no model had a certificate at this start, if that is known."""
         rounds, count = sorted(self._model_round_by_operator.values()), _count_required(roster)
