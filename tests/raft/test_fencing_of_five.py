@@ -159,6 +159,25 @@ def run_voter_misses_the_replacement_of_a_stopping_member():
     finish_scenario(scenario)
 
 
+def run_stopping_member_votes_for_its_replacement():
+    """A, the stopping C and the fenced D miss B. Then B meets the empty disks of A and C."""
+    scenario, a, b, c, d, e = start_group()
+    e.crash()
+    d.pause()
+    wait_for_fences(scenario, b, d, e)
+    c.raft.begin_stop()
+    scenario.run_for(0.1)
+    separate(scenario, [b], [a, c, d])
+    d.resume()
+    scenario.run_for(1.0)
+    separate(scenario, [d], [a, b, c])
+    for node in (a, c):
+        node.wipe_disk()
+        node.start()
+    scenario.run_for(1.0)
+    finish_scenario(scenario)
+
+
 def run_attested_member_misses_the_resumption():
     """B is down. A, D and E resume while C is cut off. Then C meets B and the empty disk of A."""
     scenario, b, a, c, d, e = start_group()
@@ -192,6 +211,10 @@ TRAPS = [
     (
         run_voter_misses_the_replacement_of_a_stopping_member,
         (absence._end_fence, "len(fenced_slots) > 1", "False"),
+    ),
+    (
+        run_stopping_member_votes_for_its_replacement,
+        (absence._end_fence, "is_quorum(slots)", "is_quorum(granted_by_slot)"),
     ),
     (
         run_attested_member_misses_the_resumption,

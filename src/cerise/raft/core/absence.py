@@ -64,10 +64,11 @@ def _end_fence(
         and vote.disk_state is DiskState.ESTABLISHED
     ]
     incarnation_id_by_slot = {vote.slot: vote.incarnation_id for vote in votes + replacements[:1]}
-    if not (replacements and state.is_quorum(incarnation_id_by_slot)):
-        return None
     # Of five, another voter relies on the fences until it has the first entry. So commits must
-    # still need that voter.
+    # still need that voter, and so must this election, or that voter could win the same term.
     if len(fenced_slots) > 1:
         incarnation_id_by_slot[stopping_member[0]] = FENCED_INCARNATION_ID
+    slots = [slot for slot, each in incarnation_id_by_slot.items() if each != FENCED_INCARNATION_ID]
+    if not (replacements and state.is_quorum(slots)):
+        return None
     return ElectionResult(tuple(sorted(incarnation_id_by_slot.items())))
