@@ -116,3 +116,15 @@ def test_gateways_of_most_regions_confirm_the_manifest(
         trust.record_proof(alliance, alliance.get_node(name), "a" * 64, (NONCES[0], 0.0), payload)
 
     assert trust.is_trusted(alliance, "a" * 64) == is_trusted
+
+
+def test_revoked_key_cannot_withdraw_a_later_revision_of_its_region(clusters):
+    alliance, trust = clusters[0].alliance, key_trust.KeyTrust()
+    request = NONCES[0], key_trust.get_boot_seconds()
+    replies = [(GATEWAY_NAME, "b", 1), (GATEWAY_NAME, "a", 0), ("south-gateway-0", "c", 0)]
+
+    for name, digit, offset in replies:
+        payload = msgspec.json.encode(KeyProof([], [], alliance.revision + offset))
+        trust.record_proof(alliance, alliance.get_node(name), digit * 64, request, payload)
+
+    assert not trust.is_trusted(alliance, "a" * 64)

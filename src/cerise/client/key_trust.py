@@ -19,8 +19,8 @@ class KeyTrust:
         self._times_by_fingerprint: dict[str, float] = {}
         # The latest proof's revision and time.
         self._revision_proof = (0, -math.inf)
-        # By region, the same of its latest gateway that had no proof.
-        self._gateway_revisions: dict[int, tuple[int, float]] = {}
+        # By region index and fingerprint, the same of each gateway that had no proof.
+        self._gateway_revisions: dict[tuple[int, str], tuple[int, float]] = {}
         self._search_time = -math.inf
 
     def is_trusted(self, alliance: Alliance, fingerprint: str) -> bool:
@@ -52,7 +52,8 @@ class KeyTrust:
         except msgspec.DecodeError:
             return False
         if proof.gateway_revision is not None:
-            self._gateway_revisions[gateway.region_index] = proof.gateway_revision, request_time
+            key = gateway.region_index, fingerprint
+            self._gateway_revisions[key] = proof.gateway_revision, request_time
             return True
         if (revision := verify_proof(alliance, gateway, fingerprint, nonce, proof)) is None:
             return False
@@ -72,6 +73,9 @@ class KeyTrust:
 
         Like a proof, that takes the keys of several machines. It needs no running replica.
         """
-        revisions = [each for each, time in self._gateway_revisions.values() if time > min_time]
-        has_majority = len(revisions) > max(len(alliance.topology.regions) // 2, 1)
-        return has_majority and alliance.revision >= max(self._revision_proof[0], *revisions)
+        replies = self._gateway_revisions.items()
+        revisions = {key: revision for key, (revision, time) in replies if time > min_time}
+        region_count = len({region_index for region_index, _ in revisions})
+        has_majority = region_count > max(len(alliance.topology.regions) // 2, 1)
+        latest_revision = max([self._revision_proof[0], *revisions.values()])
+        return has_majority and alliance.revision >= latest_revision
