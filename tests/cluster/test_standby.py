@@ -6,6 +6,7 @@ from cerise.cluster.membership import apply_topology
 from cerise.cluster.publishing import publish_directory
 from cerise.config.layout import ClusterDirectory
 from cerise.config.topology_file import parse_topology
+from cerise.raft.storage.clock_offset import CLOCK_OFFSET_NAME
 from tests.cluster.shifts import TWO_REGIONS, create_client, request_shift_after_outage
 from tests.cluster.test_lost_limits import run_line_command
 from tests.support.clusters import format_topology, run_cerise_json, run_cluster, wait_until
@@ -37,6 +38,9 @@ def test_standby_serves_a_lost_region_and_hands_it_back(tmp_path):
         for name in NORTH_NODES:
             shutil.rmtree(cluster.get_node_directory(name).data_directory)
             cluster.get_node_directory(name).path.rename(tmp_path / name)
+        # As after a reboot, only the other region can confirm the standby's clock.
+        raft_directory = cluster.get_node_directory(STANDBY).data_directory / "raft"
+        (raft_directory / CLOCK_OFFSET_NAME).unlink(missing_ok=True)
         # This gateway gets its first lease without a replica of its region.
         cluster.start_node(STANDBY_GATEWAY, wait=False)
         cluster.start_node(STANDBY, wait=False)

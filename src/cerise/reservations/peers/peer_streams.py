@@ -14,6 +14,7 @@ from cerise.config.cluster_version import (
     MIN_CLUSTER_VERSION,
 )
 from cerise.config.failover import derive_failover_timers
+from cerise.config.raft import STANDBY_SLOT
 from cerise.native.buffers import copy_to_array
 from cerise.native.frames import take_frames
 from cerise.native.reference import create_reference, update_reference
@@ -194,7 +195,9 @@ class PeerStreams:
 
     def _broadcast_frame(self, frame: Bytes) -> None:
         for peer, region in enumerate(self._alliance.topology.regions):
-            slot_count = max(region.replica_count, self.get_leader_slot(peer) + 1)
+            # A promoted standby may need a reading before it can send its first stream frame.
+            is_promoted = self._alliance.is_promoted(peer)
+            slot_count = STANDBY_SLOT + 1 if is_promoted else region.replica_count
             for slot in range(slot_count) if peer != self._machine.region else ():
                 sending.send_frame(self.arrays, get_peer_destination(peer, slot), frame)
         self._flush_frames()
