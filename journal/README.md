@@ -83,6 +83,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [The compiled data plane on separate machines](separate-machines-0.5.0.md)
 - [300,000 single requests a second on one machine](single-requests.md)
 - [Where the time goes](where-the-time-goes.md)
+- [The faults at the rated load](failure-measurements.md)
 
 ## Gateways and clients
 

@@ -1,7 +1,7 @@
 # The first measurement of the whole engine
 
 Each part of the engine was measured alone, mostly on busy cores. This is the first series of all of them together: af6c98a against 0.4.0, three alternating
-runs on a quiet 32-core virtual machine, default traffic, a new store. [The manual](../docs/performance/README.md#the-compiled-request-path) has the rated load. No run had a violation.
+runs on a quiet 32-core virtual machine, default traffic, a new store. [The manual](../docs/performance/shifts.md) has the rated load. No run had a violation.
 
 | Options | Measure | Runs; * is disturbed |
 | --- | --- | --- |

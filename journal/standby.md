@@ -53,6 +53,7 @@ No test of the suite runs those two kinds. Scripted runs also promoted beside pa
 ## Wrong guesses
 - The handback took 0.3 s. Check-quorum counted from the promotion, so the standby stepped down before it had named a successor.
 - A gap of 2 s whenever replicas returned looked like the proxy's. It was [a bug of every leader](bugs/replication/leader-stops-reading-during-transfer.md).
+- A rebooted standby never served. It needs another region's clock reading for its first entry, and readings went to its slot only once it had sent a stream frame. The tests restarted it with its saved clock offset, which hid that until one run killed it before it had saved one.
 
 ## What remains
 - Each replica downloads the whole store from the standby, also one whose disk survived.

@@ -19,6 +19,7 @@ A rule was checked once, when a request arrived, although its inputs could chang
 - [One site's cancellations blocked a stream](shifts/shared-id-half.md)
 - [A new site share ignored earlier shifts](shifts/site-share-ignores-earlier-shifts.md)
 - [Barely used site shares hid an exhausted one from the hints](shifts/small-shifts-hide-site-share.md)
+- [A starved load generator made correct servers fail the checks](shifts/starved-generator-false-violations.md)
 - [An uncertain replacement stayed open for 60 s](shifts/uncertain-replacement-stays-open.md)
 
 ## Limits, curtailment and attestations
@@ -169,6 +170,7 @@ A timer was adapted to one fault and delayed the reaction to another, or a membe
 - [A follower with a hung disk made the leader keep 16 GiB of log](replication/hung-follower-holds-log.md)
 - [A change of leader restarted a snapshot download](replication/leader-change-restarts-download.md)
 - [A leader read an entry that it had just compacted](replication/leader-reads-compacted-entry.md)
+- [A leader stopped reading its gateways and peers after it had offered a snapshot](replication/leader-stops-reading-during-transfer.md)
 - [A new leader's long backlog refuses shifts that fit](replication/long-backlog-refuses-shifts.md) (superseded)
 - [A restart beside an absent member stopped the group](replication/long-timers-skip-fence.md)
 - [A forced recovery moved the time of an acceptance or a cancellation](replication/paused-leader-moves-acceptance.md)
@@ -184,7 +186,6 @@ A timer was adapted to one fault and delayed the reaction to another, or a membe
 - [A region stopped if a replica stalled during another one's planned stop](replication/stall-during-planned-stop.md)
 - [Stalls make decisions late](replication/stalls.md)
 - [A leader that its clients could not reach kept leading](replication/unreachable-leader-keeps-leading.md)
-- [A leader stopped reading its input after it had offered a snapshot](replication/leader-stops-reading-during-transfer.md)
 - [A region stops if its leader fails while a wiped replica refills](replication/wipe-then-leader-loss-stops-region.md)
 
 ## Gateways and HTTP
