@@ -10,7 +10,7 @@ STEP_BYTES = 256 << 10
 
 
 class SlowDisk:
-    """Replaces the `time` module and the writes of `segments`. Each write takes 0.125 s."""
+    """Replaces `time`, `select` and the writes of `segments`. Each write takes 0.125 s."""
 
     def __init__(self):
         self.now = 0.0
@@ -20,7 +20,7 @@ class SlowDisk:
     def monotonic(self):
         return self.now
 
-    def sleep(self, seconds):
+    def select(self, _readers, _writers, _exceptions, seconds):
         self.now += seconds
         self.pause_count += 1
 
@@ -44,6 +44,7 @@ def test_zero_fill_pauses_while_ahead_and_ends_early_only_when_needed(
 ):
     disk = SlowDisk()
     monkeypatch.setattr(segments, "time", disk)
+    monkeypatch.setattr(segments, "select", disk)
     monkeypatch.setattr(segments, "write_fully", disk.write_fully)
 
     segment = segments.create_segment(tmp_path, 1, SEGMENT_BYTES, get_used_share=lambda: used_share)

@@ -1,6 +1,7 @@
 """Segment files on disk: creating, recycling and replaying them. Every function blocks."""
 
 import os
+import select
 import time
 from collections.abc import Callable, Iterator
 from functools import partial
@@ -116,7 +117,8 @@ def _fill_zeros(
     deadline = time.monotonic() + _MAX_ZERO_FILL_SECONDS
     while offset < size and (get_used_share() < _MAX_USED_SHARE or time.monotonic() < deadline):
         if get_used_share() < _TARGET_USED_SHARE * offset / size:
-            time.sleep(_ZERO_FILL_PAUSE_SECONDS)
+            # `time.sleep` has an absolute deadline, which libfaketime 0.9.10 makes invalid.
+            select.select((), (), (), _ZERO_FILL_PAUSE_SECONDS)
         write_fully(descriptor, zeros[: size - offset], offset)
         offset += len(zeros)
     return offset
