@@ -116,4 +116,4 @@ def test_documented_commands_and_options_exist(page_name: str) -> None:
 def test_topology_examples_are_valid() -> None:
     topologies = [parse_topology(code) for _, code in list_code_blocks("docs/topology.md", "toml")]
 
-    assert [len(place_nodes(topology)) for topology in topologies] == [10, 25, 11]
+    assert [len(place_nodes(topology)) for topology in topologies] == [10, 11]
