@@ -7,7 +7,7 @@ A reviewer, a model that had written none of this code, read what the [earlier c
 | Finding | Evidence | State at eeb989f6 |
 | --- | --- | --- |
 | **Five members can elect two leaders in one term.** See below | Reproduced in the simulator | Fixed, with a test |
-| **One stolen gateway key and one outdated gateway get a client's token,** with two or three regions. The stolen key's own reply counts toward "most regions". The other can be an honest gateway that missed the revocation and reaches no majority of its replicas. Before, that took an outdated majority of a region's replicas | Reproduced on `KeyTrust`, without connections | Open, and a [known issue](../docs/known-issues.md) |
+| **One stolen gateway key and one outdated gateway get a client's token,** with two or three regions. The stolen key's own reply counts toward "most regions". The other can be an honest gateway that missed the revocation and reaches no majority of its replicas. Before, that took an outdated majority of a region's replicas | Reproduced on `KeyTrust`, without connections | Open. [The fallback was deleted](key-proofs.md) afterwards |
 | A region's last reply replaced its earlier ones. So the stolen key could erase the later revision that an honest gateway of its region had reported | Reproduced on `KeyTrust` | Fixed: one reply is kept for each key |
 | A standby's gateway counts for the region that it follows, but runs in another. With three regions, the keys of one data center can thus be "most regions" | Only reasoned | Open |
 | While a promoted standby serves without its region's replicas, `token revoke` cannot confirm, although that region's gateways could renew their leases only elsewhere | Only reasoned | It reports the failure, so no answer is wrong |

@@ -47,5 +47,5 @@ handshakes of each command, and whoever can redirect the traffic can block that 
 call to all regions, before it refuses an unknown name, and on `AsyncClient.refresh_manifest()`. At least every five minutes it asks until two
 gateways have replied, because one with a stolen key would hide the revision. It stores each revision in its directory, or only in memory if it was
 given `load_alliance(directory)`. Before it sends its token, it has the gateway prove its key, which needs
-most replicas of one region, or gateways of most regions. A client that can reach none of its gateways needs a new copy of `alliance.json`.
+most replicas of one region. A client that can reach none of its gateways needs a new copy of `alliance.json`.
 `AsyncClient.is_connected` does not fetch the manifest, so await `refresh_manifest()` before you pass it a newly added region.

@@ -119,7 +119,7 @@ async def test_key_proof_also_serves_a_client_that_missed_the_growth(
 
         return SimpleNamespace(is_connected=slot in connected_slots, call=call)
 
-    prover = KeyProver(list(map(create_link, range(5))), lambda: 0)
+    prover = KeyProver(list(map(create_link, range(5))))
     prover.voter_counts = {3, 5}
     endorsements = await prover._collect_endorsements(b"")
     assert {each.replica_index for each in endorsements} == expected_slots

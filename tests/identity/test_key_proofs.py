@@ -86,45 +86,10 @@ def test_trust_expires_and_covers_other_keys_only_with_the_latest_manifest(clust
     proof = KeyProof(NONCES, [endorse(new, f"north-replica-{index}") for index in range(2)])
     gateway, payload = old.alliance.get_node(GATEWAY_NAME), msgspec.json.encode(proof)
 
-    assert trust.record_proof(old.alliance, gateway, "a" * 64, (NONCES[0], 0.0), payload)
+    trust.record_proof(old.alliance, gateway, "a" * 64, (NONCES[0], 0.0), payload)
 
     assert trust.is_trusted(old.alliance, "a" * 64)
     assert not trust.is_trusted(old.alliance, "b" * 64)
     assert trust.is_trusted(new.alliance, "b" * 64)
     monkeypatch.setattr(key_trust, "get_boot_seconds", lambda: key_trust.TRUST_SECONDS + 1)
     assert not trust.is_trusted(new.alliance, "a" * 64)
-
-
-@pytest.mark.parametrize(
-    ("revision_by_name", "age_seconds", "is_trusted"),
-    [
-        ({"north-gateway-0": 0, "south-gateway-0": 0}, 0, True),
-        ({"north-gateway-0": 0, "south-gateway-0": -1}, 0, True),
-        ({"north-gateway-0": 0, "south-gateway-0": 0}, key_trust.TRUST_SECONDS, False),
-        ({"north-gateway-0": 0}, 0, False),
-        ({"north-gateway-0": 0, "south-gateway-0": 0, "central-gateway-0": 1}, 0, False),
-    ],
-)
-def test_gateways_of_most_regions_confirm_the_manifest(
-    clusters, monkeypatch, revision_by_name, age_seconds, is_trusted
-):
-    alliance, trust = clusters[1].alliance, key_trust.KeyTrust()
-    monkeypatch.setattr(key_trust, "get_boot_seconds", lambda: age_seconds)
-
-    for name, offset in 2 * [*revision_by_name.items()]:
-        payload = msgspec.json.encode(KeyProof([], [], alliance.revision + offset))
-        trust.record_proof(alliance, alliance.get_node(name), "a" * 64, (NONCES[0], 0.0), payload)
-
-    assert trust.is_trusted(alliance, "a" * 64) == is_trusted
-
-
-def test_revoked_key_cannot_withdraw_a_later_revision_of_its_region(clusters):
-    alliance, trust = clusters[0].alliance, key_trust.KeyTrust()
-    request = NONCES[0], key_trust.get_boot_seconds()
-    replies = [(GATEWAY_NAME, "b", 1), (GATEWAY_NAME, "a", 0), ("south-gateway-0", "c", 0)]
-
-    for name, digit, offset in replies:
-        payload = msgspec.json.encode(KeyProof([], [], alliance.revision + offset))
-        trust.record_proof(alliance, alliance.get_node(name), digit * 64, request, payload)
-
-    assert not trust.is_trusted(alliance, "a" * 64)

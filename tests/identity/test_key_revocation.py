@@ -13,7 +13,7 @@ from unittest import mock
 import msgspec
 import pytest
 
-from cerise.client import AsyncClient, channel, manifest, pool
+from cerise.client import AsyncClient, Client, channel, manifest, pool
 from cerise.client.key_trust import KeyTrust
 from cerise.cluster.joining import create_request, install_approval
 from cerise.cluster.local import LocalCluster
@@ -396,14 +396,21 @@ async def test_gateway_without_replicas_gets_the_token_once_another_confirms_the
     assert health.replicas == [None] * 3
 
 
-@run_in_loop
-async def test_health_is_readable_while_no_region_has_a_running_replica(tmp_path: Path) -> None:
-    names = "north-gateway-0", "south-gateway-0"
-    with create_cluster(tmp_path) as cluster:
+def test_outdated_gateways_do_not_confirm_a_replaced_key(tmp_path: Path) -> None:
+    with create_cluster(tmp_path / "old") as cluster:
+        shutil.copytree(cluster.path, tmp_path / "new")
+        replace_node(LocalCluster(tmp_path / "new"), STOLEN_NAME)
+        names = RUNNING_NAME, STOLEN_NAME
         for name in names:
             cluster.start_node(name, wait=False)
+        for name in names:
+            wait_until(lambda name=name: "site_connection_count" in cluster.get_node_status(name))
         token = issue_test_token(cluster, TokenRole.VIEWER)
-        async with AsyncClient(cluster.alliance, token, timeout_seconds=TIMEOUT_SECONDS) as client:
-            health = await client.get_health("north")
 
-    assert health.replicas == [None] * 3
+        def read_error() -> str:
+            with pytest.raises(UnavailableError) as error:
+                client.get_health("south")
+            return str(error.value)
+
+        with Client(cluster.alliance, token, timeout_seconds=2) as client:
+            wait_until(lambda: f"{STOLEN_NAME} has not proven" in read_error())

@@ -107,9 +107,10 @@ class GatewayConnection(asyncio.Protocol):
         tracker, gateway = self._tracker, self._link.gateway
         try:
             for kind, payload in self._link.parser.parse_frames(data):
-                if kind == SiteFrame.KEY_PROOF and tracker.key_trust.record_proof(
-                    tracker.alliance, gateway, self._fingerprint, request, payload
-                ):
+                if kind == SiteFrame.KEY_PROOF:
+                    tracker.key_trust.record_proof(
+                        tracker.alliance, gateway, self._fingerprint, request, payload
+                    )
                     self._has_reply.set()
         except FrameError as error:
             self._report_failure(f"{gateway.name} sent an invalid frame ({error}); upgrade cerise")

@@ -19,8 +19,6 @@ class KeyTrust:
         self._times_by_fingerprint: dict[str, float] = {}
         # The latest proof's revision and time.
         self._revision_proof = (0, -math.inf)
-        # By region index and fingerprint, the same of each gateway that had no proof.
-        self._gateway_revisions: dict[tuple[int, str], tuple[int, float]] = {}
         self._search_time = -math.inf
 
     def is_trusted(self, alliance: Alliance, fingerprint: str) -> bool:
@@ -31,7 +29,6 @@ class KeyTrust:
             not requires_gateway_lease(alliance.active_version)
             or self._times_by_fingerprint.get(fingerprint, -math.inf) > min_time
             or (alliance.revision >= revision and revision_time > min_time)
-            or self._is_confirmed_by_gateways(alliance, min_time)
         )
 
     def record_proof(
@@ -41,8 +38,8 @@ class KeyTrust:
         fingerprint: str,
         request: tuple[bytes, float],
         payload: bytes,
-    ) -> bool:
-        """Return whether `payload` is a valid reply to `request`: a nonce and its time."""
+    ) -> None:
+        """Store `payload` if it is a valid proof for `request`: a nonce and its time."""
         # Imported on use: a command that connects to no gateway does not need `cryptography`.
         from cerise.identity.key_proofs import KeyProof, verify_proof
 
@@ -50,16 +47,10 @@ class KeyTrust:
         try:
             proof = msgspec.json.decode(payload, type=KeyProof)
         except msgspec.DecodeError:
-            return False
-        if proof.gateway_revision is not None:
-            key = gateway.region_index, fingerprint
-            self._gateway_revisions[key] = proof.gateway_revision, request_time
-            return True
-        if (revision := verify_proof(alliance, gateway, fingerprint, nonce, proof)) is None:
-            return False
-        self._times_by_fingerprint[fingerprint] = request_time
-        self._revision_proof = max(self._revision_proof, (revision, request_time))
-        return True
+            return
+        if (revision := verify_proof(alliance, gateway, fingerprint, nonce, proof)) is not None:
+            self._times_by_fingerprint[fingerprint] = request_time
+            self._revision_proof = max(self._revision_proof, (revision, request_time))
 
     def start_search(self) -> bool:
         """Return whether the caller may now ask all other gateways for a proof."""
@@ -67,15 +58,3 @@ class KeyTrust:
             return False
         self._search_time = get_boot_seconds()
         return True
-
-    def _is_confirmed_by_gateways(self, alliance: Alliance, min_time: float) -> bool:
-        """Return whether gateways of most regions have replied, and no node has a later revision.
-
-        Like a proof, that takes the keys of several machines. It needs no running replica.
-        """
-        replies = self._gateway_revisions.items()
-        revisions = {key: revision for key, (revision, time) in replies if time > min_time}
-        region_count = len({region_index for region_index, _ in revisions})
-        has_majority = region_count > max(len(alliance.topology.regions) // 2, 1)
-        latest_revision = max([self._revision_proof[0], *revisions.values()])
-        return has_majority and alliance.revision >= latest_revision

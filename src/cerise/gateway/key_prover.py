@@ -18,17 +18,19 @@ _MAX_NONCE_COUNT = 128
 # Clients need no token for this, so it bounds what they can make the replicas sign.
 _MIN_INTERVAL_SECONDS = 0.02
 _CALL_TIMEOUT_SECONDS = 0.5
+# Tells a client to ask another gateway without waiting for a timeout.
+_EMPTY_PROOF = msgspec.json.encode(KeyProof([], []))
 
 
 class KeyProver:
-    """A client gets its proof once most replicas at `links` respond, and until then a revision."""
+    """A client gets its proof once most replicas at `links` respond. Until then it is empty."""
 
-    def __init__(self, links: Sequence[Link], get_revision: Callable[[], int]) -> None:
-        self._links, self._get_revision = links, get_revision
+    def __init__(self, links: Sequence[Link]) -> None:
+        self._links = links
         # A client counts that many first replicas. One with an old manifest may miss a growth.
         self.voter_counts = {len(links)}
         self._nonces: dict[SendProof, bytes] = {}
-        # The waiting clients that have not been sent the revision.
+        # The waiting clients that have not been sent an empty proof.
         self._new_clients: set[SendProof] = set()
         self._task: asyncio.Task[None] | None = None
 
@@ -52,9 +54,8 @@ class KeyProver:
                         self.discard_request(send_proof)
                         send_proof(proof)
             else:
-                notice = msgspec.json.encode(KeyProof([], [], self._get_revision()))
                 while self._new_clients:
-                    self._new_clients.pop()(notice)
+                    self._new_clients.pop()(_EMPTY_PROOF)
             await asyncio.sleep(_MIN_INTERVAL_SECONDS)
 
     async def _collect_endorsements(self, nonce_hash: bytes) -> list[Endorsement]:

@@ -75,7 +75,7 @@ class ReplicaGroup:
         self._router = router
         # By slot.
         self._links: list[Link] = []
-        self.key_prover = KeyProver(self._links, lambda: context.alliance.revision)
+        self.key_prover = KeyProver(self._links)
         # It exists while the region's standby is promoted.
         self._standby_link: Link | None = None
         self._min_epoch = context.alliance.get_region_epoch(context.node.region_index)

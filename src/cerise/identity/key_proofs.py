@@ -35,8 +35,6 @@ class KeyProof(msgspec.Struct, frozen=True):
 
     nonces: list[bytes]
     endorsements: list[Endorsement]
-    # While most replicas do not respond, the gateway sends only the revision of its manifest.
-    gateway_revision: int | None = None
 
 
 def hash_nonces(nonces: Sequence[bytes]) -> bytes:
