@@ -47,6 +47,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [How long a shift waits for its votes](vote-timeouts.md)
 - [Limit schedules and caps](limit-schedules.md)
 - [Further counters: interfaces and sinks](further-counters.md)
+- [The price that a buyer has read](sink-prices.md)
 
 ## The request path's speed
 

@@ -61,7 +61,6 @@ The rated p99 needs an idle machine with 32 cores: `cerise bench shifts`, with a
 
 ## Open
 
-- A daemon reads an offer's price and then requests. The owner can raise the price of an unbooked interval in between, and a request has no maximum price.
 - A daemon has one sink for each region, and plans its accepted shifts as if they cost nothing more.
 - A new interface blocks its region while it counts the stored shifts. That was not measured; the recount of site shares takes about 1 s for each million.
 - Interfaces have no site shares, and `line attest` works only on their lines.

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from cerise.errors import AuthorizationError, InputError
 from cerise.protocol import control
 from cerise.protocol.codes import (
+    HORIZON_INTERVAL_COUNT,
     INTERVAL_MS,
     NO_DIRECTION,
     SINK_COUNTER,
@@ -192,6 +193,55 @@ def test_price_is_fixed_while_an_interval_is_booked_and_once_it_has_begun(grid):
     assert send_offer(grid, 1000, price=1, start_interval=START).status == "applied"
 
 
+def list_periods(grid, caller_index, start, count=1, name=NAME):
+    window = {"start_interval": start, "interval_count": count}
+    call = control.ListSinks(caller_index=caller_index, first_name=name, **window)
+    machine = grid.regions[SOUTH].machine
+    return sink_service.report_sinks(machine, mock.Mock(), call).sinks[0].periods
+
+
+@pytest.mark.parametrize("withdrawal", [None, {}, {"price": 90_000}])
+def test_shift_is_settled_at_the_listed_price_although_the_owner_raises_it(grid, withdrawal):
+    (listed,) = list_periods(grid, 0, START)
+    if withdrawal is not None:
+        assert send_offer(grid, 0, start_interval=START, **withdrawal).status == "applied"
+
+    result = send_offer(grid, 1000, price=90_000, start_interval=START)
+    send_offer(grid, 1000, start_interval=START)
+    book_sink(grid, 100)
+
+    assert [price for *_, price in settle_sinks(grid.regions[SOUTH], 0)] == [listed.price]
+    assert (result.status, result.changes_price) == ("refused", True)
+
+
+def test_price_rises_only_where_no_buyer_can_have_listed_it(grid):
+    (listed,) = list_periods(grid, 0, START, 1000)
+    far = START_INTERVAL + 64 * 12
+
+    assert START + HORIZON_INTERVAL_COUNT <= listed.end_interval < far
+    assert send_offer(grid, 1000, price=50_001, start_interval=far - 1).changes_price
+    assert send_offer(grid, 1000, price=50_001, start_interval=far).status == "applied"
+    assert list_periods(grid, 0, far) == []
+    assert [each.price for each in list_periods(grid, OWNER, far)] == [50_001]
+
+
+def test_withdrawal_does_not_bound_the_price_of_intervals_that_were_never_offered(grid):
+    send_offer(grid, 5, "small", price=7, start_interval=START, end_interval=START + 1)
+    send_offer(grid, 0, "small")
+
+    assert send_offer(grid, 5, "small", price=8, start_interval=START + 1).status == "applied"
+
+
+def test_buyer_lists_no_price_that_a_recovery_could_undo(grid):
+    south = grid.regions[SOUTH]
+    fields = {"name": NAME, "owner_index": OWNER, "limit_kw": 1000, "start_interval": START}
+    south.commit(changes=[create_change(control.OfferSink, COUNTER, price=1, **fields)])
+
+    assert list_periods(grid, 0, START) == []
+    grid.exchange_messages()
+    assert [each.price for each in list_periods(grid, 0, START)] == [1]
+
+
 def test_offer_without_a_price_keeps_prices_and_extends_the_latest(grid):
     send_offer(grid, 5, "small", price=7, start_interval=START, end_interval=START + 1)
     send_offer(grid, 5, "small", price=-9, start_interval=START + 2, end_interval=START + 3)
@@ -210,7 +260,7 @@ def test_both_parties_settle_the_same_energy_by_day_and_price_after_a_recovery(g
     north, _, south = grid.regions
     day = START // 288 + 1
     midnight = 288 * day
-    send_offer(grid, 1000, price=80_000, start_interval=midnight + 1)
+    send_offer(grid, 1000, price=30_000, start_interval=midnight + 1)
     with shrink_store():
         for operator_index in (0, 1):
             options = {"start_interval": midnight - 1, "interval_count": 4}
@@ -225,7 +275,7 @@ def test_both_parties_settle_the_same_energy_by_day_and_price_after_a_recovery(g
             for key, duration_ms in (
                 ((day - 1, 50_000), INTERVAL_MS),
                 ((day, 50_000), INTERVAL_MS),
-                ((day, 80_000), last_ms),
+                ((day, 30_000), last_ms),
             )
         }
         assert settle_sinks(south, OWNER) == expected

@@ -65,8 +65,8 @@ def format_result(result: LineChangeResult, status_command: str = "cerise line s
     }
     if result.changes_price:
         explanations["refused"] = (
-            ": these intervals are booked or have begun, so they keep their price; omit --price, "
-            "or choose other intervals"
+            ": these intervals keep their price, which cannot rise in their last 64 hours, nor "
+            "fall once they are booked or have begun; omit --price, or choose other intervals"
         )
     if result.cap:
         explanations["pending"] = (

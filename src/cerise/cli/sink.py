@@ -143,7 +143,11 @@ async def _send_change(
 @click.option(
     "--for", "operators", multiple=True, help="Only this operator may book it. Repeat it for more."
 )
-@click.option("--price", type=float, help="For each MWh. Default: unchanged, and at first 0.")
+@click.option(
+    "--price",
+    type=float,
+    help="For each MWh. It cannot rise within 64 hours. Default: unchanged, and at first 0.",
+)
 @click.option("--contract", help="A reference that both parties' exports show.")
 @excess_options
 def offer_sink(

@@ -58,7 +58,8 @@ class SinkOffer(_Change, frozen=True, kw_only=True, tag_field="action", tag="off
     """Offer to host `power_kw` from `start` (default: now) until `end` (default: for ever).
 
     The first offer creates the sink, and fixes `operators` (default: all) and `contract`. `price`
-    is for each MWh. Without it, offered intervals keep theirs, and others get the latest one.
+    is for each MWh. Without it, offered intervals keep theirs, and others get the latest one. An
+    interval's price cannot rise in its last 64 hours.
     `curtail` and `on_excess` are those of a LimitChange.
     """
 

@@ -194,7 +194,7 @@ class ChangeResult(msgspec.Struct, frozen=True):
     victims: tuple[Victim, ...] = ()
     # For a committed cap, whether enough other regions store it.
     stored: bool | None = None
-    # An offer is refused, because `excess` has intervals that are booked or begun at another price.
+    # An offer is refused, because the intervals in `excess` cannot take its price.
     changes_price: bool = False
 
 

@@ -162,7 +162,7 @@ class LineChangeResult(msgspec.Struct, frozen=True):
     cap: bool = False
     # For a cap, whether enough other regions store it. Repeat the change while it is false.
     stored: bool | None = None
-    # An offer of a sink is refused, because `excess` is booked or has begun at another price.
+    # An offer of a sink is refused, because the intervals in `excess` cannot take its price.
     changes_price: bool = False
 
     @property

@@ -14,7 +14,7 @@ from cerise.identity.principal import TokenRole
 from cerise.protocol.changes import SinkOffer
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS
 from cerise.protocol.lines import LineInterval
-from cerise.protocol.sinks import SinkListing, SinkStatus
+from cerise.protocol.sinks import SinkStatus
 
 _TIMEOUT_SECONDS = 120.0
 _POLL_SECONDS = 0.1
@@ -66,17 +66,20 @@ def read_line_state(
     start, topology = get_interval_time(intervals.start), load_alliance(cluster_directory).topology
     with _open_client(cluster_directory, TokenRole.VIEWER) as client:
         listing = client.list_lines(start, len(intervals))
-        sinks = client.list_sinks(start, len(intervals)) if sink_name else SinkListing([])
-    for region, error in (listing.unavailable_regions | sinks.unavailable_regions).items():
+    for region, error in listing.unavailable_regions.items():
         raise UnavailableError(f"cannot read the lines of region {region}: {error}")
     rows_by_name = {(x.line, x.source): x.intervals for x in listing.lines + listing.interfaces}
-    sink_rows_by_name = {(x.sink, x.region): list_sink_intervals(x, intervals) for x in sinks.sinks}
-    rows = [
-        (sink_rows_by_name if each.kind == "sink" else rows_by_name)[
-            each.name, topology.regions[each.region].name
-        ]
-        for each in list_counters(topology, sink_name)
-    ]
+    rows = []
+    for counter in list_counters(topology, sink_name):
+        region = topology.regions[counter.region].name
+        if counter.kind != "sink":
+            rows.append(rows_by_name[counter.name, region])
+            continue
+        # Only the owner lists the intervals of a pending offer.
+        with _open_client(cluster_directory, TokenRole.VIEWER, counter.owner_index) as client:
+            sinks = client.list_sinks(start, len(intervals), region).sinks
+        sink = next(each for each in sinks if each.sink == sink_name)
+        rows.append(list_sink_intervals(sink, intervals))
     return LineState(
         intervals.start,
         [[interval.limit_kw for interval in row] for row in rows],

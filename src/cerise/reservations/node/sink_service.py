@@ -16,8 +16,10 @@ from cerise.reservations.node.line_reports import check_window, read_any_cells
 from cerise.reservations.queries.curtailed_sites import UNREADABLE_REVOCATIONS, CurtailedSites
 from cerise.reservations.queries.jobs import Query
 from cerise.reservations.queries.scheduler import Reply
+from cerise.reservations.state.line_settings import PRICE_SUBJECT
 from cerise.reservations.state.sink_offers import read_prices
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.table.layout import HINTED_INTERVAL_COUNT
 
 # It keeps a page's work near a millisecond.
 _PAGE_SINK_COUNT = 8
@@ -95,17 +97,17 @@ def report_sinks(
     reports = []
     for _, counter in names[:_PAGE_SINK_COUNT]:
         sink = machine.lines.settings.sinks[counter]
-        has_sites = call.include_sites and sink.owner_index == call.caller_index
+        is_owner = sink.owner_index == call.caller_index
         reports.append(
             control.SinkReport(
                 sink.name,
                 sink.owner_index,
                 sink.operator_indexes,
                 sink.contract,
-                _list_periods(machine, counter, start, start + call.interval_count),
+                _list_periods(machine, counter, start, start + call.interval_count, is_owner),
                 machine.lines.is_unconfirmed(counter),
                 machine.lines.get_recovery_epoch(),
-                sites.list_site_keys(counter) if has_sites else [],
+                sites.list_site_keys(counter) if call.include_sites and is_owner else [],
             )
         )
     next_name = names[_PAGE_SINK_COUNT][0] if len(names) > _PAGE_SINK_COUNT else None
@@ -113,11 +115,17 @@ def report_sinks(
 
 
 def _list_periods(
-    machine: StateMachine, counter: int, start: int, end: int
+    machine: StateMachine, counter: int, start: int, end: int, is_owner: bool
 ) -> list[control.SinkPeriod]:
     cells = read_any_cells(machine, counter, start, end)
     prices = read_prices(machine.lines.settings, counter, start, end)
     values = np.column_stack([cells["limit_kw"], cells["booked_kw"] + cells["held_kw"], prices])
+    if not is_owner:
+        # A buyer sees no price that a later offer can raise, or that a recovery can undo.
+        values[max(machine.lines.current_interval + HINTED_INTERVAL_COUNT - start, 0) :] = 0
+        for step in machine.lines.settings.list_steps(counter, PRICE_SUBJECT, start, end):
+            if not machine.line_replication.is_stored(step.version):
+                values[max(step.start - start, 0) : step.end - start] = 0
     firsts = np.flatnonzero(np.append(True, (values[1:] != values[:-1]).any(axis=1)))
     table = np.column_stack([start + firsts, np.append(start + firsts[1:], end), values[firsts]])
     return [control.SinkPeriod(*row) for row in table[table[:, 2:4].any(axis=1)].tolist()]

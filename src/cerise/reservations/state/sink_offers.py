@@ -1,7 +1,9 @@
 """What an offer changes beside a sink's limit: the sink's terms, and the prices of intervals.
 
 An interval's price is fixed while a shift has reserved it, and once it has begun. So every shift is
-settled at the price that was offered at its acceptance, although its row has no price.
+settled at the price that was offered at its acceptance, although its row has no price. No price
+rises within the ledger's ring, even after a withdrawal, and buyers list only prices in the ring. So
+no shift costs more than its caller has read, although its request has no price.
 """
 
 import numpy as np
@@ -44,19 +46,18 @@ def find_fixed_prices(
 ) -> tuple[Excess, ...]:
     """Return the intervals whose price `offer` would change, and must not.
 
-    `loads` has the offer's first interval, and the reserved power from there on.
+    `loads` has the offer's first interval, and the reserved power from there to the ring's end.
     """
-    if offer.price is None:
+    if offer.price is None or offer.limit_kw == 0:
         return ()
     first, reserved_kw = loads
     # By the clock of its source, a shift may already have used a later interval and ended.
     last_begun = ((timestamp >> TIMESTAMP_COUNTER_BITS) + 2 * MAX_TIME_ERROR_MS) // INTERVAL_MS
     is_fixed = (reserved_kw > 0) | (first + np.arange(len(reserved_kw)) <= last_begun)
-    is_changed = np.zeros(len(reserved_kw), np.bool_)
+    increases = np.zeros(len(reserved_kw), np.int64)
     for step in settings.list_steps(offer.direction, PRICE_SUBJECT, first, first + len(is_fixed)):
-        is_other = get_price(step) != offer.price
-        is_changed[max(step.start - first, 0) : step.end - first] = is_other
-    offsets = np.flatnonzero(is_fixed & is_changed).tolist()
+        increases[max(step.start - first, 0) : step.end - first] = offer.price - get_price(step)
+    offsets = np.flatnonzero((increases > 0) | is_fixed & (increases < 0)).tolist()
     return tuple(Excess(first + offset, int(reserved_kw[offset])) for offset in offsets)
 
 
@@ -69,6 +70,10 @@ def add_offer(
         offer.name, offer.owner_index, offer.operator_indexes or (), offer.contract or ""
     )
     price = terms.last_price if offer.price is None else offer.price
+    terms = replace(terms, last_price=price, version=update.version)
+    if offer.limit_kw == 0:
+        # A withdrawal must not bound the price of intervals that were never offered.
+        return replace(update, sinks={counter: terms})
     kept_steps = settings.list_steps(counter, PRICE_SUBJECT, start, end)
     steps = []
     for kept in kept_steps if offer.price is None else ():
@@ -76,5 +81,4 @@ def add_offer(
         start = kept.end
     steps.append(Step(start, end, price + _PRICE_OFFSET, update.version))
     prices = counter, PRICE_SUBJECT, [step for step in steps if step.start < step.end]
-    terms = replace(terms, last_price=price, version=update.version)
     return replace(update, functions=[*update.functions, prices], sinks={counter: terms})
