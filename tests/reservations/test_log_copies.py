@@ -3,6 +3,7 @@
 import itertools
 import os
 import time
+from contextlib import contextmanager
 from pathlib import Path
 from unittest import mock
 
@@ -89,27 +90,56 @@ def test_founder_that_gets_its_old_log_back_does_not_found_the_epoch_again(tmp_p
     assert list_names(directory) == ["raft", f"raft-before-{EPOCH}-1", f"raft-before-{EPOCH}-2"]
 
 
+@contextmanager
+def fail_disk_step(failed_step):
+    """Fail one rename, write or fsync as on a full disk, after `failed_step` of them."""
+    steps = itertools.count()
+
+    def fail_once(function):
+        def call(*arguments):
+            if next(steps) == failed_step:
+                raise OSError(28, "No space left on device")
+            return function(*arguments)
+
+        return call
+
+    with (
+        mock.patch.object(Path, "rename", fail_once(Path.rename)),
+        mock.patch.object(os, "pwritev", fail_once(os.pwritev)),
+        mock.patch.object(os, "fsync", fail_once(os.fsync)),
+    ):
+        yield
+
+
+@pytest.mark.parametrize("name", ["raft", None])
+def test_freeze_can_be_repeated_after_a_failure_at_any_step(tmp_path, name):
+    for failed_step in itertools.count():
+        directory = create_node(tmp_path / str(failed_step))
+        expected_copies = inspect_disk(directory).copies
+        try:
+            with fail_disk_step(failed_step):
+                freeze_copy(directory, name)
+        except StorageError as error:
+            assert "No space left" in str(error)
+        else:
+            break
+
+        assert inspect_disk(directory).copies == expected_copies
+        enter_epoch(directory, RegionRecovery(0, EPOCH, freeze_copy(directory, name).founder_id))
+
+        assert get_epoch_and_disk_state(directory) == (EPOCH, DiskState.FORCED)
+        assert count_requests(directory.raft_directory) == (2 if name else 0)
+        assert list_names(directory) == ["raft", f"raft-before-{EPOCH}-1"]
+    assert failed_step >= 2
+
+
 @pytest.mark.parametrize("name", ["raft", None])
 def test_move_completes_after_a_failure_at_any_step(tmp_path, name):
     for failed_step in itertools.count():
         directory = create_node(tmp_path / str(failed_step))
         recovery = RegionRecovery(0, EPOCH, freeze_copy(directory, name).founder_id)
-        steps = itertools.count()
-
-        def fail_once(function, steps=steps, failed_step=failed_step):
-            def call(*arguments):
-                if next(steps) == failed_step:
-                    raise OSError(28, "No space left on device")
-                return function(*arguments)
-
-            return call
-
         try:
-            with (
-                mock.patch.object(Path, "rename", fail_once(Path.rename)),
-                mock.patch.object(os, "pwritev", fail_once(os.pwritev)),
-                mock.patch.object(os, "fsync", fail_once(os.fsync)),
-            ):
+            with fail_disk_step(failed_step):
                 enter_epoch(directory, recovery)
         except StorageError as error:
             assert "free space" in str(error)

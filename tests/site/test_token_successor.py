@@ -1,6 +1,7 @@
 """A site never replaces its token with one that expires earlier."""
 
 import asyncio
+import time
 from unittest import mock
 
 import pytest
@@ -27,3 +28,24 @@ def test_only_a_later_successor_is_stored(tmp_path, lifetime_seconds, is_stored)
         asyncio.run(renewer.renew_if_due())
 
     assert directory.load_token() == (successor if is_stored else token)
+
+
+def test_renewal_resumes_after_an_expired_successor(tmp_path, monkeypatch):
+    def issue_renewable_token(clock_offset_seconds):
+        with mock.patch("time.time", return_value=time.time() + clock_offset_seconds):
+            return issue_test_token(cluster, lifetime_seconds=1000, renewal_secret="secret")
+
+    monkeypatch.setattr("cerise.site.token_renewer._MAX_PAUSE_SECONDS", 0)
+    cluster, directory = create_cluster(tmp_path / "grid"), SiteDirectory(tmp_path)
+    token, expired, successor = map(issue_renewable_token, (-600, -200 * 86_400, 0))
+    directory.token_path.write_text(token)
+    on_token = mock.AsyncMock()
+    renewer = TokenRenewer(AllianceView(cluster.alliance), directory, token, time.time, on_token)
+
+    with mock.patch.object(renewer, "_fetch_successor", side_effect=[expired, successor]):
+        asyncio.run(renewer.renew_if_due())
+        assert (directory.load_token(), renewer.failure_count) == (token, 1)
+        asyncio.run(renewer.renew_if_due())
+
+    assert directory.load_token() == successor
+    on_token.assert_awaited_once_with(successor)
