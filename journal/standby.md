@@ -26,6 +26,9 @@ and a rebuild from an empty disk. The target was that a region with 30 million s
   The manifest stores both nodes apart from `nodes`, since old clients would send a share of their requests across regions.
 - **Gateways also renew their [leases](gateway-leases.md) in the standby's region.** Every region stores each revocation, so its majority is as good as their own. Counting the standby
   itself (only considered) would have made it a part of every `token revoke`. Key proofs needed nothing: a client already asks another region.
+- **While it serves alone, it stands in for its region's majority in `token revoke`.** The members get no lease until the handback has established their disks, so they catch up after
+  every revocation that was confirmed without them. Skipping a promoted region by the manifest alone (only considered) is wrong, because the manifest does not record the handback.
+  Old replicas behind a partition look like lost ones and can still renew their gateway's lease. A recovery already requires that they are stopped.
 - **Other regions learn the standby's slot from its frames,** and connect to it only once the manifest has promoted it.
 
 ## Evidence

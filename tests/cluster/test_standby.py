@@ -2,14 +2,26 @@
 
 import shutil
 
+from click.testing import CliRunner
+
+from cerise.cli.token import command as token_command
+from cerise.cluster import revoking
+from cerise.cluster.fetching import fetch_updates
 from cerise.cluster.membership import apply_topology
 from cerise.cluster.publishing import publish_directory
 from cerise.config.layout import ClusterDirectory
 from cerise.config.topology_file import parse_topology
+from cerise.identity.tls import create_admin_context
 from cerise.raft.storage.clock_offset import CLOCK_OFFSET_NAME
 from tests.cluster.shifts import TWO_REGIONS, create_client, request_shift_after_outage
 from tests.cluster.test_lost_limits import run_line_command
-from tests.support.clusters import format_topology, run_cerise_json, run_cluster, wait_until
+from tests.support.clusters import (
+    format_topology,
+    issue_test_token,
+    run_cerise_json,
+    run_cluster,
+    wait_until,
+)
 from tests.support.recovery import NORTH_REPLICAS, recover_region
 
 STANDBY, STANDBY_GATEWAY = "north-replica-standby", "north-gateway-standby"
@@ -27,7 +39,20 @@ def book_shift(client):
     return shift
 
 
-def test_standby_serves_a_lost_region_and_hands_it_back(tmp_path):
+def revoke_token(cluster):
+    path = cluster.path.with_name("revoked.token")
+    path.write_text(issue_test_token(cluster, site_index=1))
+    return CliRunner().invoke(token_command, ["revoke", "--cluster", str(cluster.path), str(path)])
+
+
+def list_replica_leases(cluster):
+    updates = fetch_updates(cluster.alliance, create_admin_context(cluster.alliance, cluster.path))
+    return [updates[name].has_lease for name in NORTH_REPLICAS if name in updates]
+
+
+def test_standby_serves_a_lost_region_and_hands_it_back(tmp_path, monkeypatch):
+    # The command would outwait the lost gateway.
+    monkeypatch.setattr(revoking, "LEASE_SECONDS", 0)
     with run_cluster(tmp_path / "grid", TOPOLOGY) as cluster, create_client(cluster.path) as client:
         assert recover_region(cluster.path)["step"] == "none"
         # The standby lacks this change and this shift.
@@ -45,6 +70,7 @@ def test_standby_serves_a_lost_region_and_hands_it_back(tmp_path):
         cluster.start_node(STANDBY_GATEWAY, wait=False)
         cluster.start_node(STANDBY, wait=False)
         wait_for_action(cluster, "`cerise region recover north`")
+        assert "NOT confirmed in north," in str(revoke_token(cluster).exception)
 
         first = recover_region(cluster.path)
 
@@ -54,6 +80,7 @@ def test_standby_serves_a_lost_region_and_hands_it_back(tmp_path):
         assert "321 MW" in run_line_command(cluster, "show", "north-south")
         shifts.append(book_shift(client))
         wait_for_action(cluster, "serves alone until north-replica-0")
+        assert revoke_token(cluster).exception is None
 
         cluster.kill_node(STANDBY)
         cluster.start_node(STANDBY, wait=False)
@@ -66,9 +93,15 @@ def test_standby_serves_a_lost_region_and_hands_it_back(tmp_path):
         for name in NORTH_NODES:
             shutil.copy(cluster.path / "alliance.json", tmp_path / name)
             (tmp_path / name).rename(cluster.get_node_directory(name).path)
+        for name in NORTH_REPLICAS[:2]:
+            cluster.start_node(name, wait=False)
+        for name in NORTH_REPLICAS[:2]:
+            wait_until(lambda name=name: cluster.get_node_status(name).get("applied_index"))
+        assert not any(list_replica_leases(cluster))
         cluster.start()
         wait_until(lambda: cluster.wait_for_leader(0) in NORTH_REPLICAS)
         wait_until(lambda: not cluster.get_node_status(STANDBY)["action"])
+        wait_until(lambda: list_replica_leases(cluster) == [True] * 3)
         cluster.kill_node(STANDBY, STANDBY_GATEWAY)
         shifts.append(book_shift(client))
         assert [client.get_shift(shift.id, "north") for shift in shifts] == shifts

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from types import SimpleNamespace
 from unittest import mock
 
@@ -9,8 +10,10 @@ import pytest
 from msgspec.structs import replace
 
 from cerise.cluster import revoking
+from cerise.cluster.membership import revise_manifest
 from cerise.cluster.publishing import Publication
-from cerise.config.alliance import Revocation
+from cerise.config.alliance import RegionRecovery, Revocation
+from cerise.config.layout import ClusterDirectory
 from cerise.errors import UnavailableError
 from cerise.runtime import context as context_module
 from cerise.runtime import lease
@@ -19,7 +22,7 @@ from cerise.runtime.gossip import Update
 from tests.support.clusters import create_cluster, format_topology
 from tests.support.event_loop import run_in_loop
 
-GATEWAY = "north-gateway-0"
+GATEWAY, STANDBY = "north-gateway-0", "north-replica-standby"
 NORTH, CENTRAL, SOUTH = (
     [f"{region}-replica-{index}" for index in range(3)] for region in ("north", "central", "south")
 )
@@ -94,7 +97,7 @@ async def test_gateway_needs_most_replicas_and_only_those_that_have_caught_up(
 async def test_most_replicas_of_the_standby_region_renew_a_lease_too(tmp_path, clock):
     cluster = create_cluster(tmp_path, format_topology(standby_region="south"))
     async with keep_lease(cluster, GATEWAY) as (context, peers):
-        names = NORTH[0], "north-replica-standby", SOUTH[0], *CENTRAL
+        names = NORTH[0], STANDBY, SOUTH[0], *CENTRAL
         peers.has_lease_by_name = dict.fromkeys(names, True)
         await run_pending_steps()
         assert not context.has_lease
@@ -155,15 +158,46 @@ async def test_replica_catches_up_from_nodes_that_include_a_holder(
         assert context.has_lease == is_caught_up
 
 
-def confirm_without_gateway(cluster, get_start_id):
+def promote_standby(alliance):
+    return replace(alliance, recoveries=(RegionRecovery(0, 1, is_promotion=True),))
+
+
+@run_in_loop
+async def test_member_of_a_promoted_standby_catches_up_after_the_handback(stopped_cluster, clock):
+    async with keep_lease(stopped_cluster, NORTH[0]) as (context, peers):
+        peers.has_lease_by_name = dict.fromkeys(SOUTH, True)
+        await run_pending_steps()
+        assert context.has_lease
+
+        context.adopt_alliance(promote_standby(context.alliance))
+        await run_pending_steps()
+        assert not context.has_lease
+
+        peers.has_lease_by_name = {SOUTH[0]: True}
+        context.is_disk_established = lambda: True
+        await run_pending_steps()
+        assert not context.has_lease
+
+        peers.has_lease_by_name[SOUTH[1]] = True
+        await run_pending_steps()
+        assert context.has_lease
+
+
+def confirm_without_gateway(cluster, get_start_id, lost_names=NORTH[2:], handback_seconds=0):
     """Return the seconds for which the command waits while north's gateway is silent."""
     entry, clock = Revocation(0, "id", 0, b""), SimpleNamespace(seconds=0.0)
 
     def fetch_updates(alliance, *_):
         return {
-            node.name: Update(None, (entry,), 0.0, start_id=get_start_id(node.name, clock.seconds))
+            node.name: Update(
+                None,
+                (entry,),
+                0.0,
+                start_id=get_start_id(node.name, clock.seconds),
+                is_sole_voter=node.name == STANDBY and clock.seconds < handback_seconds,
+            )
             for node in alliance.nodes
-            if node.name not in (GATEWAY, NORTH[2])
+            if node.name not in (GATEWAY, *lost_names)
         }
 
     def advance_clock(seconds):
@@ -194,3 +228,20 @@ def test_standby_region_must_keep_the_revocation_during_the_wait_too(tmp_path):
     cluster = create_cluster(tmp_path, format_topology(standby_region="south"))
     with pytest.raises(UnavailableError, match="NOT confirmed in south,"):
         confirm_without_gateway(cluster, lambda name, seconds: name in SOUTH[:2] and seconds > 0)
+
+
+def test_promoted_standby_replaces_the_majority_only_while_it_serves_alone(tmp_path):
+    cluster = create_cluster(tmp_path, format_topology(standby_region="south"))
+
+    def confirm(handback_seconds):
+        return confirm_without_gateway(cluster, lambda *_: 1, NORTH, handback_seconds)
+
+    # A later recovery has replaced the group of a standby that the manifest does not promote.
+    with pytest.raises(UnavailableError, match="NOT confirmed in north,"):
+        confirm(math.inf)
+    revise_manifest(ClusterDirectory(tmp_path), lambda _, alliance: promote_standby(alliance))
+
+    assert confirm(math.inf) > lease.LEASE_SECONDS
+    for handback_seconds in (0, 10):
+        with pytest.raises(UnavailableError, match="NOT confirmed in north,"):
+            confirm(handback_seconds)

@@ -47,7 +47,20 @@ def _describe_leases(alliance: Alliance) -> object:
     nodes = _list_joined_nodes(alliance, Role.REPLICA) + _list_joined_nodes(alliance, Role.GATEWAY)
     keys = {(node.name, node.key_fingerprint) for node in nodes}
     regions = [list_lease_regions(alliance, node.region_index) for node in nodes]
-    return requires_gateway_lease(alliance.active_version), keys, alliance.growths, regions
+    indexes = filter(alliance.is_promoted, range(len(alliance.topology.regions)))
+    epochs = {index: alliance.get_region_epoch(index) for index in indexes}
+    return requires_gateway_lease(alliance.active_version), keys, alliance.growths, regions, epochs
+
+
+def _has_quorum(alliance: Alliance, region_index: int, names: Collection[str]) -> bool:
+    """Return whether `names` include most of the region's replicas, or its promoted standby."""
+    standby = alliance.find_standby(region_index) if alliance.is_promoted(region_index) else None
+    has_standby = standby is not None and standby.name in names
+    return has_standby or has_majority(alliance, region_index, names)
+
+
+def _is_standby_replica(node: Node) -> bool:
+    return node.is_standby and node.role is Role.REPLICA
 
 
 class _Holders:
@@ -63,7 +76,11 @@ class _Holders:
     def fetch_start_ids(
         self, nodes: Collection[Node], timeout_seconds: float | None = None
     ) -> dict[str, int]:
-        """Return the `start_id` of each of `nodes` that has the revocation, by name."""
+        """Return the `start_id` of each of `nodes` that has the revocation, by name.
+
+        A standby replica counts only while it serves alone, because no member has a lease then.
+        """
+        standby_names = {node.name for node in nodes if _is_standby_replica(node)}
         start_ids = {node.name: _STOPPED for node in nodes if self._is_stopped_holder(node)}
         others = tuple(node for node in nodes if node.name not in start_ids)
         # A node sends its revocations only if they differ from the caller's.
@@ -71,7 +88,8 @@ class _Holders:
         for name, update in fetch_updates(caller, self._tls_context, timeout_seconds).items():
             if update.manifest is not None:
                 self._check_newer_manifest(name, update.manifest)
-            if self._revocation in update.revocations:
+            is_voter = name not in standby_names or update.is_sole_voter
+            if is_voter and self._revocation in update.revocations:
                 start_ids[name] = update.start_id
         return start_ids
 
@@ -80,13 +98,14 @@ class _Holders:
         if _describe_leases(newer) != _describe_leases(self.alliance):
             raise InputError(
                 f"the revocation is NOT confirmed, because {self._path / MANIFEST_FILE_NAME} is "
-                f"outdated: {name} has revision {newer.revision}, with other nodes or another "
-                "cluster version; install that manifest here, and repeat the command"
+                f"outdated: {name} has revision {newer.revision}, with other nodes, a promoted "
+                "standby or another cluster version; install that manifest here, and repeat the "
+                "command"
             )
 
     def _is_stopped_holder(self, node: Node) -> bool:
         # No process runs in the copy of a remote node's directory, or in a replaced node's.
-        if node in self._paths and node.host in LOCAL_HOSTS:
+        if node in self._paths and node.host in LOCAL_HOSTS and not _is_standby_replica(node):
             directory = NodeDirectory(self._paths[node])
             with contextlib.suppress(CeriseError, OSError):
                 return (
@@ -122,7 +141,7 @@ def confirm_revocation(
             alliance.topology.regions[index].name
             for index in sorted(region_indexes)
             if has_majority(alliance, index, joined_names)
-            and not has_majority(alliance, index, names)
+            and not _has_quorum(alliance, index, names)
         ]
         if region_names:
             raise UnavailableError(

@@ -75,6 +75,10 @@ class NodeContext:
         self.has_free_disk = True
         # By `get_boot_seconds`. `runtime.lease` sets it, on gateways and replicas.
         self.lease_expiry = array.array("d", [-math.inf])
+        # A replica sets these: whether it is a promoted standby that has not handed the log back,
+        # and whether the group of the manifest's epoch has admitted its disk.
+        self.is_sole_voter: Callable[[], bool] = lambda: False
+        self.is_disk_established: Callable[[], bool] = lambda: False
         # The calls of the manifest port.
         self.manifest_router = Router()
         self._alliance_callbacks: list[Callable[[Alliance], None]] = []

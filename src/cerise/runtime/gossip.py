@@ -71,6 +71,8 @@ class Update(msgspec.Struct, frozen=True):
     has_lease: bool = False
     # Likewise, a random number that changes when the sender restarts.
     start_id: int = 0
+    # Likewise, whether the sender is a promoted standby that serves alone.
+    is_sole_voter: bool = False
 
 
 def summarize_alliance(alliance: Alliance) -> Summary:
@@ -258,6 +260,7 @@ class GossipService:
             self._context.has_free_disk,
             self._context.has_lease and requires_gateway_lease(alliance.active_version),
             self._start_id,
+            self._context.is_sole_voter(),
         )
         return msgspec.msgpack.encode(update)
 

@@ -123,7 +123,7 @@ class GatewayLease:
 
 
 class ReplicaLease:
-    """Begins once the replica has caught up, because its disk may be old, and never ends."""
+    """Begins once the replica has caught up, because its disk may be old. A learner has none."""
 
     def __init__(self, context: NodeContext, pull: PullRevocations) -> None:
         self._context = context
@@ -131,28 +131,35 @@ class ReplicaLease:
         self._source_names: set[str] = set()
 
     async def run(self) -> None:
-        """Catch up, and then wait until cancelled."""
+        """Catch up whenever the replica is a voter without a lease, until cancelled."""
         context, retry_seconds = self._context, _RETRY_SECONDS
-        # A revocation is confirmed without the learners, so they catch up once they have a slot.
-        while context.is_learner:
-            await asyncio.sleep(_RETRY_SECONDS)
         async with asyncio.TaskGroup() as group:
-            while not context.has_lease:
-                peers = [
-                    *context.alliance.list_nodes(Role.GATEWAY, context.node.region_index),
-                    *context.alliance.list_nodes(Role.REPLICA),
-                ]
-                excluded_names = {context.node.name, *self._source_names}
-                self._puller.start_pulls(
-                    group, (peer for peer in peers if peer.name not in excluded_names)
-                )
+            while True:
+                if self._is_learner():
+                    context.lease_expiry_seconds, retry_seconds = -math.inf, _RETRY_SECONDS
+                    self._source_names.clear()
+                elif not context.has_lease:
+                    peers = [
+                        *context.alliance.list_nodes(Role.GATEWAY, context.node.region_index),
+                        *context.alliance.list_nodes(Role.REPLICA),
+                    ]
+                    excluded_names = {context.node.name, *self._source_names}
+                    self._puller.start_pulls(
+                        group, (peer for peer in peers if peer.name not in excluded_names)
+                    )
                 await asyncio.sleep(retry_seconds)
                 retry_seconds = min(1.2 * retry_seconds, _MAX_RETRY_SECONDS)
-        context.logger.info("lease_acquired")
-        await asyncio.Future()
+
+    def _is_learner(self) -> bool:
+        """Revocations are confirmed without learners, such as a promoted standby's members."""
+        context = self._context
+        is_promoted = context.alliance.is_promoted(context.node.region_index)
+        return context.is_learner or (is_promoted and not context.is_disk_established())
 
     def _record_pull(self, peer: Node, reply: Update, _start_seconds: float) -> None:
         context = self._context
+        if context.has_lease or self._is_learner():
+            return
         # The other nodes of this region may have been restored together with this one.
         if reply.has_lease or peer.region_index != context.node.region_index:
             self._source_names.add(peer.name)
@@ -160,6 +167,7 @@ class ReplicaLease:
                 context.alliance, peer.region_index, self._source_names
             ):
                 context.lease_expiry_seconds = math.inf
+                context.logger.info("lease_acquired")
 
 
 def create_lease(context: NodeContext, pull: PullRevocations) -> GatewayLease | ReplicaLease | None:

@@ -10,6 +10,7 @@ from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError, StorageError, UnavailableError
 from cerise.protocol.records import Records
 from cerise.raft.core.follower import ForkedLogError
+from cerise.raft.core.messages import DiskState
 from cerise.raft.storage.directory import MemberDirectory
 from cerise.reservations.node import log_copies
 from cerise.reservations.node.replica import Replica
@@ -89,6 +90,8 @@ class RecoveryService:
         self._replica = replica
         self._founder_id = secrets.token_hex(8)
         context.add_administrator_handler(RECOVERY_CALL_METHOD, self._handle_call)
+        context.is_sole_voter = lambda: replica.raft.state.is_sole_voter
+        context.is_disk_established = self._is_disk_established
         context.on_alliance_change(self._follow_recovery)
         # Loading a corrupt log can lose its epoch.
         self._follow_recovery(context.alliance)
@@ -121,6 +124,10 @@ class RecoveryService:
 
     def _is_replaced(self, alliance: Alliance) -> bool:
         return self._replica.raft.epoch < alliance.get_region_epoch(self._context.node.region_index)
+
+    def _is_disk_established(self) -> bool:
+        is_established = self._replica.raft.state.hard_state.disk_state is DiskState.ESTABLISHED
+        return is_established and not self._is_replaced(self._context.alliance)
 
     def _follow_recovery(self, alliance: Alliance) -> None:
         context, raft = self._context, self._replica.raft
