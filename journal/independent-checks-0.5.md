@@ -107,4 +107,4 @@ its digest, an epoch statement, an attestation, a key summary and a chunk header
 - The operator's server refuses a bare fleet token, checks each site's range, operator and revocation, and derives the series from the site. A renewal keeps the generation.
 
 **Not checked.** The derivation of the noise formulas, the proofs, the gradient quorum's statistics with 32 operators, a site's freshness across an offset, fleet streams at the gateway, and anything on real processes.
-Former members can still stop an operator's training with a backdated certificate of a high epoch, as in 0.4.0. That was only read.
+Former members can still stop an operator's training with a backdated certificate of a high epoch, as in 0.4.0. That was only read, and [fixed afterwards](key-generation.md#an-epoch-that-only-one-operator-knows).

@@ -36,6 +36,20 @@ initial plan's "about 20".
   wrong partials differed only in the padding, which the tag does not cover, and 20 wrong
   coefficients pass the noise bound for about one quorum in 3,000. Padding must now decrypt to zero.
 
+## An epoch that only one operator knows
+
+An operator refuses every epoch up to the highest that it has a certificate of, and the relay proposed one above the fifth highest report. So a certificate of a high epoch, shown to at most four
+operators, excluded them for good. The report blamed ten former members that backdate `first_round`. A dishonest relay needs none: it chooses the epoch, and honest holders certify it.
+
+| Option | Outcome |
+| --- | --- |
+| Require five current members among the signers | Only considered. It leaves the relay's variant, and can erase a stored key after departures |
+| The relay proposes one above the highest report | Only considered. One report of 2^62 would end key generation |
+| **The same, up to the current round plus 1,000, which also bounds a valid certificate's epoch by its `first_round`** | Built. Signers' clocks or departures bound `first_round`, so the limit passes any valid epoch within three rounds |
+
+Epochs rise by at most one in a round, so the keys of earlier releases are valid. A stored certificate above the limit is erased at the start.
+A dishonest operator can now raise the epoch number to the limit, and so influence an honest relay's choice of committee. No guarantee depends on that choice.
+
 ## Fuzzing
 
 15 parser targets ran for 180 s each with coverage guidance under a 1 GiB cap; the peak was about

@@ -17,6 +17,10 @@ from cerise.rounds.signing import (
     decode_statement,
 )
 
+# The most by which an epoch may exceed its first round, so that a later round can supersede it.
+# Epochs rise by at most one in a round, and by one more when the round log loses its disks.
+MAX_EPOCH_LEAD = 1000
+
 
 @dataclass(frozen=True)
 class EpochCertificate:
@@ -49,6 +53,10 @@ class EpochCertificate:
             public_key = PublicKey.from_bytes(statement.public_key)
             if public_key.threshold != THRESHOLD:
                 raise VerificationError(f"threshold={public_key.threshold} is not {THRESHOLD}")
+            if public_key.epoch > statement.first_round + MAX_EPOCH_LEAD:
+                raise VerificationError(
+                    f"epoch={public_key.epoch} is too high for first_round={statement.first_round}"
+                )
             if not set(certificate.signatures) <= set(public_key.holders):
                 raise VerificationError("a signer is not a holder")
             # Holders sign an epoch in the round before its first.

@@ -14,7 +14,7 @@ from cerise.config.training import COMMITTEE_SIZE
 from cerise.crypto.sampling import derive_seed
 from cerise.crypto.serialization import encode_record
 from cerise.rounds.keys.attempt import Attempt
-from cerise.rounds.keys.certificate import EpochCertificate
+from cerise.rounds.keys.certificate import MAX_EPOCH_LEAD, EpochCertificate
 from cerise.rounds.keys.messages import (
     ExchangeKeyStatement,
     KeyGenerationError,
@@ -25,7 +25,7 @@ from cerise.rounds.keys.messages import (
     decode_message,
     needs_committee,
 )
-from cerise.rounds.signing import MAX_DISHONEST_COUNT, THRESHOLD, Roster, VerificationError
+from cerise.rounds.signing import THRESHOLD, Roster, VerificationError
 
 _MAX_EXCLUSION_SECONDS = 3600.0
 
@@ -100,7 +100,7 @@ class KeyRelay:
                 self._quorum_seconds = None
                 return encode_record(KeyReply())
             self._add_candidate(operator_index, request)
-            self._start_attempt_if_ready(now_seconds)
+            self._start_attempt_if_ready(current_round, now_seconds)
         reply = KeyReply(is_generating=True)
         if (attempt := self._attempt) is not None:
             if operator_index in attempt.holders:
@@ -168,7 +168,7 @@ class KeyRelay:
                 )
         self._candidates[operator_index] = request
 
-    def _start_attempt_if_ready(self, now_seconds: float) -> None:
+    def _start_attempt_if_ready(self, current_round: int, now_seconds: float) -> None:
         if len(self._candidates) < THRESHOLD or now_seconds < self._earliest_start_seconds:
             return
         if self._quorum_seconds is None:
@@ -180,9 +180,10 @@ class KeyRelay:
             return
         if len(holders) < THRESHOLD:
             holders = sorted(self._candidates)
-        # Operators are ahead of a round log that lost its disks. Dishonest ones cannot raise this.
-        known_epochs = sorted(self._candidates[holder].known_epoch for holder in holders)
-        epoch = max(self._latest_epoch, known_epochs[-1 - MAX_DISHONEST_COUNT]) + 1
+        # An operator is ahead of a round log that lost its disks, or that lacks a certificate which
+        # a dishonest relay has sent it. A dishonest operator can raise this only to a valid epoch.
+        known_epoch = max(request.known_epoch for request in self._candidates.values())
+        epoch = max(self._latest_epoch + 1, min(known_epoch + 1, current_round + MAX_EPOCH_LEAD))
         recipients = []
         if needs_committee(self._roster):
             # Each epoch has another order, so that no group holds the key for long.
