@@ -61,4 +61,3 @@ No test of the suite runs those two kinds. Scripted runs also promoted beside pa
 ## What remains
 - Each replica downloads the whole store from the standby, also one whose disk survived.
 - Clients of 0.4.0, and HTTP clients, do not find the standby's gateway by themselves.
-- The dashboard shows a promoted standby as `up`, not as the leader.

@@ -1,5 +1,6 @@
 """A region loses every machine, serves from its standby, and returns to new replicas."""
 
+import asyncio
 import shutil
 
 from click.testing import CliRunner
@@ -11,6 +12,9 @@ from cerise.cluster.membership import apply_topology
 from cerise.cluster.publishing import publish_directory
 from cerise.config.layout import ClusterDirectory
 from cerise.config.topology_file import parse_topology
+from cerise.dashboard.nodes import NodeProber
+from cerise.dashboard.state import StateReader
+from cerise.identity.principal import TokenRole
 from cerise.identity.tls import create_admin_context
 from cerise.raft.storage.clock_offset import CLOCK_OFFSET_NAME
 from tests.cluster.shifts import TWO_REGIONS, create_client, request_shift_after_outage
@@ -50,6 +54,28 @@ def list_replica_leases(cluster):
     return [updates[name].has_lease for name in NORTH_REPLICAS if name in updates]
 
 
+def read_dashboard_health(cluster):
+    async def read_health():
+        token = issue_test_token(cluster, TokenRole.VIEWER)
+        reader = StateReader(cluster.path, token, NodeProber(cluster.alliance))
+        try:
+            state = await reader.read_state()
+        finally:
+            await reader.close()
+        assert [node.name for node in state.nodes if node.is_standby] == [STANDBY, STANDBY_GATEWAY]
+        return state.health[0]
+
+    return asyncio.run(read_health())
+
+
+def wait_for_dashboard(cluster, is_standby_leader):
+    def is_shown():
+        health = read_dashboard_health(cluster)
+        return health and health.has_majority and health.is_standby_leader == is_standby_leader
+
+    wait_until(is_shown)
+
+
 def test_standby_serves_a_lost_region_and_hands_it_back(tmp_path, monkeypatch):
     # The command would outwait the lost gateway.
     monkeypatch.setattr(revoking, "LEASE_SECONDS", 0)
@@ -81,6 +107,7 @@ def test_standby_serves_a_lost_region_and_hands_it_back(tmp_path, monkeypatch):
         shifts.append(book_shift(client))
         wait_for_action(cluster, "serves alone until north-replica-0")
         assert revoke_token(cluster).exception is None
+        wait_for_dashboard(cluster, is_standby_leader=True)
 
         cluster.kill_node(STANDBY)
         cluster.start_node(STANDBY, wait=False)
@@ -102,6 +129,7 @@ def test_standby_serves_a_lost_region_and_hands_it_back(tmp_path, monkeypatch):
         wait_until(lambda: cluster.wait_for_leader(0) in NORTH_REPLICAS)
         wait_until(lambda: not cluster.get_node_status(STANDBY)["action"])
         wait_until(lambda: list_replica_leases(cluster) == [True] * 3)
+        wait_for_dashboard(cluster, is_standby_leader=False)
         cluster.kill_node(STANDBY, STANDBY_GATEWAY)
         shifts.append(book_shift(client))
         assert [client.get_shift(shift.id, "north") for shift in shifts] == shifts

@@ -309,6 +309,19 @@ def test_banner_names_overload_wrong_clocks_and_a_rebuild(page):
         assert expected_text in describe_changed_health(page, statement)
 
 
+def test_banner_names_a_promotion_and_the_missing_redundancy(page):
+    add_standby = """state.nodes.push(
+      { name: "standby", role: "replica", region_index: 0, index: 6, is_standby: true, state: "up" }
+    );"""
+    for statement, expected_text in {
+        "": "Healthy",
+        "state.health[0].has_majority = false": "are lost, run `cerise region recover north`)",
+        "state.health[0].is_standby_leader = true": "Degraded: every region decides, but north "
+        "runs without redundancy until all its replicas have caught up; standby is leading alone.",
+    }.items():
+        assert expected_text in describe_changed_health(page, add_standby + statement)
+
+
 def test_banner_is_not_healthy_while_lines_are_unknown(page):
     arguments = ("health", "describeHealth", {"directions": []}, None)
 

@@ -36,6 +36,8 @@ class RegionView(msgspec.Struct, frozen=True):
     # Whether a majority of the replicas runs. A leader takes seconds to notice its loss.
     has_majority: bool
     gateways: list[RegionHealth]
+    # Whether a promoted standby has yet to hand the log back, so that the log has one copy.
+    is_standby_leader: bool
 
 
 class RegionReading(msgspec.Struct, frozen=True):
@@ -147,12 +149,14 @@ class RegionReader:
             states[node] = (
                 _classify_gateway(report, statuses, running_count > 0) if is_up else state
             )
-        has_majority = 2 * running_count > len(self.alliance.list_voters(region_index))
+        is_standby_leader = False
         if (standby := self.alliance.find_standby(region_index)) in replicas:
-            has_majority |= bool(statuses[-1] and statuses[-1].is_leader)
+            is_standby_leader = bool(statuses[-1] and statuses[-1].is_leader)
         elif standby is not None:
             states[standby] = await self._prober.get_state(standby)
-        view = RegionView(statuses, has_majority, reports) if reports else None
+        voter_count = len(self.alliance.list_voters(region_index))
+        has_majority = is_standby_leader or 2 * running_count > voter_count
+        view = RegionView(statuses, has_majority, reports, is_standby_leader) if reports else None
         # Without a majority, the call would occupy one of the operator's few call slots.
         channel = self._find_leader_channel(reports, statuses) if has_majority else None
         if channel is None:

@@ -70,6 +70,7 @@ class NodeView(msgspec.Struct, frozen=True):
     role: Role
     region_index: int
     index: int
+    is_standby: bool
     state: NodeState
     # The newest cluster version that the node speaks. None if it did not answer.
     max_version: int | None
@@ -185,6 +186,7 @@ class StateReader:
                 node.role,
                 node.region_index,
                 node.index,
+                node.is_standby,
                 states[node],
                 max_versions.get(node.name),
             )

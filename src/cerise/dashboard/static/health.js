@@ -19,12 +19,14 @@ export function isDeciding(health) {
 }
 
 function getNodeState(node, state) {
-  const replica = node.role === "replica" && state.health[node.region_index]?.replicas[node.index];
+  const health = state.health[node.region_index];
+  const replica = node.role === "replica" && health?.replicas[node.index];
   if (node.state !== "up") return [node.state === "low on disk" ? "warning" : "bad", node.state];
+  if (node.role === "replica" && node.is_standby && health?.is_standby_leader) return ["warning", "leading alone"];
   if (!replica) return ["muted", "up"];
   if (replica.rejection_cause === "disk_full") return ["warning", "low on disk"];
   if (replica.is_recovering) return ["warning", "recovering"];
-  if (replica.has_leader === false && getLeader(state.health[node.region_index])) return ["warning", "cut off from its leader"];
+  if (replica.has_leader === false && getLeader(health)) return ["warning", "cut off from its leader"];
   return replica.is_leader ? ["good", "leader"] : ["muted", "follower"];
 }
 
@@ -70,10 +72,19 @@ function describeAction(replicas) {
   return action ? ` (${action})` : "";
 }
 
+function describePromotion(state, regionIndex) {
+  const isStandby = (node) => node.role === "replica" && node.is_standby && node.region_index === regionIndex;
+  const canPromote = !state.health[regionIndex]?.has_majority && state.nodes.find(isStandby)?.state === "up";
+  return canPromote ? ` (if its replicas are lost, run \`cerise region recover ${state.region_names[regionIndex]}\`)` : "";
+}
+
 function listOutages(state, responses) {
   return state.region_names.flatMap((name, index) => {
     const leader = getLeader(state.health[index]);
-    if (!leader) return [`${name} ${describeMissingLeader(state.health[index])}${describeAction(state.health[index]?.replicas ?? [])}`];
+    if (!leader) {
+      const action = describeAction(state.health[index]?.replicas ?? []) || describePromotion(state, index);
+      return [`${name} ${describeMissingLeader(state.health[index])}${action}`];
+    }
     const peers = leader.streams.filter((stream) => !isStreamUsable(stream) && getLeader(state.health[stream.peer_region]));
     const hasUnconfirmedLine = state.directions.some((each) => each.source === name && each.unconfirmed);
     const cause = REJECTION_CAUSES[leader.rejection_cause] ?? leader.rejection_cause;
@@ -97,7 +108,11 @@ function listRegionFaults(state, responses) {
   const unreadSources = listDirections(state).flatMap(({ source, line }) => (line ? [] : [source]));
   return state.region_names.flatMap((name, index) => {
     if (!isDeciding(state.health[index])) return [];
-    return [...responses[index].faults, ...(unreadSources.includes(name) ? [`the lines from ${name} cannot be read`] : [])];
+    return [
+      ...(state.health[index].is_standby_leader ? [`${name} runs without redundancy until all its replicas have caught up`] : []),
+      ...responses[index].faults,
+      ...(unreadSources.includes(name) ? [`the lines from ${name} cannot be read`] : []),
+    ];
   });
 }
 
