@@ -51,7 +51,7 @@ with standbys have four more processes and share the delay proxies with them. **
 **Simulator.** 600 seeds of `--scenario promotion` had 2,275 promotions and 1,200 handbacks, and no violation. `tests/raft/test_promotion.py` removes four rules in turn, and a check fails for each.
 
 **Processes.** `cerise bench faults --kind promote-and-kill --faults 16` covered every pair of step and victim, and 20 faults mixed promotions with other recoveries, moves, growths and kills. Neither had a violation.
-No test of the suite runs those two kinds. Scripted runs also promoted beside paused replicas that then resumed, restored the standby's disk of an earlier epoch, and rolled back all members.
+The suite runs one `promote-standby`, and no `promote-and-kill`. Scripted runs also promoted beside paused replicas that then resumed, restored the standby's disk of an earlier epoch, and rolled back all members.
 
 ## Wrong guesses
 - The handback took 0.3 s. Check-quorum counted from the promotion, so the standby stepped down before it had named a successor.
