@@ -11,6 +11,7 @@ import fcntl
 import os
 import secrets
 import signal
+import subprocess
 import sys
 from collections.abc import Sequence
 from pathlib import Path
@@ -26,6 +27,7 @@ FAST_APPLY_SECONDS = 5.0
 UNCHANGED_EXIT_CODE = 199
 _CALL_ID_VARIABLE = "CERISE_APPLY_ID"
 _CALL_ID_BYTES = 16
+_FIRST_POLL_SECONDS = 0.002
 _POLL_SECONDS = 0.05
 
 
@@ -64,9 +66,9 @@ class ApplyCommand:
             ) from None
 
     async def _call_command(self, setpoints_path: Path, descriptor: int, call_id: str) -> None:
-        process = await asyncio.create_subprocess_exec(
-            *self._arguments,
-            setpoints_path,
+        # Popen uses vfork. uvloop would fork, which copies the page tables (journal/fleets.md).
+        process = subprocess.Popen(
+            [*self._arguments, setpoints_path],
             stdout=sys.stderr,
             env=os.environ | {_CALL_ID_VARIABLE: call_id},
             pass_fds=[descriptor],
@@ -74,13 +76,13 @@ class ApplyCommand:
         )
         try:
             async with asyncio.timeout(APPLY_TIMEOUT_SECONDS):
-                exit_code = await process.wait()
+                exit_code = await _wait_for_exit(process)
         finally:
             if process.returncode != 0:
                 self._session_ids.add(process.pid)
                 self._kill_processes(call_id.encode())
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(process.wait(), 1)
+                    await asyncio.wait_for(_wait_for_exit(process), 1)
         if exit_code:
             error_type = (
                 EquipmentUnchangedError if exit_code == UNCHANGED_EXIT_CODE else CeriseError
@@ -107,6 +109,14 @@ class ApplyCommand:
                 with contextlib.suppress(ProcessLookupError, PermissionError):
                     os.kill(process_id, signal.SIGKILL)
         return bool(self._session_ids)
+
+
+async def _wait_for_exit(process: subprocess.Popen[bytes]) -> int:
+    delay_seconds = _FIRST_POLL_SECONDS
+    while (exit_code := process.poll()) is None:
+        await asyncio.sleep(delay_seconds)
+        delay_seconds = min(2 * delay_seconds, _POLL_SECONDS)
+    return exit_code
 
 
 def _try_lock(descriptor: int) -> bool:

@@ -311,6 +311,17 @@ class Site:
         """
         return [setpoint for _, setpoint in self._timeline.create_update()]
 
+    def starts_remote_load(self, after: float, until: float) -> bool:
+        """Return whether a setpoint with remote load starts in the future time (after, until]."""
+        return any(
+            after < each.start <= until and self._timeline.create_setpoint(each).remote_loads
+            for each in self._state.commitments
+        )
+
+    def ends_setpoint(self, after: float, until: float) -> bool:
+        """Return whether a decided power ends in (after, until]."""
+        return any(after < each.end <= until for each in self._state.commitments)
+
     def get_plan(self) -> SitePlan | None:
         """Return the latest plan, if there is one."""
         if (schedule := self._synchronizer.schedule) is None:

@@ -318,12 +318,12 @@ class SiteDaemon:
 
         An import changes the history's file when it closes its connection.
         """
-        history_path = self.directory.history.path
+        inputs_path, history_path = self.directory.inputs_path, self.directory.history.path
         history_time_ns = _get_file_time_ns(history_path)
-        planned_time_ns = previous_time_ns = self._get_inputs_time_ns()
+        planned_time_ns = previous_time_ns = _get_file_time_ns(inputs_path)
         while True:
             await asyncio.sleep(_POLL_SECONDS)
-            time_ns = self._get_inputs_time_ns()
+            time_ns = _get_file_time_ns(inputs_path)
             if planned_time_ns != time_ns == previous_time_ns:
                 planned_time_ns = time_ns
                 self.request_plan()
@@ -372,13 +372,11 @@ class SiteDaemon:
             if is_periodic or is_link_changed or is_retry_due:
                 await site.reconcile_shifts()
                 retry_time = failure_retry_time = math.inf
-            elif any(
-                each.remote_loads
-                and previous < each.start.timestamp() - DECISION_LEAD_SECONDS <= now
-                for each in site.get_setpoints()
+            elif site.starts_remote_load(
+                previous + DECISION_LEAD_SECONDS, now + DECISION_LEAD_SECONDS
             ):
                 await site.confirm_shifts()
-            elif any(previous < each.end.timestamp() <= now for each in site.get_setpoints()):
+            elif site.ends_setpoint(previous, now):
                 site.start_synchronization()
             previous = now
 
