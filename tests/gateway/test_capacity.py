@@ -65,6 +65,9 @@ def test_sink_bounds_the_power_of_its_routes(cluster):
         assert [each.power_kw for each in result.periods] == [2500, 2550, 0]
         with pytest.raises(InputError, match="not offered to you"):
             site.read_capacity("north", "south", sink="capacity")
+    target = "/v1/capacity?destination=south&sink=capacity-hall"
+    status, problem = call_api(cluster, issue_test_token(cluster), "GET", target)
+    assert (status, "free_kw in /v1/sinks" in problem["detail"]) == (400, True)
 
 
 def test_stream_reports_capacity_that_frees_up(cluster):

@@ -90,6 +90,31 @@ def test_added_interface_counts_refuses_curtails_and_lists_its_shifts(cluster, t
     (status,) = call_api(*owner, "GET", "/v1/lines", None, gateway)[1]["interfaces"]
     assert (status["line"], status["intervals"][-1]["limit_kw"]) == ("imports", 10**9)
 
+    start = allocate_start()
+    with create_client(cluster, site_index=9) as site:
+        for source in ("north", "south"):
+            request = replace(create_request(start, 10), source=source, destination="central")
+            assert site.request_shift(request).status == "accepted"
+    window = "--start", start.isoformat(), "--duration", "10m"
+    run_cerise("line", "set-limit", *interface[:3], *window, "--limit", "0MW", "--curtail")
+    with create_client(cluster, site_index=9) as site:
+        wait_until(lambda: {x.status for x in site.list_shifts().shifts} == {"revoked"})
+        attest = "line", "attest", *interface[:3], "--for", "op0", "--site", "9"
+
+        def get_held_kw():
+            (status,) = site.list_lines(start, 1, "central").interfaces
+            return status.intervals[0].booked_kw + status.intervals[0].held_kw
+
+        # The owner of the first line does not own the second.
+        run_cerise(*attest, "--operator", "op0", exit_code=AuthorizationError.exit_code)
+        assert get_held_kw() == 15
+        results = run_cerise_json(*attest)["directions"]
+        assert [(each["line"], each["shift_count"]) for each in results] == [
+            ("north-central", 1),
+            ("central-south", 1),
+        ]
+        wait_until(lambda: get_held_kw() == 0)
+
 
 def test_sink_is_offered_booked_curtailed_and_settled_alike_by_both_parties(cluster):
     start, revoked = allocate_start(), queue.Queue()

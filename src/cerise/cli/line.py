@@ -433,7 +433,7 @@ async def _acknowledge_routes(
 def acknowledge_for_site(access: ClusterAccess, **fields: Any) -> None:
     """Acknowledge every revocation of a site that cannot do so itself, as its operator.
 
-    This frees the shifts' capacity, so first make sure that the site no longer runs them.
+    This frees all their lines, interfaces and sinks, so first make sure that they no longer run.
     """
     change = SiteAcknowledgement(**fields)
     token = access.find_token(TokenRole.OPERATOR)
@@ -458,42 +458,65 @@ def acknowledge_for_site(access: ClusterAccess, **fields: Any) -> None:
         sys.exit(UnavailableError.exit_code)
 
 
-async def _attest_direction(
-    client: AsyncClient, line: str, source: str, change: SiteAttestation
-) -> LineChangeResult:
-    return await repeat_change(client, await client.change_line(line, source, change), change)
+def _format_attestation(result: LineChangeResult) -> str:
+    outcome = "would be attested" if result.preview else "attested"
+    if result.status == "pending":
+        outcome = "pending until the other regions have the attestation; repeat the command"
+    if result.shifts:
+        return (
+            f"{format_direction(result)}: pending, because these shifts may have been revoked "
+            "after the attestation; once they have stopped, repeat the command\n"
+            + format_shifts(result)
+        )
+    return f"{format_direction(result)}: {result.shift_count} {outcome}"
 
 
 @command.command("attest")
 @_change_options
-@click.option("--from", "source", required=True, help="The region that the direction leaves.")
+@click.option("--from", "source", help="The region that the direction leaves. A line needs it.")
 @click.option("--for", "subject", required=True, help="The operator of the site.")
 @click.option("--site", "site_index", type=int, help="The index of the site.")
 @click.option("--all-sites", is_flag=True, help="Every site of the operator, instead of --site.")
 def attest_for_site(
-    access: ClusterAccess, line: str, source: str, subject: str, all_sites: bool, **fields: Any
+    access: ClusterAccess,
+    line: str,
+    source: str | None,
+    subject: str,
+    all_sites: bool,
+    **fields: Any,
 ) -> None:
     """Free LINE of a site's unacknowledged revocations and replacements, as the line's owner.
 
-    First make sure that their load has stopped, or the line can be overloaded.
+    First make sure that their load has stopped, or the line can be overloaded. For an interface it
+    attests each of its lines, and needs their owners' tokens.
     """
     if all_sites == (fields["site_index"] is not None):
         raise InputError("pass exactly one of --site and --all-sites")
-    (direction,) = select_directions(access.topology, line, source)
-    owner_index = access.topology.get_direction(direction).owner_index
-    token = access.find_token(TokenRole.CONTROL, owner_index=owner_index)
-    change = SiteAttestation(operator=subject, **fields)
-    result = access.run_client(
-        token, lambda client: _attest_direction(client, line, source, change)
-    )
-    outcome = "would be attested" if change.preview else "attested"
-    if result.status == "pending":
-        outcome = "pending until the other regions have the attestation; repeat the command"
-    text = f"{line} from {source} to {result.destination}: {result.shift_count} {outcome}"
-    if result.shifts:
-        text = (
-            f"{line} from {source} to {result.destination}: pending, because these shifts may have "
-            f"been revoked after the attestation; once they have stopped, repeat the command\n"
-            + format_shifts(result)
+    topology, directions = access.topology, select_directions(access.topology, line, source)
+    if len(directions) > 1:
+        raise InputError(f"--from is missing; name the region that line {line} leaves")
+    if (interface := topology.find_interface(directions[0])) is not None:
+        directions = list(interface.directions)
+    changes = {each: SiteAttestation(operator=subject, **fields) for each in directions}
+
+    def find_token(direction: int) -> str:
+        owner_index = topology.get_direction(direction).owner_index
+        return access.find_token(TokenRole.CONTROL, owner_index=owner_index)
+
+    def send_change(direction: int, change: SiteAttestation) -> LineChangeResult:
+        name, region, _ = get_direction_names(topology, direction)
+        return access.run_client(
+            find_token(direction), lambda x: x.change_line(name, region, change)
         )
-    print_result({"status": result.status, "directions": [result]}, lambda: text)
+
+    for direction, change in changes.items() if len(changes) > 1 else ():
+        # A token that one line refuses then changes no other.
+        send_change(direction, msgspec.structs.replace(change, preview=True))
+    # Each covers the shifts that were revoked before its first call, so those calls come first.
+    results = [send_change(*each) for each in changes.items()]
+    for index, (direction, change) in enumerate(changes.items()):
+        repeat = partial(repeat_change, first_result=results[index], change=change)
+        results[index] = access.run_client(find_token(direction), repeat)
+    status = "applied" if all(each.status == "applied" for each in results) else "pending"
+    document = {"status": status, "directions": results}
+    print_result(document, lambda: "\n".join(map(_format_attestation, results)))

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import random
 from collections.abc import AsyncGenerator
-from typing import Annotated, NamedTuple
+from typing import Annotated, NamedTuple, TypeVar
 
 import msgspec
 
@@ -34,6 +34,18 @@ class _StreamQuery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class _CapacityQuery(_StreamQuery, frozen=True, forbid_unknown_fields=True):
     start: Annotated[str, msgspec.Meta(description="RFC 3339, or relative.")] | None = None
     interval_count: capacity.IntervalCount = 12
+
+
+_Query = TypeVar("_Query", bound=_StreamQuery)
+
+
+def _parse_query(request: ApiRequest, query_type: type[_Query]) -> _Query:
+    if any(field.startswith(b"sink=") for field in request.query_string.split(b"&")):
+        raise InputError(
+            "only the destination knows a sink's load; omit sink, and take the lower of this "
+            "power and free_kw in /v1/sinks of a gateway there"
+        )
+    return request.parse_query(query_type)
 
 
 class _View(NamedTuple):
@@ -117,7 +129,7 @@ class CapacityEndpoints:
 
         It is about a second old and rounded down, and reserves nothing.
         """
-        query = request.parse_query(_CapacityQuery)
+        query = _parse_query(request, _CapacityQuery)
         destination, start = self._find_destination(query), None
         if query.start is not None:
             start = round_to_interval(parse_time_seconds(query.start), round_up=False)
@@ -136,7 +148,7 @@ class CapacityEndpoints:
         The data of each server-sent event has `time` and the changed `periods`. There is at most
         one a second. An idle stream carries a comment every 5 s, and ends without a leader.
         """
-        destination = self._find_destination(request.parse_query(_StreamQuery))
+        destination = self._find_destination(_parse_query(request, _StreamQuery))
         await self._services.capacity.get_snapshot()
         return create_event_stream(self._generate_events(request.principal, destination))
 
