@@ -4,13 +4,16 @@ Run it with `python -m benchmarks.fleet_cost`. Each data center has a job that i
 cheaper region, so each decision includes a booking and a call of `apply_command`.
 """
 
+import contextlib
 import json
 import resource
 import subprocess
 import sys
 import tempfile
+import threading
 import time
-import urllib.request
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -64,35 +67,70 @@ def measure_single_run(command: list[str]) -> dict[str, float]:
     }
 
 
-def measure_daemon(command: list[str], path: Path, duration_seconds: float) -> dict[str, float]:
-    def have_sites_started() -> bool:
-        headers = {"authorization": f"Bearer {(path / 'api.token').read_text().strip()}"}
-        url = (path / "api.url").read_text().strip() + "/v1/sites"
-        with urllib.request.urlopen(urllib.request.Request(url, headers=headers)) as response:
-            return not any(each["error"] for each in json.load(response)["sites"])
+def read_memory_mib(process_ids: list[int], field: str) -> int:
+    """Return the sum of `Rss`, or of `Pss`, which counts a shared page once."""
+    texts = (Path(f"/proc/{each}/smaps_rollup").read_text() for each in process_ids)
+    return sum(int(text.partition(f"\n{field}:")[2].split()[0]) for text in texts) >> 10
 
-    start_time = time.monotonic()
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as process:
+
+def measure_daemon(
+    command: list[str], directory: FleetDirectory, interval_count: int
+) -> Iterator[dict[str, float]]:
+    """Yield the cost of the start, of idling, and of each interval's decisions."""
+    site_indexes, start_time = directory.list_site_indexes(), time.time()
+    paths = [directory.get_site_directory(index).setpoints_path for index in site_indexes]
+    # By the interval's start, each decision's time and whether it has remote load.
+    decisions: dict[float, list[tuple[float, bool]]] = defaultdict(list)
+
+    def record_decisions(lines: Iterable[str]) -> None:
+        for line in lines:
+            start = datetime.fromisoformat(line.split()[2]).timestamp()
+            decisions[start].append((time.time(), "kW in central" in line))
+
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
+    ) as process:
+        threading.Thread(target=record_decisions, args=[process.stdout], daemon=True).start()
         try:
-            wait_until(lambda: (path / "api.url").exists() and have_sites_started(), 600)
-            start_seconds = time.monotonic() - start_time
-            time.sleep(20)
-            monitor = ResourceMonitor({process.pid: "fleet"})
-            time.sleep(duration_seconds)
-            usage = monitor.stop()["fleet"]
-            return {
-                "start_seconds": round(start_seconds, 1),
-                "cores": usage.cpu_cores,
-                "peak_memory_mib": usage.peak_memory_mib,
-            }
+            wait_until(
+                lambda: all(x.exists() and x.stat().st_mtime > start_time for x in paths), 600
+            )
+            yield {"start_seconds": round(time.time() - start_time, 1)}
+            children = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text()
+            # The rest of the children are calls of `apply_command`.
+            process_ids = [process.pid] + [
+                int(each) for each in children.split() if _is_worker(int(each), process.pid)
+            ]
+            first_start = (time.time() + 100) // 300 * 300 + 300
+            for start in first_start + 300 * np.arange(interval_count):
+                time.sleep(max(start - 95 - time.time(), 0))
+                monitor = ResourceMonitor(dict.fromkeys(process_ids, "fleet"))
+                time.sleep(10)
+                idle_cores = monitor.stop()["fleet"].cpu_cores
+                rows = decisions[start]
+                wait_until(lambda rows=rows: len(rows) == len(paths), 300)
+                yield {
+                    "first_to_last_decision_seconds": round(rows[-1][0] - rows[0][0], 1),
+                    "last_decision_lead_seconds": round(start - rows[-1][0], 1),
+                    "remote_count": sum(is_remote for _, is_remote in rows),
+                    "idle_cores": idle_cores,
+                    "pss_mib": read_memory_mib(process_ids, "Pss"),
+                    "rss_mib": read_memory_mib(process_ids, "Rss"),
+                }
         finally:
             process.terminate()
 
 
+def _is_worker(process_id: int, parent_id: int) -> bool:
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{process_id}/exe").samefile(f"/proc/{parent_id}/exe")
+    return False
+
+
 @click.command()
 @click.option("--sites", "site_count", default=650)
-@click.option("--duration-seconds", default=300.0, help="How long the daemon is observed.")
-def main(site_count: int, duration_seconds: float) -> None:
+@click.option("--intervals", "interval_count", default=3, help="Each takes 5 minutes.")
+def main(site_count: int, interval_count: int) -> None:
     topology = format_topology(("north", "central"), gateway_count=2, has_long_timeouts=False)
     with (
         tempfile.TemporaryDirectory() as name,
@@ -106,7 +144,8 @@ def main(site_count: int, duration_seconds: float) -> None:
         command = [sys.executable, "-m", "cerise", "fleet", "run", str(directory.path)]
         for _ in range(3):
             click.echo(json.dumps(measure_single_run([*command, "--format", "json"])))
-        click.echo(json.dumps(measure_daemon(command, directory.path, duration_seconds)))
+        for result in measure_daemon(command, directory, interval_count):
+            click.echo(json.dumps(result))
 
 
 if __name__ == "__main__":

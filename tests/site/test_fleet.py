@@ -1,25 +1,31 @@
-"""Fleets: one token and one connection for many sites, and their daemons in one process."""
+"""Fleets: one token and one connection for many sites, and their daemons in worker processes."""
 
 import asyncio
 import contextlib
 import itertools
 import json
+import os
 import re
+import signal
 import subprocess
 import sys
 import time
 import urllib.error
 import urllib.request
 from datetime import UTC, datetime, timedelta
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 from cerise.client import AsyncClient, AsyncFleetClient, LimitChange, ShiftRequest, connection
 from cerise.errors import AuthorizationError, InputError
+from cerise.fleet.directory import FleetDirectory, FleetSettings
+from cerise.fleet.proxy import merge_metrics
 from cerise.identity.principal import TokenRole
 from cerise.protocol import wire
 from cerise.protocol.wire import SiteFrame, encode_frame
+from cerise.site.directory import DaemonSettings
 from tests.gateway.support import RawSite
 from tests.support.clusters import (
     format_topology,
@@ -264,12 +270,14 @@ def run_fleet(path):
         except urllib.error.HTTPError as error:
             response = error
         assert response.status == status, response.read()
+        if target.endswith("events"):
+            return response
         return response.read().decode() if target == "/metrics" else json.load(response)
 
     with subprocess.Popen([sys.executable, "-m", "cerise", "fleet", "run", path]) as process:
         try:
             wait_until((path / "api.url").exists)
-            yield call_api
+            yield call_api, process
         finally:
             process.kill()
 
@@ -298,7 +306,7 @@ def test_failing_site_or_equipment_stops_no_other_site(cluster, tmp_path):
     def list_running_sites():
         return [each["site"] for each in call_api("/v1/sites")["sites"] if not each["error"]]
 
-    with run_fleet(path) as call_api:
+    with run_fleet(path) as (call_api, _):
         wait_until(lambda: list_running_sites() == [700, 701])
         assert "site.toml" in wait_until(
             lambda: call_api("/v1/sites/702/plan", status=503)["detail"]
@@ -325,3 +333,56 @@ def test_failing_site_or_equipment_stops_no_other_site(cluster, tmp_path):
 
         run_cerise("fleet", "add", path, "--sites", "703", *options)
         wait_until(lambda: list_running_sites() == [700, 701, 703])
+
+
+def is_running(process_id):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+    return False
+
+
+@pytest.mark.parametrize(
+    ("target", "signal_number", "exit_code"),
+    [("parent", signal.SIGTERM, 0), ("parent", signal.SIGKILL, -9), ("worker", signal.SIGKILL, 1)],
+)
+def test_workers_serve_one_api_and_end_together(
+    cluster, tmp_path, target, signal_number, exit_code
+):
+    directory = FleetDirectory(tmp_path / "fleet")
+    directory.create_credentials(cluster.path, issue_fleet_token(cluster, 800, 2), None)
+    directory.save_fleet_settings(FleetSettings())
+    directory.add_sites([800, 801], DaemonSettings(kind="charging_depot", power_cap_kw=100))
+    now = datetime.now(UTC)
+    job = {"name": "van 1/ü", "energy_kwh": 10, "max_power_kw": 11, "release": now.isoformat()}
+    job["deadline"] = (now + timedelta(hours=3)).isoformat()
+
+    with run_fleet(directory.path) as (call_api, process):
+        wait_until(lambda: [x["error"] for x in call_api("/v1/sites")["sites"]] == [None, None])
+        with call_api("/v1/sites/801/events") as events:
+            call_api("/v1/sites/801/jobs", {"jobs": [job]})
+            assert any(job["name"].encode() in line for line in events)
+        progress_path = "/jobs/van%201%2F%C3%BC/progress"
+        call_api(f"/v1/sites/801{progress_path}", {"delivered_kwh": 1})
+        call_api(f"/v1/sites/800{progress_path}", {"delivered_kwh": 1}, status=400)
+        children = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text()
+        worker_ids = list(map(int, children.split()))
+        assert len(worker_ids) == min(len(os.sched_getaffinity(0)), 4)
+
+        os.kill(process.pid if target == "parent" else worker_ids[-1], signal_number)
+
+        assert process.wait(60) == exit_code
+        wait_until(lambda: not any(map(is_running, worker_ids)))
+
+
+def test_workers_metrics_add_up_except_the_token_times():
+    def format_metrics(count, expiry):
+        return (
+            f"# TYPE cerise_site_token_renewals_total counter\n"
+            f'cerise_site_token_renewals_total{{result="failed"}} {count}\n'
+            f"# TYPE cerise_site_token_expiry gauge\ncerise_site_token_expiry {expiry}\n"
+            f'# TYPE failing gauge\nfailing{{site="{count}"}} 0\n'
+        )
+
+    families = merge_metrics([format_metrics(1, 70), format_metrics(2, 90)])
+
+    assert [[each.value for each in family.samples] for family in families] == [[3], [70], [0, 0]]

@@ -19,7 +19,7 @@ from cerise.client import Client
 from cerise.identity.principal import read_unverified_principal
 from cerise.site.daemon import SiteDaemon
 from cerise.site.directory import SiteDirectory
-from cerise.site.metrics import SiteCollector
+from cerise.site.metrics import collect_site_metrics, collect_token_metrics
 from tests.site.support import AdjustableClocks, get_current_round, publish_model, serve_models
 from tests.support.clusters import (
     format_topology,
@@ -207,7 +207,8 @@ async def test_renewal_survives_a_failed_write_and_metrics_match_the_alerts(
     original = site.directory.load_token()
 
     def read_metrics():
-        return convert_metrics(SiteCollector(daemon).collect())
+        metrics = [*collect_token_metrics(daemon.renewer), *collect_site_metrics(daemon.site)]
+        return convert_metrics(metrics)
 
     async with serve_models(idle_cluster) as server:
         with monkeypatch.context() as patch:

@@ -5,7 +5,6 @@ from pathlib import Path
 from typing import Any, TextIO
 
 import click
-import uvloop
 
 from cerise.cli import site_options
 from cerise.cli.common import (
@@ -16,19 +15,16 @@ from cerise.cli.common import (
     print_result,
 )
 from cerise.cli.token import parse_site_ranges
-from cerise.concurrency import limit_worker_threads, run_until_first
 from cerise.config.alliance import load_alliance
 from cerise.errors import CeriseError
-from cerise.fleet.api import serve_api
 from cerise.fleet.directory import FleetDirectory, FleetSettings, get_fleet_region
-from cerise.fleet.host import FleetHost
+from cerise.fleet.workers import run_workers
 from cerise.identity.principal import MAX_TOKEN_LENGTH
 from cerise.runtime.lock import lock_node_directory
 from cerise.runtime.logs import configure_logging
 from cerise.runtime.process import raise_file_limit
 from cerise.site.setpoints import Decision
 
-_WORKER_THREAD_COUNT = 8
 _directory_argument = click.argument(
     "directory", type=click.Path(exists=True, file_okay=False, path_type=Path)
 )
@@ -36,7 +32,7 @@ _directory_argument = click.argument(
 
 @click.group("fleet")
 def command() -> None:
-    """Run many sites in one process, with one token."""
+    """Run many sites with one token."""
 
 
 @command.command("init")
@@ -89,32 +85,17 @@ def run_fleet(directory: Path, once: bool) -> None:
     fleet_directory.load_fleet_settings()
     raise_file_limit()
     configure_logging(directory.resolve().name)
-    decisions: dict[int, Decision] = {}
 
     def report_decision(site_index: int, decision: Decision) -> None:
-        decisions[site_index] = decision
         # The output may be a file on a full disk.
         with contextlib.suppress(OSError):
             line = f"site {site_index}  {site_options.format_decision(decision)}"
             click.echo(line, err=is_json_selected())
 
-    async def run_host() -> None:
-        limit_worker_threads(_WORKER_THREAD_COUNT)
-        host, stop_event = (
-            FleetHost(fleet_directory, report_decision),
-            site_options.create_stop_event(),
-        )
-        if not once:
-            async with serve_api(host):
-                await run_until_first(stop_event.wait(), host.run())
-            return
-        await run_until_first(stop_event.wait(), host.decide_once())
-        if host.errors:
-            index = min(host.errors)
-            raise CeriseError(
-                f"{len(host.errors)} sites failed; site {index}: {host.errors[index]}"
-            )
-
     with lock_node_directory(fleet_directory):
-        uvloop.run(run_host())
+        decisions, errors = run_workers(fleet_directory, report_decision, is_single=once)
+    if once and errors:
+        index = min(errors)
+        raise CeriseError(f"{len(errors)} sites failed; site {index}: {errors[index]}")
+    decisions = dict(sorted(decisions.items()))
     print_result({"decisions": decisions}, lambda: f"Decided for {len(decisions)} sites.")

@@ -28,7 +28,7 @@ COMMAND_SUMMARIES = {
     "data": "Inspect and import meter and price history.",
     "policy": "Evaluate the scheduling policy and show the privacy budget.",
     "site": "Run one site, or simulate many.",
-    "fleet": "Run many sites in one process, with one token.",
+    "fleet": "Run many sites with one token.",
     "bench": "Measure and check a cluster.",
 }
 

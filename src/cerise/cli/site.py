@@ -19,7 +19,6 @@ from cerise.cli.common import (
 from cerise.cli.site_options import (
     INTERVAL_MINUTES,
     api_port_option,
-    create_stop_event,
     format_decision,
     parse_settings,
     read_renewal_secret,
@@ -34,7 +33,7 @@ from cerise.errors import CeriseError, InputError
 from cerise.identity.principal import MAX_TOKEN_LENGTH, SITE_SEPARATOR
 from cerise.runtime.lock import lock_node_directory
 from cerise.runtime.logs import configure_logging
-from cerise.runtime.process import raise_file_limit
+from cerise.runtime.process import create_stop_event, raise_file_limit
 from cerise.site.api import serve_api
 from cerise.site.controller import get_home_region
 from cerise.site.daemon import SiteDaemon

@@ -1,8 +1,6 @@
 """What `cerise site` and `cerise fleet` share."""
 
-import asyncio
 import shlex
-import signal
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -69,13 +67,6 @@ def parse_settings(
         movable_kw=parse_power_kw(movable, allow_zero=True),
         **fields,
     )
-
-
-def create_stop_event() -> asyncio.Event:
-    stop_event = asyncio.Event()
-    for signal_number in (signal.SIGTERM, signal.SIGINT):
-        asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
-    return stop_event
 
 
 def format_decision(decision: Decision) -> str:

@@ -2,9 +2,6 @@
 
 import asyncio
 import contextlib
-import ctypes
-import functools
-import signal
 import sys
 import tempfile
 import time
@@ -39,6 +36,7 @@ from cerise.learning.model.layout import ModelLayout
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.shifts import get_interval_start
 from cerise.rounds.client import RoundClient
+from cerise.runtime.process import kill_with_parent
 from cerise.site.simulator import SiteSimulator, issue_identities
 
 FIRST_MODEL_TIMEOUT_SECONDS = 300.0
@@ -57,7 +55,6 @@ _TOTAL_SITE_POWER_KW = 14_000_000
 _MAX_STEP_SECONDS = 2.0
 # 40 hours ahead, which nothing else in the demonstration books.
 _COMPETITION_INTERVAL = 480
-_PR_SET_PDEATHSIG = 1
 
 Narrate = Callable[[str], None]
 
@@ -193,9 +190,7 @@ class _Scenario:
             stdout=asyncio.subprocess.PIPE,
             stderr=asyncio.subprocess.PIPE,
             # The kernel then ends the generator even if this process is killed.
-            preexec_fn=functools.partial(
-                ctypes.CDLL(None).prctl, _PR_SET_PDEATHSIG, signal.SIGKILL
-            ),
+            preexec_fn=kill_with_parent,
         )
         try:
             output, error_output = await process.communicate()

@@ -1,10 +1,11 @@
-"""Runs a SiteDaemon for each site of a fleet, and restarts it as a service manager would."""
+"""Runs a SiteDaemon for each site of a shard, and restarts it as a service manager would."""
 
 import asyncio
 import contextlib
 import functools
 import time
 from collections.abc import Callable
+from typing import NamedTuple
 
 import structlog
 
@@ -20,7 +21,7 @@ from cerise.site.view import AllianceView
 
 # How often it looks for new sites and changed settings, and restarts a site that has failed.
 _POLL_SECONDS = 5.0
-# The sites start and decide this far apart, which is about the time of one decision
+# A shard's sites start and decide this far apart, which is about the time of one decision
 # (journal/fleets.md). All at once, they would delay each other's requests beyond their timeouts.
 _SPACING_SECONDS = 0.04
 _MAX_OFFSET_SECONDS = 60.0
@@ -28,14 +29,28 @@ _MAX_CONCURRENT_DECISION_COUNT = 32
 _logger = structlog.get_logger(__name__)
 
 
+class Shard(NamedTuple):
+    """One of `total_count` disjoint parts of a fleet's sites."""
+
+    number: int
+    total_count: int
+
+
+def get_shard_index(site_index: int, shard_count: int) -> int:
+    return site_index % shard_count
+
+
 class FleetHost:
-    """A site that fails, or whose files are invalid, stops no other."""
+    """A site that fails, or whose files are invalid, stops no other.
+
+    Each host of a fleet renews the token at its own random time, and adopts the others' successors.
+    """
 
     def __init__(
-        self, directory: FleetDirectory, on_decision: Callable[[int, Decision], None]
+        self, directory: FleetDirectory, on_decision: Callable[[int, Decision], None], shard: Shard
     ) -> None:
         self.directory = directory
-        self.settings = directory.load_fleet_settings()
+        self._shard = shard
         self._on_decision = on_decision
         self._view = AllianceView(load_alliance(directory.path), directory.store_manifest)
         self._token = directory.load_token()
@@ -64,11 +79,16 @@ class FleetHost:
             async with slots:
                 await self._run_site(site_index, is_single=True)
 
-        await run_all(*map(decide_site, self.directory.list_site_indexes()))
+        await run_all(*map(decide_site, self._list_site_indexes()))
+
+    def _list_site_indexes(self) -> list[int]:
+        number, count = self._shard
+        indexes = self.directory.list_site_indexes()
+        return [index for index in indexes if get_shard_index(index, count) == number]
 
     async def _start_sites(self) -> None:
         while True:
-            site_indexes = self.directory.list_site_indexes()
+            site_indexes = self._list_site_indexes()
             self.errors = {
                 index: self.errors.get(index, "it is starting")
                 for index in site_indexes
@@ -130,7 +150,7 @@ class FleetHost:
 
     def _get_offset_seconds(self, site_index: int) -> float:
         rank = site_index - self.renewer.principal.site_index
-        return rank * _SPACING_SECONDS % _MAX_OFFSET_SECONDS
+        return rank * _SPACING_SECONDS / self._shard.total_count % _MAX_OFFSET_SECONDS
 
 
 async def _wait_for_new_settings(daemon: SiteDaemon) -> None:

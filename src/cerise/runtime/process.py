@@ -1,6 +1,7 @@
 """The life cycle of a server process."""
 
 import asyncio
+import ctypes
 import faulthandler
 import fcntl
 import gc
@@ -29,11 +30,14 @@ RoleFunction = Callable[[NodeContext], Coroutine[None, None, None]]
 
 # A role that has not returned this long after the stop request ends the process with code 1.
 STOP_TIMEOUT_SECONDS = 10
+STOP_SIGNALS = (signal.SIGTERM, signal.SIGINT)
 # These spend their time in compiled stages, which run while the event loop waits.
 _ENGINE_ROLES = (Role.REPLICA, Role.GATEWAY)
 _MAX_FILE_LIMIT = 1 << 20
 # It takes 8 bytes of kernel memory for each descriptor.
 _DESCRIPTOR_TABLE_SIZE = 1 << 16
+_PR_SET_PDEATHSIG = 1
+_prctl = ctypes.CDLL(None).prctl
 
 
 def raise_file_limit() -> int:
@@ -49,6 +53,19 @@ def raise_file_limit() -> int:
     with Path(os.devnull).open("rb") as file:
         os.close(fcntl.fcntl(file, fcntl.F_DUPFD, min(limit, _DESCRIPTOR_TABLE_SIZE) - 1))
     return limit
+
+
+def create_stop_event() -> asyncio.Event:
+    """Return an event that SIGTERM and SIGINT set."""
+    stop_event = asyncio.Event()
+    for signal_number in STOP_SIGNALS:
+        asyncio.get_running_loop().add_signal_handler(signal_number, stop_event.set)
+    return stop_event
+
+
+def kill_with_parent() -> None:
+    """Have the kernel kill this process when the thread that forked it ends."""
+    _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
 
 
 def run_node(
@@ -102,7 +119,7 @@ async def _serve(
             faulthandler.dump_traceback_later(STOP_TIMEOUT_SECONDS, file=null_descriptor, exit=True)
             context.stop_event.set()
 
-    for signal_number in (signal.SIGTERM, signal.SIGINT):
+    for signal_number in STOP_SIGNALS:
         loop.add_signal_handler(signal_number, request_stop)
     if parent_descriptor is not None:
         loop.add_reader(parent_descriptor, request_stop)

@@ -36,15 +36,34 @@ class Admissions:
         self._state = state
         self._workload = workload
         self._equipment = equipment
+        self._clock = clock
         self._get_time = clock.get_time_seconds
         # By job ID.
         self.provisional: dict[int, _ProvisionalAdmission] = {}
         # When the slow call for the next revision is expected to have ended, or 0.
         self.catch_up_start = 0
 
-    def replace_jobs(self, jobs: Sequence[Job], start: int, delay_seconds: float) -> dict[str, str]:
+    async def update_jobs(
+        self, jobs: Sequence[Job], start: int, delay_seconds: float
+    ) -> dict[str, str]:
+        """See `Site.update_jobs`."""
+        arguments = jobs, start, delay_seconds, self._get_time()
+        admitted = {each.job for each in self._state.jobs if each.is_admitted}
+        if all(job in admitted or job.deadline.timestamp() <= start for job in jobs):
+            # Without a candidate, it need not wait for other sites' solves.
+            return self.replace_jobs(*arguments)
+
+        def replace_on_copy(workload: Workload, state: SiteState) -> None:
+            Admissions(state, workload, self._equipment, self._clock).replace_jobs(*arguments)
+
+        async with self._workload.precompute_change(replace_on_copy, jobs):
+            return self.replace_jobs(*arguments)
+
+    def replace_jobs(
+        self, jobs: Sequence[Job], start: int, delay_seconds: float, now: float
+    ) -> dict[str, str]:
         """See `Site.replace_jobs`."""
-        state, workload, now = self._state, self._workload, self._get_time()
+        state, workload = self._state, self._workload
         workload.accounts.settle_energy(min(now, start))
         earliest_start = now + delay_seconds if delay_seconds else 0
         admitted = {each.job_id: each.job for each in state.jobs if each.is_admitted}

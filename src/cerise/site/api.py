@@ -4,13 +4,15 @@ import asyncio
 import contextlib
 import dataclasses
 import hmac
-from collections.abc import AsyncGenerator
+import types
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable, Iterator
 from datetime import datetime
 from typing import Annotated, Any, Literal
 
 import msgspec
 import numpy as np
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
+from prometheus_client.core import Metric
 from prometheus_client.registry import Collector
 
 from cerise.config.alliance import LOOPBACK_HOST
@@ -24,7 +26,7 @@ from cerise.learning.history.units import classify_unit, convert_to_rate, parse_
 from cerise.site.daemon import SiteDaemon
 from cerise.site.directory import SiteDirectory
 from cerise.site.limits import MAX_LIMIT_COUNT
-from cerise.site.metrics import SiteCollector
+from cerise.site.metrics import collect_site_metrics, collect_token_metrics
 from cerise.site.readings import Reading, store_readings
 from cerise.site.setpoints import Setpoint, SitePlan
 from cerise.site.settings import Job, Limit
@@ -97,6 +99,14 @@ class SetpointList(msgspec.Struct, frozen=True):
 
     time: datetime
     setpoints: list[Setpoint]
+
+
+class _FixedCollector(Collector):
+    def __init__(self, metrics: Iterable[Metric]) -> None:
+        self._metrics = metrics
+
+    def collect(self) -> Iterable[Metric]:
+        return self._metrics
 
 
 def _create_response(document: object) -> Response:
@@ -216,7 +226,7 @@ class SiteEndpoints:
         """Cap the flexible load's import and export for a time, and return the new plan."""
         body = request.parse_body(msgspec.json.Decoder(Limits))
         await self._daemon.wait_for_plan()
-        self._daemon.site.set_limits(body.limits)
+        await self._daemon.site.set_limits(body.limits)
         self._daemon.request_plan()
         return await self.get_plan(request)
 
@@ -258,16 +268,20 @@ class SiteEndpoints:
 
 @contextlib.asynccontextmanager
 async def serve_endpoints(
-    directory: SiteDirectory, port: int, endpoints: list[Endpoint[None]], collector: Collector
-) -> AsyncGenerator[None, None]:
-    """Listen on loopback, and keep the address in the directory's `api.url` meanwhile."""
+    directory: SiteDirectory,
+    port: int,
+    endpoints: list[Endpoint[None]],
+    collect_metrics: Callable[[], Awaitable[Iterable[Metric]]],
+) -> AsyncGenerator[str, None]:
+    """Listen on loopback, and yield the URL."""
     expected_token = directory.load_api_token().encode()
 
     def check_token(token: bytes) -> None:
         if not hmac.compare_digest(token, expected_token):
             raise AuthorizationError("the token is not the one in api.token")
 
-    def get_metrics(_request: Request[None]) -> Response:
+    async def get_metrics(_request: Request[None]) -> Response:
+        collector = _FixedCollector(await collect_metrics())
         return Response(generate_latest(collector), 200, CONTENT_TYPE_LATEST)
 
     info = {"title": "Cerise Grid site", "version": str(API_VERSION)}
@@ -280,21 +294,37 @@ async def serve_endpoints(
             f"cannot listen on api_port={port} ({error.strerror}); change it in "
             f"{directory.settings_path.name}"
         ) from None
-    url = f"http://{LOOPBACK_HOST}:{server.sockets[0].getsockname()[1]}"
+    with contextlib.closing(server):
+        yield f"http://{LOOPBACK_HOST}:{server.sockets[0].getsockname()[1]}"
+
+
+@contextlib.contextmanager
+def publish_url(directory: SiteDirectory, url: str) -> Iterator[None]:
+    """Keep `url` in the directory's `api.url`."""
     write_file_atomically(directory.api_url_path, f"{url}\n".encode())
     try:
         yield
     finally:
         directory.api_url_path.unlink(missing_ok=True)
-        server.close()
 
 
-def serve_api(daemon: SiteDaemon) -> contextlib.AbstractAsyncContextManager[None]:
-    """Serve the API of one site."""
-    handlers = SiteEndpoints(daemon)
-    endpoints = [
-        dataclasses.replace(each, handle=getattr(handlers, each.handle.__name__))
-        for each in SiteEndpoints.list_endpoints()
+def bind_endpoints(endpoints: list[Endpoint[None]], handlers: object) -> list[Endpoint[None]]:
+    """Give each handler of `endpoints` its first argument."""
+    return [
+        dataclasses.replace(each, handle=types.MethodType(each.handle, handlers))
+        for each in endpoints
     ]
-    port = daemon.settings.api_port
-    return serve_endpoints(daemon.directory, port, endpoints, SiteCollector(daemon))
+
+
+@contextlib.asynccontextmanager
+async def serve_api(daemon: SiteDaemon) -> AsyncGenerator[None, None]:
+    """Serve the API of one site."""
+
+    async def collect_metrics() -> list[Metric]:
+        return [*collect_token_metrics(daemon.renewer), *collect_site_metrics(daemon.site)]
+
+    endpoints = bind_endpoints(SiteEndpoints.list_endpoints(), SiteEndpoints(daemon))
+    directory, port = daemon.directory, daemon.settings.api_port
+    async with serve_endpoints(directory, port, endpoints, collect_metrics) as url:
+        with publish_url(directory, url):
+            yield

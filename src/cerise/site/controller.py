@@ -260,21 +260,29 @@ class Site:
         `delay_seconds` to follow, and the next revision tries to keep the setpoints until then.
         """
         self._check_regions(jobs)
-        return self._admissions.replace_jobs(jobs, start, delay_seconds)
+        return self._admissions.replace_jobs(jobs, start, delay_seconds, self._get_time())
+
+    async def update_jobs(
+        self, jobs: Sequence[Job], start: int, delay_seconds: float = 0
+    ) -> dict[str, str]:
+        """Like `replace_jobs`, but a slow admission does not block the event loop."""
+        self._check_regions(jobs)
+        return await self._admissions.update_jobs(jobs, start, delay_seconds)
 
     def check_jobs(self, jobs: Sequence[Job], start: int) -> None:
         """Raise the InputError that `replace_jobs` would."""
         self._check_regions(jobs)
         self._workload.select_open_jobs(jobs, start)
 
-    def set_limits(self, limits: Sequence[Limit]) -> dict[str, str]:
+    async def set_limits(self, limits: Sequence[Limit]) -> dict[str, str]:
         """Durably replace the limits of the intervals in `limits`. Call `revise_setpoints` next.
 
         Returns why any job has lost its admission.
         """
         start = self.get_revision_start()
         self._accounts.settle_energy(start)
-        reasons = self._workload.set_limits(limits, start)
+        async with self._workload.precompute_change(lambda x, _: x.set_limits(limits, start)):
+            reasons = self._workload.set_limits(limits, start)
         self._admissions.catch_up_start = 0
         save_state(self._state_path, self._state)
         return reasons

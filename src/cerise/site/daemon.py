@@ -286,7 +286,7 @@ class SiteDaemon:
                 has_setpoint = is_single or int(now) < site.decided_until
                 if has_setpoint and (is_single or self._is_decision_due(start - now, start)):
                     catch_up_count = 0
-                    self._update_inputs(start)
+                    await self._update_inputs(start)
                     on_decision(await site.decide_interval(start))
                     if is_single:
                         await self._revise_after_writer()
@@ -308,7 +308,7 @@ class SiteDaemon:
                     await asyncio.sleep(_POLL_SECONDS)
                     continue
                 start = site.get_revision_start()
-                self._update_inputs(start)
+                await self._update_inputs(start)
                 await site.revise_setpoints(start)
                 self._planned_change_count = change_count
                 site.changes.notify_waiters()
@@ -436,7 +436,7 @@ class SiteDaemon:
             while self._poll_writer():
                 await asyncio.sleep(_POLL_SECONDS)
             start = self.site.get_revision_start()
-            self._update_inputs(start)
+            await self._update_inputs(start)
             await self.site.revise_setpoints(start)
 
     def _read_job_file(self, start: int) -> None:
@@ -460,15 +460,14 @@ class SiteDaemon:
         except OSError as error:
             _logger.error("jobs_not_saved", reason=str(error))
 
-    def _update_inputs(self, start: int) -> None:
+    async def _update_inputs(self, start: int) -> None:
         for source in self._sources:
             source.discard_forecasts()
         self._read_job_file(start)
         try:
             jobs = self._file_jobs + self._posted_jobs
-            for name, reason in self.site.replace_jobs(
-                jobs, start, self._get_apply_delay()
-            ).items():
+            reasons = await self.site.update_jobs(jobs, start, self._get_apply_delay())
+            for name, reason in reasons.items():
                 _logger.error("job_not_admitted", job=name, reason=reason)
         except InputError as error:
             _logger.error("jobs_not_updated", reason=str(error))

@@ -3,23 +3,10 @@
 from collections.abc import Iterator
 
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
-from prometheus_client.registry import Collector
 
 from cerise.identity.tokens import DEFAULT_LIFETIME_SECONDS
 from cerise.site.controller import Site
-from cerise.site.daemon import SiteDaemon
 from cerise.site.token_renewer import TokenRenewer
-
-
-class SiteCollector(Collector):
-    """The metrics of a daemon with its own token."""
-
-    def __init__(self, daemon: SiteDaemon) -> None:
-        self._daemon = daemon
-
-    def collect(self) -> Iterator[Metric]:
-        yield from collect_token_metrics(self._daemon.renewer)
-        yield from collect_site_metrics(self._daemon.site)
 
 
 def collect_token_metrics(renewer: TokenRenewer) -> Iterator[Metric]:

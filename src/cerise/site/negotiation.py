@@ -71,13 +71,7 @@ class Negotiator:
             outlook = self._create_outlook(
                 selection, origin, 0 if remaining_count else window_count, sink_prices
             )
-            accepted, unusable = (
-                self.bookings.list_accepted(start),
-                self.bookings.list_unusable(start),
-            )
-            schedule = self.workload.create_schedule(
-                start, outlook, tariff, accepted, refused, unusable
-            )
+            schedule = await self._create_schedule(start, outlook, tariff, refused)
             if schedule.plan.is_fallback:
                 _logger.warning("plan_ignores_costs", job_count=len(schedule.jobs))
             shifts = [shift for shift in schedule.plan.shifts if shift.start_index < window_count]
@@ -91,6 +85,15 @@ class Negotiator:
                 refused += self._list_exhausted(origin, shift, response)
                 if response.status in ("unknown", "rejected"):
                     remaining_count = 0
+
+    async def _create_schedule(
+        self, start: int, outlook: sites.Outlook, tariff: sites.Tariff, refused: list[sites.Shift]
+    ) -> Schedule:
+        """A shift may be revoked meanwhile. The plan also fits at home, and another one follows."""
+        accepted, unusable = self.bookings.list_accepted(start), self.bookings.list_unusable(start)
+        arguments = start, outlook, tariff, accepted, refused, unusable
+        async with self.workload.precompute_change(lambda x, _: x.create_schedule(*arguments)):
+            return self.workload.create_schedule(*arguments)
 
     def _list_exhausted(
         self, origin: int, shift: sites.Shift, response: Shift

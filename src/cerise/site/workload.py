@@ -1,10 +1,14 @@
 """A site's jobs or battery: admission and planning. Times are Unix seconds."""
 
+import contextlib
+import copy
+import functools
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import AsyncGenerator, Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, replace
+from typing import TypeVar
 
 import numpy as np
 
@@ -28,6 +32,12 @@ from cerise.site.limits import apply_bank_limits, find_lowest_limit, store_limit
 from cerise.site.placement import compute_movable_kw
 from cerise.site.run_planner import RunPlanner
 from cerise.site.settings import Job, Limit, SiteSettings
+from cerise.site.solver_thread import (
+    SolverResults,
+    encode_solver_inputs,
+    is_slow_to_solve,
+    run_in_solver_thread,
+)
 from cerise.site.state import Commitment, Progress, SiteState
 
 HORIZON_SECONDS = 3600 * HORIZON_HOURS
@@ -38,6 +48,10 @@ ENERGY_TOLERANCE = 1e-6
 _SLACK = ENERGY_TOLERANCE / 1000
 # A lower power is the solver's rounding.
 _MIN_POWER_KW = 1e-9
+# If the state has changed during each of these solves, the next one blocks the event loop.
+_MAX_PRECOMPUTATION_COUNT = 3
+
+_Result = TypeVar("_Result")
 
 
 @dataclass(frozen=True)
@@ -150,6 +164,26 @@ class Workload:
         # The jobs that the previous process admitted, and whether a wrong clock has decided since.
         self._inherited_jobs = {each.job_id: each.job for each in state.jobs if each.is_admitted}
         self._has_wrong_admissions = False
+        self._results: SolverResults | None = None
+
+    @contextlib.asynccontextmanager
+    async def precompute_change(
+        self, change: Callable[["Workload", SiteState], object], new_jobs: Sequence[Job] = ()
+    ) -> AsyncGenerator[None, None]:
+        """Run a slow `change` on copies in a thread. The body repeats it, and must not await."""
+        jobs = list({*new_jobs, *(each.job for each in self._state.jobs if each.is_active)})
+        results = None
+        for _ in range(_MAX_PRECOMPUTATION_COUNT if is_slow_to_solve(jobs) else 0):
+            inputs, draft = encode_solver_inputs(self._state), copy.deepcopy(self)
+            results = draft._results = SolverResults()
+            await run_in_solver_thread(functools.partial(change, draft, draft._state))
+            if inputs == encode_solver_inputs(self._state):
+                break
+        self._results = results
+        try:
+            yield
+        finally:
+            self._results = None
 
     def correct_start_time(self, assumed_time: int, actual_time: int) -> None:
         """Correct the energies. The next `replace_jobs` keeps only the inherited admissions."""
@@ -239,6 +273,20 @@ class Workload:
         unusable: Sequence[sites.Shift] = (),
     ) -> Schedule:
         """Return the cheapest plan among those that deliver the most, to admitted jobs first."""
+        return self._reuse_result(
+            (start, id(outlook), tariff, [*accepted], [*refused], [*unusable]),
+            lambda: self._solve_schedule(start, outlook, tariff, accepted, refused, unusable),
+        )
+
+    def _solve_schedule(
+        self,
+        start: int,
+        outlook: sites.Outlook,
+        tariff: sites.Tariff,
+        accepted: Sequence[sites.Shift],
+        refused: Sequence[sites.Shift],
+        unusable: Sequence[sites.Shift],
+    ) -> Schedule:
         remaining = self._convert_unfinished_jobs(start, {})
         records = [progress for progress in self._state.jobs if progress.job_id in remaining]
         records.sort(key=lambda progress: (not progress.is_admitted, progress.job.deadline))
@@ -417,6 +465,19 @@ class Workload:
         self, candidates: Sequence[Progress], start: int, earliest_starts: dict[int, float]
     ) -> dict[str, str]:
         """Admit, in order, the `candidates` that fit. Returns why the others do not."""
+        return self._reuse_result(
+            ([each.job_id for each in candidates], start, earliest_starts),
+            lambda: self._solve_admissions(candidates, start, earliest_starts),
+        )
+
+    def _reuse_result(self, arguments: object, compute: Callable[[], _Result]) -> _Result:
+        if self._results is None:
+            return compute()
+        return self._results.get_or_compute(self._state, arguments, compute)
+
+    def _solve_admissions(
+        self, candidates: Sequence[Progress], start: int, earliest_starts: dict[int, float]
+    ) -> dict[str, str]:
         settings, unfinished = self._settings, self._convert_unfinished_jobs(start, earliest_starts)
         reasons, tested = {}, []
         for progress in candidates:
