@@ -31,7 +31,7 @@ from cerise.bench.load.workload import (
 from cerise.config.routes import compute_routes
 from cerise.config.topology_file import load_topology
 from cerise.errors import InputError
-from cerise.protocol.codes import Kind
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, Kind
 from tests.bench.histories import TOPOLOGY, TRACE_HEADER, create_observations
 
 WORKLOAD = Workload(
@@ -44,6 +44,18 @@ def generate_partitions(workload: Workload) -> list[Rows]:
         generate_schedule(workload, load_topology(), each)
         for each in split_workload(workload, 6, 2)
     ]
+
+
+def test_stored_shifts_fit_the_horizon_if_an_interval_starts_before_the_run() -> None:
+    workload = replace(
+        WORKLOAD, duration_seconds=1, traffic=Traffic.REAL, is_flexible=True, stored_count=500_000
+    )
+    rows = concatenate_rows(generate_partitions(workload), REQUEST_DTYPE)
+    rows = rows[rows["action"] == Action.STORE]
+
+    latest_ends = rows["start"] + rows["interval_count"] + rows["max_delay"]
+
+    assert latest_ends.max() == HORIZON_INTERVAL_COUNT - 1
 
 
 @pytest.mark.parametrize(

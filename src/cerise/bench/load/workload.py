@@ -388,7 +388,8 @@ def _get_send_intervals(rows: Rows) -> Rows:
 def _add_random_options(
     rows: Rows, share: float, topology: Topology, generator: np.random.Generator
 ) -> None:
-    ends = rows["start"] - _get_send_intervals(rows) + rows["interval_count"]
+    # A stored shift has a negative time, at which the horizon may end in an earlier interval.
+    ends = rows["start"] - rows["time"] // INTERVAL_SECONDS + rows["interval_count"]
     max_delays = (HORIZON_INTERVAL_COUNT - ends).clip(0, _MAX_DELAY_INTERVALS)
     add_options(rows, share, max_delays, len(topology.regions), generator)
 
