@@ -82,6 +82,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Timeouts and curtailments in the compiled stage](compiled-commands.md)
 - [A replica's memory](replica-memory.md)
 - [The compiled data plane on separate machines](separate-machines-0.5.0.md)
+- [Why a saturated leader stayed saturated](sustained-saturation.md)
 - [300,000 single requests a second on one machine](single-requests.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The faults at the rated load](failure-measurements.md)

@@ -130,8 +130,18 @@ class SaturatedLedger(Ledger):
         self._node.raft.request_step()
 
 
-def test_saturated_leader_works_off_the_entries_that_commit_together() -> None:
-    scenario = Scenario(options=RaftOptions(), ledger_class=SaturatedLedger)
+class StallingLedger(SaturatedLedger):
+    """Each step takes so long that it counts as a stall, and the next frame goes to Python."""
+
+    apply_seconds = 1.5 * RaftOptions().heartbeat_seconds
+
+    def _finish_applying(self):
+        self._node.resume()
+
+
+@pytest.mark.parametrize(("ledger_class", "seconds"), [(SaturatedLedger, 0.2), (StallingLedger, 1)])
+def test_saturated_leader_works_off_the_entries_that_commit_together(ledger_class, seconds) -> None:
+    scenario = Scenario(options=RaftOptions(), ledger_class=ledger_class)
     leader, *followers = scenario.list_nodes_leader_first()
     state = leader.raft.state
     leader.application.is_loaded = True
@@ -144,7 +154,7 @@ def test_saturated_leader_works_off_the_entries_that_commit_together() -> None:
         node.sync_seconds = 0.0002
         node.resume()
 
-    scenario.run_for(0.2)
+    scenario.run_for(seconds)
 
     assert state.is_leader
     assert state.log.last_index - state.applied_index <= 5

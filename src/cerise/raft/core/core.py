@@ -34,7 +34,6 @@ from cerise.raft.core.state import MemberState
 from cerise.raft.core.succession import Incarnation, inherit_incarnation
 from cerise.raft.core.timing import LEADER_LEASE_FRACTION
 from cerise.raft.kernels.following import record_leader_contact
-from cerise.raft.kernels.sending import send_appends
 from cerise.raft.kernels.step import get_failover_time
 
 _FIRST_ATTEMPT_JITTER = 0.2
@@ -157,7 +156,6 @@ class RaftCore:
         state = self.state
         if self.leader is not None:
             self.leader.extend_deadlines(duration_seconds)
-            send_appends(state.arrays)
         else:
             # The leader's messages may be waiting in the socket.
             grace_seconds = min(duration_seconds, state.options.election_timeout_seconds)

@@ -135,8 +135,9 @@ class FollowerRegisters(Registers):
 class LeaderRegisters(Registers):
     # The term's first entry.
     first_index: int
-    # When the last entry was appended.
+    # When the last entry was appended, and `applied_index` at that time.
     entry_time: float
+    entry_applied_index: int
     # `send_appends` has nothing to do before this time. Any input that changes that resets it.
     next_send_time: float
     read_sequence: int

@@ -69,7 +69,7 @@ class RaftLoop:
         self._update_write_limit()
         self._own_frames = self._state.arrays.frames
         self.frame_stage, self.step_stage = stages.create_stages(self._state.reference)
-        self._handler_by_phase: dict[int, Callable[[], None]] = {
+        self._handler_by_phase: dict[int, Callable[[], object]] = {
             step.CLOCK: self._read_clocks,
             step.REAP: self._reap_writes,
             step.TICK: self._run_tick,
@@ -128,7 +128,10 @@ class RaftLoop:
 
     def handle_message(self, message: Message) -> None:
         """Process a message whose `slot` the caller has authenticated."""
-        self._read_clocks()
+        if self._read_clocks():
+            # One step must see all frames that have piled up. If each got its own, a saturated
+            # leader would be late for the next one too (journal/sustained-saturation.md).
+            self.member.request_step()
         if type(message) is not Append and type(message) is not AppendResponse:
             self.member.handle_message(message)
             # One step then sees all votes or chunks that arrived together.
@@ -295,17 +298,20 @@ class RaftLoop:
                 clock.saved_offset_ms - 1000 * self._step.suspended_seconds
             )
 
-    def _read_clocks(self) -> None:
-        """Set the member's time, and tell it of any time in which this process did not run."""
+    def _read_clocks(self) -> bool:
+        """Set the member's time, and report a suspension or stall. Return True after a stall."""
         state = self._state
         state.now, state.wall_time_ms, suspended_seconds = self._host.read_clocks()
         if step.was_suspended(state.arrays, suspended_seconds):
             self._step.suspended_seconds = suspended_seconds
             state.clock.handle_suspension(state.now)
             self._load_clock_offset()
-        if step.has_stalled(state.arrays):
+        if has_stalled := step.has_stalled(state.arrays):
             delay_seconds, state.deadline = state.now - state.deadline, state.now
             cpu_seconds, loop_times = self._host.get_cpu_seconds(), self._host.read_loop_times()
             self.member.handle_stall(delay_seconds, cpu_seconds, loop_times)
             # The input has piled up meanwhile, so the next step would prolong the silence.
+            if state.has_leader_role:
+                stages.send_appends(state.reference)
             self._flush_frames()
+        return has_stalled

@@ -19,6 +19,8 @@ from cerise.raft.shared import PROPOSAL_BUFFER_BYTES, get_clock_time_ms
 PROPOSAL_RECORD_BYTES = RECORD_HEADER_BYTES + PROPOSAL_BUFFER_BYTES
 # The spacing of entries while committed ones wait to be applied.
 _BACKLOG_HEARTBEATS = 0.5
+# The least number applied for each of those entries, since one step can outlast the spacing.
+_MIN_DRAINED_COUNT = 2
 
 
 def is_draining_backlog(raft: RaftArrays) -> bool:
@@ -29,7 +31,10 @@ def is_draining_backlog(raft: RaftArrays) -> bool:
     """
     member, delay_seconds = raft.member, _BACKLOG_HEARTBEATS * raft.options.heartbeat_seconds
     is_behind = member.is_leader and raft.step.has_backlog
-    return is_behind and member.now < raft.leader.entry_time + delay_seconds
+    return is_behind and (
+        member.now < raft.leader.entry_time + delay_seconds
+        or member.applied_index < raft.leader.entry_applied_index + _MIN_DRAINED_COUNT
+    )
 
 
 def can_propose(raft: RaftArrays) -> bool:

@@ -29,7 +29,7 @@ def schedule_entry(raft: RaftArrays) -> None:
     """After an append: have the followers beyond a majority write several entries at once."""
     member, log = raft.member, raft.log
     previous_index = log.cursors.last_index - 1
-    raft.leader.entry_time = member.now
+    raft.leader.entry_time, raft.leader.entry_applied_index = member.now, member.applied_index
     raft.leader.next_send_time = 0.0
     # While commits are slower than entries, every follower may be the one that completes them.
     may_delay = (

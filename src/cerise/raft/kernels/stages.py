@@ -54,6 +54,12 @@ def continue_step(raft: RaftArrays, previous_phase: int) -> int:
 
 
 @compile_loop_kernel
+def send_appends(raft: RaftArrays) -> None:
+    """Compiles `sending.send_appends`. A saturated leader calls it after most steps."""
+    sending.send_appends(raft)
+
+
+@compile_loop_kernel
 def run_step(raft: RaftArrays, data: Any) -> int:
     """The engine's step stage, whose `data` is a STEP_DTYPE record.
 
@@ -75,4 +81,5 @@ def create_stages(reference: RaftArrays) -> tuple[Stage, Stage]:
     """Return the frame stage and the step stage. This compiles or loads every kernel."""
     if not numba.config.DISABLE_JIT:
         continue_step.compile((numba.typeof(reference), numba.int64))  # type: ignore[attr-defined]
+        send_appends.compile((numba.typeof(reference),))  # type: ignore[attr-defined]
     return Stage(handle_frame, reference), Stage(run_step, reference)

@@ -332,7 +332,7 @@ class RaftMember:
         self._schedule_step_once()
 
     def handle_stall(self, delay_seconds: float, cpu_seconds: float, times: LoopTimes) -> None:
-        """React to a timer that is `delay_seconds` late. A leader queues its overdue heartbeats.
+        """React to a timer that is `delay_seconds` late.
 
         `cpu_seconds` is the processor time of the process since its start.
         """
