@@ -346,7 +346,7 @@ def is_running(process_id):
     [("parent", signal.SIGTERM, 0), ("parent", signal.SIGKILL, -9), ("worker", signal.SIGKILL, 1)],
 )
 def test_workers_serve_one_api_and_end_together(
-    cluster, tmp_path, target, signal_number, exit_code
+    cluster, tmp_path, capfd, target, signal_number, exit_code
 ):
     directory = FleetDirectory(tmp_path / "fleet")
     directory.create_credentials(cluster.path, issue_fleet_token(cluster, 800, 2), None)
@@ -364,6 +364,7 @@ def test_workers_serve_one_api_and_end_together(
         progress_path = "/jobs/van%201%2F%C3%BC/progress"
         call_api(f"/v1/sites/801{progress_path}", {"delivered_kwh": 1})
         call_api(f"/v1/sites/800{progress_path}", {"delivered_kwh": 1}, status=400)
+        wait_until(lambda: "token_not_renewable" in capfd.readouterr().err)
         children = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text()
         worker_ids = list(map(int, children.split()))
         assert len(worker_ids) == min(len(os.sched_getaffinity(0)), 4)

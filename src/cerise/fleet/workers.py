@@ -19,6 +19,7 @@ from cerise.fleet.directory import FleetDirectory
 from cerise.fleet.host import FleetHost, Shard
 from cerise.fleet.proxy import serve_proxy
 from cerise.learning.planning.flow import load_kernel
+from cerise.runtime.logs import drain_logs, resume_logs
 from cerise.runtime.process import STOP_SIGNALS, create_stop_event, kill_with_parent
 from cerise.site.setpoints import Decision
 
@@ -30,7 +31,9 @@ _THREAD_COUNT = 2
 _Report = tuple[dict[int, Decision], dict[int, str]]
 
 
-def _unblock_stop_signals() -> asyncio.Event:
+def _resume_after_fork() -> asyncio.Event:
+    """Restore logging and the stop signals, and return the event that those set."""
+    resume_logs()
     stop_event = create_stop_event()
     signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
     return stop_event
@@ -68,7 +71,7 @@ class _Worker:
             decisions[site_index] = decision
             self._on_decision(site_index, decision)
 
-        stop_event = _unblock_stop_signals()
+        stop_event = _resume_after_fork()
         host = FleetHost(self._directory, record_decision, self._shard)
         if self._is_single:
             await run_until_first(stop_event.wait(), host.decide_once())
@@ -76,6 +79,7 @@ class _Worker:
             async with serve_api(host) as url:
                 sender.send(url)
                 await run_until_first(stop_event.wait(), host.run())
+        drain_logs()
         sender.send((decisions, host.errors))
 
     async def receive_message(self) -> Any:
@@ -107,7 +111,8 @@ def run_workers(
     gc.freeze()
     count = min(len(os.sched_getaffinity(0)), _MAX_WORKER_COUNT)
     workers: list[_Worker] = []
-    # Until each process has its handlers.
+    # A fork copies no thread, and a signal must wait until its process has handlers.
+    drain_logs()
     signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
     try:
         for index in range(count):
@@ -127,7 +132,7 @@ def run_workers(
 async def _supervise_workers(
     directory: FleetDirectory, workers: list[_Worker], is_single: bool
 ) -> list[_Report]:
-    stop_event, tasks = _unblock_stop_signals(), []
+    stop_event, tasks = _resume_after_fork(), []
     try:
         urls = [] if is_single else await run_all(*(each.receive_message() for each in workers))
         tasks = [asyncio.create_task(each.receive_message()) for each in workers]

@@ -27,9 +27,12 @@ class _LineWriter:
 
     def __init__(self) -> None:
         self._lines: queue.SimpleQueue[str | None] = queue.SimpleQueue()
+        self.start_thread()
+        _writers.append(self)
+
+    def start_thread(self) -> None:
         self._thread = threading.Thread(target=self._write_lines, name="log", daemon=True)
         self._thread.start()
-        _writers.append(self)
 
     def write(self, text: str) -> None:
         if self._lines.qsize() < _MAX_QUEUED_LINE_COUNT:
@@ -55,6 +58,12 @@ def drain_logs() -> None:
     """Write the queued lines, and no later ones. Call it before the process is replaced."""
     for writer in _writers:
         writer.drain_lines()
+
+
+def resume_logs() -> None:
+    """Write lines again after `drain_logs`, as each process must after a fork."""
+    for writer in _writers:
+        writer.start_thread()
 
 
 def configure_logging(node_name: str) -> None:
