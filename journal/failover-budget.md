@@ -1,5 +1,7 @@
 # A cheap change of leader
 
+Superseded in part by [a fixed election timeout](fixed-election-timeout.md): stalls no longer lengthen it.
+
 ## Problem
 The target is that a silent machine makes no decision late in nine trials of ten. In a review's trials, a leader's machine made 3 to 1,440 late:
 detection took 56 to 67 ms, the election 5 to 26 and the first commit 8 to 28. The timers were spread over four modules, and

@@ -1,5 +1,7 @@
 # History import
 
+Superseded in part by [column mappings](column-mappings.md), which decide what a column is, and by [declared privacy IDs](privacy-ids.md).
+
 All times are from a 32-core machine that was shared with other work. Repeats differed by up to a factor of 1.7 (12.6 s and 7.3 s for the same table, plain and compressed), so small differences below mean nothing.
 
 ## The problem

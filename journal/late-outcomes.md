@@ -1,5 +1,7 @@
 # Outcomes that reach a participant late
 
+Superseded in part by [derived decisions](derived-decisions.md): only the replay of old logs inherits holds.
+
 Three wrong results had one cause: a participant could not tell from a message what its source knew.
 Each has a test that failed before the change. None of the changes was timed. They add one comparison to
 each outcome message, and a TERMS message before each ending that a rebuild repeats.

@@ -1,5 +1,7 @@
 # Log time under wrong clocks
 
+Superseded in part by [further sources of time](time-sources.md).
+
 ## Problem
 Log time was the latest time that a majority of a region's wall clocks had reached, and never decreased.
 Two of three clocks ten days ahead for one second made every booking `forgotten`, and every new request

@@ -1,5 +1,7 @@
 # Planner: constraints that no forecast can break
 
+Superseded in part by [job admission](job-admission.md), which decides the jobs that cannot finish.
+
 ## Problem
 
 Energy, deadline and power cap must hold whatever the model says, yet the meter forecast has to be

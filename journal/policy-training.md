@@ -1,6 +1,6 @@
 # Policy training: task, optimizer and tuning
 
-This is the model of release 0.1.0. [quantile-policy.md](quantile-policy.md) describes its successor.
+Superseded by [quantile forecasts](quantile-policy.md). This is the model of release 0.1.0.
 
 Figures are scores on the **validation** span, from single runs with one pooled batch in place of 14
 operators, unless marked as test. Spring is April to May 2025 and autumn October to November 2024.

@@ -1,5 +1,7 @@
 # Review of the training schedule
 
+Superseded in part by [declared privacy IDs](privacy-ids.md), which replace the comparison of meter names.
+
 The [schedule](training-schedule.md), the [meter names](meter-names.md) and the
 [checkpoints](model-recovery.md) were checked against the code by a model that had not written it, with its own
 scripts. It is not an audit.

@@ -1,6 +1,6 @@
 # Where the log write runs
 
-The writer is now compiled, with several writes in flight: [one-durable-write.md](one-durable-write.md).
+Superseded by [one durable write](one-durable-write.md): the writer is compiled, with several writes in flight.
 
 ## Problem
 An acceptance waits for three commits and a refusal for one, so the log write is on every request's

@@ -1,5 +1,7 @@
 # Settlement after a forced recovery
 
+Superseded in part by [derived decisions](derived-decisions.md) and [protected outcomes](protected-outcomes.md), with which a recovery keeps the answers.
+
 ## Problem
 A review restored a region from a backup and compared exports. A running 360 MW shift fell from 81.92
 to 79.14 MWh, and one that was accepted and cancelled in the lost log (2.03 MWh) was missing. The

@@ -1,5 +1,7 @@
 # When a site may use a model
 
+Superseded in part by [a site's time from two of three clocks](site-time.md).
+
 ## The problem
 
 A site must never use a model more than 3 rounds old, nor a lower version than before. It may be cut off, suspended, restarted from an old disk, or have its clock set back, in any combination. The initial plan's rule: take the highest round that the wall clock, the boot-time clock and signed announcements imply, and after a start wait for a confirmation over a nonce. The options below were reasoned through, not measured; the chosen one runs under 30 seeds of random faults in `tests/site/test_freshness.py`.

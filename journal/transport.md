@@ -1,5 +1,7 @@
 # TLS between nodes
 
+Superseded in part by [the engine's loop](engine-loop.md), which reads and writes the frames of replicas and gateways.
+
 ## Problem
 A leader sends and receives several small frames for every log entry, and rounds move chunks of
 several MB. The cost of a frame is therefore on the path of every shift. Raft also needs an append

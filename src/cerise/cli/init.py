@@ -24,6 +24,8 @@ from cerise.files import write_file_atomically
     type=click.Path(exists=True, dir_okay=False, path_type=Path),
     help="Topology file. Default: 6 regions, 8 lines and 14 operators on this machine.",
 )
+# Saves the exchange of join requests. Off, because no private key should leave its machine
+# (journal/identity.md).
 @click.option(
     "--generate-remote-keys",
     is_flag=True,

@@ -100,8 +100,9 @@ class SiteSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_o
     shift_price: float = 0.0
     # By region, the sink that hosts the moved load. If there is any, no other region gets load.
     sinks: dict[str, str] = {}
-    # Off, because other programs with the site's token may run those shifts. Turn it on to take
-    # over the shifts of a lost 0.2.0 site directory (journal/site-bookings.md).
+    # Runs and cancels shifts without the daemon's mark, so that they hold no idle capacity. Off,
+    # because other programs with the site's token may run those shifts. Turn it on to take over
+    # the shifts of a lost 0.2.0 site directory (journal/site-bookings.md).
     adopt_unmarked_shifts: bool = False
     capacity_kwh: float = 0.0
     efficiency: float = 0.95
