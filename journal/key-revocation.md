@@ -1,5 +1,7 @@
 # Revoking keys for clients and the administrator
 
+Superseded in part by [key proofs](key-proofs.md): a client checks a gateway's key before it sends its token.
+
 ## The problem
 
 The manual warned that clients trusted a replaced gateway's certificate until it expired, up to a

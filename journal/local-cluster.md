@@ -45,7 +45,7 @@ a sample of 300 of the 6,000 accepted shifts was still accepted.
 
 ## Rolling restart under load
 
-The restart misses its target of no late answer (docs/performance/operations.md). The longest gap
+The restart misses its target of no late answer. The longest gap
 between acceptances stayed under 60 ms, which does not explain answers of 300 to 600 ms, so the
 leadership transfers are an unlikely cause. The untested suspect is the gateways: once the first of
 a region's two has restarted, the second holds all 1,500 sites and releases them within 2 s, while

@@ -188,4 +188,4 @@ whose commits took 9.5 ms on average against 3 to 5 elsewhere. Merges and the gr
 has doubled both. The sender thread is another. None was tested. The next step is to alternate 74eac43 and this code on the same machines, with tracing.
 
 ## Stored shifts
-The runs in [the manual](../docs/performance/stored-shifts.md#beside-the-store) are of 5a9ef90. The one of lookups among 200 million shifts was ended after 200 s, before it had a result.
+The runs [beside the store](earlier-figures.md#beside-the-store) are of 5a9ef90. The one of lookups among 200 million shifts was ended after 200 s, before it had a result.

@@ -20,7 +20,7 @@ The leader sends revocations at 512 a tick, from a page read some time before. A
 meanwhile would overwrite the gateway's newer state, so each is checked against the tables as it is sent.
 
 A peer's backlog moves from the ring to one file at each snapshot, and is read back two files ahead of the
-sender. [The measurements](../docs/performance/stored-shifts.md) cover both cases.
+sender. [The measurements](earlier-figures.md#beside-the-store) cover both cases.
 
 ## What it costs
 With sealed open rows, the list of sites in a line report comes from a background scan, and can be ten times
