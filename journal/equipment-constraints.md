@@ -32,6 +32,8 @@ Only considered:
 Without a cost of delay, the integer program ran a job at any time under equal prices. The 8 vans then had 22 starts and cost 16.29.
 A running job with less than one run's energy left could stop and start again, since a job's end may shorten its last run. Now it must continue.
 A job that charges at exactly one power needs runs that end inside a period. So the program may exceed the energy by one period, and the runs are cut afterwards. It allows only as many starts as the energy can fill.
+A plan stored a job's time before its own start as one run at the minimum power, since only the run's length seemed to matter. But a revision can start earlier than the last plan, and ran that power unless it found new runs.
+[14 admitted jobs missed their deadlines](training-check-0.5.md) in one run of a fleet. The decided time now keeps its powers.
 
 ## Limits and regions
 A temporary limit is a job without slack in the flow, and a lower cap in the program, where it must not count toward the peak. It limits the flexible load, because [no constraint reads a forecast](planner.md).

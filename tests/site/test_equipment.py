@@ -184,6 +184,24 @@ def test_started_job_keeps_running_although_prices_change():
     assert list_runs(commitments, "van") == [(START, START + 4 * 3600)]
 
 
+@pytest.mark.parametrize("plan_hour", [1, 2])
+def test_revision_keeps_the_decided_runs_after_a_plan_from_a_later_start(plan_hour, monkeypatch):
+    workload, van = HourlyWorkload(), create_van("van", 33, 0, 4)
+    outlook = Outlook(3600, FLAT_PRICES, 0 * FLAT_PRICES)
+    workload.set_limits([create_limit(2, 3, import_kw=0)], START)
+    assert workload.replace_jobs([van], START) == {}
+    for hour in range(plan_hour):
+        decide_hour(workload, hour, FLAT_PRICES)
+
+    # A revocation causes such a plan, and so does each decision, which precedes its interval.
+    workload.create_schedule(START + 3600 * plan_hour, outlook, workload.tariff)
+    monkeypatch.setattr(switching, "solve_switching", lambda *_: None)
+    revision = workload.create_schedule(START + 3600 * plan_hour - 1800, outlook, workload.tariff)
+
+    assert revision.list_shortfalls() == []
+    assert revision.list_commitments(np.inf)[0].job_power_kw == {"van": pytest.approx(11)}
+
+
 def test_job_that_is_not_admitted_gets_a_valid_run_beside_the_others():
     workload = HourlyWorkload(power_cap_kw=11)
     jobs = [create_van("first", 22, 0, 2), create_van("second", 22, 0, 3)]

@@ -175,7 +175,10 @@ class RunPlanner:
         return demand
 
     def _list_past_segments(self, progress: Progress) -> list[Segment]:
-        """Return the job's last run before `start`. The commitments have its latest part."""
+        """Return the job's commitments before `start`, after its last run before those.
+
+        A revision can start inside the commitments, so they keep their powers.
+        """
         commitments, job_id = self._state.commitments, progress.job_id
         first = min(commitments[0].start, self._start) if commitments else 0
         decided = [
@@ -183,9 +186,9 @@ class RunPlanner:
             for each in commitments
             if job_id in each.power_kw_by_job_id
         ]
-        past = runs.slice_segments(progress.segments, 0, first)
-        past += runs.slice_segments(decided, 0, self._start)
-        return [Segment(*run, progress.job.min_power_kw) for run in runs.list_runs(past)[-1:]]
+        earlier_runs = runs.list_runs(runs.slice_segments(progress.segments, 0, first))
+        past = [Segment(*run, progress.job.min_power_kw) for run in earlier_runs[-1:]]
+        return past + runs.slice_segments(decided, 0, self._start)
 
     def _get_runs(self, progress: Progress) -> list[Segment]:
         return self._shift_segments(progress.segments)
