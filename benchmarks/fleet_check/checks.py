@@ -1,0 +1,209 @@
+"""The guarantees of docs/sites.md, checked on a record."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from benchmarks.fleet_check.campaign import (
+    CAP_KW,
+    MOVABLE_KW,
+    PERIOD_SECONDS,
+    has_sinks,
+    is_unreliable,
+)
+from benchmarks.fleet_check.record import Fields, Record, parse_time
+
+Violations = Iterator[tuple[str, str]]
+_POWER_TOLERANCE_KW = 0.01
+# A fault lasts up to 15 s, and then the processes start.
+_MAX_RELEASE_SECONDS = 120
+# A decision is made up to this long before its interval.
+_MAX_LEAD_SECONDS = 76
+# The equipment follows a change up to 0.9 s late, and a site credits whole seconds.
+_ENERGY_TOLERANCE_SECONDS = 3
+
+
+def _get_release_time(shift: Fields) -> float:
+    """Return when the shift stopped holding its lines."""
+    is_cancelled = shift["status"] in ("cancelled", "cancelling")
+    has_release = shift["released_at"] < float("inf") or not is_cancelled
+    return min(shift["end"], shift["released_at" if has_release else "ended_at"])
+
+
+def _check_remote_loads(record: Record) -> Violations:
+    for segment in record.segments:
+        site, power_by_shift = segment["site"], Counter()
+        for load in segment["remote_loads"]:
+            shift = record.shifts.get(load["shift_id"])
+            power_by_shift[load["shift_id"]] += load["power_kw"]
+            description = f"{load} from {segment['start']} to {segment['end']}: {shift}"
+            if shift is None or segment["start"] < max(shift["decided_at"], shift["start"]):
+                yield "load_without_shift", description
+            elif segment["end"] > _get_release_time(shift):
+                yield "load_after_release", description
+            elif (
+                (int(shift["site_index"]), shift["destination"]) != (site, load["region"])
+                or power_by_shift[load["shift_id"]] > int(shift["power_kw"]) + _POWER_TOLERANCE_KW
+                or bool(shift["sink"]) != has_sinks(site)
+            ):
+                yield "load_outside_shift", description
+        remote_kw, total_kw = power_by_shift.total(), sum(segment["job_power_kw"].values())
+        excess_kw = abs(segment["home_kw"] + remote_kw - total_kw)
+        if max(remote_kw - MOVABLE_KW, total_kw - CAP_KW, excess_kw) > _POWER_TOLERANCE_KW:
+            yield "site_power", repr(segment)
+
+
+def _check_limits(record: Record) -> Violations:
+    """Once a curtailment is applied, the loads that run on its line or sink must fit."""
+    for limit in record.list_notes("limit"):
+        loads = [
+            (max(segment["start"], limit["start"]), segment["end"], load["power_kw"])
+            for segment in record.segments
+            if segment["start"] < limit["time"] and limit["start"] < segment["end"]
+            for load in segment["remote_loads"]
+            if _uses_limit(record.shifts.get(load["shift_id"]), limit)
+        ]
+        for time, _, _ in loads:
+            total_kw = sum(power_kw for start, end, power_kw in loads if start <= time < end)
+            if total_kw > limit["limit_kw"] + _POWER_TOLERANCE_KW:
+                yield "limit_exceeded", f"{total_kw} kW at {time}: {limit}"
+                break
+
+
+def _check_site_limits(record: Record) -> Violations:
+    for limit in record.list_notes("site_limit"):
+        for segment in record.segments:
+            if (
+                segment["site"] == limit["site"]
+                and not is_unreliable(limit["site"])
+                and max(segment["start"], limit["start"]) < min(segment["end"], limit["end"])
+                and sum(segment["job_power_kw"].values()) > limit["power_kw"] + _POWER_TOLERANCE_KW
+            ):
+                yield "site_limit_exceeded", f"{segment}: {limit}"
+
+
+def _uses_limit(shift: Fields | None, limit: Fields) -> bool:
+    if shift is None:
+        return False
+    if limit["sink_region"]:
+        return bool(shift["sink"]) and shift["destination"] == limit["sink_region"]
+    return shift["source"] == limit["source"] and limit["line"] in shift["route"].split()
+
+
+def _list_release_delays(record: Record) -> list[tuple[float, Fields]]:
+    end_time = record.list_notes("end")[0]["time"]
+    return [
+        (min(_get_release_time(shift), end_time) - shift["ended_at"], shift)
+        for shift in record.shifts.values()
+        if shift["reason"] == "curtailed"
+    ]
+
+
+def _check_held_capacity(record: Record) -> Violations:
+    end_time = record.list_notes("end")[0]["time"]
+    for seconds, shift in _list_release_delays(record):
+        if seconds > _MAX_RELEASE_SECONDS:
+            yield "late_acknowledgement", repr(shift)
+    # Every job has ended, so at most the present interval is still booked.
+    for shift in record.shifts.values():
+        if _get_release_time(shift) > end_time + 300:
+            yield "idle_capacity", repr(shift)
+
+
+def _find_admissions(record: Record) -> dict[tuple[int, str], list[bool]]:
+    admissions = defaultdict(list)
+    for note in record.list_notes("admissions"):
+        for name, is_admitted in note["jobs"].items():
+            admissions[note["site"], name].append(is_admitted)
+    return admissions
+
+
+def _compute_downtime(record: Record, site: int, start: float, end: float) -> float:
+    """Return the seconds in which the site had no setpoint, after its first one from `start`."""
+    overlaps = (
+        min(end, segment["end"]) - max(start, segment["start"])
+        for segment in record.segments
+        if segment["site"] == site
+    )
+    return end - start - sum(max(overlap, 0) for overlap in overlaps)
+
+
+def list_shortfalls(record: Record) -> Iterator[tuple[float, Fields]]:
+    """Yield each job that stayed admitted, with its lacking energy in seconds at full power."""
+    admissions, energy_by_job = _find_admissions(record), Counter()
+    for segment in record.segments:
+        for name, power_kw in segment["job_power_kw"].items():
+            energy_by_job[segment["site"], name] += power_kw * (segment["end"] - segment["start"])
+    for note in record.list_notes("job"):
+        job, key = note["job"], (note["site"], note["job"]["name"])
+        if admissions[key] and all(admissions[key]) and not is_unreliable(note["site"]):
+            yield (3600 * job["energy_kwh"] - energy_by_job[key]) / job["max_power_kw"], note
+
+
+def _check_jobs(record: Record) -> Violations:
+    jobs = {(note["site"], note["job"]["name"]): note["job"] for note in record.list_notes("job")}
+    for segment in record.segments:
+        for name, power_kw in segment["job_power_kw"].items():
+            job = jobs[segment["site"], name]
+            regions = {x["region"] for x in segment["remote_loads"] if x["job_power_kw"].get(name)}
+            if power_kw > _POWER_TOLERANCE_KW and (
+                segment["start"] < parse_time(job["release"])
+                or segment["end"] > parse_time(job["deadline"])
+                or power_kw > job["max_power_kw"] + _POWER_TOLERANCE_KW
+                or power_kw < job.get("min_power_kw", 0) - _POWER_TOLERANCE_KW
+                or not regions <= set(job.get("regions", regions))
+            ):
+                yield "job_constraint", f"{job} in {segment}"
+    for seconds, note in list_shortfalls(record):
+        window = note["time"], parse_time(note["job"]["deadline"])
+        if seconds > _ENERGY_TOLERANCE_SECONDS + _compute_downtime(record, note["site"], *window):
+            yield "job_late", f"{seconds:.1f} s at full power: {note}"
+
+
+def _check_models(record: Record) -> Violations:
+    version_by_site = Counter()
+    for decision in record.decisions:
+        if "version" not in decision:
+            continue
+        elapsed_seconds = decision["start"] - _MAX_LEAD_SECONDS - record.start_time_seconds
+        if max(decision["age"], elapsed_seconds // PERIOD_SECONDS - decision["version"]) > 3:
+            yield "model_age", repr(decision)
+        if decision["version"] < version_by_site[decision["site"]]:
+            yield "model_order", repr(decision)
+        version_by_site[decision["site"]] = decision["version"]
+
+
+def find_violations(record: Record) -> dict[str, list[str]]:
+    violations = defaultdict(list)
+    for check in (
+        *(_check_remote_loads, _check_limits, _check_site_limits),
+        *(_check_held_capacity, _check_jobs, _check_models),
+    ):
+        for name, description in check(record):
+            violations[name].append(description)
+    for note in record.list_notes("failure"):
+        violations["no_recovery"].append(note["reason"])
+    return violations
+
+
+def summarize_record(record: Record) -> dict[str, object]:
+    used_ids = {load["shift_id"] for each in record.segments for load in each["remote_loads"]}
+    delays = sorted(seconds for seconds, _ in _list_release_delays(record))
+    shortfalls = [seconds for seconds, _ in list_shortfalls(record)]
+    return {
+        "faults": Counter(note["kind"] for note in record.list_notes("fault")),
+        "curtailments": len(record.list_notes("limit")),
+        "shifts": Counter(f"{each['status']} {each['reason']}" for each in record.shifts.values()),
+        "shifts_with_load": len(used_ids),
+        "sink_shifts_with_load": sum(bool(record.shifts[key]["sink"]) for key in used_ids),
+        "curtailed_shifts_with_load": sum(
+            record.shifts[key]["reason"] == "curtailed" for key in used_ids
+        ),
+        "release_seconds_median_and_max": [round(delays[i], 1) for i in (len(delays) // 2, -1)],
+        "jobs": len(record.list_notes("job")),
+        "jobs_that_stayed_admitted": len(shortfalls),
+        "jobs_that_lost_admission": sum(
+            each[0] and not all(each) for each in _find_admissions(record).values()
+        ),
+        "shortfall_seconds_min_and_max": [round(min(shortfalls), 1), round(max(shortfalls), 1)],
+        "decisions": Counter("model" if "age" in each else "local" for each in record.decisions),
+    }

@@ -1,0 +1,1 @@
+"""An independent check of the training rounds, on a capture of their traffic."""
