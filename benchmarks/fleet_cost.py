@@ -83,7 +83,7 @@ def measure_daemon(
     decisions: dict[float, list[tuple[float, bool]]] = defaultdict(list)
 
     def record_decisions(lines: Iterable[str]) -> None:
-        for line in lines:
+        for line in (each for each in lines if each.startswith("site ")):
             start = datetime.fromisoformat(line.split()[2]).timestamp()
             decisions[start].append((time.time(), "kW in central" in line))
 
