@@ -4,14 +4,16 @@ import asyncio
 import threading
 import time
 from datetime import UTC, datetime
+from unittest import mock
 
 import numpy as np
 import pytest
 
 from cerise.learning.planning import switching
 from cerise.learning.sites import Outlook
-from cerise.site.daemon import SiteDaemon
+from cerise.site.daemon import FleetMembership, SiteDaemon
 from cerise.site.directory import DaemonSettings, SiteDirectory
+from cerise.site.view import AllianceView
 from tests.site.support import AdjustableClocks
 from tests.site.test_equipment import create_limit, create_van
 from tests.site.test_workload import START, HourlyWorkload
@@ -88,3 +90,26 @@ async def test_plan_obeys_the_limits_that_arrive_during_its_solve(solver_threads
         reference.create_schedule(*arguments).list_commitments(np.inf)
     )
     assert workload.state == reference.state
+
+
+@run_in_loop
+async def test_fleet_gives_each_slow_site_its_own_time_to_decide(idle_cluster, tmp_path):
+    token, view = issue_test_token(idle_cluster), AllianceView(idle_cluster.alliance)
+    membership, daemons = FleetMembership(view, token, mock.Mock(), 0, []), []
+    for index, min_power_kw in enumerate([4.1, 0, 4.1, 4.1]):
+        directory = SiteDirectory(tmp_path / str(index))
+        directory.data_directory.mkdir(parents=True)
+        directory.save_site_settings(DaemonSettings(kind="charging_depot", power_cap_kw=15))
+        directory.save_posted_jobs([create_van("van", 14, 0, 2, min_power_kw, 0)])
+        clocks = AdjustableClocks(START - 600 - time.time()).create_clocks()
+        daemons.append(SiteDaemon(directory, clocks, membership))
+
+    async def list_leads():
+        for daemon in daemons:
+            await daemon._update_inputs(START)
+        leads = np.arange(0, 30, 0.5)
+        return [max(x for x in leads if each._is_decision_due(x, START)) for each in daemons]
+
+    assert await list_leads() == [15, 15, 17.5, 20]
+    daemons[0].replace_posted_jobs({"van"}, [])
+    assert await list_leads() == [15, 15, 15, 17.5]

@@ -62,6 +62,7 @@ class FleetHost:
         # By site index: the running daemons, and why each other site does not run.
         self.daemons: dict[int, SiteDaemon] = {}
         self.errors: dict[int, str] = {}
+        self._slow_sites: list[SiteDaemon] = []
         self._tasks: dict[int, asyncio.Task[None]] = {}
 
     async def run(self) -> None:
@@ -109,6 +110,7 @@ class FleetHost:
                 format_site_token(self._token, site_index),
                 self.renewer,
                 self._get_offset_seconds(site_index),
+                self._slow_sites,
             )
             daemon = SiteDaemon(self.directory.get_site_directory(site_index), None, membership)
             self.daemons[site_index] = daemon

@@ -31,6 +31,7 @@ from cerise.site.forecasts import ForecastSource
 from cerise.site.forwarding import ReadingForwarder
 from cerise.site.setpoints import Decision, Setpoint, SitePlan
 from cerise.site.settings import Job
+from cerise.site.solver_thread import is_slow_to_solve
 from cerise.site.state import STATE_FILE_NAME, Progress
 from cerise.site.token_renewer import TokenRenewer
 from cerise.site.view import AllianceView
@@ -57,6 +58,8 @@ _WRITER_TIMEOUT_SECONDS = 30.0
 _MAX_OPERATOR_LEAD_SECONDS = 300.0
 # The successful calls whose durations count. Their number covers about a day.
 _APPLY_DURATION_COUNT = 500
+# The timeout of a mixed-integer program, and the rest of its plan.
+_SLOW_PLAN_SECONDS = 2.5
 _logger = structlog.get_logger(__name__)
 
 
@@ -76,6 +79,16 @@ class FleetMembership:
     renewer: TokenRenewer
     # The site decides this much earlier, so that the fleet's sites do not all plan at once.
     lead_seconds: float
+    # The process's sites whose plans take turns in its solver thread. Each keeps its own entry.
+    slow_sites: list["SiteDaemon"]
+
+    def set_slow(self, daemon: "SiteDaemon", is_slow: bool) -> None:
+        if is_slow != (daemon in self.slow_sites):
+            (self.slow_sites.append if is_slow else self.slow_sites.remove)(daemon)
+
+    def compute_lead_seconds(self, daemon: "SiteDaemon") -> float:
+        rank = self.slow_sites.index(daemon) if daemon in self.slow_sites else 0
+        return self.lead_seconds + rank * _SLOW_PLAN_SECONDS
 
 
 class SiteDaemon:
@@ -172,6 +185,8 @@ class SiteDaemon:
             await run_until_first(*tasks)
         finally:
             self.stopped.set()
+            if self._membership is not None:
+                self._membership.set_slow(self, False)
 
     def get_datetime(self) -> datetime:
         """Return the time by which the setpoints go."""
@@ -251,7 +266,7 @@ class SiteDaemon:
         lead_seconds = self.site.clock.get_lead_seconds("operator")
         if not 0 < lead_seconds <= _MAX_OPERATOR_LEAD_SECONDS:
             lead_seconds = 0
-        lead_seconds += self._membership.lead_seconds if self._membership else 0
+        lead_seconds += self._membership.compute_lead_seconds(self) if self._membership else 0
         spare_seconds = remaining_seconds - lead_seconds - DECISION_LEAD_SECONDS
         return spare_seconds <= self._get_apply_delay() or (
             bool(self.settings.apply_command)
@@ -466,6 +481,9 @@ class SiteDaemon:
         self._read_job_file(start)
         try:
             jobs = self._file_jobs + self._posted_jobs
+            if self._membership is not None:
+                open_jobs = [job for job in jobs if job.deadline.timestamp() > start]
+                self._membership.set_slow(self, is_slow_to_solve(open_jobs))
             reasons = await self.site.update_jobs(jobs, start, self._get_apply_delay())
             for name, reason in reasons.items():
                 _logger.error("job_not_admitted", job=name, reason=reason)
