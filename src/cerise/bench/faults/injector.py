@@ -42,6 +42,7 @@ class FaultInjector:
     ) -> None:
         """Start a fault every `gap_seconds` on average, and return once every node is ready."""
         catalog = FaultCatalog(self._cluster, self._actions)
+        self._is_interrupted.clear()
         with ThreadPoolExecutor(_MAX_OVERLAP_COUNT) as executor:
             try:
                 kind_sequence = iterate_kinds(kinds, random.Random(seed))

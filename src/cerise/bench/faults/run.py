@@ -26,8 +26,39 @@ from cerise.config.topology_file import load_topology
 from cerise.errors import StorageError, UnavailableError
 
 DEFAULT_TOPOLOGY_PATH = Path(__file__).with_name("topology.toml")
-_INTERFACES_PATH = Path(__file__).with_name("interfaces.toml")
+INTERFACES_PATH = Path(__file__).with_name("interfaces.toml")
 _ROUND_TRIP_MS = 30.0
+
+
+class LocalRun:
+    """Starts the nodes of an initialized cluster, and the load. Both end with `stack`."""
+
+    def __init__(
+        self, stack: ExitStack, cluster_directory: Path, options: RunOptions, kinds: tuple[str, ...]
+    ) -> None:
+        self._options = options
+        self.cluster = cluster = LocalCluster(cluster_directory, may_fork=False)
+        for node in list_trainers(cluster):
+            import_history(cluster, node)
+        future_nodes = list_future_replicas(cluster.alliance) if {*kinds} & {*GROWTH_KINDS} else []
+        network = WideAreaNetwork(
+            cluster.path, _ROUND_TRIP_MS, has_local_proxies=True, future_nodes=future_nodes
+        )
+        stack.enter_context(network)
+        stack.enter_context(cluster).start()
+        self.session = ClientSession(stack, cluster.path, options)
+        self._actions = FaultActions(cluster, network, self.session)
+        self.injector = FaultInjector(cluster, self._actions, self.session.observations)
+
+    def finish_run(self) -> Record:
+        # New requests must also work after the last repair.
+        time.sleep(2)
+        record = self.session.finish_run()
+        record.disk_audits = self._actions.disk_audits
+        _read_final_disks(self.cluster, record)
+        for node in list_trainers(self.cluster):
+            record_budget(self.cluster, node, record.observations.models)
+        return _keep_record(record, self._options)
 
 
 def run_local_faults(
@@ -42,33 +73,15 @@ def run_local_faults(
             stack.enter_context(tempfile.TemporaryDirectory(prefix="cerise-faults-"))
         )
         if options.has_interfaces:
-            text = topology_path.read_text() + _INTERFACES_PATH.read_text()
+            text = topology_path.read_text() + INTERFACES_PATH.read_text()
             topology_path = directory / "topology.toml"
             topology_path.write_text(text)
         initialize_cluster(directory / "cluster", load_topology(topology_path))
         shutil.copyfile(topology_path, ClusterDirectory(directory / "cluster").topology_path)
         stack.enter_context(use_hooks())
-        cluster = LocalCluster(directory / "cluster", may_fork=False)
-        for node in list_trainers(cluster):
-            import_history(cluster, node)
-        future_nodes = list_future_replicas(cluster.alliance) if {*kinds} & {*GROWTH_KINDS} else []
-        network = WideAreaNetwork(
-            cluster.path, _ROUND_TRIP_MS, has_local_proxies=True, future_nodes=future_nodes
-        )
-        stack.enter_context(network)
-        stack.enter_context(cluster).start()
-        session = ClientSession(stack, cluster.path, options)
-        actions = FaultActions(cluster, network, session)
-        injector = FaultInjector(cluster, actions, session.observations)
-        injector.inject_faults(kinds, fault_count, gap_seconds, options.seed)
-        # New requests must also work after the last repair.
-        time.sleep(2)
-        record = session.finish_run()
-        record.disk_audits = actions.disk_audits
-        _read_final_disks(cluster, record)
-        for node in list_trainers(cluster):
-            record_budget(cluster, node, record.observations.models)
-    return _keep_record(record, options)
+        run = LocalRun(stack, directory / "cluster", options, kinds)
+        run.injector.inject_faults(kinds, fault_count, gap_seconds, options.seed)
+        return run.finish_run()
 
 
 def record_running_cluster(
