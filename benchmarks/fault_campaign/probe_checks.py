@@ -107,11 +107,11 @@ class ProbeModel:
         return self._has_fault(REGION_LOSS_KINDS, region, start, end)
 
     def _fits(self, shift: Shift, replaced_id: str | None) -> bool:
-        """A replacement needs room only where it exceeds the shift that it replaces."""
+        """A replacement reuses the old shift's power, except where the limit is exceeded."""
         others = [each for each in self._live_shifts.values() if each.id != replaced_id]
-        before = compute_loads_kw(self._probe, self._live_shifts.values())
-        after = compute_loads_kw(self._probe, [*others, shift])
-        return all(new <= max(old, self._limit_kw) for old, new in zip(before, after, strict=True))
+        groups = [shift], self._live_shifts.values(), [*others, shift]
+        loads_kw = zip(*(compute_loads_kw(self._probe, each) for each in groups), strict=True)
+        return all(max(old, new) <= self._limit_kw for own, old, new in loads_kw if own)
 
     def _check_call(self, call: ShiftCall) -> Iterator[str]:
         shift, shift_id = call.shift, call.request.id

@@ -30,13 +30,21 @@ def test_stored_cap_binds_new_shifts_with_the_whole_load(send_ms, cap_kw, is_vio
     assert count_violations(record) == ({"cap_ignored": 1} if is_violation else {})
 
 
-@pytest.mark.parametrize(("curtailment_time", "is_violation"), [(0.2, False), (0.9, True)])
-def test_only_an_earlier_curtailment_explains_a_revocation(curtailment_time, is_violation):
+@pytest.mark.parametrize(
+    ("limit", "is_violation"),
+    [
+        (create_limit(1, 0.2), False),
+        (create_limit(1, 0.9), True),
+        (create_limit(1, 0.2, status="refused"), True),
+        (create_limit(400_000, -0.2, status="applied", in_force_time=-0.1), True),
+    ],
+)
+def test_only_an_unfinished_curtailment_explains_a_revocation(limit, is_violation):
     revoked = {"action": Action.ACKNOWLEDGE, "number": 0, "reason": Reason.CURTAILED}
     record = create_record(
         create_request(0),
         create_request(500, Status.REVOKED, **revoked),
-        line_updates=[create_cap(1), create_limit(1, curtailment_time)],
+        line_updates=sorted([create_cap(1), limit], key=lambda each: each.sent_time),
     )
 
     assert count_violations(record) == ({"revoked_under_cap": 1} if is_violation else {})

@@ -135,15 +135,17 @@ def test_both_parties_export_the_booked_energy(energies_by_reader, is_violation)
 @pytest.mark.parametrize(
     ("status", "fields", "is_violation"),
     [
-        (Status.PENDING, SINK_FIELDS, False),
-        (Status.PENDING, {}, True),
-        (Status.ACCEPTED, SINK_FIELDS, True),
+        (Status.PENDING, SINK_FIELDS | {"power_kw": 10**6}, False),
+        (Status.PENDING, SINK_FIELDS | {"power_kw": 1}, True),
+        (Status.PENDING, {"power_kw": 1}, True),
+        (Status.ACCEPTED, SINK_FIELDS | {"power_kw": 10**6}, True),
     ],
 )
-def test_recovery_may_lose_only_an_undecided_shift_that_its_destination_counts(
+def test_recovery_may_lose_only_an_undecided_shift_that_its_destination_could_refuse(
     status, fields, is_violation
 ):
-    record = create_record(create_request(0, status, power_kw=1, **fields))
+    record = create_record(create_request(0, status, **fields))
+    record.observations.final_lines = record.observations.initial_lines
     record.observations.exports = [record.responses.tobytes()]
     record.stored = np.zeros(0, STORED_DTYPE)
 

@@ -58,7 +58,7 @@ def check_cap_admissions(history: ShiftHistory) -> Iterator[Violation]:
 
 
 def check_cap_revocations(history: ShiftHistory) -> Iterator[Violation]:
-    """A shift under a cap is curtailed only for another limit, which it has preceded."""
+    """A shift under a cap is curtailed only for another limit that was not yet in force."""
     limits, stored = list(_iterate_limits(history)), history.stored
     # A lossy recovery can also lose the increase that admitted a shift.
     if history.lossy_recoveries or not any(update.is_cap for update, _ in limits):
@@ -73,8 +73,8 @@ def check_cap_revocations(history: ShiftHistory) -> Iterator[Violation]:
         is_affected &= update.sent_time < revoked_times
         if update.is_cap:
             is_capped |= is_affected
-        else:
-            is_explained |= is_affected & (reserve_times < end_time)
+        elif update.status != "refused":
+            is_explained |= is_affected & (reserve_times < (update.in_force_time or end_time))
     yield from report_shifts("revoked_under_cap", rows["number"][is_capped & ~is_explained])
 
 

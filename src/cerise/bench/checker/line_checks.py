@@ -1,6 +1,7 @@
 """Checks that limits, closures and quotas held at every moment, and that the totals add up."""
 
 from collections.abc import Iterator
+from functools import partial
 
 import numpy as np
 
@@ -280,16 +281,18 @@ def _find_scarce_intervals(history: ShiftHistory) -> Rows:
     return np.asarray(is_scarce | (observations.final_lines is None))
 
 
+def mark_free_windows(history: ShiftHistory, starts: Rows, counts: Rows | int) -> Rows:
+    """Return which windows have no interval in which a counter could have been full."""
+    scarce_counts = np.append(0, np.cumsum(_find_scarce_intervals(history)))
+    columns = starts.astype(np.int64) - history.observations.initial_lines.first_interval
+    ends = scarce_counts.take(columns + counts, mode="clip")
+    return np.asarray(scarce_counts.take(columns, mode="clip") == ends)
+
+
 def check_refusals(history: ShiftHistory) -> Iterator[Violation]:
     """A shift is refused, reduced, delayed or curtailed only where a line could have been full."""
     observations, responses = history.observations, history.responses
-    scarce_counts = np.append(0, np.cumsum(_find_scarce_intervals(history)))
-
-    def has_free_capacity(starts: Rows, counts: Rows | int) -> Rows:
-        columns = starts.astype(np.int64) - observations.initial_lines.first_interval
-        ends = scarce_counts.take(columns + counts, mode="clip")
-        return np.asarray(scarce_counts.take(columns, mode="clip") == ends)
-
+    has_free_capacity = partial(mark_free_windows, history)
     rows = select_rows(
         responses,
         is_any(responses["reason"], Reason.CAPACITY, Reason.CONTENDED, Reason.LINE_CLOSED),

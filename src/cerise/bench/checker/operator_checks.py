@@ -6,6 +6,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from cerise.bench.checker.history import ENDED_STATUSES, ShiftHistory, is_any
+from cerise.bench.checker.line_checks import mark_free_windows
 from cerise.bench.checker.violations import Violation, report_shifts
 from cerise.bench.load.counters import get_sink_price
 from cerise.bench.load.record import Rows, select_rows
@@ -110,6 +111,7 @@ def check_recovered_shifts(history: ShiftHistory) -> Iterator[Violation]:
     for index in history.list_further_counters():
         is_counted = history.compute_charges(before, index) > 0
         is_lost |= is_counted & (before["destination"] == history.counters[index].region)
+    is_lost &= ~mark_free_windows(history, before["start"], before["interval_count"])
     before = select_rows(before, ~is_lost | (before["status"] != Status.PENDING))
     after = select_rows(rows_by_number, before["number"])
     is_changed = (before["route"] != after["route"]).any(axis=1)

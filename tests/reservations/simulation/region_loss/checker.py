@@ -1,6 +1,6 @@
 """Checks the clients' record of a run without overlapping losses against the final answers.
 
-Besides that record it knows only when each fault was injected. A loss may undo:
+Besides that record it knows only the faults and the no votes. A loss may undo:
 
 - an operation without an answer, and a line change that was not `applied`;
 - a refusal that no peer stores, which may be decided again if its site repeats the request;
@@ -119,9 +119,8 @@ class Checker:
         may_be_lost = self._faults.is_lost(earlier.group) and earlier.group is not later.group
         if earlier.status == Status.REFUSED:
             # A participant stores no timeout if it has voted no, or a loss took the prepare.
-            is_stored = earlier.reason == Reason.TIMEOUT and not self._may_get_no_vote(
-                shift, earlier
-            )
+            is_stored = earlier.reason == Reason.TIMEOUT
+            is_stored = is_stored and shift.id_low not in self._faults.opposed_ids
             is_stored = is_stored and shift.reserving_groups == {earlier.group}
             is_stored = is_stored and not self._faults.has_outage(earlier.grant[2])
             self._counts["restored_timeouts"] += is_stored and may_be_lost
@@ -159,11 +158,6 @@ class Checker:
             if earlier.status == Status.REVOKED and is_kept and not is_same_termination:
                 return "a revocation is lost"
         return None
-
-    def _may_get_no_vote(self, shift, answer):
-        """Return whether a region other than the source books a counter of the shift."""
-        counters = self._record.list_charges(answer.route, shift.sink)
-        return {self._record.counter_regions[each] for each in counters} != {shift.source}
 
     def _find_unfounded_answer(self, shift, answer):
         """Return why no request or line change explains `answer`, or None."""

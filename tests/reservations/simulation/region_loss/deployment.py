@@ -6,10 +6,12 @@ from collections import defaultdict
 from dataclasses import dataclass
 from functools import partial
 
+import numpy as np
 from msgspec.structs import replace
 
 from cerise.cluster.recovery_plan import is_committed_prefix
 from cerise.config.alliance import Alliance, RegionRecovery
+from cerise.protocol.codes import Kind, Reason
 from cerise.raft.core.log import HardState, LogWrite
 from cerise.raft.core.messages import DiskState
 from cerise.raft.storage.force_recovery import (
@@ -21,7 +23,10 @@ from cerise.raft.storage.snapshots import SnapshotStore
 from cerise.raft.storage.startup import load_state
 from cerise.reservations.node.control_service import get_status
 from cerise.reservations.node.log_copies import LogCopy
+from cerise.reservations.peers import frame
+from cerise.reservations.records import REPLY_MESSAGE_DTYPE
 from cerise.reservations.state.entry_codec import decode_commit_record
+from cerise.reservations.table.packing import get_unpacked_size, unpack_into
 from tests.reservations.simulation.grid import compute_digest
 from tests.reservations.simulation.nodes import SimulatedReplica
 from tests.simulation.disk import DiskImage, SimulatedDisk
@@ -37,7 +42,7 @@ class Manifest:
 
 
 class FaultLog:
-    """When each fault was injected. The checker knows nothing else of the servers."""
+    """Each fault and each no vote. The checker knows nothing else of the servers."""
 
     def __init__(self):
         # By group, when it was lost, replaced or rolled back.
@@ -45,6 +50,18 @@ class FaultLog:
         # By region or by (sender, receiver), the [start, end] of each outage or partition.
         self.outages = defaultdict(list)
         self.rolled_back_regions = set()
+        # The `id_low` of each shift against which a region has voted.
+        self.opposed_ids = set()
+
+    def record_votes(self, payload):
+        is_chunk = payload[:2] == bytes([frame.FRAME_MARKER, frame.FrameType.CHUNK])
+        if is_chunk and (size := np.frombuffer(payload, frame.HEADER_DTYPE, 1)["message_size"][0]):
+            packed = np.frombuffer(payload, np.uint8, size, frame.HEADER_SIZE).copy()
+            unpacked = np.empty(get_unpacked_size(packed), np.uint8)
+            assert unpack_into(packed, frame.MESSAGE_SIZE, unpacked) >= 0
+            rows = unpacked.view(REPLY_MESSAGE_DTYPE)
+            is_no_vote = (rows["kind"] == Kind.VOTE) & (rows["reason"] != Reason.NONE)
+            self.opposed_ids.update(rows["id_low"][is_no_vote].tolist())
 
     def is_recovering(self, region, seconds):
         """Return whether `region` had lost a group and did not serve yet at `seconds`."""
@@ -106,6 +123,7 @@ class _Replica(SimulatedReplica):
     def handle_message(self, source_name, message):
         if message[0] == "stream":
             deployment, region = self._deployment, self.machine.region
+            deployment.fault_log.record_votes(bytes(message[3]))
             listener = deployment.listeners.get(region)
             if listener is not None and listener is not self.group:
                 listener.nodes[self._node.slot].receive_message(source_name, message)
