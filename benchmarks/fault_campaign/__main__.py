@@ -6,14 +6,18 @@ again. journal/promise-check-0.5.md has the promises and the results.
 
 import argparse
 import asyncio
+import itertools
 import os
+import random
 import shutil
 import sys
 import threading
 import time
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -24,8 +28,10 @@ from benchmarks.fault_campaign.planting import check_planted_violations
 from benchmarks.fault_campaign.probe_checks import check_probes
 from benchmarks.fault_campaign.probe_record import ProbeRun
 from benchmarks.fault_campaign.probes import run_probes
-from cerise.bench.faults.catalog import FAULT_KINDS, OPTIONAL_KINDS
+from cerise.bench.faults.catalog import FAULT_KINDS, OPTIONAL_KINDS, iterate_kinds
 from cerise.bench.faults.hooks import Switch
+from cerise.bench.faults.membership import MOVE_KILLS
+from cerise.bench.faults.promotion import PROMOTION_KILLS
 from cerise.bench.faults.report import check_record
 from cerise.bench.faults.run import INTERFACES_PATH, LocalRun
 from cerise.bench.faults.session import RunOptions
@@ -36,8 +42,11 @@ from cerise.config.layout import ClusterDirectory
 from cerise.config.topology_file import load_topology
 
 _DIRECTORY = Path(__file__).resolve().parent
-# The topologies have no training.
-_KINDS = [kind for kind in (*FAULT_KINDS, *OPTIONAL_KINDS) if "operator" not in kind]
+# The topologies have no training. The short kinds run twice as often as the others.
+_KINDS = [kind for kind in (*FAULT_KINDS * 2, *OPTIONAL_KINDS) if "operator" not in kind]
+_GAP_SECONDS = 1.5
+# The cluster recovers after each step, and the releases change after each batch.
+_STEP_SIZE, _BATCH_SIZE = 8, 24
 _PROBE_TIMEOUT_SECONDS = 240
 
 
@@ -60,26 +69,52 @@ def create_alliance(options: argparse.Namespace) -> Path:
     return path
 
 
+def inject_batches(
+    run: LocalRun,
+    kinds: tuple[str, ...],
+    generator: random.Random,
+    end_time: float,
+    prepare_batch: Callable[[], object] = lambda: None,
+) -> None:
+    sequence, observations = iterate_kinds(kinds, generator), run.session.observations
+    while time.monotonic() < end_time:
+        prepare_batch()
+        for _ in range(_BATCH_SIZE // _STEP_SIZE):
+            batch = tuple(itertools.islice(sequence, _STEP_SIZE))
+            run.injector.inject_faults(batch, len(batch), _GAP_SECONDS, generator.getrandbits(32))
+            failures = observations.recovery_failures
+            print(f"{time.strftime('%X')} {len(observations.faults)} faults, {failures=}")
+            if time.monotonic() > end_time:
+                return
+
+
 def inject_faults(run: LocalRun, options: argparse.Namespace) -> None:
-    kinds, count, seed = tuple(options.kind or _KINDS), options.faults, options.seed
+    kinds, generator = tuple(options.kind or _KINDS), random.Random(options.seed)
     time.sleep(options.age)
     sealed_count = len(list(run.cluster.path.glob("nodes/*/data/raft/files/accepted-*")))
     print(f"{time.strftime('%X')} {sealed_count} sealed files before the faults")
+    end_time = time.monotonic() + options.duration
     if options.previous:
-        mixed_count = count * 2 // 3
-        upgrade.inject_mixed_faults(run, options.previous, kinds, mixed_count, options.gap, seed)
-        print(f"{time.strftime('%X')} starts so far: {upgrade.count_starts(run.cluster)}")
-        upgrade.activate_release(run, options.previous, seed)
+        inject_batches(
+            run,
+            tuple(kind for kind in kinds if kind in (*FAULT_KINDS, "long-outage")),
+            generator,
+            end_time - options.duration / 2,
+            partial(upgrade.mix_releases, run.cluster, options.previous, generator),
+        )
+        print(f"starts before the last upgrade: {dict(upgrade.count_starts(run.cluster))}")
+        upgrade.activate_release(run, options.previous, options.seed)
         print(f"{time.strftime('%X')} activated")
-        count -= mixed_count
-    run.injector.inject_faults(kinds, count, options.gap, seed)
-    print(f"{time.strftime('%X')} the faults have ended")
+    inject_batches(run, kinds, generator, end_time)
 
 
 def record_campaign(options: argparse.Namespace) -> None:
     path, probe_run, is_stopping = create_alliance(options), ProbeRun(), threading.Event()
     os.environ["PYTHONPATH"] = str(_DIRECTORY / "startup")
     os.environ["CERISE_FAULT_SWITCHES"] = " ".join(each.name for each in Switch)
+    # A run takes these in turn, and has time for only a few.
+    for kills in MOVE_KILLS, PROMOTION_KILLS:
+        random.Random(options.seed).shuffle(kills)
     run_options = RunOptions(
         rate=options.rate,
         site_count=120,
@@ -137,16 +172,17 @@ def main() -> None:
     parser.add_argument("directory", type=lambda text: Path(text).resolve())
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--regions", choices=("three", "four"), default="three")
-    parser.add_argument("--faults", type=int, default=len(_KINDS))
-    parser.add_argument("--kind", action="append", choices=_KINDS, help="by default, all")
-    parser.add_argument("--gap", type=float, default=2, help="mean seconds between faults")
-    parser.add_argument("--limit-gap", type=float, default=4, help="the same for a line's changes")
+    parser.add_argument("--duration", type=float, default=600, help="seconds of faults")
+    parser.add_argument(
+        "--kind", action="append", choices=dict.fromkeys(_KINDS), help="by default, all"
+    )
+    parser.add_argument("--limit-gap", type=float, default=4, help="seconds between line changes")
     parser.add_argument("--rate", type=float, default=300, help="requests a second")
     parser.add_argument("--age", type=float, default=300, help="seconds of load before the faults")
     parser.add_argument(
         "--previous",
         type=lambda text: Path(text).resolve(),
-        help="begin on this checkout, and activate after two thirds of the faults",
+        help="begin on this checkout, and activate after half of --duration",
     )
     parser.add_argument("--plant", action="store_true", help="also check planted violations")
     options = parser.parse_args()

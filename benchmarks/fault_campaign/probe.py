@@ -226,7 +226,9 @@ class Probe:
         has_caps = self._owner.alliance.active_version >= 6
         on_excess = generator.choice(("refuse", "curtail", *["cap"] * has_caps))
         limit_kw = generator.choice((1, generator.randint(1, 2000), generator.randint(2000, 6000)))
-        price = generator.choice((None, None, generator.randint(-20_000, 90_000) / 1000))
+        # Only a lower price can be applied, and only while nothing is booked.
+        price = round(10 - len(self._changes) / 10 + generator.uniform(-1, 2), 3)
+        price = generator.choice((None, None, price))
         await self._send_change(self._create_change(limit_kw, on_excess, price))
 
     async def _repeat_change(self) -> None:

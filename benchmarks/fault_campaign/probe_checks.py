@@ -67,7 +67,7 @@ def _list_periods(row: Row) -> dict[str, tuple[float, float]]:
 class ProbeModel:
     def __init__(self, probe: ProbeRecord, observations: Observations) -> None:
         self._probe, self._observations = probe, observations
-        self._limit_kw, self._price = math.inf, 0.0
+        self._limit_kw, self._price = math.inf, None
         # In the order of their acceptance.
         self._live_shifts: dict[str, Shift] = {}
         self._acceptances: dict[str, ShiftCall] = {}
@@ -228,7 +228,8 @@ class ProbeModel:
             load_kw = max(compute_loads_kw(self._probe, self._live_shifts.values()))
             has_excess = load_kw > change.limit_kw
             must_refuse = has_excess and change.on_excess == "refuse"
-            must_refuse |= load_kw > 0 and change.price not in (None, self._price)
+            if self._price is not None and change.price not in (None, self._price):
+                must_refuse |= load_kw > 0 or change.price > self._price
             if is_refused != must_refuse and (must_refuse or not self._may_have_hold):
                 yield "wrong_change_status"
             if has_excess and change.on_excess == "cap" and change.status == "applied":

@@ -7,12 +7,9 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from cerise.bench.faults.catalog import FAULT_KINDS
 from cerise.bench.faults.run import LocalRun
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.rolling_restart import restart_nodes
-
-_FAULTS_PER_DRAW = 10
 
 
 def select_releases(cluster: LocalCluster, checkout: Path, names: list[str]) -> None:
@@ -30,27 +27,16 @@ def count_starts(cluster: LocalCluster) -> Counter[str]:
     return Counter(line for path in paths for line in path.read_text().splitlines())
 
 
-def inject_mixed_faults(
-    run: LocalRun,
-    checkout: Path,
-    kinds: tuple[str, ...],
-    fault_count: int,
-    gap_seconds: float,
-    seed: int,
-) -> None:
-    """Upgrade or downgrade to a random half of the nodes before each ten faults."""
-    cluster, generator = run.cluster, random.Random(seed)
+def mix_releases(cluster: LocalCluster, checkout: Path, generator: random.Random) -> None:
+    """Upgrade three nodes, and take others back, so that half of them run `checkout`."""
     names = [node.name for node in cluster.alliance.nodes]
-    kinds = tuple(kind for kind in kinds if kind in (*FAULT_KINDS, "long-outage"))
-    previous_names = names
-    for first in range(0, fault_count, _FAULTS_PER_DRAW):
-        old_names = generator.sample(names, len(names) // 2)
-        select_releases(cluster, checkout, old_names)
-        for name in sorted(set(old_names) ^ set(previous_names)):
-            cluster.restart_node(name)
-        previous_names = old_names
-        count = min(_FAULTS_PER_DRAW, fault_count - first)
-        run.injector.inject_faults(kinds, count, gap_seconds, generator.getrandbits(32))
+    old_names = [x for x in names if (cluster.get_node_directory(x).path / "release").exists()]
+    new_names = [each for each in names if each not in old_names]
+    upgraded = generator.sample(old_names, 3 if new_names else len(names) // 2)
+    downgraded = generator.sample(new_names, 3 if new_names else 0)
+    select_releases(cluster, checkout, [x for x in old_names if x not in upgraded] + downgraded)
+    for name in upgraded + downgraded:
+        cluster.restart_node(name)
 
 
 def activate_release(run: LocalRun, checkout: Path, seed: int) -> None:

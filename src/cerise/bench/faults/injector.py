@@ -32,6 +32,7 @@ class FaultInjector:
     ) -> None:
         self._cluster = cluster
         self._actions = actions
+        self._catalog = FaultCatalog(cluster, actions)
         self._observations = observations
         self._names = {node.name for node in cluster.alliance.nodes}
         self._running: dict[Future[None], PlannedFault] = {}
@@ -41,7 +42,6 @@ class FaultInjector:
         self, kinds: tuple[str, ...], fault_count: int, gap_seconds: float, seed: int
     ) -> None:
         """Start a fault every `gap_seconds` on average, and return once every node is ready."""
-        catalog = FaultCatalog(self._cluster, self._actions)
         self._is_interrupted.clear()
         with ThreadPoolExecutor(_MAX_OVERLAP_COUNT) as executor:
             try:
@@ -54,7 +54,7 @@ class FaultInjector:
                         duration_seconds = generator.choice(_LONG_OUTAGE_SECONDS)
                     if kind in EXCLUSIVE_KINDS:
                         self._wait_for_recovery(f"before {kind}")
-                    fault = catalog.plan_fault(kind, generator)
+                    fault = self._catalog.plan_fault(kind, generator)
                     self._wait_for_turn(fault.claims, 0)
                     future = executor.submit(self._run_fault, kind, fault, duration_seconds)
                     self._running[future] = fault
