@@ -198,6 +198,21 @@ def test_exported_cancellation_without_a_shift_may_change_only_its_time():
     assert "export_changed" in check_loss(record)
 
 
+@pytest.mark.parametrize(
+    ("field", "value", "is_violation"),
+    [("power_kw", 200, False), ("power_kw", 199, True), ("decided_timestamp", MILLISECOND, True)],
+)
+def test_cancelled_undecided_shift_may_get_only_another_permitted_power(field, value, is_violation):
+    terms = {"power_kw": 300, "min_power_kw": 200}
+    record = create_record(create_request(0, Status.CANCELLED, **terms))
+    store_last_responses(record, 1)
+    record.stored["decided_timestamp"], record.stored["ended_timestamp"] = 0, 60 * MILLISECOND
+    record.observations.exports = [get_row_bytes(record.stored).tobytes()]
+    record.stored[field] = value
+
+    assert ("export_changed" in check_loss(record)) == is_violation
+
+
 def test_exported_shift_may_end_later():
     record = create_exported_shift()
     record.observations.exports = [get_row_bytes(record.stored).tobytes()]

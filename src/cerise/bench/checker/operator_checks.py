@@ -115,8 +115,17 @@ def check_recovered_shifts(history: ShiftHistory) -> Iterator[Violation]:
     before = select_rows(before, ~is_lost | (before["status"] != Status.PENDING))
     after = select_rows(rows_by_number, before["number"])
     is_changed = (before["route"] != after["route"]).any(axis=1)
-    for field in ("site_key", "power_kw", "start", "interval_count"):
+    for field in ("site_key", "start", "interval_count"):
         is_changed |= before[field] != after[field]
+    # Until its acceptance, a shift with a minimum power has the least grant that a region knows.
+    is_undecided = before["decided_timestamp"] == 0
+    shifts = select_rows(history.shifts, before["number"])
+    is_partial = is_undecided & (shifts["min_power_kw"] > 0) & (before["power_kw"] > 0)
+    is_partial &= (
+        after["power_kw"].clip(shifts["min_power_kw"], shifts["power_kw"]) == after["power_kw"]
+    )
+    is_changed |= (before["power_kw"] != after["power_kw"]) & ~is_partial
+    is_changed |= is_undecided & (before["ended_timestamp"] > 0) & (after["decided_timestamp"] > 0)
     is_changed |= (before["power_kw"] == 0) & (after["status"] != Status.CANCELLED)
     for field in ("decided_timestamp", "ended_timestamp"):
         # A cancellation that found no shift settles nothing, so its time may change.
