@@ -148,6 +148,7 @@ def print_report(directory: Path, should_plant: bool) -> bool:
     """Return whether every promise held, and every planted violation was found."""
     record = load_record(directory)
     probe_run = msgspec.msgpack.decode((directory / "probes.msgpack").read_bytes(), type=ProbeRun)
+    upgrade.drop_unprotected_exports(record)
     report = check_record(record, should_check_times=False)
     faults = Counter(each.kind for each in record.observations.faults)
     print(f"{faults.total()} faults: {dict(sorted(faults.items()))}")

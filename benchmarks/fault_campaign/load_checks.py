@@ -91,6 +91,12 @@ class LoadChecker:
         losses = (x for x in self._losses if x.regions == (region,))
         return next((each for each in losses if start < each.end and each.start < end), None)
 
+    def _is_unprotected(self, cancellation: Any) -> bool:
+        """Before the activation, only its source stores a cancellation that found no shift."""
+        is_early = cancellation.time < self._observations.details.get("activation_time", 0)
+        is_lost = self._find_loss(cancellation.source, cancellation.time)
+        return bool(is_early and is_lost and not cancellation.power_kw)
+
     def _convert_timestamp(self, timestamp: int) -> float:
         return (timestamp >> 20) / 1000 - self._observations.unix_offset_seconds
 
@@ -111,6 +117,8 @@ class LoadChecker:
                 yield "_cancellations", None
                 if math.isinf(trace.cancel_time):
                     yield "unrequested_cancellation", evidence
+                elif stored is None and self._is_unprotected(trace.find_answer(*_CANCELLATIONS)):
+                    yield "_unprotected_cancellations", None
                 elif stored is None or stored.status != Status.CANCELLED:
                     yield "cancellation_lost", evidence
             if grant is None:

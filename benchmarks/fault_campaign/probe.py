@@ -42,6 +42,7 @@ class Probe:
         self._granted_requests: list[api.ShiftRequest] = []
         self._live_shifts: dict[str, api.Shift] = {}
         self._changes: list[api.LimitChange | api.SinkOffer] = []
+        self._finished_change_ids: set[str] = set()
         self._cursor: str | None = None
         self._window = dict(zip(("start", "end"), map(get_start, record.intervals), strict=True))
         alliance = api.load_alliance(cluster_directory)
@@ -238,9 +239,12 @@ class Probe:
     async def _resolve_change(self, change: api.LimitChange | api.SinkOffer) -> str:
         record = self.record
         method = self._owner.change_sink if record.kind == "sink" else self._owner.change_line
+        deadline = time.time() + _RELEASE_TIMEOUT_SECONDS
+        # A finished change reads `pending` again while the load exceeds both it and a later cap.
+        is_finished = change.change_id in self._finished_change_ids
         while True:
             result = await repeat_call(partial(method, record.name, record.region, change))
-            if result.status != "pending" or result.stored:
+            if result.status != "pending" or result.stored or is_finished or time.time() > deadline:
                 return result.status
             await asyncio.sleep(_POLL_SECONDS)
 
@@ -253,6 +257,8 @@ class Probe:
         )
         if change not in self._changes:
             self._changes.append(change)
+        if status != "refused":
+            self._finished_change_ids.add(change.change_id)
         self.record.steps.append(step)
         for request in self._list_live_requests():
             if (await self._look_up(request)).status != "accepted":

@@ -89,6 +89,9 @@ class ProbeModel:
             yield f"_{getattr(step, 'kind', type(step).__name__.lower())}_steps", None
             for name in checks[type(step)](step):
                 yield name, (self._probe.site_index, self._probe.name, step)
+        if self._probe.rows is None:
+            yield "probe_unfinished", self._probe.site_index
+            return
         yield from self._check_rows()
         if self._probe.kind == "sink":
             yield from self._check_sink()
@@ -234,6 +237,8 @@ class ProbeModel:
                 yield "wrong_change_status"
             if has_excess and change.on_excess == "cap" and change.status == "applied":
                 yield "cap_applied_early"
+            if change.status == "pending" and change.on_excess != "cap":
+                yield "change_left_pending"
             if not is_refused:
                 self._limit_kw = change.limit_kw
                 self._price = self._price if change.price is None else change.price
@@ -306,7 +311,7 @@ class ProbeModel:
 def check_probes(run: ProbeRun, observations: Observations) -> Findings:
     for probe in run.probes:
         yield from ProbeModel(probe, observations).check_steps()
-    rows = [row for probe in run.probes if probe.is_running for row in probe.rows]
+    rows = [row for probe in run.probes if probe.is_running for row in probe.rows or ()]
     for summary in run.summaries:
         period = summary.start, summary.end
         for name, actual_mwh in summary.mwh_by_column.items():

@@ -73,7 +73,7 @@ class ProbeRecord(msgspec.Struct, kw_only=True):
     stop_times: dict[str, float] = {}
     # The owner's feed of a sink: each event's shift ID and status.
     events: list[tuple[str, str]] = []
-    rows: list[Row] = []
+    rows: list[Row] | None = None
     # The MWh and the amount that the site's operator, and then the sink's owner, exported.
     settlements: list[tuple[float, float]] = []
 

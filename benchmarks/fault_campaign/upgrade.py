@@ -7,7 +7,10 @@ import time
 from collections import Counter
 from pathlib import Path
 
+import numpy as np
+
 from cerise.bench.faults.run import LocalRun
+from cerise.bench.load.record import STORED_DTYPE, Record, get_row_bytes
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.rolling_restart import restart_nodes
 
@@ -52,4 +55,18 @@ def activate_release(run: LocalRun, checkout: Path, seed: int) -> None:
             time.sleep(0.002)
         run.injector.inject_faults(kinds, len(kinds), 0.02, seed)
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-    run.session.observations.active_version = run.cluster.alliance.active_version
+    observations = run.session.observations
+    observations.active_version = run.cluster.alliance.active_version
+    observations.details["activation_time"] = time.monotonic()
+
+
+def drop_unprotected_exports(record: Record) -> None:
+    """Before the activation, no other region stores a cancellation that found no shift."""
+    observations = record.observations
+    is_early = record.responses["time"] < observations.details.get("activation_time", 0)
+    for index, data in enumerate(observations.exports):
+        rows = np.frombuffer(data, STORED_DTYPE)
+        is_kept = (rows["power_kw"] > 0) | ~np.isin(
+            rows["number"], record.responses["number"][is_early]
+        )
+        observations.exports[index] = get_row_bytes(rows)[is_kept].tobytes()
