@@ -25,6 +25,7 @@ from cerise.reservations.store.kernels.page_cache import (
 )
 from cerise.reservations.store.kernels.pages import (
     FIRST_COLUMN_POSITION,
+    PAGE_SIZE,
     Words,
     create_columns,
     get_record_count,
@@ -37,7 +38,7 @@ from cerise.reservations.store.kernels.zones import (
     ZONE_FIELDS,
     add_row,
 )
-from cerise.reservations.table.memory import Record, mix_word
+from cerise.reservations.table.memory import Record, mix_word, prefetch_address
 from cerise.reservations.table.overlaps import has_overlap
 from cerise.reservations.table.scanning import (
     GATHER_DISTANCE,
@@ -55,6 +56,7 @@ from cerise.reservations.table.shifts import (
 _INDEX_BITS = 16
 MAX_GROUP_ROW_COUNT = 1 << _INDEX_BITS
 DIGEST_BITS = 15
+_CACHE_LINE_SIZE = 64
 # `refused` files expire first. `overlay` files hold later transitions of old shifts, whose IDs
 # would otherwise stretch the key range of every `accepted` file over the whole booking horizon.
 # `open` files hold the open shifts for which the live table has no room.
@@ -248,6 +250,9 @@ def read_indexed_rows(
         if slot < 0:
             return -1
         page = cache.pages[slot]
+        # Each read of the bisection would otherwise await the cache miss of the one before.
+        for offset in range(0, PAGE_SIZE, _CACHE_LINE_SIZE):
+            prefetch_address(page.ctypes.data + offset)
         columns = _locate_entry_columns(page)
         for index in range(_bisect_page(page, columns, digests[0]), get_record_count(page)):
             if _read_digest(page, columns, index) >= digests[1] or count == len(output):
