@@ -108,3 +108,20 @@ its digest, an epoch statement, an attestation, a key summary and a chunk header
 
 **Not checked.** The derivation of the noise formulas, the proofs, the gradient quorum's statistics with 32 operators, a site's freshness across an offset, fleet streams at the gateway, and anything on real processes.
 Former members can still stop an operator's training with a backdated certificate of a high epoch, as in 0.4.0. That was only read, and [fixed afterwards](key-generation.md#an-epoch-that-only-one-operator-knows).
+
+## Key proofs, revocations beside a standby, and sink prices
+Another model, which had written none of this code, checked three later rules at 89c42a66. It found no leak and no wrong answer.
+
+| Rule | Check | Result |
+| --- | --- | --- |
+| [No token without a key proof](key-proofs.md) | New client processes, against real servers: 0.4.0, this release before its activation, one region down, and a promoted standby with a manifest from before its promotion | Each connected. With three regions, a request took at most 0.23 s |
+| [`token revoke` beside a promoted standby](standby.md) | The standby's gateway was paused during the command, with the real lease. The lost machines then returned with their old manifest | Confirmed after 46 s. The token was never served again, before, during or after the handback |
+| [Sink prices](sink-prices.md) | 300 random schedules of offers, withdrawals, listings, bookings, steps of time and recoveries from empty or old disks: 3,756 listings, 1,060 acceptances and 967 recoveries | No price rose above a listed one. The earlier code fails 23 of 30 schedules |
+
+**Two sentences of the manual were incomplete.** A promoted standby's gateway has no replicas that could prove its key, so a site that reaches no gateway of another region cannot use it.
+The deleted fallback needed other regions too. And the security page had lost the exception for stolen keys of most replicas of a region.
+
+**The changed tests are as strict.** `test_outdated_gateways_do_not_confirm_a_replaced_key` and the new price tests fail on the earlier code. So does `test_standby.py`, with either the earlier command or the earlier lease.
+The deleted tests of `KeyTrust` concerned only the fallback. The deleted health test protected something real: while no region has most of its replicas, a new process of 0.4.0 could call `get_health`, and now gets `UnavailableError`. The changelog names that break.
+
+**Left as it is.** A client with a revoked token cannot fetch a newer manifest. At a promoted standby it is therefore rejected with `no_gateway`, and not told of the revocation.
