@@ -11,14 +11,17 @@ PrivacyUnit = Literal["block", "site", "none"]
 class PrivacySettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
     """The differential privacy guarantee of every operator's meter readings."""
 
-    # "site" protects all readings of a site together. "none" adds no noise: use it only on data
-    # that is not confidential. See journal/differential-privacy.md. Only the manifest of an older
-    # alliance has "block", which cannot change; learning/privacy/conversion.py reads it as "site".
+    # "site" protects all readings of a site together. "none" adds no noise, which gives a better
+    # model but exposes the readings: use it only on data that is not confidential. See
+    # journal/differential-privacy.md. Only the manifest of an older alliance has "block", which
+    # cannot change; learning/privacy/conversion.py reads it as "site".
     unit: PrivacyUnit = "site"
     # Only an older alliance has "backlog", which is read as a lifetime budget.
     budget_start: Literal["first-use", "backlog"] = "first-use"
     # What the budget covers. With "first-year" a site goes on training in the common rounds. With
-    # "lifetime" it spends all of it in its initial rounds, and trains again after an opt-in.
+    # "lifetime" it spends all of it in its initial rounds, and trains again after an opt-in. That
+    # bounds epsilon for good but stops the model's learning, so select it only where members
+    # require that bound. See journal/training-schedule.md.
     budget_period: Literal["first-year", "lifetime"] = "first-year"
     # The budget of one unit.
     epsilon: Annotated[float, Meta(ge=0.05, le=50)] = 3.0

@@ -61,8 +61,9 @@ class TrainingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     # assumption of "hybrid". It is off because its upload and computation are many times larger;
     # select it where that assumption is not acceptable. See journal/crypto-layouts.md.
     layout: Literal["hybrid", "direct"] = "hybrid"
-    # "insecure-test" gives no privacy. It makes tests cheap. Operators log a warning, and outside a
-    # local cluster they refuse it with trainer = "policy".
+    # "insecure-test" makes rounds cheap but gives no privacy, so select it only for tests.
+    # Operators log a warning, and outside a local cluster they refuse it with trainer = "policy".
+    # See journal/security-review.md.
     parameter_set: Literal["secure", "insecure-test"] = "secure"
     # Width of the policy's hidden layers. The default gives 3.0 million parameters.
     hidden_width: Annotated[int, msgspec.Meta(ge=1, le=8192)] = 1120
