@@ -69,6 +69,13 @@ and ever more decisions were late. The first guess was that the budget was too l
 Deferring, scanning and resuming a row cost the loop about as much as a search of cached pages, and the threads' time comes on top. Central's process likewise fell from 1.27 to 0.95 cores, with its loop at 0.75.
 The second run shows no gain in late decisions: most came from a third region, whose leader shared its machine with a gateway. The late counts are the median load machine's, times 19.
 
+### Prefetching the index page
+At five times the load, `benchmarks/leader_cost.py` had a quarter of a search in the cache misses of index pages, each of which awaits the one before. The search now prefetches the whole page.
+With ten minutes of files at the full rate and 50 rows in an entry, alternating runs took 6.0 and 5.8 µs for a row instead of 6.5 and 6.2. By calculation that is 2% of a leader's loop at that load.
+
+The rest is flat: a third is Linux's copy of the row's page, and unpacking the row, the page's checksum and the table of recent reads each take under a tenth.
+Only considered: not recording the loop's own reads in that table, and searching an entry's rows on several threads at once, for which the loop would have to wait.
+
 ## Beyond the page cache, and a new leader
 The machine has 125 GB of memory, so the benchmark evicts the files instead. At 5,000 rows a second through a new leader's threads:
 

@@ -58,8 +58,8 @@ The first three rows had other machines than the rest, so the fall from 23% to 2
 - **A leader must not share its machine with a busy gateway here.** Coast's waited for a core 23% of the time, against 5 to 10% on a machine of its own, and had iterations of up to 270 ms. The tunnel runs at a higher priority, so real machines may differ.
 - **Three gateway machines were too few for coast:** 10,000 requests a second each, at 125,000. One that lost 2.7 cores caused most of the late decisions before the faults. South's seven had 7,500 each.
 - **Saturation sustains itself.** After central's failover at 125,000, the successor's machine lost 0.3 to 1.1 cores. From the seventh second on it made 74 entries a second instead of 750, a commit took 89 ms, and an iteration up to 400 ms.
-  That began before the old leader restarted, and outlasted its catch-up by 13 s. About 60% of all requests were late meanwhile. **This is the case to trace next.**
-- **Long iterations are compiled ones.** In the traced runs, south's leader spent 8 to 15% of its time in iterations over 15 ms, of up to 81 ms. Its longest Python phase took 24 ms. A wait for the sender thread is one suspect, and was not checked.
+  That began before the old leader restarted, and outlasted its catch-up by 13 s. About 60% of all requests were late meanwhile. [The trace](sustained-saturation.md) found three causes.
+- **Long iterations are compiled ones.** In the traced runs, south's leader spent 8 to 15% of its time in iterations over 15 ms, of up to 81 ms. Its longest Python phase took 24 ms. They were probably several steps without a poll.
 - **Overload has no bound on a cancellation's time.** At 250,000, sites closed 26,274 connections, and the slowest final answer came after 152 s.
 
 **The ten minutes were not run.** `cerise bench shifts` admits 100 million requests, and a shard's checker has arrays for the shifts of all shards: by calculation about 230 bytes each, so 16 GB hold about 60 million.
@@ -68,3 +68,7 @@ Numbering shifts within a shard would remove both limits. Since 58% were late in
 ## If one log cannot carry it
 On these machines it cannot. At 250,000 offered, south's leader had an almost undisturbed machine and ran 0.84 to 0.89 of the time, with a commit of 6 to 10 ms, while 72% of the alliance's requests were not rejected.
 Its followers ran 0.35 to 0.39, so more than half of its loop is work that only a leader does. Searching rows is 0.3 of the loop. [Several logs for a region](logs-per-region.md) would divide all of it, and are not built.
+
+## Three gateways in a region
+The manual's layout has run only on the noisiest hosts, for 450 s. The question, which one machine cannot answer for the reasons above: do its 18 machines keep the deadline for 15 minutes,
+and when the busiest leader's machine goes silent on an aged store, compared with the floor on the same machines? It needs those 18, and one load machine for each of the floor's six generators.

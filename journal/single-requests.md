@@ -103,7 +103,7 @@ No check failed. Generators and servers together need 24 of the 32 cores, and th
 with 6 withheld, the generators of a burst fell 5 s behind, and the run says nothing about the servers.
 
 **Open: a stall of the busiest region 0.5 to 1 s after the load starts,** in about half of the runs of both versions. Its median latency is then 130 to 900 ms. The suspect is the log's segments,
-which on a new cluster grow from 1 to 16 MiB: 18 replicas zero-fill up to 0.5 GB on the one disk in that second, and a fill may hold a full log for 0.2 s. That is read from the code, and not traced.
+which on a new cluster grow from 1 to 16 MiB: 18 replicas zero-fill up to 0.5 GB on the one disk in that second, and a fill may hold a full log for 0.2 s. That was read from the code, and [a trace](sustained-saturation.md#the-stall-in-a-saturated-runs-first-second) shows the first seals instead.
 
 ## Overload
 With the variants of the table's third row, and a burst from 150,000 to 600,000 for 5 s, 348,000 a second were decided in time. That is more than at any steady rate, since the generators join frames.
