@@ -81,6 +81,10 @@ def _plant_in_probes(run: ProbeRun) -> Iterator[str]:
         call = find_call(kind, "rejected")
         call.shift = replace(call.shift, status="accepted", reason=None)
         yield name
+    find_step(Change, lambda x: x.revoked_ids).revoked_ids.pop()
+    yield "wrong_revocations"
+    find_step(Change, lambda x: x.on_excess == "curtail" and x.price is None).status = "refused"
+    yield "wrong_change_status"
     for kind, status, new_status, name in (
         ("lookup", "revoked", "accepted", "ending_lost"),
         ("lookup", "accepted", "revoked", "ended_without_cause"),
@@ -93,10 +97,6 @@ def _plant_in_probes(run: ProbeRun) -> Iterator[str]:
             ].sent + 200:
                 call.shift = replace(call.shift, status=new_status)
         yield name
-    find_step(Change, lambda x: x.revoked_ids).revoked_ids.pop()
-    yield "wrong_revocations"
-    find_step(Change, lambda x: x.on_excess == "curtail" and x.price is None).status = "refused"
-    yield "wrong_change_status"
 
 
 def check_planted_violations(record: Record, probe_run: ProbeRun) -> bool:
