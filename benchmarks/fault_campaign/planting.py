@@ -46,7 +46,8 @@ def _plant_in_load(record: Record) -> Iterator[tuple[str, Callable[[LoadChecker]
 
 
 def _plant_in_probes(run: ProbeRun) -> Iterator[str]:
-    probe = next(x for x in run.probes if x.kind == "sink" and not x.is_running)
+    sink_probes = [x for x in run.probes if x.kind == "sink" and not x.is_running]
+    probe = max(sink_probes, key=lambda each: len(each.stop_times))
     running = next(each for each in run.probes if each.is_running)
 
     def find_step(step_type: type, is_match: Callable[[object], object] = bool) -> object:
