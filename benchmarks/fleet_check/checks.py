@@ -1,12 +1,16 @@
 """The guarantees of docs/sites.md, checked on a record."""
 
+import signal
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from itertools import pairwise
 
 from benchmarks.fleet_check.campaign import (
     CAP_KW,
+    FIRST_SITE_BY_REGION,
     MOVABLE_KW,
     PERIOD_SECONDS,
+    SITE_COUNT,
     has_sinks,
     is_unreliable,
 )
@@ -18,8 +22,6 @@ _POWER_TOLERANCE_KW = 0.01
 _MAX_RELEASE_SECONDS = 120
 # A decision is made up to this long before its interval.
 _MAX_LEAD_SECONDS = 76
-# The equipment follows a change up to 0.9 s late, and a site credits whole seconds.
-_ENERGY_TOLERANCE_SECONDS = 3
 
 
 def _get_release_time(shift: Fields) -> float:
@@ -117,14 +119,30 @@ def _find_admissions(record: Record) -> dict[tuple[int, str], list[bool]]:
     return admissions
 
 
-def _compute_downtime(record: Record, site: int, start: float, end: float) -> float:
-    """Return the seconds in which the site had no setpoint, after its first one from `start`."""
-    overlaps = (
-        min(end, segment["end"]) - max(start, segment["start"])
-        for segment in record.segments
-        if segment["site"] == site
+def _compute_excused_seconds(record: Record, note: Fields) -> float:
+    """Return the energy, in seconds at full power, that the job of `note` may lack.
+
+    That is the time without a setpoint, or with one whose call ended after its daemon. A site also
+    credits whole seconds, which can misplace each change of power by one.
+    """
+    job, start, end = note["job"], note["time"], parse_time(note["job"]["deadline"])
+    segments = [each for each in record.segments if each["site"] == note["site"]]
+    segments = [each for each in segments if each["start"] < end and start < each["end"]]
+    kills = [
+        (fault["start"], fault["time"])
+        for fault in record.list_notes("fault")
+        if fault["kind"] == "fleet"
+        and fault["signal"] != signal.SIGSTOP
+        and 0 <= note["site"] - FIRST_SITE_BY_REGION[fault["region"]] < SITE_COUNT
+    ]
+    confirmed_seconds = sum(
+        min(end, each["end"]) - max(start, each["start"])
+        for each in segments
+        if not any(first < each["applied_time"] < last + 1 for first, last in kills)
     )
-    return end - start - sum(max(overlap, 0) for overlap in overlaps)
+    powers_kw = [0, *(each["job_power_kw"].get(job["name"], 0) for each in segments), 0]
+    changes_kw = sum(abs(after - before) for before, after in pairwise(powers_kw))
+    return end - start - confirmed_seconds + changes_kw / job["max_power_kw"]
 
 
 def list_shortfalls(record: Record) -> Iterator[tuple[float, Fields]]:
@@ -154,8 +172,7 @@ def _check_jobs(record: Record) -> Violations:
             ):
                 yield "job_constraint", f"{job} in {segment}"
     for seconds, note in list_shortfalls(record):
-        window = note["time"], parse_time(note["job"]["deadline"])
-        if seconds > _ENERGY_TOLERANCE_SECONDS + _compute_downtime(record, note["site"], *window):
+        if seconds > _compute_excused_seconds(record, note):
             yield "job_late", f"{seconds:.1f} s at full power: {note}"
 
 
@@ -189,6 +206,7 @@ def summarize_record(record: Record) -> dict[str, object]:
     used_ids = {load["shift_id"] for each in record.segments for load in each["remote_loads"]}
     delays = sorted(seconds for seconds, _ in _list_release_delays(record))
     shortfalls = [seconds for seconds, _ in list_shortfalls(record)]
+    excused = [_compute_excused_seconds(record, note) for _, note in list_shortfalls(record)]
     return {
         "faults": Counter(note["kind"] for note in record.list_notes("fault")),
         "curtailments": len(record.list_notes("limit")),
@@ -205,5 +223,6 @@ def summarize_record(record: Record) -> dict[str, object]:
             each[0] and not all(each) for each in _find_admissions(record).values()
         ),
         "shortfall_seconds_min_and_max": [round(min(shortfalls), 1), round(max(shortfalls), 1)],
+        "median_excused_seconds": round(sorted(excused)[len(excused) // 2], 1),
         "decisions": Counter("model" if "age" in each else "local" for each in record.decisions),
     }

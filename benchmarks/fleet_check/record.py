@@ -42,9 +42,8 @@ def _read_segments(path: Path, end_time: float) -> list[Fields]:
             start = max(parse_time(setpoint["start"]), float(time))
             end = min(parse_time(setpoint["end"]), float(next_time))
             if start < end:
-                segments.append(
-                    {**setpoint, "site": int(path.parent.name), "start": start, "end": end}
-                )
+                times = {"start": start, "end": end, "applied_time": float(time)}
+                segments.append({**setpoint, "site": int(path.parent.name), **times})
     return segments
 
 

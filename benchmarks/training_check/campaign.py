@@ -23,12 +23,12 @@ _REGRESSION = _SHORT_ROUNDS + 'trainer = "regression"\n'
 _MEMBERSHIP = ("add_operator", "replay_round", "remove_operator", "raise_offset", "kill_all")
 PROFILES = {
     # The default settings: 300 s, 3 million parameters and the default timeouts.
-    "shipped": Profile(14, "", site_count=100),
+    "shipped": Profile(14, "", site_count=1000),
     "policy": Profile(
         14,
         _SHORT_ROUNDS,
         'budget_period = "lifetime"\nbacklog_round_count = 60',
-        site_count=60,
+        site_count=200,
         changes=("replay_seal", *_MEMBERSHIP, "add_line_owner", "stop_training"),
     ),
     # 20 operators, and then 21, 20, 19, 18 without a committee, and 19.
@@ -50,7 +50,7 @@ PROFILES = {
     "upgrade": Profile(
         14,
         _SHORT_ROUNDS,
-        site_count=200,
+        site_count=600,
         changes=("upgrade_half", "replay_round", "kill_all", "activate_version", "stop_training"),
     ),
     # It must fail `second_sum`.

@@ -68,6 +68,9 @@ class Planter:
     def plant_weak_ledger(self) -> None:
         self.traffic.ledgers.append(bytes(len(self.traffic.ledgers[0])))
 
+    def plant_ledger_size(self) -> None:
+        self.traffic.ledgers.append(self.traffic.ledgers[0][1:])
+
     def plant_weak_mask(self) -> None:
         """Encrypt a body without its error, so that linear algebra gives the key."""
         values = np.frombuffer(self.capture.read_blob(self._update["values"]), np.int32)

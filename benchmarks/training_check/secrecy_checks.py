@@ -57,9 +57,11 @@ def check_messages(traffic: Traffic) -> Violations:
     for digest, chunk in traffic.chunks.items():
         if chunk.kind not in (CONTRIBUTION, PARTIAL) or traffic.read_chunk(digest)[:4] != b"CRSC":
             yield "unknown_chunk", repr(chunk)[:200]
+    release_count = 1 + any(note["kind"] == "upgrade_half" for note in capture.list_notes("fault"))
+    if len(sizes := set(map(len, traffic.ledgers))) > release_count:
+        yield "ledger_size", f"{sorted(sizes)} bytes"
     for ledger in traffic.ledgers:
-        values = np.frombuffer(ledger, np.uint8)
-        if len(ledger) != len(traffic.ledgers[0]) or not _is_uniform(values, 256):
+        if not _is_uniform(np.frombuffer(ledger, np.uint8), 256):
             yield "weak_ledger", f"a ledger of {len(ledger)} bytes"
 
 
