@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import random
 import signal
 import subprocess
@@ -273,10 +274,17 @@ class Campaign:
         process = self._processes[region]
         if process.poll() is not None:
             self._write_note("failure", reason=f"the fleet {region} exited")
-        process.send_signal(signal_number)
+            self._start_fleet(region)
+            return
+        # The process and its workers. The end of one ends the others.
+        children = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()
+        process_id = generator.choice(
+            (process.pid, int(generator.choice(children or [process.pid])))
+        )
+        os.kill(process_id, signal_number)
         time.sleep(seconds)
         if signal_number == signal.SIGSTOP:
-            process.send_signal(signal.SIGCONT)
+            os.kill(process_id, signal.SIGCONT)
             return
         process.wait()
         for path in sorted(self._directory.glob(f"{region}/sites/*/data/state.json")):
