@@ -97,11 +97,14 @@ async def _fetch_max_version(
 ) -> int | None:
     try:
         async with asyncio.timeout(timeout_seconds):
-            _, writer = await asyncio.open_connection(
-                sock=await connect_socket(node.host, node.manifest_port),
-                ssl=tls_context,
-                server_hostname=get_server_name(node),
-            )
+            tcp_socket = await connect_socket(node.host, node.manifest_port)
+        # uvloop can log a traceback for a cancelled handshake, but not for its own timeout.
+        _, writer = await asyncio.open_connection(
+            sock=tcp_socket,
+            ssl=tls_context,
+            server_hostname=get_server_name(node),
+            ssl_handshake_timeout=timeout_seconds,
+        )
     except OSError:
         return None
     try:
