@@ -94,6 +94,7 @@ def capture_updates(recorder):
         create_body_cipher(self, parameters, public_seed, key)
 
     def encrypt_and_record(self, update, key_share):
+        latest["key"] = b""
         chunks = list(encrypt(self, update, key_share))
         # An operator also encrypts at its start, to load its kernels.
         if sys._getframe(1).f_code.co_name == "create_upload":
@@ -103,7 +104,7 @@ def capture_updates(recorder):
                 step=self.grid.step,
                 values=recorder.store_blob(update.values.tobytes()),
                 floats=recorder.store_blob(latest["floats"]),
-                key=recorder.store_blob(latest.get("key", b"")),
+                key=recorder.store_blob(latest["key"]),
             )
             if (recorder.node_directory / "corrupt-body").exists():
                 chunks[-1] = chunks[-1][:-64] + bytes(64)
