@@ -72,14 +72,34 @@ def create_plan(
     access: ReplicaAccess, region_index: int, source_name: str | None, discard_log: bool
 ) -> RecoveryPlan:
     """Choose the best copy, or that of the replica `source_name`, or none with `discard_log`."""
+    plan = _choose_copy(access, region_index, source_name, discard_log)
+    if plan.step == "recover":
+        # An election may have ended since the first statuses, and a founder's disk is then no
+        # longer marked as one.
+        statuses = access.fetch_statuses(access.alliance.list_possible_leaders(region_index))
+        if _has_working_leader(access.alliance, region_index, statuses):
+            return RecoveryPlan("none")
+    return plan
+
+
+def _has_working_leader(
+    alliance: Alliance, region_index: int, statuses: Mapping[Node, NodeStatus]
+) -> bool:
+    leader = find_leader(alliance, region_index, statuses)
+    return leader is not None and not statuses[leader]["needs_recovery"]
+
+
+def _choose_copy(
+    access: ReplicaAccess, region_index: int, source_name: str | None, discard_log: bool
+) -> RecoveryPlan:
     alliance = access.alliance
     replicas = alliance.list_voters(region_index)
     standby = alliance.find_standby(region_index)
     _check_arguments(alliance, [*replicas, *filter(None, [standby])], source_name)
     statuses = access.fetch_statuses(alliance.list_nodes(Role.REPLICA, includes_standby=True))
-    leader = find_leader(alliance, region_index, statuses)
-    if leader is not None and not statuses[leader]["needs_recovery"]:
+    if _has_working_leader(alliance, region_index, statuses):
         return RecoveryPlan("none")
+    leader = find_leader(alliance, region_index, statuses)
     is_rolled_back = leader is not None and statuses[leader]["rejection_cause"] == "rolled_back"
     standby_plan = RecoveryPlan("recover")
     if standby is not None and standby.key_fingerprint and not discard_log:
