@@ -42,8 +42,8 @@ from cerise.config.layout import ClusterDirectory
 from cerise.config.topology_file import load_topology
 
 _DIRECTORY = Path(__file__).resolve().parent
-# The topologies have no training. The short kinds run twice as often as the others.
-_KINDS = [kind for kind in (*FAULT_KINDS * 2, *OPTIONAL_KINDS) if "operator" not in kind]
+# The topologies have no training. The short kinds run three times as often as the others.
+_KINDS = [kind for kind in (*FAULT_KINDS * 3, *OPTIONAL_KINDS) if "operator" not in kind]
 _GAP_SECONDS = 1.5
 # The cluster recovers after each step, and the releases change after each batch.
 _STEP_SIZE, _BATCH_SIZE = 8, 24
