@@ -242,9 +242,12 @@ class LocalCluster:
         deadline = time.monotonic() + timeout_seconds
         all_names = list(names)
         for name in all_names:
-            action_time = time.monotonic()
+            action_time = None
             while not (status := self.get_node_status(name)).get("ready"):
                 if not (status.get("action") and self._have_raft_members_loaded()):
+                    action_time = None
+                elif action_time is None:
+                    # The previous poll can be many seconds old on a starved machine.
                     action_time = time.monotonic()
                 elif time.monotonic() - action_time > _ACTION_TIMEOUT_SECONDS:
                     raise ActionRequiredError(f"node {name} is not ready: {status['action']}")
