@@ -27,7 +27,7 @@ from cerise.identity.principal import TokenRole
 from cerise.learning.history.registration import store_generated_history
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.learning.synthetic import generate_history
-from cerise.protocol.changes import LimitChange
+from cerise.protocol.changes import LimitChange, LimitStep, ScheduleChange, SinkOffer
 from cerise.rounds.blocking import call_aggregators
 from tests.support.clusters import (
     create_cluster,
@@ -48,6 +48,13 @@ grace_seconds = 0.3
 key_grace_seconds = 1
 parameter_set = "insecure-test"
 hidden_width = 4
+"""
+INTERFACE = """
+[[interface]]
+name = "exports"
+directions = ["north-south from north"]
+weights = [0.5]
+limit_mw = 500
 """
 TIMEOUT_SECONDS = 300
 # Only these are archived. Keys, key shares, tokens and ciphertexts are not among them.
@@ -115,6 +122,7 @@ def book_shifts(cluster: LocalCluster) -> dict[str, Any]:
     with (
         Client(cluster.alliance, issue_test_token(cluster)) as site,
         Client(cluster.alliance, issue_test_token(cluster, TokenRole.CONTROL)) as control_room,
+        Client(cluster.alliance, issue_test_token(cluster, TokenRole.CONTROL, 1)) as south_owner,
     ):
 
         def book_group(limit_kw: int) -> list[str]:
@@ -122,7 +130,12 @@ def book_shifts(cluster: LocalCluster) -> dict[str, Any]:
             control_room.change_line("north-south", "north", change)
             requests = [
                 ShiftRequest(
-                    source="north", destination="south", power_kw=power_kw, start=start, end=end
+                    source="north",
+                    destination="south",
+                    power_kw=power_kw,
+                    start=start,
+                    end=end,
+                    sink="hall",
                 )
                 for power_kw in (100_000, 20_000, 390_000)
             ]
@@ -152,6 +165,9 @@ def book_shifts(cluster: LocalCluster) -> dict[str, Any]:
                 request_shift(250_000, replaces=first_id),
             ]
 
+        south_owner.change_sink("hall", "south", SinkOffer(power_kw=600_000, price=42.5))
+        step = LimitStep(start + timedelta(hours=2), start + timedelta(hours=3), 123_000)
+        south_owner.change_line("north-south", "south", ScheduleChange(steps=[step]))
         shift_ids = book_group(350_000)
         leaders = [cluster.wait_for_leader(region_index) for region_index in range(2)]
         for name in leaders:
@@ -190,7 +206,7 @@ def check_secrets(root: Path, contents: dict[str, bytes]) -> None:
 
 
 def generate_fixture(root: Path, output_path: Path) -> None:
-    topology = format_topology(("north", "south"), operator_count=10, settings=SETTINGS)
+    topology = format_topology(("north", "south"), operator_count=10, settings=SETTINGS + INTERFACE)
     with create_cluster(root, topology) as cluster:
         expected = run_rounds(cluster, root / "site") | book_shifts(cluster)
     paths = [root / "alliance.json", *list_paths(root / "site", SITE_PATTERNS)]

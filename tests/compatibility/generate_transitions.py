@@ -11,17 +11,34 @@ from pathlib import Path
 import msgspec
 
 from cerise.config.sharing import SharingSettings
+from cerise.config.topology import Interface
 from cerise.protocol.codes import INTERVAL_MS, Kind
-from cerise.protocol.control import SetClosed, SetLimit, SetQuota
+from cerise.protocol.control import OfferSink, SetClosed, SetLimit, SetQuota, SetSchedule
+from cerise.protocol.sink_names import compute_counter
 from cerise.reservations.leader.background_scans import create_commands
 from cerise.reservations.state.entry_codec import encode_batch
 from cerise.reservations.state.state_machine import StateMachine
 from tests.reservations.exports import read_export
 from tests.reservations.recovery import confirm_direction, resend_records
 from tests.reservations.scripted import ScriptedGrid
-from tests.reservations.support import TRIANGLE, create_change
+from tests.reservations.support import (
+    CENTRAL_TO_SOUTH,
+    NORTH,
+    NORTH_TO_CENTRAL,
+    NORTH_TO_SOUTH,
+    SOUTH,
+    TRIANGLE,
+    create_change,
+)
 
 RESPONSE_FIELDS = ["id_low", "status", "reason", "power_kw", "start_interval", "destination"]
+LINES = (*TRIANGLE, (2, 3))
+INTERFACES = (
+    Interface("exports", NORTH, (NORTH_TO_CENTRAL, NORTH_TO_SOUTH), (1000, 500), 1000),
+    Interface("imports", SOUTH, (CENTRAL_TO_SOUTH, NORTH_TO_SOUTH), (700, 1000), 1000),
+)
+SINK_NAME = "hall"
+SINK_COUNTER = compute_counter(SINK_NAME)
 steps = []
 term_generator = random.Random(1)
 apply_batch = StateMachine.apply_batch
@@ -61,6 +78,8 @@ def create_random_request(generator, grid, region, peer, shifts):
         options["max_delay_intervals"] = generator.randint(1, 30)
     if generator.random() < 0.3:
         options["alternatives"] = list({0, 1, 2, 3} - {region.index, peer.index})
+    elif generator.random() < 0.4:
+        options["sink"] = SINK_NAME
     own_requests = [request for source, request in shifts if source is region]
     if own_requests and generator.random() < 0.25:
         options["replaces"] = generator.choice(own_requests[-8:])
@@ -76,10 +95,19 @@ def create_random_request(generator, grid, region, peer, shifts):
     )
 
 
-def create_random_change(generator, direction):
+def create_offer(**fields):
+    return create_change(OfferSink, SINK_COUNTER, name=SINK_NAME, owner_index=1, **fields)
+
+
+def create_random_change(generator, direction, interval):
     limit_kw = generator.choice([200, 1000, 1000])
+    if generator.random() < 0.2:
+        return create_offer(limit_kw=limit_kw, curtail=True)
+    schedule = ((interval + 1, interval + 3, limit_kw), (interval + 8, interval + 14, 600))
     return generator.choice(
         [
+            create_change(SetSchedule, direction, steps=schedule, cap=True),
+            create_change(SetLimit, direction, limit_kw=limit_kw, cap=True),
             create_change(SetLimit, direction, limit_kw=limit_kw, curtail=True),
             create_change(SetLimit, direction, limit_kw=limit_kw),
             create_change(SetClosed, direction, closed=generator.random() < 0.2),
@@ -92,19 +120,25 @@ def main():
     StateMachine.apply_batch, StateMachine.schedule_check = record_entry, lambda *_: None
     generator = random.Random(0)
     sharing = SharingSettings(operator_percent=60, site_percent=50, beyond_hours=0.5)
-    grid = ScriptedGrid(lines=(*TRIANGLE, (2, 3)), limit_kw=1000, sharing=sharing)
+    grid = ScriptedGrid(lines=LINES, limit_kw=1000, sharing=sharing, interfaces=INTERFACES)
+    # ScriptedGrid has reset its streams without a log entry, so the recording starts after that.
+    steps.clear()
+    for region in grid.regions:
+        restore_snapshot(region, *take_snapshot(region))
+        region.commit(changes=[create_offer(limit_kw=700, price=42_500)])
     grid.has_time_steps = True
     shifts, snapshots = [], list(map(take_snapshot, grid.regions))
     for step in range(1, 4000):
-        grid.time_ms += generator.randrange(1500 if step % 400 > 100 else 20)
+        # Most holds time out during the long steps.
+        grid.time_ms += generator.randrange(8000 if step % 400 > 350 else 20)
         region, peer = generator.sample(grid.regions, 2)
-        directions, draw = list(region.machine.lines.initial_limits_kw), generator.random()
+        counters, draw = list(region.machine.lines.initial_limits_kw), generator.random()
         if step % 1300 == 0:
             restore_snapshot(region, *snapshots[region.index])
             region.epoch += 1
             resend_records(grid)
-            for direction in directions:
-                confirm_direction(region, direction)
+            for counter in counters:
+                confirm_direction(region, counter)
         elif draw < 0.2 or not shifts:
             request = create_random_request(generator, grid, region, peer, shifts)
             region.submit(request, hint_mask=generator.randint(1, 3))
@@ -115,7 +149,9 @@ def main():
         elif draw < 0.29:
             shifts[-1][0].time_out(shifts[-1][1])
         elif draw < 0.31:
-            region.commit(changes=[create_random_change(generator, generator.choice(directions))])
+            direction = generator.choice([each for each in counters if each != SINK_COUNTER])
+            change = create_random_change(generator, direction, grid.time_ms // INTERVAL_MS)
+            region.commit(changes=[change])
             region.run_bulk_work()
         elif draw < 0.315:
             snapshots[region.index] = take_snapshot(region)

@@ -16,9 +16,12 @@ from cerise.learning.privacy.ledger import load_ledger
 from cerise.learning.training.optimizer import decode_state
 from cerise.protocol import wire
 from cerise.protocol.codes import INTERVAL_SECONDS
+from cerise.protocol.records import RESPONSE_DTYPE
 from cerise.protocol.shifts import ShiftCodec
+from cerise.protocol.sink_names import compute_counter
 from cerise.raft.storage.inspection import inspect_storage
 from cerise.reservations.node.replica import Replica
+from cerise.reservations.records import convert_to_public, join_rows
 from cerise.reservations.table.scanning import Selection
 from cerise.rounds.aggregator.chunk_store import ChunkStore
 from cerise.rounds.certificates import verify_model_certificate
@@ -30,6 +33,8 @@ from cerise.runtime.lock import check_data_owner
 from cerise.site.state import load_state
 from tests.compatibility.support import ARCHIVE_PATHS, Fixture
 from tests.reservations.exports import check_totals, read_export, read_totals
+from tests.reservations.test_interfaces import COUNTER as INTERFACE_COUNTER
+from tests.reservations.test_sinks import settle_sinks
 
 SHIFT_FIELDS = ("id", "status", "reason", "source", "destination", "power_kw", "start", "end")
 
@@ -41,7 +46,9 @@ def select_fields(shift: dict[str, object]) -> list[object]:
 def list_shifts(replica: Replica, source: str = "north") -> list[list[object]]:
     codec, machine = ShiftCodec(replica.alliance.topology), replica.machine
     pages = machine.store.create_view(machine.select_retained()).iterate_pages()
-    responses = (wire.RESPONSE_RECORD.unpack_from(row.tobytes()) for rows in pages for row in rows)
+    responses = wire.RESPONSE_RECORD.iter_unpack(
+        convert_to_public(join_rows(list(pages)), RESPONSE_DTYPE).tobytes()
+    )
     shifts = (codec.decode_response(wire.ShiftResponse(*fields)) for fields in responses)
     return [
         select_fields(json.loads(msgspec.json.encode(shift)))
@@ -95,6 +102,25 @@ def test_source_replica_has_every_shift_and_line_change(stored: Fixture) -> None
     cells = lines.read_cells(0, interval, interval + 4)
     assert cells["limit_kw"].tolist() == [300_000] * 4
     assert cells["booked_kw"].tolist() == [200_000] * 3 + [0]
+
+
+# Earlier releases have none of them.
+@pytest.mark.parametrize("stored", ARCHIVE_PATHS[4:], indirect=True, ids=lambda path: path.name)
+def test_replicas_have_the_interface_the_sink_and_the_schedule(stored: Fixture) -> None:
+    north, south = stored.open_replica(0), stored.open_replica(1)
+    interval = stored.expected["start_seconds"] // INTERVAL_SECONDS
+
+    def read_cell(replica: Replica, counter: int, offset: int = 0) -> tuple[int, int]:
+        cells = replica.machine.lines.read_cells(counter, interval + offset, interval + offset + 1)
+        return cells[["limit_kw", "booked_kw"]].item()
+
+    assert read_cell(north, INTERFACE_COUNTER) == (500_000, 100_000)
+    assert read_cell(south, compute_counter("hall")) == (600_000, 200_000)
+    limits_kw = [read_cell(south, 1, offset)[0] for offset in (23, 24, 35, 36)]
+    assert limits_kw == [400_000, 123_000, 123_000, 400_000]
+    assert settle_sinks(south, caller_index=1, start=interval) == {
+        (0, interval // 288, 42_500): 200_000 * 3 * INTERVAL_SECONDS * 1000
+    }
 
 
 @pytest.mark.parametrize("region_index", range(2))

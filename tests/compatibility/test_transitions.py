@@ -14,20 +14,23 @@ from cerise.reservations.state import entry_codec
 from cerise.reservations.state.entry_codec import decode_batch
 from cerise.reservations.state.snapshots import restore_machine
 from cerise.reservations.state.state_machine import StateMachine
-from tests.compatibility.generate_transitions import RESPONSE_FIELDS
+from tests.compatibility.generate_transitions import LINES, RESPONSE_FIELDS
 from tests.reservations.exports import read_export
 from tests.reservations.support import MemoryStorage
 
 RECORDING_PATHS = sorted(Path(__file__).parent.glob("transitions-*.msgpack.xz"))
+DIRECTION_COUNT = 2 * len(LINES)
 
 
 def sum_revoked_kw(machine):
     """Return the unacknowledged power of all intervals, which must be that of the rows."""
     rows = join_rows(list(machine.store.create_view(machine.select_retained()).iterate_pages()))
-    rows = rows[
-        (rows["flags"] & Flag.UNACKNOWLEDGED != 0) & (rows["destination"] != machine.region)
-    ]
-    revoked_kw = machine.lines.ledger.cells["revoked_kw"].sum()
+    is_holding = rows["flags"] & (Flag.UNACKNOWLEDGED | Flag.ATTESTED) == Flag.UNACKNOWLEDGED
+    rows = rows[is_holding & (rows["destination"] != machine.region)]
+    ledger = machine.lines.ledger
+    # Interfaces and sinks count the same shifts again.
+    directions = [each for each in machine.lines.initial_limits_kw if each < DIRECTION_COUNT]
+    revoked_kw = ledger.cells["revoked_kw"][ledger.owned_indexes[directions]].sum()
     # A replaced shift shares its capacity with its replacement.
     if not rows["paired_id_high"].any():
         assert revoked_kw == rows["power_kw"] @ rows["interval_count"]
@@ -53,8 +56,9 @@ def test_replay_gives_the_same_messages_answers_and_settlement(path):
     replay_recording(path, apply_with_python)
 
 
-def test_apply_stage_gives_the_results_of_release_0_4_0():
-    path = Path(__file__).with_name("transitions-0.4.0.msgpack.xz")
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+def test_apply_stage_gives_the_results_of_the_release(release):
+    path = Path(__file__).with_name(f"transitions-{release}.msgpack.xz")
 
     assert replay_recording(path, apply_with_stage) > 1000
 
