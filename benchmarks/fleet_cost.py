@@ -101,7 +101,8 @@ def measure_daemon(
             process_ids = [process.pid] + [
                 int(each) for each in children.split() if _is_worker(int(each), process.pid)
             ]
-            first_start = (time.time() + 100) // 300 * 300 + 300
+            # The single runs have decided the interval after `start_time`.
+            first_start = max(start_time + 300, time.time() + 100) // 300 * 300 + 300
             for start in first_start + 300 * np.arange(interval_count):
                 time.sleep(max(start - 95 - time.time(), 0))
                 monitor = ResourceMonitor(dict.fromkeys(process_ids, "fleet"))
