@@ -20,7 +20,7 @@ One run each, in processor time on a busy machine:
 | 1,000, two plans | No minimums | | | 0 | 12.2; 12.6 |
 | 1,000, two plans | **Single runs** | | | 8 | 3.8; 3.9 |
 
-The program is used up to 500 switching variables. To stay below that it switches in blocks of up to an hour, aligned with the clock. Its 2 s block the daemon's event loop, as a large linear program does.
+The program is used up to 500 switching variables. To stay below that it switches in blocks of up to an hour, aligned with the clock. Its 2 s once blocked the daemon's event loop, and now run [in a thread](fleets.md#solves-off-the-event-loop).
 In 60 random cases of four jobs it was within 2% of an optimum that enumerates every job's on and off patterns.
 
 Only considered:

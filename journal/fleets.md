@@ -25,7 +25,7 @@ Two rules are new:
 - A paused stream holds its input (8 MiB for a connection), since pausing the socket would stop all sites for one site's rate limit.
 - The sites' links time out one by one, and each successor would have kept a dead connection open. A new stream replaces a connection that has owed a reply for 8 s.
 
-## One process
+## One process, the first design
 
 `python -m benchmarks.fleet_cost`: 650 data centers, each with a job that it moves to a cheaper region, on a two-region cluster. Everything shared two
 cores of a machine with a load average of 65 to 100, so the times are upper bounds.
@@ -43,3 +43,55 @@ at the cost of a proxy and four connections. That was only considered: four flee
 
 Instead the sites decide 40 ms apart, so the first of 650 decides 26 s earlier than a lone daemon would. All at once, each request's answer would wait behind
 hundreds of plans, beyond its timeout of 2 s. An early decision is safe, because the daemon confirms its shifts again before their load starts.
+
+## Four workers
+
+The figures above mix the start with a decision. Taken apart, with 200 running sites, a decision cost 25 ms of CPU but 45 ms of the event loop's time. My guess of a flat
+profile was wrong for the elapsed time: under the profiler, uvloop's fork for `apply_command` blocked for 11 ms, and ten fsyncs for 6 ms. Two intervals each, at a load average above 100:
+
+| Change, in this order | CPU for a decision, ms | Elapsed, ms | Idle cores |
+| --- | --- | --- | --- |
+| Before | 26, 25 | 48, 42 | 0.18 to 0.25 |
+| `Popen`, which uses vfork | 20, 22 | 30, 37 | 0.26 |
+| Polls that read the commitments' times, and build no setpoints | 19, 18 | 40, 37 | 0.13 |
+
+That leaves 12 s of CPU for 650 sites, so one interpreter cannot meet the target.
+
+| Option | Assessment |
+| --- | --- |
+| Trim forecasts and SQLite, and sync files in threads | Only considered. It might just reach 10 s for sites with one job, and every save would become a point of interleaving |
+| One event loop, and plans in a process pool | Only considered. Forecasts and plans are under half of a decision |
+| **Forked workers, by site number modulo their count** | Chosen. A worker is the former fleet, with its own connection. The parent holds the lock and forwards the API |
+
+`python -m benchmarks.fleet_cost`, with the cluster on the same four cores, at a load average of 60 to 140. The versions ran one after the other, since an interval takes 5 minutes:
+
+| Measure | 260d059f | Four workers |
+| --- | --- | --- |
+| From an interval's first decision to its last, s | 31.4, 36.3, 32.0 | 7.6, 8.9, 8.6 |
+| The last decision's lead, of 15 s | 9.2, 4.2, 8.7 | 13.8, 12.5, 12.7 |
+| `--once`, s | 42.9, 47.6, 43.6 | 8.2, 7.8, 8.5 |
+| Resident memory, MiB | 272 | 714, or 240 with shared pages divided |
+| Idle cores | 0.8 | 0.5 |
+
+Tests shared the cores during the first two old intervals. The spacing alone accounts for 26 s and 6.5 s. While a second fleet solved integer programs on the same cores, `--once` took 78, 14 and 11 s, and 43 sites of the first run stayed at home.
+
+The first version lost the workers' logs, because the log thread does not survive a fork. No test read them; a walk through the commands found it.
+
+## Solves off the event loop
+
+HiGHS releases the GIL in SciPy 1.15 and 1.17, so a thread suffices. The difficulty is that a revocation, a limit or the equipment's answer changes the site's state meanwhile.
+
+| Option | Assessment |
+| --- | --- |
+| Lock the site during a solve | Only considered. Every callback would have to wait, the site's own revocations too |
+| Solve on a copy, and adopt the copy | Only considered. A field that the adoption forgets is a wrong answer |
+| **Solve on a copy, then repeat the change on the loop and reuse results with equal inputs** | Chosen. After three changes in a row it solves on the loop |
+
+| Vans with minimum powers, three seeds | Longest pause of the loop before, s | After |
+| --- | --- | --- |
+| 8 | 2.06, 2.07, 0.37 | 0.013, 0.014, 0.013 |
+| 200 | 0.68, 0.66, 0.64 | 0.031, 0.032, 0.038 |
+
+All six plans cost the same as before. With 200 vans a decision took 1.2 s instead of 0.7, beside a probe that competed for the GIL.
+A worker has one solver thread, since the timeout is in elapsed time and concurrent solves would find worse plans. So its slow sites decide 2.5 s apart.
+An admission that is repeated after a progress report, a late `apply_command` or a lowered cap still runs on the loop. It needs the program only if no single run fits.
