@@ -95,3 +95,6 @@ HiGHS releases the GIL in SciPy 1.15 and 1.17, so a thread suffices. The difficu
 All six plans cost the same as before. With 200 vans a decision took 1.2 s instead of 0.7, beside a probe that competed for the GIL.
 A worker has one solver thread, since the timeout is in elapsed time and concurrent solves would find worse plans. So its slow sites decide 2.5 s apart.
 An admission that is repeated after a progress report, a late `apply_command` or a lowered cap still runs on the loop. It needs the program only if no single run fits.
+
+With 100 depots of eight vans, an interval took 73 and 69 s, and the last decision was 1.1 and 5.3 s before its start, in 941 MiB. The first run shared its cores with another fleet, and the second ran at a load
+average of 190. A plan then took 2.9 s, so the delay grows with each site, and the manual allows only the 25 for each worker that were measured. A spacing of 3.5 s should allow 70, but was not tried.
