@@ -3,6 +3,17 @@
 The manual of 0.5.0 has only figures of that release. These were in it before, and were measured again on another machine or not at all.
 Unless a section says otherwise, they are of 0.3.0 or earlier. [The measurements of 0.3.0](measurements-0.3.0.md) has those of load shifts.
 
+The new runs had one core of a busy Intel Xeon machine, and take about twice as long as these. Release 0.4.0 ran there too, to tell the machine from the code:
+
+| On that core | 0.4.0 | f1ffda01 |
+| --- | --- | --- |
+| Import of the wide CSV file | 27.4 s | 26.1, 25.8, 24.8 s |
+| Plan of a battery; of 200 vehicles | 127; 686 ms | 135; 726 ms and 131; 698 ms |
+| An operator's private update | 377 ms | 970 to 1,080 ms, since it is [padded](sample-independent-training.md) |
+
+Scoring one seed of the policy took an hour, so only seed 0 was repeated. `benchmarks/second_restart.py` saturated that core with its 30 servers: a replica took 46 to 51 s to start,
+and the region accepted a shift 6 to 12 s later, in four trials. That says nothing about a machine with enough cores.
+
 ## Cryptography
 
 One round of 14 operators on one core of an AMD EPYC machine, with the `secure` parameters, Python

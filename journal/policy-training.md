@@ -74,7 +74,7 @@ but loses 2.1 in Australia's, and loses 1.9 on Australia's December to February 
 
 The first test run, seed 0 on European summer prices, met every goal: +6.6 federated, +5.6 private,
 +5.1 for the newcomer. Two more seeds and a second season showed that it was the best case, and the
-means miss the goals (docs/performance/policy.md). The networks and the task were not changed after that
+means miss the goals. The networks and the task were not changed after that
 run; the evaluation's default went from 288 to 96 rounds to save time.
 
 In the winter test the meter network gains nothing. It was trained on March to October and had seen

@@ -128,7 +128,7 @@ share of the saving from picking the 6 cheapest of 24 hours, refitted weekly, wi
 
 ## Outcome on the test span
 
-The blend meets every goal ([docs/performance/policy.md](../docs/performance/policy.md)). Unblended,
+The blend meets every goal ([the scores](earlier-figures.md#scores)). Unblended,
 the private model lost to a site alone in one of three seeds under the demand charge, 61.1 to 62.4.
 The surprise was that 30 meters without noise beat 410 with it: the head is small, and needs little
 data.

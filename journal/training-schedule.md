@@ -57,7 +57,7 @@ Decay gains at most 0.006 and costs up to 0.016 in a slow rollout, whose first s
 toward k. A constant step also leaves the model's bytes the same on both releases during an upgrade.
 
 ## Outcome
-[The results](../docs/performance/policy.md#however-sites-join) meet the goal in every listed way and seed. Three
+[The results](earlier-figures.md#however-sites-join) meet the goal in every listed way and seed. Three
 things are weaker than hoped:
 
 - After household loads were added to every site, the model beat the frozen one by only 0.002 to 0.007, and
