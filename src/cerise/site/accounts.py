@@ -227,7 +227,8 @@ class Accounts:
         return energies_kwh
 
     def _iterate_pending(self, start: float) -> Iterator[tuple[Commitment, float]]:
-        return _iterate_hours(self._state.commitments, max(start, self._state.accounted_until))
+        """Include settled time after `start`, or a plan from `start` would use it twice."""
+        return _iterate_hours(self._state.commitments, start)
 
     def _compute_pending_charge(self, start: float) -> float:
         if (bank := self._bank) is None:

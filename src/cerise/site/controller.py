@@ -41,6 +41,8 @@ from cerise.site.workload import Schedule, Workload, sum_by_name
 
 SHIFT_TIMEOUT_SECONDS = 2.0
 DECISION_LEAD_SECONDS = 15.0
+# A confirmation waits this long for the planning lock, which covers the site's own requests.
+_LOCK_TIMEOUT_SECONDS = 4.0
 _MAX_INTERVAL_SECONDS = 3600
 _logger = structlog.get_logger(__name__)
 
@@ -431,8 +433,18 @@ class Site:
 
     async def confirm_shifts(self) -> None:
         """Look up the site's shifts, and bring the load of any that is not accepted home."""
-        async with self._planning_lock:
+        try:
+            async with asyncio.timeout(_LOCK_TIMEOUT_SECONDS):
+                await self._planning_lock.acquire()
+        except TimeoutError:
+            # The holder may wait for the solver thread until after the load has started.
+            await self._synchronizer.verify_used_shifts()
+            self._tasks.start_task(self._synchronizer.publish_setpoints())
+            return
+        try:
             await self._requester.confirm_bookings()
+        finally:
+            self._planning_lock.release()
         self.start_synchronization()
 
     async def poll_running_shifts(self) -> None:
@@ -520,7 +532,12 @@ class Site:
             await self._reconcile_bookings(finds_orphans=self._synchronizer.schedule is None)
         else:
             await self._requester.confirm_bookings()
+        confirmation_time = self._get_time()
         selection, schedule = await self._negotiator.negotiate_plan(start, [])
+        is_outdated = self._get_time() > confirmation_time + SHIFT_TIMEOUT_SECONDS
+        if is_outdated and self._bookings.has_accepted_shifts:
+            # The plan may have waited for the solver thread, and its load may start at once.
+            await self._requester.confirm_bookings()
         self._synchronizer.schedule = schedule
         self._accounts.replace_commitments(
             [

@@ -174,6 +174,7 @@ class SiteDaemon:
             tasks += [
                 self._watch_inputs(),
                 self._maintain_shifts(),
+                self._confirm_unstarted_shifts(),
                 self._poll_shifts(),
                 self._list_changed_shifts(),
             ]
@@ -358,8 +359,6 @@ class SiteDaemon:
         The listing has a random phase, so that the sites of a region do not all list at once.
         It is repeated after a reconnection, because an acknowledged revocation is not pushed.
         A failed listing is repeated soon, or the next decisions of many sites would list at once.
-        After a disconnection it fails, which keeps decided remote load from starting.
-        A decision may be early, so its shifts are confirmed again shortly before their load starts.
         """
         site, step = self.site, self.settings.interval_seconds
         phase_seconds = random.uniform(0.1, 0.8) * step
@@ -378,22 +377,34 @@ class SiteDaemon:
                     _LISTING_RETRY_SECONDS / 2, _MAX_LISTING_RETRY_SECONDS
                 )
                 failure_retry_time = time.monotonic() + delay_seconds
-            is_link_changed = is_connected != was_connected and (
-                site.has_shifts if is_connected else self._has_unstarted_remote_load()
-            )
+            has_reconnected = is_connected and not was_connected and site.has_shifts
             was_connected = is_connected
             is_periodic = (now - phase_seconds) // step > (previous - phase_seconds) // step
             is_retry_due = time.monotonic() >= min(retry_time, failure_retry_time)
-            if is_periodic or is_link_changed or is_retry_due:
+            if is_periodic or has_reconnected or is_retry_due:
                 await site.reconcile_shifts()
                 retry_time = failure_retry_time = math.inf
-            elif site.starts_remote_load(
-                previous + DECISION_LEAD_SECONDS, now + DECISION_LEAD_SECONDS
-            ):
-                await site.confirm_shifts()
             elif site.ends_setpoint(previous, now):
                 site.start_synchronization()
             previous = now
+
+    async def _confirm_unstarted_shifts(self) -> None:
+        """Confirm decided remote load shortly before it starts, and after a disconnection.
+
+        It has its own task, because a listing waits for the running plan.
+        """
+        site, was_connected = self.site, True
+        previous = site.clock.get_time_seconds()
+        while True:
+            await asyncio.sleep(_POLL_SECONDS)
+            now, is_connected = site.clock.get_time_seconds(), site.is_gateway_connected
+            if (
+                was_connected and not is_connected and self._has_unstarted_remote_load()
+            ) or site.starts_remote_load(
+                previous + DECISION_LEAD_SECONDS, now + DECISION_LEAD_SECONDS
+            ):
+                await site.confirm_shifts()
+            previous, was_connected = now, is_connected
 
     async def _poll_shifts(self) -> None:
         await asyncio.sleep(random.uniform(0, _SHIFT_POLL_SECONDS))

@@ -53,7 +53,7 @@ class Synchronizer:
             self._record_application,
             self._record_failure,
             unknown_until=state.unknown_until,
-            before_retry=self._verify_used_shifts,
+            before_retry=self.verify_used_shifts,
         )
         self.admissions = Admissions(state, workload, self.equipment, clock)
         self.requester = create_requester(self.equipment)
@@ -113,10 +113,10 @@ class Synchronizer:
                 while not (publication.done() or self._state.failing_since is not None):
                     await asyncio.wait([publication], timeout=FAST_APPLY_SECONDS)
 
-    async def _verify_used_shifts(self) -> None:
-        """Keep a retry from starting load under a shift that has ended since the decision.
+    async def verify_used_shifts(self) -> None:
+        """Keep the next setpoints from using a shift that has ended since the decision.
 
-        It takes no `planning_lock`, whose holder may be waiting for the equipment.
+        It takes no `planning_lock`, whose holder may be waiting for the equipment or the solver.
         """
         shift_ids = self._timeline.list_used_shift_ids()
         await asyncio.gather(*map(self.requester.verify_booking, shift_ids))
