@@ -40,6 +40,8 @@ EXPECTED_OUTPUT_BY_PAGES = {
         '"status":"cancelled"',
     ],
     ("docs/deployment.md",): ["status  accepted", '"status":"accepted"'],
+    # 32 operators, five aggregators, and each region's three replicas and two gateways.
+    ("docs/topology.md",): ["with 47 nodes"],
     ("docs/data-import.md", "docs/privacy.md"): ["[166. 156.]", "epsilon"],
     ("docs/site-api.md",): ['"added_count":1', '"region":"south","power_kw":2000', "site-8"],
     ("docs/fleets.md",): ["site 2  ", "Decided for 3 sites", "['accepted', 'accepted']"],
