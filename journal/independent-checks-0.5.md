@@ -125,3 +125,30 @@ The deleted fallback needed other regions too. And the security page had lost th
 The deleted tests of `KeyTrust` concerned only the fallback. The deleted health test protected something real: while no region has most of its replicas, a new process of 0.4.0 could call `get_health`, and now gets `UnavailableError`. The changelog names that break.
 
 **Left as it is.** A client with a revoked token cannot fetch a newer manifest. At a promoted standby it is therefore rejected with `no_gateway`, and not told of the revocation.
+
+## The solver thread, a saturated leader and the fleet's checker
+Another model, which had written none of this code, read these at ea6451a4. `tests/site/test_slow_plans.py` reproduces each finding, and failed before its fix.
+
+| Finding | Fix |
+| --- | --- |
+| **Remote load started unconfirmed, also at a disconnected site.** A plan holds the planning lock while it waits for the solver thread, which a worker's slow sites share. The confirmation 15 s before the start waited for that lock | It has its own task, and after 4 s looks the shifts up without the lock. Doing so at once would take the site's own replacement for a lost shift |
+| **A late plan used a confirmation from before its wait,** and its load could start at once | A plan that took over 2 s confirms again |
+| **Time counted twice.** A call of `apply_command` that ends during a solve settles time after the plan's start. That energy counted as delivered, and the time as available. With 60 s, an admitted job got 59 of 60 kWh, and a job that did not fit was admitted | The work that remains at a plan's start includes all decided energy after it |
+
+**Only read, and left as it is.**
+- A limit is tested against the jobs from the time of its request, but applies only after its solves. A job without spare time can stay admitted and lack the energy of that wait.
+- A change to all 25 slow sites of a worker queues about a minute of solves, and a decision that is due meanwhile waits behind them. A decision with refused shifts can need four solves, but the spacing covers one.
+
+**Read, with no finding.**
+- The key of a reused result has every field that an admission or a plan reads. A job, progress report, limit or revocation during a solve causes a further plan, and a revocation's acknowledgement takes no planning lock.
+- Workers that renew together each store a valid successor, and then adopt the file's. They install manifests under a lock.
+- A leader drains only after a step that applied an entry, so it cannot stop proposing for good. It sends after a stall under the same condition as before, and `create_stages` compiles that kernel.
+- `line attest INTERFACE` sends ordinary attestations of lines, and the server authorizes each.
+- The second look for a leader in `region recover` can only prevent a recovery. A new group that has committed and is between two leaders is still recovered again.
+
+| Changed test or checker | As strict? |
+| --- | --- |
+| `test_fleet.py`, `test_token_renewal.py`, `test_equipment.py` and `test_pacing.py` | Yes. They keep every assertion |
+| `job_late` excuses a second for each change of power, instead of 3 s | Stricter for one run, and weaker from four full changes on. The manual did not allow it, and now says so. It also counts changes at a planned second, which have no such error |
+| `job_late` excuses the setpoints of a call that outlived its daemon | Weaker, but that is downtime. As before, it also excuses any time without a setpoint, even with no fault, so it cannot find a late decision |
+| `ledger_size` allows two sizes in a run with an upgrade | The same in other runs. It does not tie a size to a release |
