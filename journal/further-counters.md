@@ -46,7 +46,7 @@ repeated prepare or without rule 5, so each got a test. The existing test of a t
 | Applying requests that use neither, in ns for each record | 160 before and 154 after interfaces; 150 before and 152 after sinks |
 
 The costs are medians of five alternating processes. Each replayed the same entries four times, and summed each entry's least CPU time. The processes spread from 134 to 193 ns,
-so a difference below 10% is invisible. [With the features](../docs/performance/shifts.md#interfaces-and-sinks), a record takes 10 to 15 ns more.
+so a difference below 10% is invisible. With the features, a record took 159 ns (sinks) and 164 (interfaces) instead of 149, in `benchmarks/apply_cost.py` at 800,000 requests a second.
 That is one more pass over the shift's cells, like a further line, and no further message or round trip. At the rated load it is below 0.1% of a core, so no speed work followed.
 The rated p99 needs an idle machine with 32 cores: `cerise bench shifts`, with and without `--sinks` and that topology.
 
