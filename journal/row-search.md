@@ -73,7 +73,7 @@ The second run shows no gain in late decisions: most came from a third region, w
 At five times the load, `benchmarks/leader_cost.py` had a quarter of a search in the cache misses of index pages, each of which awaits the one before. The search now prefetches the whole page.
 With ten minutes of files at the full rate and 50 rows in an entry, alternating runs took 6.0 and 5.8 µs for a row instead of 6.5 and 6.2. By calculation that is 2% of a leader's loop at that load.
 
-The rest is flat: a third is Linux's copy of the row's page, and unpacking the row, the page's checksum and the table of recent reads each take under a tenth.
+The rest is flat: a third is Linux's copy of the row's page, and unpacking the row, the page's checksum and the table of recent reads each take at most about a tenth.
 Only considered: not recording the loop's own reads in that table, and searching an entry's rows on several threads at once, for which the loop would have to wait.
 
 ## Beyond the page cache, and a new leader

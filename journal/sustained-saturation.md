@@ -38,8 +38,8 @@ A fifth pair is not comparable, since the host withheld 17 of the machine's 32 c
 **So commits and iterations are shorter, and a gain in throughput or in late answers is not shown:** the other four cores and the disk were shared, and equal runs differed by a factor of two.
 
 **Wrong guesses**
-- That the loop waits for the sender thread. No sample showed that.
-- That the backlog rule was the main cause. The backlog was mostly of unread acknowledgements, which the commit index does not show.
+- That the loop waits for the sender thread. Its idle time, which includes that wait, was 1 to 4%.
+- That the backlog rule was the main cause. In the comparable runs at most 3 committed entries were unapplied. Unread acknowledgements do not show there.
 
 ## What remains
 - **Cancellations take what an overloaded leader has left.** They are a quarter of the requests, are rejected last, and need nearly all row searches. The throttled leader kept searching 13,000 to 17,000 rows a second
