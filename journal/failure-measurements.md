@@ -40,3 +40,8 @@ Two of about ten overloaded runs reported `hold_left`. The load generator had gi
 ## A leader's memory
 Release 0.4.0's leader grew by 51 MiB in 22 minutes at 1,000 requests a second. In a run of 26 minutes, a leader now grew by 90 MiB in the first 8, and then by about 0.7 MiB a minute; followers grew more slowly.
 In a second run, nine tenths of a leader's growth from about minute 7 to 11 was the first touch of existing mappings or a few new buffers, and the heap grew by 1 MiB. So it is probably bounded, but no run was long enough to show a plateau.
+
+A run of 32 minutes with two regions at 1,000 requests a second also sampled the address space and `mallinfo2`. From minute 8 to 21, the heap had 344 to 347 MiB and did not grow, and no replica mapped more than 8 MiB without a change of its role.
+A leader's resident memory still grew by 1.5 MiB a minute, and a follower's by none, so that is the first touch of the leader's fixed arrays, which map 280 MiB. The heap's used part grew by 0.2 MiB a minute on leaders and followers alike.
+By calculation that is about what the Bloom filters of unmerged files take, which [are bounded](row-search.md). The host then stalled the machine, and the elections added 40 to 110 MiB.
+The arrays of an ended term stayed mapped for minutes, but were freed. **A plateau has still not been observed.**

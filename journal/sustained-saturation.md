@@ -35,7 +35,18 @@ All three, with the other region's leader at 0.25 cores, in alternating runs of 
 | Reservations neither decided nor rejected in time, a second | 835, 1,062, 4,314, 1,014 | 1,410, 345, 3,800, 8,307 |
 
 A fifth pair is not comparable, since the host withheld 17 of the machine's 32 cores from its first run. That one had the whole failure: commits of 386 ms, a backlog of 8 entries and an iteration of 1,044 ms.
-**So commits and iterations are shorter, and a gain in throughput or in late answers is not shown:** the other four cores and the disk were shared, and equal runs differed by a factor of two.
+So commits and iterations are shorter. These runs show no gain in throughput or in late answers: the other four cores and the disk were shared, and equal runs differed by a factor of two.
+
+On a dedicated 32-core machine, c8f04f85 alternated with its parent, for 10 s each. Runs marked * were disturbed.
+
+| Load | Measure | Before | After |
+| --- | --- | --- | --- |
+| `--rate 1000000 --batch-size 500 --sites 1200` | Decided, 1,000 a second | 789*, 792, 784 | 777*, **852, 847** |
+| | Acceptance p99, ms | 209*, 353, 397 | 188*, **156, 149** |
+| `--rate 150000 --burst 4` | Timely in the burst, 1,000 a second | 340*, 323*, 361 | 128*, 333, 345 |
+| | No response within 200 ms, of all requests | 9%*, 10%*, 10% | 50%*, 10%, 13% |
+
+**Batches gain 8%, and the burst of single requests nothing.** There the generators are the limit: the p99 of their lag was 0.2 to 0.4 s, and 2.2 s in the worst run.
 
 **Wrong guesses**
 - That the loop waits for the sender thread. Its idle time, which includes that wait, was 1 to 4%.
