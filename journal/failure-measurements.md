@@ -44,4 +44,4 @@ In a second run, nine tenths of a leader's growth from about minute 7 to 11 was 
 A run of 32 minutes with two regions at 1,000 requests a second also sampled the address space and `mallinfo2`. From minute 8 to 21, the heap had 344 to 347 MiB and did not grow, and no replica mapped more than 8 MiB without a change of its role.
 A leader's resident memory still grew by 1.5 MiB a minute, and a follower's by none, so that is the first touch of the leader's fixed arrays, which map 280 MiB. The heap's used part grew by 0.2 MiB a minute on leaders and followers alike.
 By calculation that is about what the Bloom filters of unmerged files take, which [are bounded](row-search.md). The host then stalled the machine, and the elections added 40 to 110 MiB.
-The arrays of an ended term stayed mapped for minutes, but were freed. **A plateau has still not been observed.**
+The arrays of an ended term stayed mapped for minutes, but were freed. At the rated load on [separate machines](separate-machines-0.5.0.md#three-gateways-in-a-region), the busiest leader had 738, 784, 807, 817 and 820 MiB after 1, 5, 9, 13 and 15 minutes. **So the growth slows, but no plateau has been observed.**

@@ -72,3 +72,40 @@ Its followers ran 0.35 to 0.39, so more than half of its loop is work that only 
 ## Three gateways in a region
 The manual's layout has run only on the noisiest hosts, for 450 s. The question, which one machine cannot answer for the reasons above: do its 18 machines keep the deadline for 15 minutes,
 and when the busiest leader's machine goes silent on an aged store, compared with the floor on the same machines? It needs those 18, and one load machine for each of the floor's six generators.
+
+The code was 6f8d512d, on Zen 5 cores. One load of 1,090 s had no fault for 900 s, and then four silent machines, 45 s apart. No shard had a violation, and none of the 9,216 summed totals differed.
+
+**The machines were selected.** In a first run of the floor, four lost 0.6 to 2.0 cores, and 0.18% of its requests were late. Those four were replaced before the product ran. It was disturbed all the same:
+two load machines lost 0.7 cores on average, and a server of south 0.6. So was the floor's second run, in which two of its followers' machines lost 0.9 and 1.5, and a load machine 0.5.
+
+| Run | Seconds | p50; p99; p99.9, ms | Late | Server cores |
+| --- | --- | --- | --- | --- |
+| The product | 900 | 49; 101; 152 | 3,853 of 22.5 million | 7.4 |
+| The floor, afterwards | 270 | 48; 82; 110 | None of 6.7 million | 5.6 |
+
+That is a twentieth of the share with two gateways, but the hosts were quieter too, so it is not the third gateway's gain. No leader changed in the 15 minutes, and the busiest loop ran 0.50 of the time.
+The late requests fell in 33 seconds, and five of the minutes had at most five. The whole load had 1,532 refusals with `timeout`, about 700 of them before the faults, and 135 with `region_unreachable`, whose time was not recorded.
+
+| Seconds of the 15 minutes, give or take one, in which | Seconds | Late |
+| --- | --- | --- |
+| A load machine lost over one core | 621 | 3,820 |
+| Otherwise, a server lost over two | 100 | 27 |
+| Otherwise, a server lost over one | 131 | 6 |
+| No machine lost over one | 48 | 0 |
+
+The first row has 69% of the seconds, so it proves less than it seems. In the largest episodes, a load machine or a leader's machine mostly lost about two cores. But in the two with most timeouts, no machine of the affected regions lost one:
+south and east did not hear each other for over 0.1 s, and a commit of coast took 49 ms. Neither was traced.
+
+| Silent leader | Silence; election; until it served, ms | Late; `timeout`, within 3 s | The same within 25 s |
+| --- | --- | --- | --- |
+| Central, the busiest | 38; 8; 15 | 544; 722 | 544; 735 |
+| South, the source of most requests | 28; 14; 21 | 98; 1 | 98; 6 |
+| Central | 25; 6; 14 | 0; 1 | 48; 49 |
+| South | 37; 10; not logged | 213; 9 | 230; 126 |
+
+These counts of `timeout` include lookups and cancellations of shifts that had been refused so, about 0.6 a second. An average 25 s without a fault had 107 late. No restart of an old leader caused a burst, and no successor was saturated.
+
+**The fault is not instantaneous.** Installing the partition took 0.2 s. In the first trial, the old leader still committed an entry about 60 ms after the other regions had last heard it, so its followers had no reason to elect, and those regions timed out.
+The fourth has the same sign between south and north. So these trials are partly short partial partitions, which an election timeout cannot see. How many of the late requests that explains is not known.
+
+Ten times the load was not run again: [the fix for saturated leaders](sustained-saturation.md) gains 8% in batches, and 28% of that load had been rejected.
