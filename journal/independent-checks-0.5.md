@@ -134,9 +134,10 @@ Another model, which had written none of this code, read these at ea6451a4. `tes
 | **Remote load started unconfirmed, also at a disconnected site.** A plan holds the planning lock while it waits for the solver thread, which a worker's slow sites share. The confirmation 15 s before the start waited for that lock | It has its own task, and after 4 s looks the shifts up without the lock. Doing so at once would take the site's own replacement for a lost shift |
 | **A late plan used a confirmation from before its wait,** and its load could start at once | A plan that took over 2 s confirms again |
 | **Time counted twice.** A call of `apply_command` that ends during a solve settles time after the plan's start. That energy counted as delivered, and the time as available. With 60 s, an admitted job got 59 of 60 kWh, and a job that did not fit was admitted | The work that remains at a plan's start includes all decided energy after it |
+| **An admission ignored the wait for its solves** (reproduced by a third model, like the next). After 50 s, a job lacked 10 of 500 kWh under a new limit. So did a posted job that moved another one forward, or that waited 110 s | A limit makes all admissions provisional, and a plan that is over 5 s late repeats them. A shorter wait is still ignored, like a fast `apply_command`: after 4 s, a job with 1 s to spare lacked 3 of 239 kWh |
+| **The lookup without the lock covered only the shifts in use.** At a disconnected site, their load moved to a shift that the waiting plan had just booked | It covers every accepted shift. It can only withdraw an acceptance, so it cannot undo a revocation |
 
 **Only read, and left as it is.**
-- A limit is tested against the jobs from the time of its request, but applies only after its solves. A job without spare time can stay admitted and lack the energy of that wait.
 - A change to all 25 slow sites of a worker queues about a minute of solves, and a decision that is due meanwhile waits behind them. A decision with refused shifts can need four solves, but the spacing covers one.
 
 **Read, with no finding.**

@@ -18,13 +18,15 @@ def _list_job_ids(commitments: Iterable[Commitment]) -> set[int]:
 
 @dataclass
 class _ProvisionalAdmission:
-    """An admission that a slow `apply_setpoints` would invalidate."""
+    """An admission that a slow plan or `apply_setpoints` would invalidate."""
 
     time_seconds: float
     # The calls that started before the job was planned, or None until it is.
     earlier_attempt_count: int | None = None
     # Whether any call has ended late since the admission.
     is_late: bool = False
+    # Whether its first plan was late, which may also have delayed the load of other jobs.
+    is_plan_late: bool = False
 
 
 class Admissions:
@@ -85,6 +87,13 @@ class Admissions:
                 self.provisional[progress.job_id] = _ProvisionalAdmission(now)
         return reasons
 
+    def record_limit_change(self, time_seconds: float) -> None:
+        """Make all admissions provisional, because they were repeated from `time_seconds`."""
+        self.catch_up_start = 0
+        for progress in self._state.jobs:
+            if progress.is_admitted and progress.is_active:
+                self.provisional[progress.job_id] = _ProvisionalAdmission(time_seconds)
+
     def take_plan_start(self, start: int) -> int:
         """Return until when a revision from `start` keeps the setpoints, for a slow call."""
         plan_start, self.catch_up_start = self.catch_up_start, 0
@@ -97,16 +106,17 @@ class Admissions:
         if not self.provisional or self._equipment.is_current:
             self.provisional = {}
             return
-        exposed = self._state.commitments
+        exposed, now = self._state.commitments, self._get_time()
         if schedule.can_absorb_delay(schedule.start, 2 * APPLY_TIMEOUT_SECONDS):
             # The plan says nothing about the load that was decided before its start.
-            now = self._get_time()
             exposed = [each for each in exposed if now < each.end and each.start < schedule.start]
-        job_ids = self.provisional.keys() & _list_job_ids(exposed)
-        self.provisional = {job_id: self.provisional[job_id] for job_id in job_ids}
-        for admission in self.provisional.values():
+        job_ids = _list_job_ids(exposed)
+        for job_id, admission in list(self.provisional.items()):
             if admission.earlier_attempt_count is None:
                 admission.earlier_attempt_count = self._equipment.attempt_count
+                admission.is_plan_late = now - admission.time_seconds > FAST_APPLY_SECONDS
+            if not (admission.is_plan_late or job_id in job_ids):
+                del self.provisional[job_id]
 
     def record_application(self, applied: list[Commitment], now: float, *, is_late: bool) -> None:
         """Repeat the provisional admissions of `applied` as if its delay had been known."""
@@ -116,11 +126,11 @@ class Admissions:
             admission.is_late |= is_late
             earlier_count = admission.earlier_attempt_count
             has_plan = earlier_count is not None and (attempt_count > earlier_count or is_current)
-            if not has_plan or job_id not in job_ids:
+            if not has_plan or not (admission.is_plan_late or job_id in job_ids):
                 continue
             del self.provisional[job_id]
             delay_seconds = now - admission.time_seconds
-            if admission.is_late and delay_seconds > FAST_APPLY_SECONDS:
+            if admission.is_plan_late or (admission.is_late and delay_seconds > FAST_APPLY_SECONDS):
                 delays_seconds[job_id] = delay_seconds
         if delays_seconds:
             # The call that makes up for the delay may take as long, or slightly longer. The present

@@ -285,7 +285,7 @@ class Site:
         self._accounts.settle_energy(start)
         async with self._workload.precompute_change(lambda x, _: x.set_limits(limits, start)):
             reasons = self._workload.set_limits(limits, start)
-        self._admissions.catch_up_start = 0
+        self._admissions.record_limit_change(start)
         save_state(self._state_path, self._state)
         return reasons
 
@@ -438,7 +438,7 @@ class Site:
                 await self._planning_lock.acquire()
         except TimeoutError:
             # The holder may wait for the solver thread until after the load has started.
-            await self._synchronizer.verify_used_shifts()
+            await self._synchronizer.verify_shifts()
             self._tasks.start_task(self._synchronizer.publish_setpoints())
             return
         try:

@@ -41,7 +41,6 @@ class Synchronizer:
         self._state = state
         self._accounts = workload.accounts
         self._bookings = bookings
-        self._timeline = timeline
         self._get_time = clock.get_time_seconds
         self._tasks = tasks
         self._save_state = save_state
@@ -53,7 +52,7 @@ class Synchronizer:
             self._record_application,
             self._record_failure,
             unknown_until=state.unknown_until,
-            before_retry=self.verify_used_shifts,
+            before_retry=self.verify_shifts,
         )
         self.admissions = Admissions(state, workload, self.equipment, clock)
         self.requester = create_requester(self.equipment)
@@ -113,12 +112,13 @@ class Synchronizer:
                 while not (publication.done() or self._state.failing_since is not None):
                     await asyncio.wait([publication], timeout=FAST_APPLY_SECONDS)
 
-    async def verify_used_shifts(self) -> None:
+    async def verify_shifts(self) -> None:
         """Keep the next setpoints from using a shift that has ended since the decision.
 
         It takes no `planning_lock`, whose holder may be waiting for the equipment or the solver.
+        Unused shifts are included, because they take over the load of an unconfirmed one.
         """
-        shift_ids = self._timeline.list_used_shift_ids()
+        shift_ids = [key for key, each in self._state.bookings.items() if each.status == "accepted"]
         await asyncio.gather(*map(self.requester.verify_booking, shift_ids))
 
     def _record_application(self, applied: list[Commitment]) -> None:
@@ -133,6 +133,7 @@ class Synchronizer:
         self._accounts.record_application(applied, now)
         if self.admissions.provisional:
             self.admissions.record_application(applied, now, is_late=is_late)
+            self.is_behind_plan |= self.admissions.catch_up_start > now
             self.changes.notify_waiters()
         self._save_state()
 

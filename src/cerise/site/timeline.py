@@ -1,7 +1,6 @@
 """Turns a site's commitments into setpoints, under its shifts. This module performs no I/O."""
 
 import itertools
-import math
 from datetime import UTC, datetime
 
 import msgspec
@@ -67,7 +66,7 @@ class Timeline:
             for _, group in itertools.groupby(commitments, lambda each: each.start // step)
         ]
 
-    def list_used_shift_ids(self, window_seconds: float = math.inf) -> set[str]:
+    def list_used_shift_ids(self, window_seconds: float) -> set[str]:
         """Return the shifts that the setpoints use within `window_seconds` from now."""
         now = self._clock.get_time_seconds()
         return {
