@@ -153,3 +153,33 @@ Another model, which had written none of this code, read these at ea6451a4. `tes
 | `job_late` excuses a second for each change of power, instead of 3 s | Stricter for one run, and weaker from four full changes on. The manual did not allow it, and now says so. It also counts changes at a planned second, which have no such error |
 | `job_late` excuses the setpoints of a call that outlived its daemon | Weaker, but that is downtime. As before, it also excuses any time without a setpoint, even with no fault, so it cannot find a late decision |
 | `ledger_size` allows two sizes in a run with an upgrade | The same in other runs. It does not tie a size to a release |
+
+## Upgrades and installation, as a user
+The same model followed the upgrade guide and the README, on three to five cores that other work shared.
+
+Each earlier release, in its own virtual environment, created three regions and ten training operators. It stored accepted, refused, cancelled, revoked and, from 0.2.0, partial and replaced shifts, as well as limits, a closure, a quota, a revoked token,
+history, models, a site and backups. Lookups, lines, exports, events and history were compared before the upgrade, before the activation and after it. The release's own command line, Python client and site then used the activated cluster.
+Finally its backups restored a replica, an operator and an aggregator, and a region that had lost every disk.
+
+| From, to 239a9ff1 | Result |
+| --- | --- |
+| 0.1.0, in a window | Equal, except that unacknowledged revocations count as held instead of booked, which a later release fixed |
+| 0.2.0, in a window | Equal |
+| 0.3.0, in a window, and by rolling through 0.4.0 | Equal |
+| 0.4.0, by rolling forward, back and forward | Equal |
+
+No spent privacy budget fell, also after the restore. A recovery from a backup of 0.3.0 or earlier restored every shift, but its line awaited `cerise line confirm`, which the command said.
+`policy budget` of 0.1.0 and 0.2.0 refuses the upgraded operator's ledger, and asks for an upgrade.
+
+| Rolling from 0.4.0 to e6d53492, with training and 400 requests a second | Result |
+| --- | --- |
+| Two regions, with the activation under load | 100,000 requests, no violation, none unresolved, 178 late, acceptance p99 118 ms, 43 published rounds |
+| Three regions, while a demo compiled and ran on the same cores | 108,000 requests, no violation, none unresolved, 30,668 late. The load ended before the activation |
+
+A first attempt, with six regions and full-size rounds on three cores, was stopped unfinished after ten minutes.
+
+| Installation | Result |
+| --- | --- |
+| The README's cluster commands in a fresh clone (239a9ff1) | All succeeded |
+| `make demo` in that clone | At first "no model was published in 300 s; free some CPU": about 40 other processes ran on its training cores. On other cores, at e6d53492, all five guarantees held, in 84 s with compiled kernels |
+| The demo from a wheel (239a9ff1), and from a `git+file://` URL (e6d53492) | All five held, in 376 s and 509 s, of which 205 s and about 300 s were compilation |
