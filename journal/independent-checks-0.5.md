@@ -182,4 +182,4 @@ A first attempt, with six regions and full-size rounds on three cores, was stopp
 | --- | --- |
 | The README's cluster commands in a fresh clone (239a9ff1) | All succeeded |
 | `make demo` in that clone | At first "no model was published in 300 s; free some CPU": about 40 other processes ran on its training cores. On other cores, at e6d53492, all five guarantees held, in 84 s with compiled kernels |
-| The demo from a wheel (239a9ff1), and from a `git+file://` URL (e6d53492) | All five held, in 376 s and 509 s, of which 205 s and about 300 s were compilation |
+| The demo from a wheel (239a9ff1), and from a `git+file://` URL (e6d53492) | All five held, in 376 s and 509 s, of which 205 s and 285 s were compilation |
