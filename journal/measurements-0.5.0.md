@@ -1,6 +1,6 @@
 # The runs behind the figures of 0.5.0
 
-Every run of the last series, each on an otherwise idle virtual machine with 32 AMD EPYC cores. Unless stated, a run is `cerise bench shifts` for 20 s at 25,000 requests a second. No run had a violation.
+Every run of the last series, each on an otherwise idle virtual machine with 32 AMD EPYC cores. Unless stated, a run is `cerise bench shifts` for 20 s at 25,000 requests a second. Only [one run](#single-requests) had violations.
 A run is disturbed (*) if the host withheld over 0.5 cores, and nothing else decides that. Each machine's memory was written once and its disk synced first.
 After the first series, each run also waited up to 30 s for a second of busy loops without steal time. [The manual](../docs/performance/shifts.md) has the alternating runs at the rated load.
 
@@ -23,6 +23,9 @@ The second run's minute 8 is unexplained, and the other two have nothing like it
 ## The rated load
 One further pair of f1ffda01 had a p99 of 41.9 ms on 6.44 cores, against the floor's 42.0 on 5.87. In the alternating runs of f82b1db4, the median p99 is 1.01 times the floor's, the cores 1.19 times, and the p99 with rounds 1.34 times.
 Steal time was at most 0.04 cores, except in the last two runs: 0.39 with sinks, and 1.56 with standbys, which were those of `central` and `south`. **So 0.39 cores may already add 12 ms to the p99,** although that run counts as undisturbed.
+
+On e6d53492, a further run with standbys had 42.2 ms, and 10 s of `--mix refused` 40.7, with 5.1 for refusals at the source. A run of 75 s had 42.5. In its last 30 to 60 s,
+`cerise_loop_longest_iteration_seconds` was at most 10.3 ms on a replica, about 6 on the median one, and 9.4 on a gateway. None of the three had a late decision.
 
 | 10 s of b6f3a63f, none late | Default | `--cold-cache` | `--flood unfit` | `plain` | `lookups` | `cancellations` |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -80,3 +83,19 @@ Alternating runs of 10 s, before and after [the fix of a saturated leader](susta
 | | Steal, cores | 0.71, 0.87, 0.02 | 0.65, 0.03, 0.06 |
 
 The fix gains 8% in batches, and halves their p99. It shows no gain in the burst.
+
+### Single requests
+On e6d53492. PostgreSQL 18.6 ran afterwards on that machine: 20,506 a second singly (p99 11 ms), and 362,702 in batches (p99 40 ms).
+
+| Options | Steal, cores | Decided, 1,000/s | Late; `timeout` | Busiest replica; gateway; generator, cores |
+| --- | --- | --- | --- | --- |
+| `--rate 300000 --duration 10` | 2.3* | 237 | 559,689; 1,273 | 0.75; 0.88; 0.95 |
+| | 1.6* | 237 | 704,963; 1,510 | 0.75; 0.94; 0.97 |
+| | 0.08 | 279 | 200,287, of which 187,237 rejected; 13 | 0.83; 1.03; 0.96 |
+| `--rate 250000 --duration 340` | 0.20 | 116 | 56,461,910 of 79,925,854; 1,450,739 | 1.09; 0.64; 0.98 |
+
+**The long run collapsed.** Its first 34 s had no late decision and a p99 of 117 ms, the next 34 s had 2.3 million, and then nearly all were late. There were two elections, and iterations of up to 99 ms.
+Of the late requests, 90% had left their generator late, whose lag was 136 s at p99. So the generators did not recover, and the run does not show whether the servers would have. What started it was not traced.
+
+**It had 1,092 `answer_status` violations,** and no other check failed. Their statuses were not kept. The suspect is the workload: the slowest decisions came 379 s after their scheduled time,
+when a shift's window can have passed, and the checker expects no `invalid`. That is not confirmed.
