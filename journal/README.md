@@ -197,6 +197,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Backups that leave the machine](backup-archives.md)
 - [The first compilation](compile-time.md)
 - [Independent checks of the rules of 0.5](independent-checks-0.5.md)
+- [An independent check of the promises about load shifts](promise-check-0.5.md)
 - [An independent check of training, sites and fleets](training-check-0.5.md)
 
 ## Bugs

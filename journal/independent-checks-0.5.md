@@ -76,6 +76,8 @@ within their powers, and those that no change touched kept their run times. The 
 | `check_replacements` | Weaker only for a run without a final listing whose generator left requests unresolved |
 | `export_changed`, and the simulator's `_may_get_no_vote` | The same without destination counters. With them, they excuse an undecided row and a lost `timeout`, because a no vote stores nothing. They do so wherever such a vote was possible. No acceptance is excused |
 
+Three of these checks were [tightened later](promise-check-0.5.md#tightened-checks).
+
 The new tests with real processes or timers passed twice at the lowest priority, the second time at a load average of 180. `test_equipment.py` depended on a solver timeout of four times its need, which it now extends.
 `test_process_line_owners.py` took 170 s there.
 
