@@ -17,7 +17,9 @@ from cerise.cluster.roles import TRAINING_ROLES
 from cerise.config.alliance import Role
 from cerise.errors import CeriseError
 from cerise.rounds.blocking import call_aggregators
+from cerise.rounds.certificates import ModelStatement, decode_certificate
 from cerise.rounds.schedule import create_schedule
+from cerise.rounds.signing import decode_statement
 
 OPERATOR_FAULTS = (
     "kill_nodes",
@@ -43,6 +45,15 @@ AGGREGATOR_FAULTS = (
     "fill_disks",
 )
 _STEPS = ("AddContribution", "AddEndorsement", "AddPartialDecryption", "AddCertification")
+
+
+def _read_model_round(data_directory: Path) -> int:
+    """Return the round of the model on an operator's disk, or -1."""
+    path = data_directory / "rounds" / "model.certificate.json"
+    if not path.exists():
+        return -1
+    payload = decode_certificate(path.read_bytes()).payload
+    return decode_statement(payload, ModelStatement).round_number
 
 
 class Faults:
@@ -218,7 +229,8 @@ class Faults:
         operators, aggregators = map(cluster.list_names, (Role.OPERATOR, Role.AGGREGATOR))
         cluster.wait_for_model(round_number, 60)
         cluster.kill_node(*paths)
-        cluster.write_note("rollback", first=round_number - 1, last=cluster.get_clock_round())
+        first_lost_round = max(_read_model_round(paths[name]) for name in operators) + 1
+        cluster.write_note("rollback", first=first_lost_round, last=cluster.get_clock_round())
         for name, path in paths.items():
             cluster.replace_disk(name, path)
         self._generator.shuffle(operators)
