@@ -91,4 +91,5 @@ Nobody else has reviewed these. Each was applied to the same record.
 - A key of 17 or 18 holders, more than 21 operators, a line owner with a node, custom trainers, checkpoints and forced recoveries of the aggregators.
 - Aggregators that send false messages. They only got old disks and wrong clocks.
 - The hardness of the lattice problems, the proofs, the accountant's epsilon and what the upload's time reveals.
+- A late decision: `job_late` excuses any time without a setpoint, also outside a fault.
 - Depots, battery banks, minimum run times, token renewal and clock faults in a fleet, and fleets of more than 16 sites.
