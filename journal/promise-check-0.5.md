@@ -49,13 +49,13 @@ No run lost an acceptance, overloaded a limit or settled a wrong total.
 | Find | Cause | Result |
 | --- | --- | --- |
 | Seed 31005: an upgraded replica did not repair a corrupt page from two replicas of 0.4.0 | The request's `Selection` had gained a field, and 0.4.0 refuses the longer array. A comparison of both releases' message types found no second case | Fixed in 0e8817cc |
-| Loss, `interrupted`: a repeated `region recover` signed three epochs in 6 s | It read the statuses before the new group's election and the disks after it, and so saw neither a leader nor a founder | Fixed in 239a9ff1: it asks for a leader again |
+| Loss, `interrupted`: a repeated `region recover` signed three epochs in 6 s | It read the statuses before the new group's election and the disks after it, and so saw neither a leader nor a founder | Fixed in 2b6d4ace: it asks for a leader again. By reading, a repetition between two leaders still starts another epoch |
 | Seed 31002: `export_changed` | The checker. A shift with a minimum power was cancelled before its vote arrived, and the recovery restored the participant's lower power. No export shows such a shift | The check now allows any power within its terms, and newly requires that it stays undecided |
-| Seed 31003: 4,753 cancellations that had found no shift were gone after a loss | They were from before the activation, which protects no earlier outcome | As documented. The campaign excuses exactly these |
+| Seed 31003: 4,753 cancellations that had found no shift were gone after a loss | They were from before the activation, which protects no earlier outcome | As documented. The first checker then ignores all such rows, and the second excuses only the lost ones |
 | Seed 31006: a recovery gave up after 30 s and changed nothing, as a replica did not answer | Probably starvation: the load average was 127, and nodes took 10 s to start. Not proved | The repeated command succeeded |
 | A smaller replacement is refused where a cap is exceeded | Intended, so that no site escapes a curtailment | The manual lacked it |
 | After a recovery, a refused line change is decided again | Only its region stores the refusal | The manual lacked it |
-| The repetition of an `applied` limit reads `pending` while the load exceeds both it and a later cap | The result is computed from the present load | Open. It changes nothing. The first probes waited for ever, so those of seeds 31003 and 31004 did not finish |
+| The repetition of an `applied` limit reads `pending` while the load exceeds both it and a later cap | The result is computed from the present load | Open. It changes nothing. The probes now accept `pending` for any repetition. The first ones waited for ever, so those of seeds 31003 and 31004 did not finish |
 
 ## Tightened checks
 
