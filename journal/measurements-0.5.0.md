@@ -93,9 +93,13 @@ On e6d53492. PostgreSQL 18.6 ran afterwards on that machine: 20,506 a second sin
 | | 1.6* | 237 | 704,963; 1,510 | 0.75; 0.94; 0.97 |
 | | 0.08 | 279 | 200,287, of which 187,237 rejected; 13 | 0.83; 1.03; 0.96 |
 | `--rate 250000 --duration 340` | 0.20 | 116 | 56,461,910 of 79,925,854; 1,450,739 | 1.09; 0.64; 0.98 |
+| | 0.06 | 145 | 38,026,275 of 84,628,653; 1,350,255 | 1.21; 0.76; 0.95 |
 
-**The long run collapsed.** Its first 34 s had no late decision and a p99 of 117 ms, the next 34 s had 2.3 million, and then nearly all were late. There were two elections, and iterations of up to 99 ms.
+**The first long run collapsed.** Its first 34 s had no late decision and a p99 of 117 ms, the next 34 s had 2.3 million, and then nearly all were late. There were two elections, and iterations of up to 99 ms.
 Of the late requests, 90% had left their generator late, whose lag was 136 s at p99. So the generators did not recover, and the run does not show whether the servers would have. What started it was not traced.
 
 **It had 1,092 `answer_status` violations,** and no other check failed. Their statuses were not kept. The suspect is the workload: the slowest decisions came 379 s after their scheduled time,
-when a shift's window can have passed, and the checker expects no `invalid`. That is not confirmed.
+when a shift's window can have passed, and the checker expects `invalid` only for a replacement. That is not confirmed.
+
+The second long run repeated the first with a checker that prints those statuses, and had none. Its slowest decision took 312 s. It had no election, no late decision until 65 s,
+bursts of them until 122 s, and then a collapse. Both began near the store's first minute, so its age is a likelier cause than the host.
