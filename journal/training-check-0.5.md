@@ -54,8 +54,10 @@ The faults are kills and pauses, also just before each step's message, cut links
 | `direct` | 48208 | caf05b7c | 27 | 40 | 497; all | None, after the second |
 | `shipped` | 48401 | 6159f031 | 10 | 6 | 81; 0 | None |
 | `policy` | 48402 | 6159f031 | 40 | 47 | 927; 184 | None |
-| `committee` | 48404 | 6159f031 | 46 | 61 | 1,818; all | None, after the third |
-| `upgrade` | 48407 | 6159f031 | 18 | 35 | 514; 258 | None, after the third |
+| `committee` | 48404 | 6159f031 | 46 | 61 | 1,818; all | One `model_parent`: see the third |
+| `upgrade` | 48407 | 6159f031 | 18 | 35 | 514; 258 | One `model_parent`: see the third |
+| `committee` | 48404 | 786ffd0e | 50 | 77 | 1,484; all | None |
+| `upgrade` | 48407 | 786ffd0e | 36 | 52 | 727; 473 | None |
 
 `cerise bench faults --topology benchmarks/policy_faults.toml` had no violation in 40 faults with seed 48101 on f1ffda01 (27 rounds published), nor with seed 48406, `--fleets` and `--sinks` on 6159f031 (6 published, 17 aborted).
 
@@ -69,14 +71,16 @@ Two fleets of 16 data centers, a third of them with sinks. Gateways, leaders, re
 | 48302 | caf05b7c | 80 | 71 | 578; 348 | 244 | 4 `job_late`, and none after the fifth correction |
 | 48405 | 6159f031 | 59 | 65 | 532; 283 | 159 | 1 `job_late` |
 | 48408 | f32fed45 | 35 | 25 | 197; 82 | 69 | None |
+| 48409 | 786ffd0e | 32 | 25 | 166; 85 | 63 | None |
 
 ## Corrections of the checkers
 
-Nobody else has reviewed these. Each was applied to the same record.
+A second model read them. It found the second and fourth as strict, and the first slightly weaker, since an upgrade may show any two sizes.
 
 1. It required one size of the ledger's copy, but each release has its own.
 2. It took the key of an operator's warm-up encryption for a one-time key of the direct layout.
-3. It assumed that a rollback removes only the last two rounds, and reported `model_parent`. In both runs an earlier round was still unpublished when the disks were copied. It now reads the round from the copies.
+3. It assumed that a rollback removes only the last two rounds, and reported `model_parent`. In both runs an earlier round was still unpublished when the disks were copied. It now reads the round from the operators' copies, so it would excuse the loss of a model that only the aggregators' copies held.
+   That correction is in the fault injector, and cannot be applied to a record. Both seeds were therefore run again, with other timing.
 4. It counted load under a replaced shift as released. The site moves that load to the replacement, which must now cover it.
 5. It allowed a job to lack 3 s at full power. It now allows one second for each full change of power, and the time of a call that ended after its daemon: 2 to 5 s in the median. That is weaker for some jobs.
 
