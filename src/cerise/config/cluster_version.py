@@ -10,8 +10,8 @@ from cerise.errors import InputError
 # The version of a manifest that names none. Earlier numbers are entry versions of 0.1.0 and 0.2.0.
 FIRST_CLUSTER_VERSION = 4
 # A release speaks its own version and at most its predecessor's.
-MIN_CLUSTER_VERSION = 5
-MAX_CLUSTER_VERSION = 6
+MIN_CLUSTER_VERSION = 6
+MAX_CLUSTER_VERSION = 7
 
 
 def check_known_version(active_version: int) -> None:

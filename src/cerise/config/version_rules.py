@@ -5,7 +5,15 @@ Pass the version that docs/development.md names for what changes. Kernels call t
 recompiles every kernel of a region.
 """
 
-# Version 6. Nodes also run version 5, which lacks these.
+# Version 7. Nodes also run version 6, which lacks it.
+
+
+def applies_version_7_rules(version: int) -> bool:
+    """The rules and formats that docs/formats.md lists for cluster version 7 are in effect."""
+    return version >= 7
+
+
+# Version 6. These are false only for stored data of an earlier version.
 
 
 def has_fixed_entry_header(version: int) -> bool:
