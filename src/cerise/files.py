@@ -11,6 +11,8 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
+from cerise.paths import is_directory
+
 _WRITE_STEP_BYTES = 256 * 1024
 _READ_RETRY_DELAYS_SECONDS = (0.1, 1.0, 4.0)
 
@@ -26,7 +28,7 @@ def sync_directory(directory: Path) -> None:
 
 def create_private_directory(directory: Path) -> None:
     """Durably create `directory` and its missing parents, unless it exists."""
-    if not directory.is_dir():
+    if not is_directory(directory):
         create_private_directory(directory.parent)
         directory.mkdir(mode=0o700, exist_ok=True)
         sync_directory(directory.parent)

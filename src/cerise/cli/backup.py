@@ -17,6 +17,7 @@ from cerise.config.layout import NodeDirectory
 from cerise.config.units import format_time
 from cerise.errors import InputError, StorageError
 from cerise.files import sync_directory
+from cerise.paths import is_directory, path_exists
 from cerise.runtime.copying import create_temporary_directory
 
 # Each command imports these modules itself, because `node run` must import NumPy after `load_role`.
@@ -119,7 +120,7 @@ def restore_node(backup: Path, directory: Path, identity: Path | None) -> None:
     node_directory = NodeDirectory(directory)
     # The disk that will hold the data is the one that is known to be large.
     parent = next(
-        filter(Path.is_dir, (node_directory.data_directory, directory, *directory.parents))
+        filter(is_directory, (node_directory.data_directory, directory, *directory.parents))
     )
     with _open_backup(backup, identity, parent) as path:
         index = restore_backup(path, node_directory)
@@ -134,7 +135,7 @@ def _open_backup(backup: Path, identity: Path | None, parent: Path) -> Iterator[
     """Yield the directory of `backup`, which is a temporary one in `parent` for an archive."""
     from cerise.cluster.backup_archive import extract_archive, load_identities
 
-    is_archive = backup == _STANDARD_STREAM or (backup.exists() and not backup.is_dir())
+    is_archive = backup == _STANDARD_STREAM or (path_exists(backup) and not is_directory(backup))
     if identity is None and is_archive:
         raise InputError(f"{backup} is not a directory; pass --identity if it is an archive")
     if identity is None:
@@ -157,7 +158,7 @@ def _open_output(path: Path) -> Iterator[IO[bytes]]:
             raise InputError("standard output is a terminal; redirect it, or pass a path")
         yield sys.stdout.buffer
         return
-    if path.exists():
+    if path_exists(path):
         raise InputError(f"{path} exists; move it aside or pass another path")
     try:
         path.parent.mkdir(parents=True, exist_ok=True)

@@ -21,6 +21,7 @@ from cerise.config.units import format_time, parse_duration_seconds, parse_time_
 from cerise.errors import AuthorizationError, InputError, UnknownNameError
 from cerise.identity.credentials import load_default_token
 from cerise.identity.principal import MAX_TOKEN_LENGTH, TokenRole
+from cerise.paths import path_exists
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.shifts import MAX_INTERVAL, parse_start_seconds
 
@@ -74,7 +75,7 @@ class ClusterAccess:
         return [
             index
             for index, operator in enumerate(self.topology.operators)
-            if not operator.active and directory.get_token_path(operator.name, role).exists()
+            if not operator.active and path_exists(directory.get_token_path(operator.name, role))
         ]
 
     def create_client(self, token: str, *, is_site_daemon: bool = False) -> AsyncClient:

@@ -13,6 +13,7 @@ from cerise.config.alliance import Role
 from cerise.config.cluster_version import check_active_version
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError
+from cerise.paths import path_exists
 
 directory_argument = click.argument(
     "directory", type=click.Path(exists=True, file_okay=False, path_type=Path)
@@ -113,7 +114,7 @@ def restart_cluster(directory: Path, roles: list[Role] | None) -> None:
 @format_option
 def stop_cluster(directory: Path) -> None:
     """Stop every node, and return when all have exited. The data is kept."""
-    if NodeDirectory(directory).settings_path.exists():
+    if path_exists(NodeDirectory(directory).settings_path):
         raise InputError(
             f"{directory} is the directory of one node; pass its cluster directory, or send "
             "SIGTERM to the node's process"

@@ -28,6 +28,7 @@ from cerise.learning.history.registration import (
 )
 from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
+from cerise.paths import is_directory, path_exists
 
 _FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 _READ_OPTIONS = (
@@ -119,12 +120,12 @@ def _find_owner_directory(directory: Path, operator: str | None) -> NodeDirector
         for node in alliance.list_nodes(Role.OPERATOR)
     }
     own_directory = NodeDirectory(directory)
-    if own_directory.settings_path.exists():
+    if path_exists(own_directory.settings_path):
         name = own_directory.load_settings().name
         if name not in (node.name for key, node in nodes.items() if operator in (None, key)):
             raise InputError(f"{directory} belongs to {name}; pass the operator's node directory")
     get_directory = ClusterDirectory(directory).get_node_directory
-    if not any(get_directory(node.name).path.is_dir() for node in alliance.nodes):
+    if not any(is_directory(get_directory(node.name).path) for node in alliance.nodes):
         return own_directory
     if not nodes:
         raise InputError(f"{directory} has no operator node, because training is not enabled")
@@ -142,7 +143,7 @@ def _open_store(directory: NodeDirectory) -> HistoryStore:
 
 def _list_unregistered_names(directory: NodeDirectory) -> set[str]:
     """A site's own store never trains, so only an operator's needs registrations."""
-    is_operator = directory.settings_path.exists()
+    is_operator = path_exists(directory.settings_path)
     return _open_store(directory).list_unconfirmed_names() if is_operator else set()
 
 

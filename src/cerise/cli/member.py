@@ -45,6 +45,7 @@ from cerise.config.topology_file import parse_topology_file, read_topology_file
 from cerise.config.units import format_time, parse_duration_seconds
 from cerise.errors import InputError
 from cerise.files import write_file_atomically
+from cerise.paths import path_exists
 
 _EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 _DIRECTORY = LocalPath(file_okay=False)
@@ -274,7 +275,9 @@ def apply_topology_file(
         return
     synchronize_authority(directory)
     apply_topology(directory, topology)
-    if not directory.topology_path.exists() or not source_path.samefile(directory.topology_path):
+    if not path_exists(directory.topology_path) or not source_path.samefile(
+        directory.topology_path
+    ):
         write_file_atomically(directory.topology_path, content, mode=0o644)
     changes += finish_growths(directory, timeout_seconds, _report_progress)
     _publish_and_print(cluster_directory, load_alliance(cluster_directory), changes)
@@ -314,7 +317,7 @@ def renew_membership(cluster_directory: Path) -> None:
     node_indexes = {node.index for node in alliance.list_nodes(Role.OPERATOR)}
     for index, operator in enumerate(alliance.topology.operators):
         key_path = directory.get_signing_key_path(operator.name)
-        if operator.active and index not in node_indexes and not key_path.exists():
+        if operator.active and index not in node_indexes and not path_exists(key_path):
             click.echo(f"Warning: {key_path} is missing; restore it to renew its tokens.", err=True)
     _publish_and_print(cluster_directory, alliance, ["renew all certificates"])
 

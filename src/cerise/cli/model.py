@@ -9,6 +9,7 @@ from cerise.cli.model_recovery import list_checkpoints, vote_for_checkpoint
 from cerise.config.alliance import load_alliance
 from cerise.errors import InputError
 from cerise.files import write_file_atomically
+from cerise.paths import path_exists
 from cerise.rounds.blocking import call_aggregators
 from cerise.rounds.certificates import (
     FileKind,
@@ -62,7 +63,7 @@ def export_model(
     force: bool,
 ) -> None:
     """Write a verified model to FILE (safetensors), and FILE.certificate.json beside it."""
-    if output_path.exists() and not force:
+    if path_exists(output_path) and not force:
         raise InputError(f"{output_path} exists; choose another file or pass --force")
     certificate, statement, data = call_aggregators(
         cluster_directory, lambda client: client.fetch_model(round_number, kind)

@@ -17,6 +17,7 @@ from cerise.config.privacy import PrivacySettings
 from cerise.config.units import parse_time_seconds
 from cerise.errors import InputError
 from cerise.learning.history.options import ReadOptions
+from cerise.paths import is_directory
 
 if TYPE_CHECKING:
     from cerise.learning.evaluation.training import Quantizer
@@ -51,7 +52,7 @@ def create_quantizer(layout: "ModelLayout", operator_count: int) -> "Quantizer":
 
 
 def _check_plot_path(_context: click.Context, _option: click.Option, path: Path | None) -> Any:
-    if path and (path.suffix.lower() not in _PLOT_SUFFIXES or not path.parent.is_dir()):
+    if path and (path.suffix.lower() not in _PLOT_SUFFIXES or not is_directory(path.parent)):
         raise InputError(
             f"plot={str(path)!r} must end in one of {', '.join(_PLOT_SUFFIXES)} and be in an "
             "existing directory"

@@ -17,6 +17,7 @@ from cerise.config.recovery_command import format_recovery_command
 from cerise.config.topology import Topology
 from cerise.config.units import format_time, parse_duration_seconds
 from cerise.errors import InputError
+from cerise.paths import path_exists
 from cerise.protocol.lines import split_site_key
 from cerise.protocol.shifts import format_shift_id, get_interval_start
 from cerise.reservations.node.recovery_service import AcceptedShift
@@ -117,7 +118,11 @@ def recover_from_node(
     region_name = alliance.topology.regions[node.region_index].name
     command_line = f"{format_recovery_command(alliance, node.region_index)} --cluster AUTHORITY"
     authority = ClusterDirectory(directory.path.parent.parent)
-    if not authority.authority_key_path.exists() or node.host not in LOCAL_HOSTS or node.is_standby:
+    if (
+        not path_exists(authority.authority_key_path)
+        or node.host not in LOCAL_HOSTS
+        or node.is_standby
+    ):
         raise InputError(
             f"the authority recovers a region; start its replicas, and run `{command_line}`"
         )

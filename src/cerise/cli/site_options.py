@@ -12,6 +12,7 @@ from cerise.errors import InputError
 from cerise.identity.principal import read_unverified_principal
 from cerise.identity.renewal import get_secret_path
 from cerise.identity.tokens import compute_secret_digest
+from cerise.paths import path_exists
 from cerise.site.directory import DaemonSettings
 from cerise.site.setpoints import Decision
 
@@ -85,7 +86,7 @@ def format_decision(decision: Decision) -> str:
 
 def read_renewal_secret(token_path: Path, token: str) -> str | None:
     path, terms = get_secret_path(token_path), read_unverified_principal(token).renewal
-    if terms is None or not path.exists():
+    if terms is None or not path_exists(path):
         return None
     try:
         secret = path.read_text("utf-8-sig", errors="replace").strip()

@@ -9,13 +9,14 @@ from cerise.errors import InputError, StorageError
 from cerise.learning.history.privacy_ids import FORWARDED_NAME_PREFIX, read_privacy_ids
 from cerise.learning.history.registration import DoubtfulMeterError, confirm_series
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
+from cerise.paths import path_exists
 
 
 def register_forwarding_sites(
     directory: NodeDirectory, site_indexes: Sequence[int], ids_path: Path | None
 ) -> str:
     """Register those of `site_indexes` that `ids_path` lists. Returns a notice about the rest."""
-    if not directory.settings_path.exists():
+    if not path_exists(directory.settings_path):
         if ids_path is None:
             return ""
         raise InputError(

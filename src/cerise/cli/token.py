@@ -43,6 +43,7 @@ from cerise.identity.tokens import (
     TokenVerifier,
     issue_token,
 )
+from cerise.paths import path_exists
 from cerise.protocol.codes import SITE_INDEX_BITS
 
 _MAX_TOKEN_COUNT = 100_000
@@ -60,7 +61,7 @@ def _load_operator_key(
     operators = alliance.topology.operators
     if operator_name is not None:
         index = alliance.topology.get_operator_index(operator_name)
-    elif NodeDirectory(path).signing_key_path.exists():
+    elif path_exists(NodeDirectory(path).signing_key_path):
         index = alliance.get_node(NodeDirectory(path).load_settings().name).index
     elif len(operators) == 1 or may_be_any:
         index = next(index for index, operator in enumerate(operators) if operator.active)
@@ -83,7 +84,7 @@ def _list_inventory_directories(path: Path, alliance: Alliance, operator_index: 
     nodes = [node for node in alliance.list_nodes(Role.OPERATOR) if node.index == operator_index]
     candidates = [ClusterDirectory(path).get_node_directory(node.name) for node in nodes]
     key_directory = find_signing_key_path(path, alliance, operator_index).parent
-    return [*(each.path for each in candidates if each.settings_path.exists()), key_directory]
+    return [*(each.path for each in candidates if path_exists(each.settings_path)), key_directory]
 
 
 def _load_current_alliance(path: Path) -> Alliance:

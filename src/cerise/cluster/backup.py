@@ -16,6 +16,7 @@ from cerise.config.alliance import Role
 from cerise.config.layout import FOUNDER_PREFIX, REPLACED_LOG_PREFIX, NodeDirectory
 from cerise.errors import InputError, StorageError
 from cerise.files import write_file_atomically
+from cerise.paths import is_directory, is_regular_file, list_paths, path_exists
 from cerise.raft.storage import backup as raft_backup
 from cerise.runtime.copying import (
     FSCK_DIRECTORY_NAME,
@@ -28,18 +29,15 @@ from cerise.versioning import decode_versioned_json
 
 FORMAT_VERSION = 1
 INDEX_FILE_NAME = "backup.json"
-# The parts of data/rounds that cannot be fetched or computed again.
-_CHECKPOINT_PREFIX = "data/rounds/checkpoints/"
-_ROUND_FILE_NAMES = (
-    # It has the receipts for the other operators' privacy ledgers.
-    "data/rounds/signed.json",
-    # The certificate goes first, because its model stays intact while the next one is written.
+# These are copied last, in this order: the certificate's model stays intact while the next one is
+# written.
+_MODEL_FILE_NAMES = (
     "data/rounds/model.certificate.json",
     "data/rounds/model.safetensors",
     "data/rounds/model.alternate.safetensors",
 )
 # The vote may have been withdrawn or have succeeded since. Repeating it would discard training.
-_VOTE_NAME = f"{_CHECKPOINT_PREFIX}vote.json"
+_VOTE_NAME = "data/rounds/checkpoints/vote.json"
 _EXCLUDED_PATTERNS = (
     "node.lock",
     "node.log*",
@@ -52,7 +50,7 @@ _EXCLUDED_PATTERNS = (
     f"data/{FOUNDER_PREFIX}*",
     # Key shares and ciphertexts are erased when their epoch or round ends. A copy would undo that.
     "data/keys",
-    "data/rounds",
+    "data/rounds/upload",
     "data/chunks/ciphertext-*",
     # Unfinished writes.
     "*.tmp",
@@ -96,7 +94,7 @@ def copy_node(
     check_data_owner(directory)
     with create_directory_atomically(output_path) as path:
         # The log goes first, so that the chunks that it names are copied after it.
-        if directory.raft_directory.exists():
+        if path_exists(directory.raft_directory):
             group = _format_group(settings.cluster_id, settings.name)
             raft_backup.create_backup(
                 directory.raft_directory,
@@ -105,11 +103,10 @@ def copy_node(
                 copy_snapshot_file=copy_snapshot_file,
             )
         patterns = (*_EXCLUDED_PATTERNS, *map(glob.escape, _list_former_data_names(directory)))
-        for prefix in ("", _CHECKPOINT_PREFIX):
-            for name in _list_files(directory.path, patterns, prefix):
-                _copy_live_file(directory.path / name, path / name)
-        for name in _ROUND_FILE_NAMES:
-            if (directory.path / name).exists():
+        for name in _list_files(directory.path, (*patterns, *_MODEL_FILE_NAMES)):
+            _copy_live_file(directory.path / name, path / name)
+        for name in _MODEL_FILE_NAMES:
+            if path_exists(directory.path / name):
                 _copy_live_file(directory.path / name, path / name)
         digests = {name: _hash_file(path / name) for name in _list_files(path)}
         index = BackupIndex(
@@ -122,7 +119,7 @@ def copy_node(
 def verify_backup(path: Path) -> BackupIndex:
     """Return the index of the backup at `path`, or raise StorageError that names a corrupt file."""
     index_path = path / INDEX_FILE_NAME
-    if not index_path.is_file():
+    if not is_regular_file(index_path):
         raise InputError(f"{index_path} is missing; pass the output of `cerise node backup`")
     index = decode_versioned_json(index_path.read_bytes(), index_path, BackupIndex, FORMAT_VERSION)
     # A command that only reads the backup leaves its lock file.
@@ -130,7 +127,7 @@ def verify_backup(path: Path) -> BackupIndex:
     for name in sorted(names | index.digests.keys()):
         if name not in names or _hash_file(path / name) != index.digests.get(name):
             raise StorageError(f"{path / name} is missing, added or damaged; use another backup")
-    if NodeDirectory(path).raft_directory.exists():
+    if path_exists(NodeDirectory(path).raft_directory):
         raft_backup.verify_backup(NodeDirectory(path).raft_directory)
     return index
 
@@ -141,7 +138,7 @@ def restore_backup(backup_path: Path, directory: NodeDirectory) -> BackupIndex:
     Existing data is never overwritten.
     """
     index = verify_backup(backup_path)
-    if not directory.settings_path.exists():
+    if not path_exists(directory.settings_path):
         _restore_subdirectory(backup_path, index, "", directory.path)
         return index
     settings = directory.load_settings()
@@ -170,7 +167,7 @@ def _restore_subdirectory(backup_path: Path, index: BackupIndex, prefix: str, ta
             from cerise.learning.privacy.ledger import set_ledger_outdated
 
             set_ledger_outdated(path / "data/".removeprefix(prefix), True)
-        if (backup_path / raft_name).exists():
+        if path_exists(backup_path / raft_name):
             group = _format_group(index.cluster_id, index.node_name)
             raft_backup.restore_backup(
                 backup_path / raft_name, path / raft_name.removeprefix(prefix), group=group
@@ -179,27 +176,18 @@ def _restore_subdirectory(backup_path: Path, index: BackupIndex, prefix: str, ta
 
 def _list_former_data_names(directory: NodeDirectory) -> list[str]:
     """Return the data directories that were moved aside, which can hold key shares."""
-    owner_paths = (
-        path
-        for child in directory.path.glob("*/")
-        if child != directory.data_directory
-        for path in child.rglob(directory.data_owner_path.name)
-    )
-    return [
-        path.parent.relative_to(directory.path).as_posix() for path in owner_paths if path.is_file()
-    ]
+    paths = map(Path, _list_files(directory.path, (directory.data_directory.name,)))
+    return [path.parent.as_posix() for path in paths if path.name == directory.data_owner_path.name]
 
 
 def _list_files(root: Path, excluded_patterns: tuple[str, ...] = (), prefix: str = "") -> list[str]:
     names: list[str] = []
-    with suppress(FileNotFoundError):
-        for path in sorted((root / prefix).iterdir()):
-            name = prefix + path.name
-            is_excluded = any(fnmatch.fnmatchcase(name, pattern) for pattern in excluded_patterns)
-            if not is_excluded and path.name != FSCK_DIRECTORY_NAME:
-                names += (
-                    _list_files(root, excluded_patterns, f"{name}/") if path.is_dir() else [name]
-                )
+    for path in list_paths(root / prefix):
+        name = prefix + path.name
+        is_excluded = any(fnmatch.fnmatchcase(name, pattern) for pattern in excluded_patterns)
+        if is_excluded or path.name == FSCK_DIRECTORY_NAME:
+            continue
+        names += _list_files(root, excluded_patterns, f"{name}/") if is_directory(path) else [name]
     return names
 
 

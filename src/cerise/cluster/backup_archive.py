@@ -14,9 +14,35 @@ import pyrage
 from cerise.cluster.backup import BackupIndex, copy_node
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError, StorageError
+from cerise.paths import path_exists
 from cerise.runtime.copying import copy_file, create_temporary_directory
 
 _BUFFER_BYTES = 1 << 20
+
+
+class _CheckedWriter:
+    """Raises the first failed write on exit, since pyrage discards the error of its last one."""
+
+    def __init__(self, output: IO[bytes]) -> None:
+        self._output = output
+        self._error: BaseException | None = None
+
+    def __enter__(self) -> Any:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        if self._error is not None:
+            raise self._error
+
+    def write(self, data: bytes) -> int:
+        try:
+            return self._output.write(data)
+        except BaseException as error:
+            self._error = self._error or error
+            raise
+
+    def flush(self) -> None:
+        """Leave the flush, and its error, to the owner of `output`."""
 
 
 def create_identity(path: Path) -> str:
@@ -63,13 +89,17 @@ def write_archive(
             for child in sorted(path.iterdir()):
                 archive.add(child, child.name)
 
+    def encrypt(pipe: IO[bytes]) -> None:
+        with _CheckedWriter(output) as writer:
+            pyrage.encrypt_io(pipe, writer, list(recipients))
+
     data_directory = directory.data_directory
     try:
-        parent = data_directory if data_directory.exists() else directory.path
+        parent = data_directory if path_exists(data_directory) else directory.path
         with create_temporary_directory(parent) as temporary_path:
             path = temporary_path / "backup"
             index = copy_node(directory, path, _link_file)
-            _run_pipeline(write_tar, lambda pipe: pyrage.encrypt_io(pipe, output, list(recipients)))
+            _run_pipeline(write_tar, encrypt)
         output.flush()
     except (OSError, pyrage.EncryptError) as error:
         raise StorageError(f"cannot write the archive of {directory.path}: {error}") from None

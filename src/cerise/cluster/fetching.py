@@ -18,6 +18,7 @@ from cerise.config.layout import ClusterDirectory
 from cerise.errors import CeriseError
 from cerise.identity.revocations import combine_revocations, restore_revocations
 from cerise.identity.tls import create_admin_context
+from cerise.paths import path_exists
 from cerise.runtime.gossip import Update, pull_update
 
 _FETCH_TIMEOUT_SECONDS = 3.0
@@ -27,7 +28,7 @@ def list_node_paths(path: Path, alliance: Alliance) -> dict[Node, Path]:
     """Return the directories of joined nodes inside the cluster or machine directory `path`."""
     nodes = (node for node in alliance.nodes if node.key_fingerprint)
     paths = {node: ClusterDirectory(path).get_node_directory(node.name).path for node in nodes}
-    return {node: each for node, each in paths.items() if (each / MANIFEST_FILE_NAME).exists()}
+    return {node: each for node, each in paths.items() if path_exists(each / MANIFEST_FILE_NAME)}
 
 
 def fetch_updates(

@@ -27,6 +27,7 @@ from cerise.identity.keys import (
     save_private_key,
 )
 from cerise.identity.manifests import install_manifest, write_manifest
+from cerise.paths import path_exists
 from cerise.versioning import decode_versioned_json
 
 REQUEST_FORMAT_VERSION = 1
@@ -104,7 +105,7 @@ def create_request(
             "get the manifest of the right alliance"
         )
     node = alliance.get_node(node_name)
-    if directory.settings_path.exists():
+    if path_exists(directory.settings_path):
         settings = directory.load_settings()
         if (settings.cluster_id, settings.name) != (alliance.cluster_id, node.name):
             raise InputError(
@@ -118,12 +119,12 @@ def create_request(
             raise InputError(f"{directory.path} is not empty; choose a new directory")
         write_manifest(directory.path, alliance, manifest)
         directory.save_settings(NodeSettings(name=node.name, cluster_id=alliance.cluster_id))
-    if not directory.key_path.exists():
+    if not path_exists(directory.key_path):
         save_private_key(directory.key_path, generate_tls_key())
     tls_key = load_tls_key(directory.key_path)
     signing_key = None
     if node.role is Role.OPERATOR:
-        if not directory.signing_key_path.exists():
+        if not path_exists(directory.signing_key_path):
             save_private_key(directory.signing_key_path, Ed25519PrivateKey.generate())
         signing_key = load_signing_key(directory.signing_key_path)
     request = JoinRequest(
@@ -161,7 +162,7 @@ def install_approval(directory: NodeDirectory, manifest: bytes, source: object) 
             f"{node.name}; send its request to the authority for `cerise member approve`, and "
             "install the manifest that results"
         )
-    if not directory.certificate_path.exists():
+    if not path_exists(directory.certificate_path):
         create_initial_data(directory, node)
     install_manifest(directory.path, manifest, source)
     if node.role is Role.OPERATOR:

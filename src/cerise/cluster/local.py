@@ -26,6 +26,8 @@ from cerise.config.alliance import Alliance, Node, Role, load_alliance
 from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.errors import CeriseError, InputError, UnavailableError
 from cerise.identity.manifests import has_revoked_key
+from cerise.paths import path_exists
+from cerise.runtime.copying import list_contents
 from cerise.runtime.lock import get_lock_holder
 
 START_TIMEOUT_SECONDS = 300.0
@@ -86,7 +88,7 @@ class LocalCluster:
     def get_node_directory(self, name: str) -> NodeDirectory:
         """`path` may itself be the directory of that node."""
         own = NodeDirectory(self.path)
-        if own.settings_path.exists() and own.load_settings().name == name:
+        if path_exists(own.settings_path) and own.load_settings().name == name:
             return own
         return ClusterDirectory(self.path).get_node_directory(name)
 
@@ -97,7 +99,7 @@ class LocalCluster:
             node
             for node in alliance.nodes
             if (roles is None or node.role in roles)
-            and self.get_node_directory(node.name).settings_path.exists()
+            and path_exists(self.get_node_directory(node.name).settings_path)
             and not has_revoked_key(self.get_node_directory(node.name), alliance)
         ]
 
@@ -157,8 +159,8 @@ class LocalCluster:
 
     def stop(self) -> None:
         """Stop every node and return once all have exited."""
-        patterns = ("nodes/*/node.lock", "*/node.lock")
-        names = {path.parent.name for pattern in patterns for path in self.path.glob(pattern)}
+        paths = [*list_contents(self.path / "nodes"), *list_contents(self.path)]
+        names = {path.name for path in paths if path_exists(NodeDirectory(path).lock_path)}
         self._signal_and_wait(names | self._children.keys(), signal.SIGTERM)
         while self._launchers:
             self._launchers.pop().communicate()
@@ -297,7 +299,7 @@ class LocalCluster:
     def read_log_tail(self, name: str) -> str:
         """Return the end of the node's log, as the suffix of an error message."""
         path = self.get_node_directory(name).log_path
-        if not path.exists():
+        if not path_exists(path):
             return ""
         with path.open("rb") as file:
             file.seek(max(0, path.stat().st_size - _LOG_TAIL_BYTES))

@@ -12,6 +12,8 @@ from cerise.config.layout import NodeDirectory
 from cerise.errors import CeriseError, InputError
 from cerise.identity.authority import verify_first_manifest
 from cerise.identity.manifests import has_revoked_key, write_manifest
+from cerise.paths import path_exists
+from cerise.runtime.copying import list_contents
 
 # Where deploy/cerise@.service looks for node directories.
 SYSTEMD_DIRECTORY = Path("/var/lib/cerise")
@@ -22,10 +24,10 @@ def list_node_directories(path: Path, alliance: Alliance) -> list[NodeDirectory]
 
     The directories of nodes that have left `alliance` or were replaced are omitted.
     """
-    if NodeDirectory(path).settings_path.exists():
+    if path_exists(NodeDirectory(path).settings_path):
         return [NodeDirectory(path)]
-    children = map(NodeDirectory, sorted(path.glob("*/")))
-    directories = [each for each in children if each.settings_path.exists()]
+    children = map(NodeDirectory, list_contents(path))
+    directories = [each for each in children if path_exists(each.settings_path)]
     names = {node.name for node in alliance.nodes}
     members = [
         each
@@ -39,7 +41,7 @@ def create_machine_requests(
     path: Path, manifest: bytes, hosts: Collection[str], expected_cluster_id: str | None
 ) -> list[JoinRequest]:
     """Prepare a directory in `path` for each node whose host is one of `hosts`."""
-    if NodeDirectory(path).settings_path.exists():
+    if path_exists(NodeDirectory(path).settings_path):
         raise InputError(f"{path} is the directory of one node; pass its parent with --host")
     nodes = verify_first_manifest(manifest, "the manifest").nodes
     hosts = {host.lower().strip("[]") for host in hosts}

@@ -61,6 +61,7 @@ from cerise.identity.keys import (
     save_private_key,
 )
 from cerise.identity.manifests import lock_public_files
+from cerise.paths import path_exists
 from cerise.rounds.schedule import create_schedule
 
 
@@ -183,10 +184,10 @@ def renew_certificates(
             is_derived = (
                 derived_key.public_key().public_bytes_raw() == alliance.operator_public_keys[index]
             )
-            if operator.active and is_derived and not key_path.exists():
+            if operator.active and is_derived and not path_exists(key_path):
                 create_private_directory(key_path.parent)
                 save_private_key(key_path, derived_key)
-            if operator.active and key_path.exists():
+            if operator.active and path_exists(key_path):
                 write_default_tokens(
                     directory.path, load_alliance(directory.path), index, load_signing_key(key_path)
                 )

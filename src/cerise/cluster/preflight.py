@@ -20,6 +20,7 @@ from cerise.config.units import format_time
 from cerise.errors import AuthorizationError, CeriseError
 from cerise.identity.authority import verify_manifest
 from cerise.identity.keys import compute_key_fingerprint, load_tls_key
+from cerise.paths import path_exists
 from cerise.runtime.context import NodeContext
 from cerise.runtime.gossip import Update, pull_update
 from cerise.runtime.lock import check_data_owner, get_lock_holder
@@ -73,7 +74,7 @@ def _check_directory(context: NodeContext) -> Iterator[Check]:
     directory = context.directory
     check_data_owner(directory)
     for path in (directory.key_path, directory.signing_key_path):
-        if path.exists() and path.stat().st_mode & 0o077:
+        if path_exists(path) and path.stat().st_mode & 0o077:
             raise CeriseError(f"other users can access {path}; run `chmod 600 {path}`")
     alliance = context.alliance
     detail = f"{context.node.name} of cluster {alliance.cluster_id}, revision {alliance.revision}"
@@ -126,7 +127,7 @@ def _check_ports(context: NodeContext) -> Iterator[Check]:
 
 
 def _check_disk(context: NodeContext) -> Iterator[Check]:
-    path = context.data_directory if context.data_directory.exists() else context.directory.path
+    path = context.data_directory if path_exists(context.data_directory) else context.directory.path
     free_mib = shutil.disk_usage(path).free >> 20
     if free_mib < context.settings.min_free_disk_mib:
         raise CeriseError(
@@ -168,7 +169,7 @@ def _check_trainer(context: NodeContext) -> Iterator[Check]:
     # Imported on use: it loads SciPy.
     from cerise.learning.custom_trainer import FILE_NAME, load_trainer
 
-    if (context.data_directory / FILE_NAME).exists():
+    if path_exists(context.data_directory / FILE_NAME):
         load_trainer(context.data_directory)
         yield Check("trainer", "ok", f"the function in {FILE_NAME} can be imported")
 

@@ -53,6 +53,7 @@ from cerise.identity.manifests import install_manifest, write_manifest
 from cerise.identity.principal import read_unverified_principal
 from cerise.identity.tls import PeerIdentity, get_node_identity
 from cerise.identity.tokens import TokenRole, issue_token
+from cerise.paths import is_directory, path_exists
 from cerise.runtime.lock import claim_data_directory
 
 
@@ -93,7 +94,7 @@ def initialize_cluster(
         store_manifest(directory, alliance, authority.sign_manifest(alliance))
     except BaseException:
         for child in path.iterdir():
-            shutil.rmtree(child) if child.is_dir() else child.unlink()
+            shutil.rmtree(child) if is_directory(child) else child.unlink()
         raise
     return alliance
 
@@ -182,7 +183,7 @@ def certify_node(
 def create_initial_data(directory: NodeDirectory, node: Node) -> None:
     """Create the data directory of a new node. Only a slot's first node founds its Raft group."""
     claim_data_directory(directory)
-    if node.role in RAFT_ROLES and node.is_founder and not directory.raft_directory.exists():
+    if node.role in RAFT_ROLES and node.is_founder and not path_exists(directory.raft_directory):
         write_file_atomically(directory.creation_marker_path)
 
 
@@ -250,7 +251,7 @@ def store_manifest(directory: ClusterDirectory, alliance: Alliance, manifest: by
     write_manifest(directory.path, alliance, manifest)
     for node in alliance.nodes:
         node_directory = directory.get_node_directory(node.name)
-        if (node_directory.path / MANIFEST_FILE_NAME).exists():
+        if path_exists(node_directory.path / MANIFEST_FILE_NAME):
             install_manifest(node_directory.path, manifest, directory.path)
-        elif node_directory.settings_path.exists():
+        elif path_exists(node_directory.settings_path):
             write_manifest(node_directory.path, alliance, manifest)

@@ -10,6 +10,7 @@ from cerise.config.added_settings import merge_added_settings, separate_added_se
 from cerise.config.cluster_version import FIRST_CLUSTER_VERSION
 from cerise.config.topology import Topology, find_name_index
 from cerise.errors import InputError, StorageError
+from cerise.paths import path_exists
 from cerise.versioning import decode_versioned_json
 
 FORMAT_VERSION = 1
@@ -292,7 +293,7 @@ def read_manifest(directory: Path) -> bytes:
 def load_revocations(directory: Path) -> tuple[Revocation, ...]:
     """Return the token revocations in `directory`."""
     path = directory / REVOCATION_FILE_NAME
-    if not path.exists():
+    if not path_exists(path):
         return ()
     return decode_versioned_json(
         path.read_bytes(), path, RevocationFile, FORMAT_VERSION

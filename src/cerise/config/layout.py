@@ -8,6 +8,7 @@ import msgspec
 from cerise.config.alliance import LOOPBACK_HOST
 from cerise.errors import InputError
 from cerise.files import write_file_atomically
+from cerise.paths import path_exists
 from cerise.versioning import decode_versioned_json
 
 NODE_FORMAT_VERSION = 1
@@ -127,7 +128,7 @@ class ClusterDirectory:
         joined = NodeDirectory(self.path / node_name)
         return (
             joined
-            if joined.settings_path.exists()
+            if path_exists(joined.settings_path)
             else NodeDirectory(self.path / "nodes" / node_name)
         )
 

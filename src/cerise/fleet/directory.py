@@ -12,6 +12,7 @@ from cerise.config.alliance import MANIFEST_FILE_NAME, Alliance
 from cerise.errors import AuthorizationError, InputError
 from cerise.files import create_private_directory, write_file_atomically
 from cerise.identity.principal import TokenRole, format_site_token, read_unverified_principal
+from cerise.paths import list_paths, path_exists
 from cerise.site.controller import get_home_region
 from cerise.site.directory import FORMAT_VERSION, DaemonSettings, SiteDirectory, decode_toml
 
@@ -46,7 +47,7 @@ class FleetDirectory(SiteDirectory):
         return self.path / "fleet.token"
 
     def load_fleet_settings(self) -> FleetSettings:
-        if not self.settings_path.exists():
+        if not path_exists(self.settings_path):
             raise InputError(f"{self.path} has no fleet.toml; create it with `cerise fleet init`")
         return decode_toml(self.settings_path, FleetSettings)
 
@@ -58,9 +59,17 @@ class FleetDirectory(SiteDirectory):
         return SiteDirectory(self.path / "sites" / str(site_index))
 
     def list_site_indexes(self) -> list[int]:
-        """Return the numbers of the sites that have a `site.toml`."""
-        names = (path.parent.name for path in self.path.glob("sites/*/site.toml"))
-        return sorted(int(name) for name in names if re.fullmatch(r"0|[1-9][0-9]{0,7}", name))
+        """Return the numbers of the sites that have a `site.toml`, or may have one."""
+        names = (path.name for path in list_paths(self.path / "sites"))
+        indexes = (int(name) for name in names if re.fullmatch(r"0|[1-9][0-9]{0,7}", name))
+        return sorted(filter(self._may_have_settings, indexes))
+
+    def _may_have_settings(self, site_index: int) -> bool:
+        try:
+            return path_exists(self.get_site_directory(site_index).settings_path)
+        except OSError:
+            # The start of that site reports the error, and the other sites run.
+            return True
 
     def add_sites(self, site_indexes: Sequence[int], settings: DaemonSettings) -> None:
         """Create the sites' directories, or raise and create none."""

@@ -12,6 +12,7 @@ import msgspec
 
 from cerise.errors import StorageError
 from cerise.identity.principal import Principal
+from cerise.paths import path_exists
 from cerise.versioning import prepare_database
 
 FORMAT_VERSION = 1
@@ -48,7 +49,7 @@ def record_tokens(directory: Path, principals: Iterable[Principal]) -> None:
 
 def load_tokens(directory: Path) -> list[Principal]:
     """Return the claims that `directory` has stored."""
-    if not (directory / _FILE_NAME).exists():
+    if not path_exists(directory / _FILE_NAME):
         return []
     with _open_database(directory / _FILE_NAME) as connection:
         rows = connection.execute("SELECT claims FROM tokens").fetchall()

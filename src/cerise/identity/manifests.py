@@ -14,6 +14,7 @@ from cerise.errors import AuthorizationError, CeriseError
 from cerise.files import write_file_atomically
 from cerise.identity.authority import verify_manifest
 from cerise.identity.keys import compute_key_fingerprint, load_tls_key
+from cerise.paths import path_exists
 
 
 @contextmanager
@@ -29,10 +30,10 @@ def lock_public_files(path: Path) -> Iterator[None]:
 
 def write_manifest(path: Path, alliance: Alliance, manifest: bytes) -> None:
     """Write the signed `manifest` of `alliance` into `path`, with the certificates it contains."""
-    if not (path / CA_CERTIFICATE_FILE_NAME).exists():
+    if not path_exists(path / CA_CERTIFICATE_FILE_NAME):
         _write_public_file(path / CA_CERTIFICATE_FILE_NAME, alliance.ca_certificate_pem.encode())
     directory = NodeDirectory(path)
-    if directory.key_path.exists():
+    if path_exists(directory.key_path):
         fingerprint = compute_key_fingerprint(load_tls_key(directory.key_path).public_key())
         for node in alliance.list_processes():
             if node.key_fingerprint == fingerprint:
@@ -127,5 +128,5 @@ def _check_version_order(current: Alliance, revised: Alliance, source: object) -
 
 
 def _write_public_file(path: Path, content: bytes) -> None:
-    if not path.exists() or path.read_bytes() != content:
+    if not path_exists(path) or path.read_bytes() != content:
         write_file_atomically(path, content, mode=0o644)

@@ -13,6 +13,7 @@ from cerise.config.alliance import Alliance, Node, Role
 from cerise.config.cluster_version import MAX_CLUSTER_VERSION
 from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.errors import AuthorizationError, InputError
+from cerise.paths import path_exists
 
 _IDENTITY_URI = re.compile(
     rf"cerise://([0-9a-f]{{32}})/({'|'.join(Role)})/(\d{{1,3}})/(\d{{1,3}})/([0-9a-f]{{64}})"
@@ -158,9 +159,9 @@ def create_admin_context(alliance: Alliance, directory: Path) -> ssl.SSLContext:
     context = _create_context(alliance, is_server=False)
     admin_path = ClusterDirectory(directory).admin_credential_path
     node_directory = NodeDirectory(directory)
-    if admin_path.exists():
+    if path_exists(admin_path):
         _load_credential(context, admin_path, admin_path)
-    elif node_directory.certificate_path.exists():
+    elif path_exists(node_directory.certificate_path):
         _load_credential(context, node_directory.certificate_path, node_directory.key_path)
     else:
         raise AuthorizationError(

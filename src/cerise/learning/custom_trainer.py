@@ -15,6 +15,7 @@ from cerise.errors import InputError
 from cerise.learning.features import Examples
 from cerise.learning.model.layout import FloatArray, NamedArrays
 from cerise.learning.trainer import Trainer, compute_gradient_sum
+from cerise.paths import path_exists
 
 FILE_NAME = "trainer.toml"
 # An example's gradient is clipped again, so it may have the rounding errors of bfloat16.
@@ -33,7 +34,7 @@ class TrainerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 def load_trainer(data_directory: Path) -> Trainer:
     """Return the trainer that `data_directory/trainer.toml` names, or the default trainer."""
     path = data_directory / FILE_NAME
-    return read_trainer_file(path) if path.exists() else compute_gradient_sum
+    return read_trainer_file(path) if path_exists(path) else compute_gradient_sum
 
 
 def read_trainer_file(path: Path) -> Trainer:

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from cerise.config.alliance import Alliance, Role
 from cerise.config.layout import ClusterDirectory, NodeDirectory
 from cerise.errors import CeriseError
+from cerise.paths import list_paths
 from cerise.rounds.certificates import (
     ModelStatement,
     decode_certificate,
@@ -39,7 +40,7 @@ def save_certificate(rounds_directory: Path, certificate: Certificate) -> None:
 
 
 def _list_paths(rounds_directory: Path) -> list[tuple[int, Path]]:
-    paths = (rounds_directory / _DIRECTORY_NAME).glob("*.json")
+    paths = list_paths(rounds_directory / _DIRECTORY_NAME, "*.json")
     return sorted((int(path.stem), path) for path in paths if path.stem.isdecimal())
 
 

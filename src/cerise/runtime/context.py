@@ -29,6 +29,7 @@ from cerise.files import sync_directory
 from cerise.identity.authority import verify_first_manifest
 from cerise.identity.keys import compute_key_fingerprint, load_signing_key, load_tls_key
 from cerise.identity.tls import NodeTls, get_node_identity
+from cerise.paths import path_exists
 from cerise.runtime.boot_clock import get_boot_seconds
 from cerise.runtime.logs import drain_logs
 from cerise.transport import Connection, Router
@@ -121,7 +122,7 @@ class NodeContext:
     @property
     def is_new_group(self) -> bool:
         """Whether this member founds its Raft group. False on a wiped or replacement disk."""
-        return self.directory.creation_marker_path.exists()
+        return path_exists(self.directory.creation_marker_path)
 
     def clear_new_group(self) -> None:
         """Record that the initial Raft storage is durable. Call it before sending any message."""

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from cerise.errors import InputError, StorageError
 from cerise.files import sync_directory
+from cerise.paths import is_directory, list_paths, path_exists
 
 _COPY_STEP_BYTES = 1 << 20
 _TEMPORARY_SUFFIX = ".cerise.tmp"
@@ -20,17 +21,17 @@ FSCK_DIRECTORY_NAME = "lost+found"
 
 def list_contents(directory: Path) -> list[Path]:
     """Return what keeps `directory` from being empty, also if it is a mount point."""
-    paths = set(directory.glob("*")) - {directory / FSCK_DIRECTORY_NAME}
+    paths = set(list_paths(directory)) - {directory / FSCK_DIRECTORY_NAME}
     return sorted(paths - set(_list_temporary_paths(directory)))
 
 
 def has_unfinished_contents(directory: Path) -> bool:
     """Return whether `create_directory_atomically` has begun to fill the existing `directory`."""
-    return any(directory.glob(f"{_INNER_PREFIX}*{_TEMPORARY_SUFFIX}"))
+    return bool(list_paths(directory, f"{_INNER_PREFIX}*{_TEMPORARY_SUFFIX}"))
 
 
 def _list_temporary_paths(parent: Path) -> list[Path]:
-    return list(parent.glob(f".*{_TEMPORARY_SUFFIX}"))
+    return list_paths(parent, f".*{_TEMPORARY_SUFFIX}")
 
 
 @contextmanager
@@ -42,11 +43,11 @@ def create_directory_atomically(target: Path) -> Iterator[Path]:
 
     It first deletes the unfinished directories of killed processes, which can hold private keys.
     """
-    if target.exists() and (not target.is_dir() or list_contents(target)):
+    if path_exists(target) and (not is_directory(target) or list_contents(target)):
         raise InputError(f"{target} exists and is not empty; move it aside or pass another path")
     try:
         destination = target.resolve()
-        parent = destination if destination.exists() else destination.parent
+        parent = destination if path_exists(destination) else destination.parent
         parent.mkdir(parents=True, exist_ok=True)
         with ExitStack() as stack:
             _delete_abandoned_directories(parent, includes_empty=parent == destination)
@@ -56,8 +57,7 @@ def create_directory_atomically(target: Path) -> Iterator[Path]:
             with ExitStack() as cleanup:
                 cleanup.callback(shutil.rmtree, path, ignore_errors=True)
                 yield path
-                for directory, _, _ in os.walk(path):
-                    sync_directory(Path(directory))
+                _sync_directory_tree(path)
                 if parent != destination:
                     path.replace(destination)
                 cleanup.pop_all()
@@ -66,6 +66,12 @@ def create_directory_atomically(target: Path) -> Iterator[Path]:
             sync_directory(parent)
     except OSError as error:
         raise StorageError(f"cannot create {target}: {error}") from error
+
+
+def _sync_directory_tree(root: Path) -> None:
+    for path in filter(is_directory, list_paths(root)):
+        _sync_directory_tree(path)
+    sync_directory(root)
 
 
 @contextmanager

@@ -17,6 +17,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from cerise.errors import CeriseError
+from cerise.paths import list_paths
 from cerise.site.setpoints import EquipmentUnchangedError
 
 APPLY_TIMEOUT_SECONDS = 60.0
@@ -93,7 +94,7 @@ class ApplyCommand:
         """Send SIGKILL to the processes of the call. Return whether there were any."""
         entry = b"%b=%b" % (_CALL_ID_VARIABLE.encode(), call_id)
         session_ids = {}
-        for path in Path("/proc").glob("[0-9]*"):
+        for path in list_paths(Path("/proc"), "[0-9]*"):
             with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
                 state, _, _, session_id = (
                     (path / "stat").read_bytes().rpartition(b")")[2].split()[:4]

@@ -19,6 +19,7 @@ from cerise.identity.manifests import install_manifest
 from cerise.identity.renewal import get_secret_path
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore, SeriesSummary
+from cerise.paths import path_exists
 from cerise.site.forecasts import HISTORY_SECONDS
 from cerise.site.settings import Job, SiteSettings
 from cerise.site.workload import HORIZON_SECONDS
@@ -98,7 +99,7 @@ class SiteDirectory(NodeDirectory):
     def load_api_token(self) -> str:
         """Read `api.token`, which is generated if it is missing or empty."""
         path = self.path / "api.token"
-        if not path.exists() or not _read_text(path).strip():
+        if not path_exists(path) or not _read_text(path).strip():
             write_file_atomically(path, f"{secrets.token_urlsafe()}\n".encode())
         return _read_text(path).strip()
 
@@ -109,7 +110,7 @@ class SiteDirectory(NodeDirectory):
     def load_posted_jobs(self) -> list[Job]:
         """Read the jobs that the API received."""
         path = self.data_directory / "jobs.json"
-        return _load_jobs(path) if path.exists() else []
+        return _load_jobs(path) if path_exists(path) else []
 
     def save_posted_jobs(self, jobs: list[Job]) -> None:
         _save_jobs(self.data_directory / "jobs.json", jobs)
@@ -117,7 +118,7 @@ class SiteDirectory(NodeDirectory):
     def load_file_jobs(self) -> list[Job]:
         """Read the jobs of the last valid `jobs.toml`, or of the present one at the first start."""
         path = self.file_jobs_path
-        return _load_jobs(path) if path.exists() else self.load_inputs().jobs
+        return _load_jobs(path) if path_exists(path) else self.load_inputs().jobs
 
     def save_file_jobs(self, jobs: list[Job]) -> None:
         _save_jobs(self.file_jobs_path, jobs)
@@ -136,7 +137,7 @@ class SiteDirectory(NodeDirectory):
     def create_credentials(
         self, cluster_directory: Path, token: str, renewal_secret: str | None
     ) -> None:
-        if self.path.exists() and any(self.path.iterdir()):
+        if path_exists(self.path) and any(self.path.iterdir()):
             raise InputError(f"{self.path} is not empty; choose a new directory")
         manifest = read_manifest(cluster_directory)
         self.path.parent.mkdir(parents=True, exist_ok=True)
@@ -177,7 +178,7 @@ class SiteDirectory(NodeDirectory):
 
     def load_renewal_secret(self) -> str:
         """Read `site.token.secret`."""
-        if not self.secret_path.exists():
+        if not path_exists(self.secret_path):
             raise InputError(
                 f"{self.secret_path} is missing; copy the file that `cerise token issue` wrote "
                 "beside the token"
@@ -186,7 +187,7 @@ class SiteDirectory(NodeDirectory):
 
     def load_inputs(self) -> Inputs:
         """Read `jobs.toml`. A missing file means no jobs."""
-        return decode_toml(self.inputs_path, Inputs) if self.inputs_path.exists() else Inputs()
+        return decode_toml(self.inputs_path, Inputs) if path_exists(self.inputs_path) else Inputs()
 
     def list_prices(self, home_region: str) -> dict[str, SeriesSummary]:
         """Return by region the stored prices that the site uses."""

@@ -13,6 +13,7 @@ from cerise.config.alliance import MAX_MANIFEST_BYTES
 from cerise.errors import CeriseError, StorageError, UnavailableError
 from cerise.files import write_file_atomically
 from cerise.identity.principal import read_unverified_principal
+from cerise.paths import path_exists
 from cerise.rounds import certificates
 from cerise.rounds.distribution import protocol
 from cerise.rounds.schedule import create_schedule
@@ -59,7 +60,7 @@ class ModelFollower:
         self._connection: HttpsConnection | None = None
         # The digest and first bytes of an interrupted download.
         self._partial_download = (b"", b"")
-        if model_path is not None and model_path.exists():
+        if model_path is not None and path_exists(model_path):
             self._load_model(model_path)
 
     def replace_token(self, token: str) -> None:

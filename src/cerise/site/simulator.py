@@ -22,6 +22,7 @@ from cerise.errors import InputError
 from cerise.identity.credentials import find_signing_key_path
 from cerise.identity.keys import load_signing_key
 from cerise.identity.tokens import TokenRole, issue_token
+from cerise.paths import path_exists
 from cerise.site.setpoints import Decision
 from cerise.site.simulated_site import DAY_SECONDS, Audit, Market, SimulatedSite, create_settings
 from cerise.site.view import AllianceView
@@ -69,7 +70,7 @@ def issue_identities(
     keys = {}
     for index, operator in enumerate(operators):
         path = find_signing_key_path(cluster_directory, alliance, index)
-        if operator.active and path.exists():
+        if operator.active and path_exists(path):
             key = load_signing_key(path)
             if key.public_key().public_bytes_raw() == alliance.operator_public_keys[index]:
                 keys[index] = key

@@ -7,6 +7,7 @@ import msgspec
 
 from cerise.files import write_file_atomically
 from cerise.learning.planning.runs import Segment
+from cerise.paths import path_exists
 from cerise.site.settings import Job
 from cerise.versioning import decode_versioned_json
 
@@ -130,7 +131,7 @@ class SiteState(msgspec.Struct):
 
 def load_state(path: Path | None) -> SiteState:
     """Return the state in `path`, or an empty one."""
-    if path is None or not path.exists():
+    if path is None or not path_exists(path):
         return SiteState(FORMAT_VERSION, measurement_id="")
     state = decode_versioned_json(path.read_bytes(), path, SiteState, FORMAT_VERSION, (1,))
     if state.format_version == 1:

@@ -15,6 +15,7 @@ from cerise.files import write_file_atomically
 from cerise.identity import renewal
 from cerise.identity.principal import Principal, read_unverified_principal
 from cerise.identity.tokens import TokenVerifier
+from cerise.paths import path_exists
 from cerise.site.directory import SiteDirectory
 from cerise.site.operator_link import connect_to_operator
 from cerise.site.view import AllianceView
@@ -60,7 +61,7 @@ class TokenRenewer:
 
     async def run(self) -> None:
         """Follow the file and renew until cancelled. Failures are logged and retried."""
-        if self.principal.renewal is None or not self._directory.secret_path.exists():
+        if self.principal.renewal is None or not path_exists(self._directory.secret_path):
             _logger.warning(
                 "token_not_renewable",
                 expiry=format_time(self.principal.expiry_seconds),

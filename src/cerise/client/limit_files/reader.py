@@ -14,6 +14,7 @@ from cerise.config.topology import Topology
 from cerise.config.units import format_power, format_time
 from cerise.errors import InputError
 from cerise.learning.history.formats.source import list_sources
+from cerise.paths import is_regular_file
 from cerise.protocol.changes import LimitStep, ScheduleChange
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.control import MAX_SCHEDULE_STEP_COUNT
@@ -30,7 +31,7 @@ def read_limit_file(
     """Return the schedules by direction, or raise an InputError that names the file and the row."""
     rows_by_direction: dict[int, list[FileRow]] = defaultdict(list)
     try:
-        if not path.is_file():
+        if not is_regular_file(path):
             raise InputError("it is not a regular file; save the limits in one")
         for count, row in enumerate(_read_rows(path, topology, options)):
             if count >= MAX_ROW_COUNT:

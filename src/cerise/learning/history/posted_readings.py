@@ -6,6 +6,7 @@ from contextlib import AbstractContextManager, closing, contextmanager, nullcont
 from pathlib import Path
 
 from cerise.errors import StorageError
+from cerise.paths import path_exists
 from cerise.versioning import prepare_database
 
 FORMAT_VERSION = 1
@@ -39,7 +40,7 @@ def open_posted_readings(directory: Path) -> Iterator[sqlite3.Connection]:
 
 def edit_posted_readings(directory: Path) -> AbstractContextManager[sqlite3.Connection | None]:
     """Like `open_posted_readings`, but yield None if no reading was ever posted."""
-    return open_posted_readings(directory) if (directory / _FILE_NAME).exists() else nullcontext()
+    return open_posted_readings(directory) if path_exists(directory / _FILE_NAME) else nullcontext()
 
 
 def delete_posted_readings(connection: sqlite3.Connection, meters: Collection[str]) -> set[str]:

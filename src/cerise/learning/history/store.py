@@ -21,6 +21,7 @@ from cerise.learning.history.posted_readings import delete_posted_readings, edit
 from cerise.learning.history.registry import FirstRounds, Registry
 from cerise.learning.history.series import Series, SeriesKind, Values
 from cerise.learning.privacy.eligibility import compute_site_id
+from cerise.paths import path_exists
 
 FORMAT_VERSION = 2
 # Below the data directory of an operator or a site.
@@ -160,7 +161,7 @@ class HistoryStore:
     @contextmanager
     def read_history(self) -> Iterator[Transaction]:
         """Yield one read-only transaction."""
-        database: Path | str = self.path if self.path.exists() else ":memory:"
+        database: Path | str = self.path if path_exists(self.path) else ":memory:"
         if database == self.path and _is_immutable(self.path):
             database = f"{self.path.absolute().as_uri()}?immutable=1"
         with self._open_transaction("DEFERRED", database) as connection:
@@ -197,7 +198,7 @@ class HistoryStore:
         The defaults are the stored range and the finest stored resolution. `interval_seconds`
         must divide one day. Raises KeyError if `name` is not stored.
         """
-        if not self.path.exists():
+        if not path_exists(self.path):
             raise KeyError(name)
         with self._open_transaction("DEFERRED") as connection:
             summary = _find_summary(connection, name)
@@ -269,7 +270,7 @@ class HistoryStore:
         """
         if old_name == new_name or not new_name.strip():
             raise InputError(f"new_name={new_name!r} must not be blank or equal the old name")
-        if not self.path.exists():
+        if not path_exists(self.path):
             self.check_names([old_name])
         with (
             edit_posted_readings(self.path.parent) as posted,
@@ -327,7 +328,7 @@ class HistoryStore:
 
     def _truncate_log(self) -> None:
         """Apply and empty the write-ahead log. Until then, both files hold deleted readings."""
-        if self.path.exists():
+        if path_exists(self.path):
             with self._open_connection(self.path) as connection:
                 if connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()[0]:
                     raise StorageError(
@@ -356,7 +357,7 @@ class HistoryStore:
 
     def _create_file(self) -> None:
         self.path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        if not self.path.exists():
+        if not path_exists(self.path):
             # SQLite gives its write-ahead log the mode of the database file.
             self.path.touch(mode=0o600)
 
@@ -411,7 +412,7 @@ class HistoryStore:
 
 def _is_immutable(path: Path) -> bool:
     """Return whether SQLite has no write-ahead log to read, and would fail to create one."""
-    return bool(os.statvfs(path).f_flag & os.ST_RDONLY) and not Path(f"{path}-wal").exists()
+    return bool(os.statvfs(path).f_flag & os.ST_RDONLY) and not path_exists(Path(f"{path}-wal"))
 
 
 def _enable_write_ahead_log(connection: sqlite3.Connection) -> None:

@@ -37,6 +37,7 @@ from cerise.learning.privacy.ledger import (
 )
 from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.privacy.sampling import Span
+from cerise.paths import path_exists
 
 _logger = structlog.get_logger(__name__)
 
@@ -235,10 +236,10 @@ class SiteAccounts:
         self, schedule: PrivacySchedule, round_number: int, fleet: Fleet
     ) -> PrivacySchedule:
         path = self._daily_round_path
-        daily_round = int(path.read_bytes()) if path.exists() else None
+        daily_round = int(path.read_bytes()) if path_exists(path) else None
         confirmed_round = self._confirmation.round_number
         schedule = enter_sites(schedule, round_number, fleet, confirmed_round, daily_round)
-        if schedule.opt_in_round is None and get_opt_in_path(self._data_directory).exists():
+        if schedule.opt_in_round is None and path_exists(get_opt_in_path(self._data_directory)):
             schedule = replace(schedule, opt_in_round=round_number)
         save_ledger(self._data_directory, Ledger(schedule=schedule, last_round=round_number))
         path.unlink(missing_ok=True)
@@ -260,7 +261,7 @@ class SiteAccounts:
             schedule.count_site_rounds(first_round, range(round_number, round_number + 1))
         ):
             return replace(schedule, first_round_by_site={})
-        if not self._daily_round_path.exists():
+        if not path_exists(self._daily_round_path):
             self._daily_round_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             write_file_atomically(self._daily_round_path, b"%d" % round_number)
         sites = [site for site in fleet.sites if site.is_distinct]

@@ -17,6 +17,7 @@ from cerise.learning.privacy.eligibility import (
     compute_site_id,
     merge_keys,
 )
+from cerise.paths import path_exists
 from cerise.versioning import decode_versioned_json
 
 FORMAT_VERSION = 4
@@ -74,7 +75,7 @@ def _get_outdated_path(data_directory: Path) -> Path:
 
 def is_ledger_outdated(data_directory: Path) -> bool:
     """Return whether the site ledger on disk may lack sites that have trained."""
-    return _get_outdated_path(data_directory).exists()
+    return path_exists(_get_outdated_path(data_directory))
 
 
 def set_ledger_outdated(data_directory: Path, is_outdated: bool) -> None:
@@ -82,7 +83,7 @@ def set_ledger_outdated(data_directory: Path, is_outdated: bool) -> None:
     path = _get_outdated_path(data_directory)
     if not is_outdated:
         path.unlink(missing_ok=True)
-    elif not path.exists():
+    elif not path_exists(path):
         path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         sync_directory(data_directory)
         write_file_atomically(path, b"")
@@ -91,7 +92,7 @@ def set_ledger_outdated(data_directory: Path, is_outdated: bool) -> None:
 def load_ledger(data_directory: Path) -> Ledger | None:
     """Return the ledger, or None if no round has been charged."""
     path = get_ledger_path(data_directory)
-    if not path.exists():
+    if not path_exists(path):
         return None
     content, earlier_versions = path.read_bytes(), (2, 3)
     stored = decode_versioned_json(content, path, _LedgerFile, FORMAT_VERSION, earlier_versions)
@@ -151,7 +152,7 @@ def register_sites(
 def save_ledger(data_directory: Path, ledger: Ledger) -> None:
     """Replace the ledger durably."""
     path = get_ledger_path(data_directory)
-    if not path.exists():
+    if not path_exists(path):
         path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         sync_directory(data_directory)
     schedule = msgspec.Raw(msgspec.json.encode(ledger.schedule))

@@ -6,6 +6,7 @@ import time
 from pathlib import Path
 
 from cerise.files import write_file_atomically
+from cerise.paths import path_exists
 from cerise.raft.core.clock import TimeServiceStatus
 from cerise.raft.driver.scheduler import LoopScheduler
 
@@ -29,7 +30,7 @@ class TimeService:
     def __init__(self, directory: Path, scheduler: LoopScheduler) -> None:
         self._marker_path = directory / MARKER_NAME
         self._scheduler = scheduler
-        self._has_service = self._marker_path.exists()
+        self._has_service = path_exists(self._marker_path)
 
     def read_status(self) -> TimeServiceStatus:
         is_synchronized = is_clock_synchronized()

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from cerise.errors import InputError, StorageError
 from cerise.files import write_file_atomically
+from cerise.paths import is_regular_file, path_exists
 from cerise.raft.core.log import HardState
 from cerise.raft.core.messages import DiskState
 from cerise.raft.storage.directory import MemberDirectory
@@ -63,7 +64,7 @@ def create_backup(
 def verify_backup(backup_directory: Path) -> BackupReport:
     """Check every checksum of a backup, and that it is complete. Raise StorageError if not."""
     report_path = backup_directory / BACKUP_FILE_NAME
-    if not report_path.is_file():
+    if not is_regular_file(report_path):
         raise InputError(f"{backup_directory} has no {BACKUP_FILE_NAME}; pass a backup directory")
     report = decode_versioned_json(
         report_path.read_bytes(), report_path, BackupReport, _FORMAT_VERSION
@@ -111,7 +112,7 @@ def _copy_storage(
     metadata = SnapshotStore(source).read_metadata()
     if metadata is not None:
         for file in metadata.files:
-            if not (copy.files_directory / file.name).exists():
+            if not path_exists(copy.files_directory / file.name):
                 copy_snapshot_file(
                     source.files_directory / file.name, copy.files_directory / file.name
                 )

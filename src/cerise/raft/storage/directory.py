@@ -11,6 +11,7 @@ from pathlib import Path
 
 from cerise.errors import InputError
 from cerise.files import read_file_range, sync_directory
+from cerise.paths import is_directory, path_exists
 
 # From <linux/fs.h>.
 _FS_IOC_GETFLAGS = 0x80086601
@@ -31,7 +32,7 @@ class MemberDirectory:
     def create(self) -> None:
         """Create the directories that are missing."""
         for directory in (self.path, self.log_directory, self.files_directory):
-            if not directory.is_dir():
+            if not is_directory(directory):
                 directory.mkdir(mode=0o700, parents=True)
                 sync_directory(directory.parent)
 
@@ -63,7 +64,7 @@ class MemberDirectory:
         sync_directory(self.files_directory)
 
     def delete_quarantine(self) -> None:
-        if self.quarantine_directory.exists():
+        if path_exists(self.quarantine_directory):
             shutil.rmtree(self.quarantine_directory)
 
     def list_names(self) -> list[str]:

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from cerise.errors import StorageError
 from cerise.files import sync_directory
+from cerise.paths import path_exists
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS
 from cerise.raft.core.log import HardState, LogWrite, RaftLog
 from cerise.raft.core.messages import MAX_ENTRY_BYTES, DiskState, LogPosition, Record
@@ -185,7 +186,7 @@ def force_recover(
         if discard_log:
             # The saved time is as far ahead as the log, and would object to correct clocks.
             (path / CLOCK_OFFSET_NAME).unlink(missing_ok=True)
-            if replacement.path.exists() and not is_resumed:
+            if path_exists(replacement.path) and not is_resumed:
                 shutil.rmtree(replacement.path)
             replacement.create()
             if salvaged is not None and not is_resumed:
@@ -196,7 +197,7 @@ def force_recover(
             if salvaged is not None:
                 SnapshotStore(directory).save_snapshot(hard_state.epoch, *salvaged, None)
         # No peer will replace what was set aside, so the end of recovery must not delete it.
-        if directory.quarantine_directory.exists():
+        if path_exists(directory.quarantine_directory):
             directory.quarantine_directory.rename(path / f"damaged-before-{hard_state.epoch}")
             sync_directory(path)
         if discard_log:

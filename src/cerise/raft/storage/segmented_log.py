@@ -18,6 +18,7 @@ from cerise.native.buffers import BYTES_TYPE, copy_to_array, create_sparse_array
 from cerise.native.reference import create_reference
 from cerise.native.registers import view_for_kernels
 from cerise.native.stages import Stage
+from cerise.paths import path_exists
 from cerise.raft.core.log import HardState, LogWrite, RaftLog
 from cerise.raft.core.messages import Record
 from cerise.raft.core.records import encode_records
@@ -102,7 +103,7 @@ class SegmentedLog:
         log = RaftLog()
         corruption = None
         # The start that found the corruption may have ended before it recorded that in the log.
-        if self._directory.quarantine_directory.exists():
+        if path_exists(self._directory.quarantine_directory):
             corruption = f"an earlier start moved files to {self._directory.quarantine_directory}"
         unused_segments = []
         end = LogEnd()

@@ -12,6 +12,7 @@ import structlog
 
 from cerise.errors import StorageError
 from cerise.files import is_disk_error, retry_read, sync_directory
+from cerise.paths import list_paths
 from cerise.raft.core.log import HardState, LogWrite
 from cerise.raft.storage import parity_frames
 from cerise.raft.storage.block_buffer import BLOCK_BYTES, round_up_to_block
@@ -63,7 +64,7 @@ class CorruptSegmentError(StorageError):
 
 def list_segment_paths(log_directory: Path) -> list[Path]:
     """Return the segments, oldest first."""
-    return sorted(log_directory.glob(f"*{SEGMENT_SUFFIX}"))
+    return list_paths(log_directory, f"*{SEGMENT_SUFFIX}")
 
 
 def has_frames(path: Path) -> bool:
@@ -86,7 +87,8 @@ def create_segment(
     `get_used_share` returns how full the preceding segment is, and 1 if a write awaits this one.
     """
     path = log_directory / f"{sequence:016d}{SEGMENT_SUFFIX}"
-    spare_path = next(log_directory.glob(f"*{SPARE_SUFFIX}"), path.with_suffix(SPARE_SUFFIX))
+    spare_paths = list_paths(log_directory, f"*{SPARE_SUFFIX}")
+    spare_path = spare_paths[0] if spare_paths else path.with_suffix(SPARE_SUFFIX)
     descriptor = os.open(spare_path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
     try:
         prefer_overwrites(descriptor)
@@ -126,7 +128,7 @@ def _fill_zeros(
 
 def retire_segment(path: Path, max_spare_count: int) -> None:
     """Keep an obsolete segment for reuse, or delete it if there are enough spare files."""
-    if len(list(path.parent.glob(f"*{SPARE_SUFFIX}"))) < max_spare_count:
+    if len(list_paths(path.parent, f"*{SPARE_SUFFIX}")) < max_spare_count:
         path.rename(path.with_suffix(SPARE_SUFFIX))
     else:
         path.unlink()

@@ -21,6 +21,7 @@ from cerise.config.alliance import RegionRecovery
 from cerise.config.layout import FOUNDER_PREFIX, REPLACED_LOG_PREFIX, NodeDirectory
 from cerise.errors import InputError, StorageError
 from cerise.files import is_content_lost, sync_directory
+from cerise.paths import is_directory, list_paths, path_exists
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS
 from cerise.raft.core.log import HardState, LogWrite
 from cerise.raft.core.messages import DiskState
@@ -66,7 +67,7 @@ class FrozenCopy(msgspec.Struct, frozen=True):
 
 def inspect_disk(directory: NodeDirectory) -> DiskReport:
     """Read every log, without verifying the contents of sealed files."""
-    founder_paths = directory.data_directory.glob(f"{FOUNDER_PREFIX}*")
+    founder_paths = list_paths(directory.data_directory, f"{FOUNDER_PREFIX}*")
     return DiskReport(
         [_read_copy(path, verify_contents=False) for path in _list_copy_paths(directory)],
         [path.name.removeprefix(FOUNDER_PREFIX) for path in founder_paths],
@@ -99,7 +100,7 @@ def enter_epoch(directory: NodeDirectory, recovery: RegionRecovery) -> None:
     """
     current = MemberDirectory(directory.raft_directory)
     founder = MemberDirectory(directory.data_directory / f"{FOUNDER_PREFIX}{recovery.founder_id}")
-    is_founder = bool(recovery.founder_id) and founder.path.exists()
+    is_founder = bool(recovery.founder_id) and path_exists(founder.path)
     if not is_founder and _has_reached_epoch(current, recovery.epoch):
         return
     try:
@@ -118,7 +119,7 @@ def enter_epoch(directory: NodeDirectory, recovery: RegionRecovery) -> None:
             # An empty disk of epoch 0 would follow a replaced group.
             current.create()
             append_hard_state(current.log_directory, HardState(epoch=recovery.epoch))
-        for path in directory.data_directory.glob(f"{FOUNDER_PREFIX}*"):
+        for path in list_paths(directory.data_directory, f"{FOUNDER_PREFIX}*"):
             # Interrupted commands left them. They are copies of logs that are kept.
             shutil.rmtree(path)
     except OSError as error:
@@ -135,9 +136,9 @@ def enter_epoch(directory: NodeDirectory, recovery: RegionRecovery) -> None:
 
 
 def _list_copy_paths(directory: NodeDirectory) -> list[Path]:
-    replaced_paths = sorted(directory.data_directory.glob(f"{REPLACED_LOG_PREFIX}*"), reverse=True)
-    paths = [directory.raft_directory, *replaced_paths]
-    return [path for path in paths if MemberDirectory(path).files_directory.is_dir()]
+    replaced_paths = list_paths(directory.data_directory, f"{REPLACED_LOG_PREFIX}*")
+    paths = [directory.raft_directory, *reversed(replaced_paths)]
+    return [path for path in paths if is_directory(MemberDirectory(path).files_directory)]
 
 
 def _get_copy_path(directory: NodeDirectory, name: str) -> Path:
@@ -187,7 +188,7 @@ def _read_copy(path: Path, *, verify_contents: bool) -> LogCopy:
 
 def _has_reached_epoch(directory: MemberDirectory, epoch: int) -> bool:
     """Epochs never decrease within a log, so the first record of `epoch` ends the search."""
-    if not directory.files_directory.is_dir():
+    if not is_directory(directory.files_directory):
         return False
     try:
         for _, frames in replay_segments(directory.log_directory):
@@ -205,10 +206,10 @@ def _has_reached_epoch(directory: MemberDirectory, epoch: int) -> bool:
 
 def set_log_aside(directory: MemberDirectory, epoch: int) -> Path | None:
     """Rename the log in use, if there is one, and return its new path."""
-    if not directory.path.exists():
+    if not path_exists(directory.path):
         return None
     names = (f"{REPLACED_LOG_PREFIX}{epoch}-{number}" for number in itertools.count(1))
-    path = next(each for each in map(directory.path.with_name, names) if not each.exists())
+    path = next(each for each in map(directory.path.with_name, names) if not path_exists(each))
     directory.path.rename(path)
     sync_directory(path.parent)
     return path

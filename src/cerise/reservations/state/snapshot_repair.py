@@ -14,6 +14,7 @@ import msgspec
 import structlog
 
 from cerise.errors import StorageError
+from cerise.paths import path_exists
 from cerise.raft.interface import Entry, Snapshot
 from cerise.raft.member.member import RaftMember
 from cerise.raft.storage.snapshots import CORRUPTION_SUFFIX, READ_ERROR_SUFFIX
@@ -41,7 +42,7 @@ class ReplayStorage:
             name: name + suffix
             for name in missing_names
             for suffix in (CORRUPTION_SUFFIX, READ_ERROR_SUFFIX)
-            if storage.get_path(name + suffix).exists()
+            if path_exists(storage.get_path(name + suffix))
         }
         self.corrupt_names: set[str] = set()
         self.index_directory: Path | None = None

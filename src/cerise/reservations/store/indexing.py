@@ -12,6 +12,7 @@ from pathlib import Path
 
 import structlog
 
+from cerise.paths import path_exists
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, TIMESTAMP_COUNTER_BITS
 from cerise.reservations.store import locations
 from cerise.reservations.store.compaction import is_final
@@ -87,7 +88,7 @@ class Indexer:
         _update_bloom_filters(files, times)
 
     def _delete_unused_runs(self, directory: Path, files: Sequence[SealedFile]) -> None:
-        present_paths = set(directory.iterdir()) if directory.exists() else set()
+        present_paths = set(directory.iterdir()) if path_exists(directory) else set()
         used_paths = {run.path for run in _group_by_run(files)}
         for path in used_paths - present_paths:
             _forget_run(files, path)

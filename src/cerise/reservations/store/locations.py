@@ -12,6 +12,7 @@ from pathlib import Path
 
 import numpy as np
 
+from cerise.paths import list_paths
 from cerise.reservations.host import Payload
 from cerise.reservations.store.directory import DirectoryStorage
 from cerise.reservations.store.kernels import pages
@@ -75,7 +76,7 @@ class LocationRun:
 def open_runs(directory: Path) -> list[LocationRun]:
     """Return the intact runs, by ascending count of files."""
     runs = []
-    for path in directory.glob(f"*{_SUFFIX}"):
+    for path in list_paths(directory, f"*{_SUFFIX}"):
         with contextlib.suppress(UnreadableRunError):
             runs.append(LocationRun(path))
     return sorted(runs, key=lambda run: len(run.file_ids))

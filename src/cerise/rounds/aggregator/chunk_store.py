@@ -10,6 +10,7 @@ from typing import Literal, cast
 
 from cerise.errors import InputError
 from cerise.files import sync_directory, write_file_atomically
+from cerise.paths import path_exists
 from cerise.rounds.certificates import compute_digest
 from cerise.rounds.protocol import CHUNK_PREFIX_SIZE, MAX_CHUNK_SIZE, Bucket, ChunkInfo
 
@@ -39,7 +40,7 @@ class ChunkStore:
             raise InputError(f"the chunk is corrupt: its content does not match {digest.hex()}")
         path = self._get_path(bucket, digest)
         is_durable = bucket.kind == "model"
-        if not path.parent.exists():
+        if not path_exists(path.parent):
             path.parent.mkdir(mode=0o700, exist_ok=True)
             sync_directory(self._directory)
         write_file_atomically(path, data, is_durable=is_durable)

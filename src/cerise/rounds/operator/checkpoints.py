@@ -22,6 +22,7 @@ from cerise.learning.training.optimizer import (
     decode_state,
     encode_state,
 )
+from cerise.paths import list_paths
 from cerise.rounds.certificates import Digest, compute_digest
 from cerise.rounds.signing import THRESHOLD
 from cerise.rounds.statements import Header
@@ -70,7 +71,7 @@ class CheckpointStore:
 
     def list_checkpoints(self) -> list[Checkpoint]:
         """Return the stored checkpoints, oldest first."""
-        matches = (_FILE_NAME.fullmatch(path.name) for path in self._directory.glob("*"))
+        matches = (_FILE_NAME.fullmatch(path.name) for path in list_paths(self._directory))
         return sorted(Checkpoint(int(each[1]), bytes.fromhex(each[2])) for each in matches if each)
 
     def save_model(self, checkpoint: Checkpoint, training_data: bytes) -> None:

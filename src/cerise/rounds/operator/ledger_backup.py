@@ -23,6 +23,7 @@ from cerise.learning.privacy.ledger import (
     save_ledger,
     set_ledger_outdated,
 )
+from cerise.paths import path_exists
 from cerise.rounds import protocol
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.log.commands import StoreLedger
@@ -54,7 +55,7 @@ class LedgerBackup:
         # Whether neither the disk nor the round log had a current ledger at the latest attempt.
         self.is_missing = False
         self._lock = asyncio.Lock()
-        if not get_ledger_path(data_directory).exists():
+        if not path_exists(get_ledger_path(data_directory)):
             set_ledger_outdated(data_directory, True)
 
     async def restore_at_start(self, links: AggregatorLinks) -> None:

@@ -17,6 +17,7 @@ from cerise.errors import CeriseError
 from cerise.learning.model.layout import ModelLayout
 from cerise.learning.privacy.ledger import LedgerConfirmation
 from cerise.learning.training.update import UpdateProducer
+from cerise.paths import list_paths
 from cerise.rounds import protocol
 from cerise.rounds.certificates import ModelStatement
 from cerise.rounds.distribution.server import ModelServer
@@ -58,7 +59,7 @@ class Operator:
         directory = context.data_directory / "rounds"
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         # A crash during a write leaves its temporary file, which can hold a whole ciphertext.
-        for path in directory.glob(".*.tmp"):
+        for path in list_paths(directory, ".*.tmp"):
             path.unlink()
         signer = create_signer(context)
         links = AggregatorLinks(

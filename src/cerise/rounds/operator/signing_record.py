@@ -8,6 +8,7 @@ from typing import Literal
 import msgspec
 
 from cerise.files import write_file_atomically
+from cerise.paths import path_exists
 from cerise.rounds.refusals import RefusedError
 from cerise.rounds.statements import LedgerReceipt
 from cerise.versioning import decode_versioned_json
@@ -30,7 +31,7 @@ class SigningRecord:
         self._path = path
         self._lock = threading.Lock()
         self._record = _Record()
-        if path.exists():
+        if path_exists(path):
             self._record = decode_versioned_json(
                 path.read_bytes(), path, _Record, FORMAT_VERSION, earlier_versions=(1,)
             )
