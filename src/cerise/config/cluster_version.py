@@ -9,8 +9,8 @@ from cerise.errors import InputError
 
 # The version of a manifest that names none. Earlier numbers are entry versions of 0.1.0 and 0.2.0.
 FIRST_CLUSTER_VERSION = 4
-# A release speaks its own version and at most its predecessor's.
-MIN_CLUSTER_VERSION = 6
+# The oldest version whose wire code and writers exist. A release speaks at most two versions.
+MIN_CLUSTER_VERSION = 5
 MAX_CLUSTER_VERSION = 7
 
 
