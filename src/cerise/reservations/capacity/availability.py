@@ -6,6 +6,7 @@ import numpy as np
 
 from cerise.config.sharing import UNLIMITED_PERCENT
 from cerise.config.topology import FULL_WEIGHT
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import SINK_COUNTER_BASE, Reason
 from cerise.reservations.capacity.counters import (
@@ -219,7 +220,7 @@ def _check_further_counters(
         counter, weight = charge.counter, charge.weight
         if weight == 0 or (result.reason != Reason.NONE and result.reason != Reason.CONTENDED):
             continue
-        if not is_charged(state, charge):
+        if not is_charged(state, charge) or _is_hidden_sink(state, counter, shift):
             limiting_interval = encode_limit(state, counter, np.int64(shift.start_interval))
             return CheckResult(Reason.SINK_CAPACITY.value, limiting_interval, 0, 0)
         if _fits_certainly(state, counter, shift, apply_weight(shift.power_kw, weight)):
@@ -232,6 +233,20 @@ def _check_further_counters(
         elif granted_kw < result.granted_kw:
             result = CheckResult(reason, 0, 0, granted_kw)
     return result
+
+
+@compile_subroutine
+def _is_hidden_sink(state: State, counter: int, shift: Record) -> Any:
+    """Return whether `counter` is a sink that is not offered to the operator of `shift`.
+
+    It is refused like an unknown sink, so that the vote depends on neither its offer nor its load.
+    """
+    ledger = state.ledger
+    return (
+        counter >= SINK_COUNTER_BASE
+        and ledger.quota_kw[ledger.owned_indexes[counter], get_operator_index(shift)] == 0
+        and applies_version_7_rules(state.registers[0].entry_version)
+    )
 
 
 @compile_subroutine
