@@ -57,6 +57,8 @@ class Account(NamedTuple):
     """What limits one site on one counter, and its usage there by ring position."""
 
     cells: Any
+    tolerated_kw: Any
+    entry_version: Any
     operator_kw: Any
     # Of all sites. `site_row` is -1 for one that holds nothing.
     site_kw: Any
@@ -112,6 +114,8 @@ def create_account(
     has_shares = quota_kw == NO_QUOTA_KW and counter < SINK_COUNTER_BASE
     return Account(
         ledger.cells[owned_index],
+        ledger.tolerated_kw[owned_index],
+        registers.entry_version,
         get_operator_kw(ledger, owned_index, operator_index),
         ledger.site_kw,
         np.int64(site_row),
@@ -124,9 +128,11 @@ def create_account(
 
 
 @compile_subroutine
-def _has_excess(cell: Record) -> Any:
-    """Return whether the cell stays over its limit after all revocations."""
-    return cell.booked_kw + cell.held_kw - cell.curtailing_kw > cell.limit_kw
+def _has_excess(cell: Record, tolerated_kw: Any, entry_version: Any) -> Any:
+    """Return whether the cell needs further revocations, as `OwnedLines.compute_excess_kw` does."""
+    retained_kw = cell.booked_kw + cell.held_kw - cell.curtailing_kw
+    is_tolerated = applies_version_7_rules(entry_version) and retained_kw <= tolerated_kw
+    return retained_kw > cell.limit_kw and not is_tolerated
 
 
 @compile_subroutine
@@ -150,7 +156,9 @@ def measure_free_capacity(account: Account, interval: int) -> tuple[Any, Any, An
     """Return the kW that are (free, free but for holds, permitted by closures and quotas)."""
     cell = account.cells[interval & RING_MASK]
     credit_kw = get_credit_kw(account.credit, interval)
-    if credit_kw > 0 and _has_excess(cell):
+    if credit_kw > 0 and _has_excess(
+        cell, account.tolerated_kw[interval & RING_MASK], account.entry_version
+    ):
         # Otherwise a site could escape curtailment by replacing its shift again and again.
         credit_kw = 0
     unbooked_kw = cell.limit_kw - cell.booked_kw
@@ -309,17 +317,20 @@ def _check_intervals(
 
 @compile_subroutine
 def find_excess_interval(state: State, shift: Record) -> Any:
-    """Return the `limiting_interval` of a counter that stays overbooked after all revocations.
+    """Return the `limiting_interval` of a counter that needs further revocations.
 
     Return -1 if the shift uses no such interval.
     """
+    ledger, registers = state.ledger, state.registers[0]
     start, end = clip_to_ring(state, shift.start_interval, get_end_interval(shift))
     for index in range(-1, count_further_charges(state)):
         charge = get_charge(state, shift, index)
         if is_charged(state, charge):
-            cells = state.ledger.cells[state.ledger.owned_indexes[charge.counter]]
-            for interval in range(max(start, state.registers[0].current_interval), end):
-                if _has_excess(cells[interval & RING_MASK]):
+            owned_index = ledger.owned_indexes[charge.counter]
+            cells, tolerated_kw = ledger.cells[owned_index], ledger.tolerated_kw[owned_index]
+            for interval in range(max(start, registers.current_interval), end):
+                position = interval & RING_MASK
+                if _has_excess(cells[position], tolerated_kw[position], registers.entry_version):
                     return encode_limit(state, charge.counter, interval)
     return -1
 
@@ -329,6 +340,7 @@ def find_unrestorable_interval(state: State, message: Record, window: tuple[Any,
     """Return a `limiting_interval` in which a peer's unknown shift must not be booked, or -1.
 
     Limits do not apply from this region's own forced recovery until the counter is confirmed.
+    Afterwards a cap applies too: it keeps only the load that an earlier limit has admitted.
     """
     registers = state.registers[0]
     start, end = clip_to_ring(state, window[0], window[1])

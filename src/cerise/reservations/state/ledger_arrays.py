@@ -22,6 +22,7 @@ def create_ledger(counter_count: int = 0, sink_count: int = 0) -> CapacityLedger
     return CapacityLedger(
         np.full(SINK_COUNTER_BASE + has_sinks * (MAX_SINK_NUMBER + 1), -1, np.int64),
         np.zeros((row_count, RING_LENGTH), CELL_DTYPE),
+        np.zeros((row_count, RING_LENGTH), np.int64),
         np.zeros((counter_count + has_sinks, MAX_OPERATOR_COUNT, RING_LENGTH), np.int64),
         np.zeros((row_count, MAX_OPERATOR_COUNT), np.int64),
         np.zeros(0, np.int64),
@@ -45,7 +46,7 @@ def resize_ledger(previous: CapacityLedger, counters: list[int]) -> CapacityLedg
             site_kw=previous.site_kw,
             interfaces=previous.interfaces,
         )
-        for name in ("cells", "operator_kw", "quota_kw"):
+        for name in ("cells", "tolerated_kw", "operator_kw", "quota_kw"):
             # As integers, cells are copied ten times faster than by field.
             old, new = (getattr(each, name).view(np.int64) for each in (previous, ledger))
             new[:old_count] = old[:old_count]

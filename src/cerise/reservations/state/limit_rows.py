@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.protocol.codes import MAX_POWER_KW
 from cerise.protocol.control import (
     ChangeRecord,
@@ -20,11 +21,15 @@ from cerise.reservations.state.audit_trail import get_range
 from cerise.reservations.state.step_function import Count
 
 NO_LIMIT_KW = 2**62
-# The `Step.tolerated_kw` of a cap that keeps every shift.
-ANY_LOAD_KW = MAX_POWER_KW
 
 # The (start, end, value, tolerated_kw) of a Step.
 LimitRow = tuple[Count, Count, Count, Count]
+
+
+def get_any_load_kw(entry_version: int) -> int:
+    """Return the `Step.tolerated_kw` of a cap that keeps every shift."""
+    # The weighted sum of an interface's lines can exceed MAX_POWER_KW.
+    return NO_LIMIT_KW - 1 if applies_version_7_rules(entry_version) else MAX_POWER_KW
 
 
 def is_cap(change: LineChange) -> bool:
@@ -56,11 +61,10 @@ def summarize_change(change: LineChange) -> LineChange:
     )
 
 
-def list_limit_rows(change: LimitSetting, timestamp: int) -> list[LimitRow]:
+def list_limit_rows(change: LimitSetting, timestamp: int, tolerated_kw: int = 0) -> list[LimitRow]:
     """Return the limits of `change`, without the intervals that had passed at `timestamp`."""
     first, last_end = get_range(ChangeRecord(change, timestamp))
     steps = change.steps if isinstance(change, SetSchedule) else [(0, last_end, change.limit_kw)]
-    tolerated_kw = ANY_LOAD_KW if change.cap else 0
     return [
         (start if start > first else first, end, limit_kw, tolerated_kw)
         for start, end, limit_kw in steps

@@ -37,6 +37,9 @@ CLOSURE_SUBJECT = -2
 CONFIRMATION_SUBJECT = -3
 # A sink's price (`sink_offers.py`).
 PRICE_SUBJECT = -4
+# The version is that of the latest limit that the load has exceeded although it fitted the one
+# before. So no earlier limit is pending in the interval. The value is unused.
+EXCESS_SUBJECT = -5
 
 _SinkCounter = Annotated[
     int, msgspec.Meta(gt=SINK_COUNTER_BASE, le=SINK_COUNTER_BASE + MAX_SINK_NUMBER)

@@ -1,6 +1,5 @@
 """The limits, closures and quotas of the counters that a region owns."""
 
-from collections import defaultdict
 from collections.abc import Callable, Iterable
 
 import numpy as np
@@ -8,6 +7,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.protocol.codes import INTERVAL_MS, SINK_COUNTER_BASE, TIMESTAMP_COUNTER_BITS, Flag
 from cerise.protocol.control import (
     AcknowledgeSite,
@@ -32,10 +32,10 @@ from cerise.reservations.state.audit_trail import VersionedRecord, get_range
 from cerise.reservations.state.batch import Configuration
 from cerise.reservations.state.ledger_arrays import create_ledger, resize_ledger
 from cerise.reservations.state.limit_rows import (
-    ANY_LOAD_KW,
     NO_LIMIT_KW,
     LimitRow,
     expand_rows,
+    get_any_load_kw,
     is_refusable,
     keep_curtailments,
     list_limit_rows,
@@ -44,6 +44,7 @@ from cerise.reservations.state.limit_rows import (
 from cerise.reservations.state.line_settings import (
     CLOSURE_SUBJECT,
     CONFIRMATION_SUBJECT,
+    EXCESS_SUBJECT,
     LIMIT_SUBJECT,
     PRICE_SUBJECT,
     LineSettings,
@@ -52,7 +53,7 @@ from cerise.reservations.state.line_settings import (
 )
 from cerise.reservations.state.refused_limits import RefusedLimits
 from cerise.reservations.state.sink_offers import add_offer, find_fixed_prices
-from cerise.reservations.state.step_function import NO_VERSION, UNBOUNDED_INTERVAL, Step
+from cerise.reservations.state.step_function import NO_VERSION, UNBOUNDED_INTERVAL, Step, Version
 from cerise.reservations.table.clock import compute_first_unfinished_interval
 from cerise.reservations.table.layout import (
     CELL_DTYPE,
@@ -96,10 +97,10 @@ class OwnedLines:
         self.unsent_updates: list[LineUpdate] = []
         self.refused_limits = RefusedLimits()
         self.ledger = create_ledger()
-        # By direction, the `Step.tolerated_kw` of each ring position.
-        self._tolerated_kw: dict[int, NDArray[np.int64]] = defaultdict(
-            lambda: np.zeros(RING_LENGTH, np.int64)
-        )
+
+    @property
+    def entry_version(self) -> int:
+        return int(self._register_array["entry_version"].item())
 
     @property
     def first_unfinished_interval(self) -> int:
@@ -117,7 +118,8 @@ class OwnedLines:
 
     def _get_tolerance(self, counter: int) -> int:
         """Return the `tolerated_kw` of an initial limit. A new interface revokes no shift."""
-        return 0 if counter > SINK_COUNTER_BASE or self.is_line(counter) else ANY_LOAD_KW
+        is_interface = counter <= SINK_COUNTER_BASE and not self.is_line(counter)
+        return get_any_load_kw(self.entry_version) if is_interface else 0
 
     def has_counter(self, counter: int) -> bool:
         return counter in self.initial_limits_kw or counter in self._sink_counters
@@ -223,10 +225,12 @@ class OwnedLines:
         return float(np.max((cells["booked_kw"] + cells["held_kw"]) / cells["limit_kw"].clip(1)))
 
     def list_exceeded_directions(self) -> list[int]:
-        """Return the directions with a cell that would be over its limit after all revocations."""
-        cells, indexes = self.ledger.cells[: len(self.initial_limits_kw)], self.ledger.owned_indexes
+        """Return the directions with a cell that needs further revocations."""
+        count, indexes = len(self.initial_limits_kw), self.ledger.owned_indexes
+        cells = self.ledger.cells[:count]
         retained_kw = cells["booked_kw"] + cells["held_kw"] - cells["curtailing_kw"]
-        is_exceeded = (retained_kw > cells["limit_kw"]).any(axis=1)
+        thresholds_kw = np.maximum(cells["limit_kw"], self.ledger.tolerated_kw[:count])
+        is_exceeded = (retained_kw > thresholds_kw).any(axis=1)
         return [each for each in self.initial_limits_kw if is_exceeded[indexes[each]]]
 
     def compute_excess_kw(
@@ -245,8 +249,17 @@ class OwnedLines:
         """Return the cells from the current one on, and the load above which each curtails."""
         start, end = self.current_interval, self.current_interval + FUTURE_INTERVAL_COUNT
         cells = self.read_cells(direction, start, end)
-        tolerated_kw = self._tolerated_kw[direction].take(np.arange(start, end) & RING_MASK)
-        return cells, np.maximum(cells["limit_kw"], tolerated_kw)
+        return cells, self._compute_thresholds(direction, start, cells["limit_kw"])
+
+    def _compute_thresholds(
+        self, direction: int, start: int, limits_kw: NDArray[np.int64]
+    ) -> NDArray[np.int64]:
+        """Return the load above which each interval from `start` on curtails."""
+        if not self.has_counter(direction):
+            return limits_kw
+        tolerated_kw = self.ledger.tolerated_kw[self.ledger.owned_indexes[direction]]
+        positions = start + np.arange(len(limits_kw)) & RING_MASK
+        return np.asarray(np.maximum(limits_kw, tolerated_kw.take(positions)))
 
     def list_capped_intervals(self, direction: int) -> list[int]:
         """Return the coming intervals whose load exceeds the limit, and is tolerated."""
@@ -257,9 +270,9 @@ class OwnedLines:
         return intervals
 
     def _create_limit_rows(self, change: LimitSetting, timestamp: int) -> list[LimitRow]:
-        rows = list_limit_rows(change, timestamp)
         if not change.cap:
-            return rows
+            return list_limit_rows(change, timestamp)
+        rows = list_limit_rows(change, timestamp, get_any_load_kw(self.entry_version))
         cells, thresholds_kw = self._read_thresholds(change.direction)
         offsets = np.flatnonzero(cells["booked_kw"] + cells["held_kw"] > thresholds_kw)
         intervals = (self.current_interval + offsets).tolist()
@@ -279,19 +292,50 @@ class OwnedLines:
         return start, is_relevant * (cells["booked_kw"] + cells["held_kw"]), cells["limit_kw"]
 
     def find_excess(self, record: ChangeRecord) -> tuple[Excess, ...]:
-        """Return the coming intervals in which reservations exceed the limits of `record`."""
+        """Return the intervals that keep `record` pending, or would if it is not recorded yet.
+
+        A limit is pending until the load has fitted it, or a later limit of the same interval.
+        """
         change = record.change
         if not isinstance(change, LimitSetting | ConfirmLimits):
             return ()
         start, reserved_kw, limit_kw = self._read_loads(change.direction, *get_range(record))
-        is_over = reserved_kw > limit_kw
-        if isinstance(change, LimitSetting):
+        version = record.version if isinstance(record, VersionedRecord) else None
+        if isinstance(change, ConfirmLimits):
+            loads = start, reserved_kw, limit_kw
+            is_over = self._mark_confirmed_excess(change.direction, version, *loads)
+        else:
             rows = list_limit_rows(change, record.timestamp)
-            exceeds_change = reserved_kw > expand_rows(rows, start, len(limit_kw))[0]
-            # A later change may have raised the limit again.
-            is_over = exceeds_change & (is_over | (change.change_id not in self.records))
+            is_over = reserved_kw > expand_rows(rows, start, len(limit_kw))[0]
+            if version is not None:
+                is_over &= reserved_kw > limit_kw
+                self._clear_later_steps(is_over, change.direction, EXCESS_SUBJECT, start, version)
         offsets = np.flatnonzero(is_over).tolist()
         return tuple(Excess(start + offset, int(reserved_kw[offset])) for offset in offsets)
+
+    def _mark_confirmed_excess(
+        self,
+        direction: int,
+        version: Version | None,
+        start: int,
+        reserved_kw: Records,
+        limit_kw: Records,
+    ) -> NDArray[np.bool_]:
+        """Return which intervals are curtailed for a limit from before a confirmation."""
+        is_over: NDArray[np.bool_] = reserved_kw > self._compute_thresholds(
+            direction, start, limit_kw
+        )
+        if version is not None:
+            self._clear_later_steps(is_over, direction, LIMIT_SUBJECT, start, version)
+        return is_over
+
+    def _clear_later_steps(
+        self, mask: NDArray[np.bool_], direction: int, subject: int, start: int, version: Version
+    ) -> None:
+        """In `mask`, which begins at `start`, clear the intervals of the steps after `version`."""
+        for step in self.settings.list_steps(direction, subject, start, start + len(mask)):
+            if step.version > version:
+                mask[max(step.start - start, 0) : step.end - start] = False
 
     def list_overbooked_steps(self, direction: int) -> list[Step]:
         """Return the steps that set an overbooked interval's limit, or have confirmed it since."""
@@ -303,11 +347,10 @@ class OwnedLines:
         for step in self.settings.list_steps(direction, LIMIT_SUBJECT, first, end):
             if is_over[max(step.start - first, 0) : step.end - first].any():
                 steps.append(step)
-        for confirmation in self.settings.list_steps(direction, CONFIRMATION_SUBJECT):
-            is_confirmed = is_over.copy()
-            for step in (each for each in steps if each.version > confirmation.version):
-                is_confirmed[max(step.start - first, 0) : step.end - first] = False
-            steps += [confirmation] * bool(is_confirmed.any())
+        for step in self.settings.list_steps(direction, CONFIRMATION_SUBJECT):
+            loads = first, reserved_kw, limit_kw
+            if self._mark_confirmed_excess(direction, step.version, *loads).any():
+                steps.append(step)
         return steps
 
     def list_recycled_curtailments(self, direction: int) -> list[Step]:
@@ -346,7 +389,7 @@ class OwnedLines:
         if result.status == "refused":
             self.refused_limits.add_refusal(change, result.excess[0])
         elif change.change_id not in self.records:
-            update = self._record_change(change, timestamp)
+            update = self._record_change(change, timestamp, result.excess)
             if self.has_counter(change.direction):
                 self._derive_update(change.direction, update)
             if self.is_replicated:
@@ -360,10 +403,12 @@ class OwnedLines:
         for _, subject, steps in update.functions:
             if subject in (LIMIT_SUBJECT, CLOSURE_SUBJECT):
                 self._derive_cells(direction, steps[0].start, steps[0].end)
-            elif subject != PRICE_SUBJECT:
+            elif subject not in (PRICE_SUBJECT, EXCESS_SUBJECT):
                 self._derive_direction(direction)
 
-    def _record_change(self, change: LineChange, timestamp: int) -> LineUpdate:
+    def _record_change(
+        self, change: LineChange, timestamp: int, excess: tuple[Excess, ...] = ()
+    ) -> LineUpdate:
         version = self.settings.take_version(self.get_recovery_epoch(), timestamp)
         record = VersionedRecord(summarize_change(change), timestamp, version=version)
         if isinstance(change, LimitSetting) and (change.cap or isinstance(change, SetSchedule)):
@@ -373,8 +418,31 @@ class OwnedLines:
             update = convert_to_update(record)
         if isinstance(change, OfferSink):
             update = add_offer(self.settings, update, change, timestamp)
+        if (
+            isinstance(change, LimitSetting)
+            and applies_version_7_rules(self.entry_version)
+            and (steps := self._create_excess_steps(change.direction, excess, version))
+        ):
+            function = change.direction, EXCESS_SUBJECT, steps
+            update = replace(update, functions=[*update.functions, function])
         self.settings.merge_update(update)
         return update
+
+    def _create_excess_steps(
+        self, direction: int, excess: tuple[Excess, ...], version: Version
+    ) -> list[Step]:
+        """Return the ranges of a new limit's `excess` in which the load fits the present limit."""
+        if not excess:
+            return []
+        first = excess[0].interval
+        limits_kw = self.read_cells(direction, first, excess[-1].interval + 1)["limit_kw"].tolist()
+        steps: list[Step] = []
+        for each in excess:
+            if each.reserved_kw <= limits_kw[each.interval - first]:
+                is_adjacent = steps and steps[-1].end == each.interval
+                start = steps.pop().start if is_adjacent else each.interval
+                steps.append(Step(start, each.interval + 1, 0, version))
+        return steps
 
     def load_records(self, records: Iterable[ChangeRecord]) -> None:
         """Replace `settings` by the replay of an audit trail of cluster version 5."""
@@ -454,4 +522,4 @@ class OwnedLines:
         tolerated_kw = np.full(end - start, self._get_tolerance(direction))
         for step in self.settings.list_steps(direction, LIMIT_SUBJECT, start, end):
             tolerated_kw[max(step.start - start, 0) : step.end - start] = step.tolerated_kw
-        self._tolerated_kw[direction][positions] = tolerated_kw
+        self.ledger.tolerated_kw[self.ledger.owned_indexes[direction], positions] = tolerated_kw

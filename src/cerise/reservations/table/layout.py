@@ -280,10 +280,12 @@ class Table(NamedTuple):
 class CapacityLedger(NamedTuple):
     """Capacity and use of the counters that the region owns. Its sinks have the last rows."""
 
-    # counter -> index into the three arrays below, or -1. It has no elements for sinks until the
+    # counter -> index into the four arrays below, or -1. It has no elements for sinks until the
     # region has one.
     owned_indexes: NDArray[np.int64]
     cells: Records  # [owned index, ring position]
+    # The `Step.tolerated_kw` of each cell's limit. Snapshots omit it, because it is derived.
+    tolerated_kw: NDArray[np.int64]  # [owned index, ring position]
     # Sinks have no shares, so all of them use the last row.
     operator_kw: NDArray[np.int64]  # [owned index, operator, ring position]
     quota_kw: NDArray[np.int64]  # [owned index, operator]
