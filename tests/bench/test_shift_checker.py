@@ -499,3 +499,19 @@ def test_feed_may_have_a_lost_cancellation_only_before_the_acceptance_of_its_req
     record.stored["status"] = Status.ACCEPTED
 
     assert ("event_feed" not in count_violations(record)) == is_allowed
+
+
+def test_unexpected_responses_are_counted_by_status():
+    requests = [
+        create_request(0, Status.FORGOTTEN),
+        create_request(1, Status.REJECTED, reason=Reason.UNAUTHORIZED),
+        create_request(2, Status.REJECTED, reason=Reason.UNAUTHORIZED),
+        create_request(3, Status.REJECTED, reason=200),
+    ]
+
+    violations = find_violations(ShiftHistory(create_record(*requests)))
+
+    (detail,) = [each.detail for each in violations if each.check == "answer_status"]
+    assert detail.endswith(
+        "2 rejected/unauthorized/none, 1 forgotten/none/none, 1 rejected/200/none"
+    )

@@ -47,6 +47,20 @@ def test_operator_is_restored_with_its_history_and_without_its_key_share(
     assert {path.stat().st_mode & 0o777 for path in paths} == {0o600}
 
 
+def test_backup_has_every_file_of_the_rounds_except_the_upload(operator, tmp_path):
+    names = {"certificates/7.json", "checkpoints/7.safetensors", "model.safetensors", "later-file"}
+    for name in (*names, "upload"):
+        path = operator.data_directory / "rounds" / name
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(name)
+    create_backup(operator, tmp_path / "backup")
+
+    restore_backup(tmp_path / "backup", NodeDirectory(tmp_path / "restored"))
+
+    paths = (tmp_path / "restored/data/rounds").rglob("*")
+    assert {path.read_text() for path in paths if path.is_file()} == names
+
+
 @pytest.mark.parametrize(
     ("name", "content"), [("node.key", b"x"), ("node.key", None), ("new", b"")]
 )

@@ -1,6 +1,8 @@
 """Encrypted archives, through the command line."""
 
+import errno
 import io
+import math
 import os
 import shlex
 import subprocess
@@ -12,8 +14,9 @@ from pathlib import Path
 import pyrage
 import pytest
 
-from cerise.cluster.backup_archive import parse_recipient
+from cerise.cluster.backup_archive import parse_recipient, write_archive
 from cerise.config.alliance import Role
+from cerise.errors import StorageError
 from tests.cluster.shifts import TWO_REGIONS
 from tests.support.clusters import create_cluster, format_topology, run_cerise, run_cluster
 
@@ -66,6 +69,30 @@ def test_running_replica_is_piped_into_its_replacement(tmp_path, key_path, recip
         cluster.start_node(NAME)
     assert directory.key_path.read_bytes()[30:60] not in archive
     assert list_temporary_paths(tmp_path) == []
+
+
+def test_archive_whose_last_write_fails_is_an_error(node, recipient):
+    class LimitedOutput(io.BytesIO):
+        write_count = 0
+
+        def __init__(self, max_write_count):
+            super().__init__()
+            self.max_write_count = max_write_count
+
+        def write(self, data):
+            self.write_count += 1
+            if self.write_count > self.max_write_count:
+                raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+            return super().write(data)
+
+    recipients = [parse_recipient(recipient)]
+    # The tar file grows in steps of 10 KiB, so one size leaves a last chunk that pyrage buffers.
+    for step_count in range(7):
+        (node.path / "notes").write_bytes(bytes(step_count * tarfile.RECORDSIZE))
+        write_archive(node, recipients, output := LimitedOutput(math.inf))
+
+        with pytest.raises(StorageError, match="No space left"):
+            write_archive(node, recipients, LimitedOutput(output.write_count - 1))
 
 
 def test_each_recipient_restores_an_archive_file(node, tmp_path, key_path, recipient):

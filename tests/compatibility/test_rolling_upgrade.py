@@ -19,7 +19,7 @@ from cerise.bench.shifts.checkout import (
 from cerise.client import Client, ShiftRequest
 from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import MANIFEST_FILE_NAME, Role, load_alliance, read_manifest
-from cerise.config.cluster_version import MAX_CLUSTER_VERSION, MIN_CLUSTER_VERSION
+from cerise.config.cluster_version import MAX_CLUSTER_VERSION
 from cerise.config.topology_file import parse_topology
 from cerise.dashboard.nodes import NodeProber
 from cerise.dashboard.state import StateReader
@@ -43,7 +43,8 @@ from tests.support.clusters import (
 )
 
 LIMIT_MW = 400
-PREVIOUS_RELEASE_COMMIT = "415c508"
+PREVIOUS_RELEASE_COMMIT = "4b4f1c0f"
+PREVIOUS_VERSION = MAX_CLUSTER_VERSION - 1
 # The load books the next 20 hours, so only `book_whole_line` meets the next version's share.
 SETTINGS = f"{SLOW_MACHINE_SETTINGS}[sharing]\nbeyond_hours = 24\n[training]\nenabled = false"
 # `cerise member activate` up to its first message to a node.
@@ -246,7 +247,7 @@ def test_previous_release_rolls_forward_and_back_and_is_activated_under_load(
                     cluster.start_node(name, wait=False)
             cluster.wait_until_ready(names)
             versions = {max(cluster.get_node_status(name)["cluster_versions"]) for name in names}
-            assert versions == {MIN_CLUSTER_VERSION if checkout else MAX_CLUSTER_VERSION}
+            assert versions == {PREVIOUS_VERSION if checkout else MAX_CLUSTER_VERSION}
 
         def restart_machines(checkout):
             for names in map(upgrade.list_names, range(3)):
@@ -261,7 +262,7 @@ def test_previous_release_rolls_forward_and_back_and_is_activated_under_load(
         for hour_count, checkout in enumerate((None, previous, None), 30):
             restart_machines(checkout)
             assert upgrade.book_whole_line("north", "south", hour_count) == LIMIT_MW
-            assert upgrade.collect_values("log_version") == {MIN_CLUSTER_VERSION}
+            assert upgrade.collect_values("log_version") == {PREVIOUS_VERSION}
         upgrade.activate_version(exit_code=0)
         wait_until(lambda: upgrade.collect_values("log_version") == {MAX_CLUSTER_VERSION})
         restart_machines(None)

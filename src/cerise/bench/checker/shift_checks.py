@@ -1,8 +1,10 @@
 """Checks of the recorded shifts against docs/shifts.md, docs/control-room.md and the disks."""
 
+from collections import Counter
 from collections.abc import Iterator
 
 import numpy as np
+from msgspec.structs import replace
 
 from cerise.bench.checker.disks import compute_booking_digest
 from cerise.bench.checker.history import (
@@ -57,7 +59,20 @@ def check_responses(history: ShiftHistory) -> Iterator[Violation]:
     rows = select_rows(responses, ~is_expected)
     is_cold = (rows["status"] == Status.REJECTED) & (rows["reason"] == Reason.REBUILDING)
     is_cold &= _may_follow_restart(history, rows)
-    yield from report_shifts("answer_status", rows["number"][~is_cold])
+    rows = select_rows(rows, ~is_cold)
+    for violation in report_shifts("answer_status", rows["number"]):
+        yield replace(violation, detail=f"{violation.detail}; {_format_status_counts(rows)}")
+
+
+def _format_status_counts(rows: Rows) -> str:
+    """Count the responses by status, reason and invalid field, which may be undefined codes."""
+    code_types = {"status": Status, "reason": Reason, "validation_error": InvalidField}
+    names = [{x.value: x.name.lower() for x in code_type} for code_type in code_types.values()]
+    counts = Counter(zip(*(rows[field].tolist() for field in code_types), strict=True))
+    return ", ".join(
+        f"{count} " + "/".join(x.get(code, str(code)) for x, code in zip(names, codes, strict=True))
+        for codes, count in counts.most_common()
+    )
 
 
 def _may_follow_restart(history: ShiftHistory, rows: Rows) -> Rows:
