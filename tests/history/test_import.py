@@ -133,6 +133,7 @@ def test_price_is_public_only_if_all_of_its_values_are(store: HistoryStore, tmp_
 
 def test_command_reports_the_prices_that_training_leaves_out(tmp_path: Path) -> None:
     shutil.copy(create_cluster(tmp_path / "cluster").path / "alliance.json", tmp_path)
+    (tmp_path / "site.toml").touch()
     path = write_text(tmp_path, format_table("price [EUR/MWh]", "30", "40"))
     arguments = ("data", "import", path, "--directory", tmp_path, "--name")
 

@@ -341,6 +341,7 @@ def test_printed_mapping_is_a_mapping_file(tmp_path):
 @pytest.fixture
 def import_arguments(tmp_path):
     shutil.copy(create_cluster(tmp_path / "cluster").path / "alliance.json", tmp_path)
+    (tmp_path / "site.toml").touch()
     path = write_text(tmp_path, format_table(HALLS, "1,2"))
     return "data", "import", str(path), "--directory", str(tmp_path)
 
@@ -375,3 +376,16 @@ def test_command_asks_on_a_terminal(import_arguments):
         3,
         3,
     ]
+
+
+@pytest.mark.parametrize("first_name", [None, "Hall A"])
+@pytest.mark.parametrize("second_name", [None, "Hall B"])
+def test_saved_privacy_id_registers_no_other_series(importer, first_name, second_name):
+    header = "start_utc,mill [kW]"
+    mapping = f'columns."mill [kW]" = {{ role = "load", privacy_id = "{MALO}" }}'
+    importer.import_table(header, "1", mapping, name=first_name)
+
+    assert importer.import_table(header, "2", name=second_name) == {second_name or "mill": 2}
+
+    expected = {second_name or "mill": None} | {first_name or "mill": MALO}
+    assert importer.store.list_privacy_ids() == expected

@@ -1,6 +1,7 @@
 """Metering-point IDs, and every command that registers a meter."""
 
 import json
+import shutil
 import sqlite3
 from contextlib import closing
 from datetime import UTC, datetime
@@ -372,3 +373,48 @@ def test_removal_erases_the_files_while_another_connection_is_open(
         content = b"".join(path.read_bytes() for path in store.path.parent.iterdir())
     assert not any(value.tobytes() in content for value in meter.values)
     assert MALO.encode() not in content
+
+
+@pytest.mark.parametrize(
+    "template", ["Charger 100{}", "Charger100{}", "METER 12345{}", "meter 12345{}"]
+)
+def test_name_with_the_form_of_an_nmi_is_its_own_id(template):
+    names = [template.format(digit) for digit in range(10)]
+
+    assert list(map(parse_privacy_id, names)) == names
+
+
+@pytest.mark.parametrize(
+    ("name", "expected_id"),
+    [
+        ("Charger 1002", "Charger 1002"),
+        ("CHARGER1002", "CHARGER100"),
+        ("VKTS8765108", "VKTS876510"),
+    ],
+)
+def test_name_with_the_form_of_an_nmi_needs_a_registration(administrator, name, expected_id):
+    administrator.import_meters({name: 0})
+    assert administrator.list_ids() == {name: None}
+
+    administrator.run("confirm", "--all")
+    assert administrator.list_ids() == {name: expected_id}
+
+
+@pytest.mark.parametrize(
+    ("file_name", "options"),
+    [
+        ("notes.txt", ()),
+        ("notes.txt", ("--operator", "op0")),
+        ("fleet.toml", ()),
+        ("site.toml", ("--operator", "op0")),
+    ],
+)
+@pytest.mark.parametrize(("group", "command"), [(policy, "budget"), (data, "audit")])
+def test_directory_of_no_such_owner_is_refused(administrator, group, command, file_name, options):
+    (path := administrator.path / "other").mkdir()
+    (path / file_name).touch()
+    shutil.copy(administrator.node.path / "alliance.json", path)
+
+    with pytest.raises(InputError, match="operator's node directory"):
+        arguments = [command, "--cluster", str(path), *options]
+        CliRunner().invoke(group.command, arguments, catch_exceptions=False)

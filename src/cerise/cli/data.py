@@ -124,9 +124,20 @@ def _find_owner_directory(directory: Path, operator: str | None) -> NodeDirector
         name = own_directory.load_settings().name
         if name not in (node.name for key, node in nodes.items() if operator in (None, key)):
             raise InputError(f"{directory} belongs to {name}; pass the operator's node directory")
+        return own_directory
+    if path_exists(directory / "site.toml"):
+        if operator is not None:
+            raise InputError(
+                f"{directory} belongs to a site; omit --operator, or pass the operator's node "
+                "directory"
+            )
+        return own_directory
     get_directory = ClusterDirectory(directory).get_node_directory
     if not any(is_directory(get_directory(node.name).path) for node in alliance.nodes):
-        return own_directory
+        raise InputError(
+            f"{directory} holds no history; pass the operator's node directory on its machine, "
+            "or one site's directory"
+        )
     if not nodes:
         raise InputError(f"{directory} has no operator node, because training is not enabled")
     if operator is None:

@@ -10,7 +10,7 @@ from cerise.learning.history.channels import sum_sites
 from cerise.learning.history.formats.buffer import validate_name
 from cerise.learning.history.mappings import ColumnMapping, MappingCatalog
 from cerise.learning.history.options import ReadOptions
-from cerise.learning.history.privacy_ids import find_metering_point_id
+from cerise.learning.history.privacy_ids import find_metering_point_id, is_bare_nmi
 from cerise.learning.history.readers import stream_file
 from cerise.learning.history.registers import RegisterDetector, may_be_register
 from cerise.learning.history.registration import register_imported_series
@@ -56,6 +56,8 @@ def import_files(
     catalog = MappingCatalog(changed=dict(accepted_mappings))
     read_options = replace(options or ReadOptions(), is_correction=replace_values, catalog=catalog)
     declared_ids: dict[str, str] = {}
+    stated_columns = read_options.mapping.columns.values() if read_options.mapping else ()
+    stated_ids = {column.privacy_id for column in stated_columns}
     skipped_names: list[str] = []
     price_names: dict[str, set[str]] = {}
     public_names: list[str] = []
@@ -82,8 +84,10 @@ def import_files(
                 yield replace(series, is_public=True) if is_declared_public else series
             for own_name, privacy_id in file_ids.items():
                 stored_name = name or own_name
-                if own_name in catalog.privacy_ids:
-                    declared_ids[stored_name] = catalog.privacy_ids[own_name]
+                declared_id = catalog.privacy_ids.get(own_name)
+                # A saved ID belongs to the series that it was saved with.
+                if declared_id and (stored_name == own_name or declared_id in stated_ids):
+                    declared_ids[stored_name] = declared_id
                 identifier_by_name[stored_name] = identifier_by_name.get(stored_name) or privacy_id
 
     with store.edit_history() as transaction:
@@ -97,7 +101,10 @@ def import_files(
             mapping.rising_series = [*filter(catalog.role_by_name.get, mapping.rising_series)]
         results = transaction.append_series(read_paths(), replace_values)
         if read_options.mapping:
-            _check_mapping(read_options.mapping, catalog, declared_ids, transaction.registry)
+            ids = {key: each for key, each in declared_ids.items() if each in stated_ids}
+            _check_mapping(read_options.mapping, catalog, ids, transaction.registry)
+            if name in ids:
+                _remove_renamed_id(catalog.changed.values(), name, ids[name])
         transaction.save_mappings(catalog.changed)
         register_imported_series(
             store,
@@ -123,10 +130,17 @@ def _check_mapping(
             f"the mapping has the column {min(headers)!r}, but no table has that header; "
             "a publisher's format takes no mapping"
         )
-    stated_ids = {column.privacy_id for column in mapping.columns.values()}
     for name in ids:
-        if ids[name] in stated_ids and registry.get_privacy_id(name) not in (None, ids[name]):
+        if registry.get_privacy_id(name) not in (None, ids[name]):
             raise InputError(f"{name!r} has another privacy ID; see `cerise data confirm --id`")
+
+
+def _remove_renamed_id(mappings: Iterable[ColumnMapping], name: str, privacy_id: str) -> None:
+    """`privacy_id` was stated for the series `name`, so no column's own series may keep it."""
+    for mapping in mappings:
+        for column in mapping.columns.values():
+            if column.privacy_id == privacy_id and column.series != name:
+                column.privacy_id = ""
 
 
 def _select_identifiers(totals: Iterable[Series], id_by_name: dict[str, str]) -> Iterator[Series]:
@@ -139,7 +153,10 @@ def _select_identifiers(totals: Iterable[Series], id_by_name: dict[str, str]) ->
             else:
                 unstated_names.add(series.name)
         yield series
-    ids = {name: find_metering_point_id(name) or "" for name in sorted(unstated_names)}
+    ids = {
+        name: "" if is_bare_nmi(name) else find_metering_point_id(name) or ""
+        for name in sorted(unstated_names)
+    }
     # One in ten other numbers has a valid check digit too.
     has_identifiers = 2 * sum(map(bool, ids.values())) > len(ids)
     for name, privacy_id in ids.items():

@@ -47,15 +47,29 @@ _SCHEMES = (
 )
 
 
+def _compact_id(text: str) -> str:
+    return "".join(text.upper().split())
+
+
+def is_bare_nmi(text: str) -> bool:
+    """Return whether only its form makes `text` an NMI with letters, as it does many a name."""
+    compact = _compact_id(text)
+    return bool(re.fullmatch(f"{_NMI_PATTERN}[0-9]", compact)) and not compact.isdecimal()
+
+
 def _parse_metering_point_id(text: str) -> str | None:
     """Return the canonical ID, or None if `text` has the form of none."""
-    compact = "".join(text.upper().split())
+    compact = _compact_id(text)
     if nmi := re.fullmatch(f"NMI:?({_NMI_PATTERN})", compact):
         return nmi[1]
     for scheme in _SCHEMES:
         if match := re.fullmatch(f"(?:{scheme.name.upper()}:?)?{scheme.pattern}", compact):
             body, check_digit = match.groups()
-            if scheme.compute_check(body) != int(check_digit):
+            is_valid = scheme.compute_check(body) == int(check_digit)
+            # "Charger 1002" has the form of an NMI once it is compact and in upper case.
+            if is_bare_nmi(text) and text != compact and not (is_valid and text == compact.lower()):
+                return None
+            if not is_valid:
                 raise InputError(
                     f"privacy ID {text!r} has a wrong check digit for the scheme {scheme.name}; "
                     "correct it, or prefix an NMI with 'NMI:' and any other number with 'id-'"
