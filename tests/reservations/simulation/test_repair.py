@@ -12,6 +12,7 @@ from cerise.reservations.store.kernels.pages import PAGE_SIZE
 from cerise.reservations.store.maintenance import Maintenance
 from cerise.reservations.table.scanning import Selection
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
+from tests.reservations.simulation.test_vote_timeouts import stall_transit_region
 from tests.reservations.support import NORTH, SOUTH, shrink_store
 
 
@@ -316,3 +317,33 @@ def test_idle_region_keeps_a_leader_while_its_only_two_copies_are_repaired(seed)
     # A handover may fall on a sample.
     assert leaderless_count <= 2
     assert wiped.application.applied_index > 0
+
+
+def read_rows(node):
+    pages = node.application.machine.store.create_view(Selection()).iterate_pages()
+    return [row for rows in pages for row in rows[["id_low", "status", "reason"]].tolist()]
+
+
+@pytest.mark.parametrize("is_footer", [False, True])
+@shrink_store()
+def test_repair_restores_the_refusals_that_are_stored_with_acceptances(is_footer):
+    grid = SimulatedGrid(0, snapshot_interval_seconds=0.4)
+    run_load(grid, 10)
+    assert stall_transit_region(grid, 0.2).last_status == Status.REFUSED
+    run_load(grid, 10)
+    grid.simulation.run_for(2)
+    node = next(node for node in grid.groups[NORTH].nodes if not node.raft.is_leader)
+    expected_rows = read_rows(node)
+    file_set = node.application.machine.store.file_set
+    files = [*file_set.list_files("accepted"), *file_set.list_files("overlay")]
+    assert any(file.info.zone.status_mask & 1 << Status.REFUSED for file in files)
+    for file in files:
+        page_index = file.info.footer_page if is_footer else 1
+        node.application.host.files.flip_bit(file.name, page_index * PAGE_SIZE)
+
+    node.crash()
+    node.start()
+    grid.simulation.run_until(lambda: not any(file.name in node.files for file in files))
+
+    assert node.raft.get_status().installed_snapshot_count == 0
+    assert read_rows(node) == expected_rows

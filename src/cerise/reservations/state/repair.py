@@ -161,7 +161,8 @@ def _select_zone(zone: Zone, category: str) -> Selection:
         # A cancellation that overtook its request has the empty window at 0.
         start_interval=zone.start_interval or ANY,
         end_interval=zone.end_interval or MAX_INTEGER,
-        status_mask=REFUSED_MASK if category == "refused" else ~REFUSED_MASK,
+        # A refusal that a recovery may need is stored with the acceptances.
+        status_mask=REFUSED_MASK if category == "refused" else ~REFUSED_MASK | zone.status_mask,
     )
 
 
