@@ -1,5 +1,6 @@
 """Files of line limits, as CSV tables and as ENTSO-E documents."""
 
+import io
 import itertools
 import zipfile
 from datetime import UTC
@@ -10,6 +11,7 @@ from cerise.client.limit_files.reader import read_limit_file
 from cerise.client.limit_files.rows import FileOptions
 from cerise.config.topology_file import parse_topology
 from cerise.errors import InputError
+from cerise.protocol.changes import encode_change
 
 FRANCE, SPAIN, PORTUGAL = "10YFR-RTE------C", "10YES-REE------0", "10YPT-REN------W"
 TOPOLOGY_TEXT = f"""
@@ -70,15 +72,31 @@ def format_point(point):
     return "<Point><position>{}</position><quantity>{}</quantity></Point>".format(*point)
 
 
-def format_document(*series, document_type="A61"):
+def format_document(*series, document_type="A61", name="ntc-1", revision=3):
     return f"""<?xml version="1.0" encoding="utf-8"?>
     <Publication_MarketDocument xmlns="urn:iec62325.351:tc57wg16:451-3:publicationdocument:7:0">
-    <mRID>ntc-1</mRID><revisionNumber>3</revisionNumber><type>{document_type}</type>
+    <mRID>{name}</mRID><revisionNumber>{revision}</revisionNumber><type>{document_type}</type>
     {"".join(series)}</Publication_MarketDocument>"""
 
 
 def format_hour(points=None, **options):
     return format_series("01-31T10:00", "01-31T11:00", "PT30M", points or {1: 1, 2: 2}, **options)
+
+
+def format_status(code):
+    return f"<docStatus><value>{code}</value></docStatus>"
+
+
+def format_line_hour(line_code, **options):
+    tag = "connectingLine_RegisteredResource.mRID"
+    return format_hour(**options).replace("<Period>", f"<{tag}>{line_code}</{tag}><Period>")
+
+
+def create_archive(*documents):
+    with zipfile.ZipFile(buffer := io.BytesIO(), "w") as archive:
+        for index, document in enumerate(documents):
+            archive.writestr(f"{index}.xml", document)
+    return buffer.getvalue()
 
 
 @pytest.mark.parametrize(
@@ -100,7 +118,16 @@ def format_hour(points=None, **options):
             {"timezone": "europe/paris"},
         ),
         (
+            HEADER + "fr-es,fr,2091-01-31T10:00Z,2091-01-31T10:15Z,250.5\n"
+            "Line,From,Start,End,Rating,Limit [MW]\n"
+            "fr-es,fr,2091-01-31T10:15Z,2091-01-31T11:00Z,900,0\n"
+            "end,start,line,from,limit_mw\n"
+            '2091-01-31T11:00Z,2091-01-31T10:00Z,fr-es,es,"1,200"\n',
+            {"decimal": "point"},
+        ),
+        (
             format_document(
+                format_status("A02"),
                 format_series("01-31T10:00", "01-31T11:00", "PT15M", {1: 250.5, 2: 0}, "A03"),
                 format_series(
                     "01-31T10:00", "01-31T11:00", "PT60M", {1: 1200}, areas=(SPAIN, FRANCE)
@@ -174,6 +201,10 @@ def test_interface_takes_the_capacity_of_its_border_and_rows_without_a_source(re
 
     assert list(read_text(document, topology_text)) == counters
     assert list(read_text(_ROW.replace("fr-es,fr", "iberia,"), topology_text)) == counters
+    document = format_document(format_line_hour("10T-TAGUS", areas=(PORTUGAL, SPAIN)))
+    with pytest.raises(InputError, match="only for the line '10T-TAGUS'; pass --line"):
+        read_text(document, topology_text)
+    assert list(read_text(document, topology_text, line="tagus")) == [5]
 
 
 def test_archive_joins_its_documents(read_text, tmp_path):
@@ -182,6 +213,40 @@ def test_archive_joins_its_documents(read_text, tmp_path):
         archive.writestr("b.xml", format_document(format_hour(areas=(SPAIN, FRANCE))))
 
     assert list(read_text((tmp_path / "documents.zip").read_bytes())) == [0, 1]
+
+
+def test_archive_names_every_document_and_omits_superseded_revisions(read_text):
+    next_hour = format_series("01-31T11:00", "01-31T12:00", "PT60M", {1: 7})
+    outdated = format_hour({1: 9, 2: 9}), format_hour(areas=(SPAIN, FRANCE))
+    archive = create_archive(
+        format_document(format_hour({1: 1, 2: 1})),
+        format_document(*outdated, revision=2),
+        format_document(next_hour, name="ntc-2", revision=1),
+    )
+
+    limits_kw = {key: [step[2] for step in steps] for key, steps in read_text(archive).items()}
+
+    assert limits_kw == {0: [1000, 7000]}
+    change = encode_change(parse_topology(TOPOLOGY_TEXT), 0, read_text.schedules[0])
+    assert sorted(change.list_revisions()) == [("ntc-1", 3), ("ntc-2", 1)]
+
+
+def test_archive_with_an_unsupported_compression_is_an_error(read_text):
+    archive = bytearray(create_archive(format_document(format_hour())))
+    # Deflate64, in the central directory.
+    archive[archive.index(b"PK\x01\x02") + 10] = 9
+
+    with pytest.raises(InputError, match=r"compression method 9.*extract it"):
+        read_text(bytes(archive))
+
+
+def test_two_borders_of_one_region_are_not_read_as_one_limit(read_text):
+    topology_text = TOPOLOGY_TEXT.replace(f'"{FRANCE}"', f'"{FRANCE}", "10Y1001A1001A885"')
+    other_border = format_hour(areas=("10Y1001A1001A885", SPAIN))
+    archive = create_archive(*map(format_document, (format_hour(), other_border)))
+
+    with pytest.raises(InputError, match="both would set fr-es from fr"):
+        read_text(archive, topology_text)
 
 
 _ROW = HEADER + "fr-es,fr,2091-01-31T10:00Z,2091-01-31T11:00Z,5\n"
@@ -208,6 +273,15 @@ _ROW = HEADER + "fr-es,fr,2091-01-31T10:00Z,2091-01-31T11:00Z,5\n"
         (_ROW.replace("2091", "2021"), "line 2: .* has passed"),
         (_ROW.replace("Z", ""), "pass --timezone"),
         (_ROW + _ROW.replace(",5", ",6"), "line 4 sets 6 MW at .* but line 2 sets 5 MW"),
+        (_ROW + _ROW.replace("limit_mw", "limit_kw"), "line 3: the header has no column limit_mw"),
+        (
+            _ROW.replace(",5", ",275.5") + _ROW.replace(",fr,", ",es,").replace(",5", ',"350,250"'),
+            "line 4: limit_mw='350,250' is ambiguous",
+        ),
+        (format_document(format_status("A13"), format_hour()), r"docStatus=A13 \(withdrawn"),
+        (format_document(format_hour(), format_status("A09")), r"docStatus=A09 \(cancelled"),
+        (format_document(format_status("A03"), format_hour()), r"docStatus=A03 \(unknown"),
+        (format_document(*map(format_line_hour, "AB")), "on A and .* on B, but both would set"),
         (format_document(format_hour(), document_type="A44"), "request documentType=A61"),
         (format_document(format_hour(unit="KWT")), "TimeSeries 1: .*not MAW"),
         (format_document(format_hour({1: 1})), "TimeSeries 1: position 2 is missing"),

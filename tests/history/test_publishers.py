@@ -171,6 +171,12 @@ def test_entsoe_second_resolution_is_separate_only_if_it_overlaps(
     assert actual == [(name, 48), ("France", 10)]
 
 
+def test_entsoe_withdrawn_document_is_refused(tmp_path: Path) -> None:
+    status = "</type><docStatus><value>A13</value></docStatus>"
+    with pytest.raises(InputError, match="withdrawn"):
+        read_text(tmp_path, format_entsoe(("PT60M", 0, {1: 5})).replace("</type>", status))
+
+
 def test_entsoe_document_has_public_prices(tmp_path: Path) -> None:
     (series,) = read_text(tmp_path, format_entsoe(("PT60M", 0, {1: 5.0})))
 

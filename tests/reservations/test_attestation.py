@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from cerise.config.sharing import SharingSettings
-from cerise.errors import InputError
 from cerise.protocol.codes import INTERVAL_MS, Flag, Kind, Reason, Status
 from cerise.protocol.control import AttestStopped, ScanShifts, SetLimit, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE
@@ -237,17 +236,17 @@ def test_revocation_that_has_passed_only_by_a_clock_step_is_pending_and_can_be_a
     assert central.machine.lines.list_overbooked_steps(CENTRAL_TO_SOUTH) == []
 
 
-def test_attestations_and_other_changes_have_separate_bounds(grid, monkeypatch):
+def test_full_trail_of_attestations_blocks_no_attestation_or_limit(grid, monkeypatch):
     monkeypatch.setattr(validation, "MAX_CHANGE_COUNT", 1)
-    monkeypatch.setattr(validation, "MAX_ATTESTATION_COUNT", 2)
     central = grid.regions[CENTRAL]
-    attestations = [create_change(AttestStopped, operator_index=0, site_index=1) for _ in range(3)]
+    *earlier, last = (
+        create_change(AttestStopped, operator_index=0, site_index=1) for _ in range(10_001)
+    )
+    central.commit(changes=earlier)
 
-    for change in (attestations[0], create_change(SetLimit, limit_kw=1), attestations[1]):
+    for change in (last, create_change(SetLimit, limit_kw=1)):
         validation.check_change(change, central.machine.lines)
-        central.commit(changes=[change])
-    with pytest.raises(InputError, match="2 attestations"):
-        validation.check_change(attestations[2], central.machine.lines)
+        assert central.commit(changes=[change])[0].status == "applied"
 
 
 def test_replacement_of_a_curtailed_shift_is_refused_and_not_invalid(grid):

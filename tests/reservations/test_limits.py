@@ -218,14 +218,14 @@ def test_superseded_changes_make_room_before_retention_ends_in_version_5(monkeyp
 
 def test_acknowledgements_of_one_operator_do_not_fill_the_audit_trail(grid, monkeypatch):
     monkeypatch.setattr(validation, "MAX_CHANGE_COUNT", 2)
-    monkeypatch.setattr(validation, "MAX_ACKNOWLEDGEMENT_COUNT", 3)
     lines = grid.regions[1].machine.lines
-    grid.regions[1].commit(changes=[create_change(AcknowledgeSite, site_key=1) for _ in range(3)])
+    grid.regions[1].commit(
+        changes=[create_change(AcknowledgeSite, site_key=1) for _ in range(2000)]
+    )
 
     check_change(create_change(SetLimit, limit_kw=1), lines)
     check_change(create_change(AcknowledgeSite, site_key=1 << SITE_INDEX_BITS), lines)
-    with pytest.raises(InputError, match="3 acknowledgements"):
-        check_change(create_change(AcknowledgeSite, site_key=2), lines)
+    check_change(create_change(AcknowledgeSite, site_key=2), lines)
 
 
 def test_utilization_is_the_highest_of_the_next_hour(grid):

@@ -26,6 +26,8 @@ OnExcess = Literal["cap", "curtail", "refuse"]
 
 _PowerKw = Annotated[int, msgspec.Meta(ge=0, le=MAX_POWER_KW)]
 _SiteIndex = Annotated[int, msgspec.Meta(ge=0, lt=1 << SITE_INDEX_BITS)]
+_Document = Annotated[str, msgspec.Meta(max_length=MAX_DOCUMENT_LENGTH)]
+_Revision = Annotated[int, msgspec.Meta(ge=0, le=MAX_REVISION)]
 _Time = Annotated[datetime, msgspec.Meta(tz=True)]
 
 
@@ -84,15 +86,19 @@ class LimitStep(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=Fals
 class ScheduleChange(_Change, frozen=True, kw_only=True, tag_field="action", tag="set-schedule"):
     """Set all of the limits in `steps`, or none. Other intervals keep theirs.
 
-    It is invalid after a higher `revision` of the same `document`.
+    It is invalid after a higher `revision` of the same `document`. If the steps come from several,
+    `documents` has the revision of each.
     """
 
     steps: Annotated[
         list[LimitStep], msgspec.Meta(min_length=1, max_length=control.MAX_SCHEDULE_STEP_COUNT)
     ]
     on_excess: OnExcess = "cap"
-    document: Annotated[str, msgspec.Meta(max_length=MAX_DOCUMENT_LENGTH)] = ""
-    revision: Annotated[int, msgspec.Meta(ge=0, le=MAX_REVISION)] = 0
+    document: _Document = ""
+    revision: _Revision = 0
+    documents: Annotated[
+        dict[_Document, _Revision], msgspec.Meta(max_length=control.MAX_SCHEDULE_DOCUMENT_COUNT)
+    ] = {}
 
 
 class ClosureChange(_Change, frozen=True, kw_only=True, tag_field="action", tag="set-closed"):
@@ -225,6 +231,7 @@ def encode_change(topology: Topology, direction: int, change: LineChange) -> con
         return control.SetQuota(**fields, operator_index=operator_index, quota_kw=change.quota_kw)
     if isinstance(change, ScheduleChange):
         fields |= _encode_excess_rule(change) | {"steps": _encode_steps(change.steps)}
+        fields["documents"] = tuple(sorted(change.documents.items()))
         return control.SetSchedule(**fields, document=change.document, revision=change.revision)
     fields["start_interval"] = convert_to_interval("start", change.start, round_up=False)
     fields["end_interval"] = convert_to_interval("end", change.end, round_up=True)

@@ -18,6 +18,8 @@ PRICE_SCALE = 1000
 MAX_PRICE = 10**6 * PRICE_SCALE
 # A month of quarter hours. It bounds the time for which one entry occupies a replica.
 MAX_SCHEDULE_STEP_COUNT = 3000
+# Over a year of daily documents.
+MAX_SCHEDULE_DOCUMENT_COUNT = 400
 
 _Uint32 = Annotated[int, msgspec.Meta(ge=0, lt=2**32)]
 
@@ -103,6 +105,14 @@ class SetSchedule(Change, frozen=True, kw_only=True):
     # A schedule is invalid after a higher `revision` of the same non-empty `document`.
     document: str = ""
     revision: _Uint32 = 0
+    # Further (document, revision). They are remembered only from cluster version 7.
+    documents: Annotated[
+        tuple[tuple[str, _Uint32], ...], msgspec.Meta(max_length=MAX_SCHEDULE_DOCUMENT_COUNT)
+    ] = ()
+
+    def list_revisions(self) -> list[tuple[str, int]]:
+        """Return each (document, revision) that the steps come from."""
+        return [each for each in ((self.document, self.revision), *self.documents) if each[0]]
 
     @property
     def start_interval(self) -> int:

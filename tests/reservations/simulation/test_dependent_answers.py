@@ -6,7 +6,7 @@ from msgspec.structs import astuple, replace
 from cerise.errors import InputError
 from cerise.protocol.codes import INTERVAL_MS, Status
 from cerise.protocol.control import AttestStopped, ReadTotals, ScanShifts, SetLimit, ShiftFilter
-from cerise.reservations.state import audit_trail, line_replication, lines
+from cerise.reservations.state import audit_trail, line_replication, lines, tombstones
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
 from tests.reservations.simulation.test_line_changes import call_leader, get_line_status
 from tests.reservations.simulation.test_simulation import copy_first_disk
@@ -111,13 +111,16 @@ def test_change_that_has_left_the_audit_trail_is_not_applied_again(monkeypatch, 
     assert call_leader(grid, replace(changes[0], change_id="new")).status == "applied"
 
 
-def test_dropped_ids_are_bounded(monkeypatch):
+@pytest.mark.parametrize("version", [6, 7])
+def test_dropped_ids_are_bounded(monkeypatch, version):
     monkeypatch.setattr(lines, "MAX_CHANGE_COUNT", 1)
     monkeypatch.setattr(audit_trail, "MAX_DROPPED_ID_COUNT", 2)
-    grid = SimulatedGrid(0)
+    monkeypatch.setattr(tombstones, "MAX_TOMBSTONE_COUNT", 2)
+    grid = SimulatedGrid(0, active_version=version)
     changes = [create_change(SetLimit, limit_kw=1) for _ in range(5)]
     for change in changes:
         call_leader(grid, change)
+        grid.simulation.run_for(1)
 
     trail = grid.get_machine(CENTRAL).lines.settings.trail
 

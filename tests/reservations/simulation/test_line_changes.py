@@ -104,7 +104,7 @@ def test_snapshot_keeps_refused_limits():
 
     central.restore_snapshot(central.take_snapshot())
 
-    assert central.machine.lines.refused_limits.get_excess(change) == result.excess[0]
+    assert central.machine.lines.find_refusal(change) == result.excess[0]
 
 
 @pytest.mark.parametrize(

@@ -25,6 +25,8 @@ from cerise.protocol.shifts import parse_start_seconds
 _COLUMNS = ("line", "from", "start", "end", "limit_mw")
 _SEPARATORS = ",;\t|"
 _MAX_HEADER_LINE_NUMBER = 50
+# The mark of such a number may start the decimals or group thousands.
+_AMBIGUOUS_NUMBER = re.compile(r"\+?\d{1,3}[.,]\d{3}")
 
 
 def read_csv_limits(source: Source, topology: Topology, options: FileOptions) -> list[FileRow]:
@@ -47,11 +49,25 @@ def read_csv_limits(source: Source, topology: Topology, options: FileOptions) ->
     column = pa.array(limit_texts, pa.string())
     parser.infer_decimal([column])
     limits_mw = parser.parse_column("limit_mw", column, np.array(numbers)).tolist()
+    if options.decimal is None:
+        _check_grouping(limit_texts, limits_mw, numbers)
     texts = list(itertools.chain.from_iterable(zip(start_texts, end_texts, strict=True)))
     times = _parse_times(texts, numbers, directions, options)
     locations = [f"line {number}" for number in numbers]
     limits_kw = map(round_limit, (1000 * each for each in limits_mw), locations)
     return list(map(FileRow, directions, times[::2], times[1::2], limits_kw, locations))
+
+
+def _check_grouping(texts: tuple[str, ...], limits_mw: list[float], numbers: list[int]) -> None:
+    """Appended tables may differ in the decimal mark, so another row's mark shows no grouping."""
+    if any("." in text and "," in text for text in texts):
+        return
+    for text, limit_mw, number in zip(texts, limits_mw, numbers, strict=True):
+        if limit_mw >= 1000 and _AMBIGUOUS_NUMBER.fullmatch(text):
+            raise InputError(
+                f"line {number}: limit_mw={text!r} is ambiguous, since other rows have another "
+                "decimal mark; use one mark or, if this one groups thousands, pass --decimal"
+            )
 
 
 def _normalize_names(cells: list[str]) -> list[str]:
@@ -67,36 +83,45 @@ def _find_header(lines: Iterator[str]) -> tuple[str, int, list[str]]:
             names = _normalize_names(next(csv.reader([line], delimiter=separator), []))
             missing = min(missing, [name for name in _COLUMNS if name not in names], key=len)
             if not missing:
-                if repeated := [name for name in _COLUMNS if names.count(name) > 1]:
-                    raise InputError(f"line {number}: column {repeated[0]} repeats; remove one")
                 return separator, number, names
     raise InputError(
         f"no header has the column {', '.join(missing)}; start the table with {','.join(_COLUMNS)}"
     )
 
 
+def _find_columns(names: list[str], number: int) -> list[int]:
+    """Return the index of each of `_COLUMNS` in the header in line `number`."""
+    for name in _COLUMNS:
+        if name not in names:
+            raise InputError(f"line {number}: the header has no column {name}; add or rename it")
+        if names.count(name) > 1:
+            raise InputError(f"line {number}: column {name} repeats; remove one")
+    return [names.index(name) for name in _COLUMNS]
+
+
 def _read_cells(
     lines: Iterator[str], separator: str, header_number: int, names: list[str]
 ) -> tuple[list[int], list[tuple[str, ...]]]:
     """Return the line number of each row, and the cells of each of `_COLUMNS`."""
-    indexes, numbers, rows = [names.index(name) for name in _COLUMNS], [], []
-    min_length = max(indexes) + 1
+    indexes, numbers, rows = _find_columns(names, header_number), [], []
     reader = csv.reader(lines, delimiter=separator, skipinitialspace=True, strict=True)
     try:
         for cells in reader:
             number = header_number + reader.line_num
-            if not "".join(cells).strip():
+            if not (text := "".join(cells).strip()):
                 continue
-            if len(cells) < min_length or "".join(cells[len(names) :]).strip():
+            # Tables that were appended to each other repeat the header, perhaps with other columns.
+            if "start" in text.lower() and {"start", "end"} <= {*_normalize_names(cells)}:
+                names = _normalize_names(cells)
+                indexes = _find_columns(names, number)
+                continue
+            if len(cells) <= max(indexes) or "".join(cells[len(names) :]).strip():
                 raise InputError(
                     f"line {number} has {len(cells)} cells, expected {len(names)}; complete or "
                     f"remove it, and quote cells that contain {separator!r}"
                 )
-            row = [cells[index].strip() for index in indexes]
-            # Tables that were appended to each other repeat the header.
-            if row[2].lower() != "start":
-                numbers.append(number)
-                rows.append(row)
+            numbers.append(number)
+            rows.append([cells[index].strip() for index in indexes])
             if len(rows) > MAX_ROW_COUNT:
                 raise InputError(f"the table has more than {MAX_ROW_COUNT} rows; split it")
     except csv.Error as error:

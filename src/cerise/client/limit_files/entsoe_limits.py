@@ -8,7 +8,12 @@ from xml.etree.ElementTree import Element
 from cerise.client.limit_files.rows import MAX_ROW_COUNT, FileOptions, FileRow, round_limit
 from cerise.config.topology import FULL_WEIGHT, Topology
 from cerise.errors import InputError, UnknownNameError
-from cerise.learning.history.formats.entsoe import FIXED_BLOCKS, get_curve_type, get_time
+from cerise.learning.history.formats.entsoe import (
+    FIXED_BLOCKS,
+    check_document_status,
+    get_curve_type,
+    get_time,
+)
 from cerise.learning.history.formats.source import Source
 from cerise.learning.history.formats.timezones import load_timezone
 from cerise.learning.history.formats.xml_elements import (
@@ -25,6 +30,7 @@ _MARKET_TIMEZONES = ("Europe/Brussels", "Europe/Helsinki", "Europe/Lisbon", "UTC
 _SECONDS_BY_UNIT = {"M": 60, "H": 3600}
 # The (months, days) of each unit.
 _CALENDAR_STEP_BY_UNIT = {"D": (0, 1), "W": (0, 7), "M": (1, 0), "Y": (12, 0)}
+_LINE_PATH = "connectingLine_RegisteredResource.mRID"
 
 
 def read_entsoe_limits(
@@ -32,6 +38,7 @@ def read_entsoe_limits(
 ) -> Iterator[FileRow]:
     header, series_count = Element("document"), 0
     for element in read_elements(source):
+        check_document_status(element)
         if element.tag in ("mRID", "revisionNumber", "type"):
             header.append(element)
         elif element.tag == "Reason" and series_count == 0:
@@ -45,10 +52,11 @@ def read_entsoe_limits(
                 points = list(_read_points(element, options.timezone))
             except InputError as error:
                 raise type(error)(f"{location}: {error}") from None
+            border = _describe_border(element)
             for position, start, end, limit_mw in points:
                 point = f"{location}, position {position}"
                 limit_kw = round_limit(1000 * limit_mw, point)
-                yield FileRow(direction, start, end, limit_kw, point, *identity)
+                yield FileRow(direction, start, end, limit_kw, point, *identity, border)
     if series_count == 0:
         raise InputError("the document has no TimeSeries; request documentType=A61 from ENTSO-E")
 
@@ -64,6 +72,12 @@ def _read_identity(header: Element) -> tuple[str, int]:
     if len(document) > MAX_DOCUMENT_LENGTH or not 0 <= revision <= MAX_REVISION:
         raise InputError("the document's mRID or revisionNumber is too long; correct it")
     return document, revision
+
+
+def _describe_border(series: Element) -> str:
+    areas = " to ".join(get_text(series, f"{side}_Domain.mRID").upper() for side in ("out", "in"))
+    line = get_text(series, _LINE_PATH, "")
+    return f"{areas} on {line[:60]}" if line else areas
 
 
 def _find_region(series: Element, path: str, topology: Topology) -> int:
@@ -91,6 +105,9 @@ def _find_direction(series: Element, topology: Topology, line: str | None) -> in
         for counter, each in interfaces
         if set(each.directions) == directions and set(each.weights) == {FULL_WEIGHT}
     }
+    connecting_line = get_text(series, _LINE_PATH, "")[:60]
+    if connecting_line:
+        totals.clear()
     candidates = totals if len(directions) > 1 and totals else directions
     if line is not None:
         candidates = (directions | totals).intersection(select_directions(topology, line, None))
@@ -102,6 +119,11 @@ def _find_direction(series: Element, topology: Topology, line: str | None) -> in
         )
     if len(candidates) > 1:
         names = ", ".join(topology.get_direction(each).line_name for each in sorted(candidates))
+        if connecting_line:
+            raise InputError(
+                f"the series is only for the line {connecting_line!r}; pass --line with the one of "
+                f"{names} that it is"
+            )
         raise InputError(
             f"{names} all join {border}; add an [[interface]] for each direction of the border, "
             "or pass --line with the one that the capacity applies to"

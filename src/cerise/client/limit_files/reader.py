@@ -1,5 +1,6 @@
 """Turns a file of limits into one schedule for each line direction."""
 
+import itertools
 import time
 import zipfile
 import zlib
@@ -17,7 +18,7 @@ from cerise.learning.history.formats.source import list_sources
 from cerise.paths import is_regular_file
 from cerise.protocol.changes import LimitStep, ScheduleChange
 from cerise.protocol.codes import INTERVAL_SECONDS
-from cerise.protocol.control import MAX_SCHEDULE_STEP_COUNT
+from cerise.protocol.control import MAX_SCHEDULE_DOCUMENT_COUNT, MAX_SCHEDULE_STEP_COUNT
 from cerise.protocol.lines import get_direction_names
 from cerise.protocol.shifts import MAX_INTERVAL, get_interval_start
 
@@ -33,9 +34,10 @@ def read_limit_file(
     try:
         if not is_regular_file(path):
             raise InputError("it is not a regular file; save the limits in one")
-        for count, row in enumerate(_read_rows(path, topology, options)):
-            if count >= MAX_ROW_COUNT:
-                raise InputError(f"it has more than {MAX_ROW_COUNT} limits; split it")
+        all_rows = list(itertools.islice(_read_rows(path, topology, options), MAX_ROW_COUNT + 1))
+        if len(all_rows) > MAX_ROW_COUNT:
+            raise InputError(f"it has more than {MAX_ROW_COUNT} limits; split it")
+        for row in _exclude_superseded_rows(all_rows):
             rows_by_direction[row.direction].append(row)
         if not rows_by_direction:
             raise InputError("it has no limits; pass a CSV table or an A61 document")
@@ -67,6 +69,23 @@ def _read_rows(path: Path, topology: Topology, options: FileOptions) -> Iterator
             raise type(error)(f"{prefix}{error}") from None
 
 
+def _exclude_superseded_rows(rows: list[FileRow]) -> Iterator[FileRow]:
+    """Yield the `rows` of the highest revision of each document."""
+    revisions = dict(sorted({(row.document, row.revision) for row in rows}))
+    return (row for row in rows if not row.document or row.revision == revisions[row.document])
+
+
+def _check_borders(rows: list[FileRow], subject: str) -> None:
+    """The capacities of two borders or lines add up, so neither is the direction's limit."""
+    first, *others = {row.border: row for row in rows if row.border}.values() or [rows[0]]
+    if others:
+        raise InputError(
+            f"{first.location} is for {first.border} and {others[0].location} for "
+            f"{others[0].border}, but both would set {subject}; load only one, or their sum as a "
+            "CSV table"
+        )
+
+
 def _check_times(row: FileRow) -> None:
     for name, seconds in (("start", row.start_seconds), ("end", row.end_seconds)):
         if not 0 <= seconds < MAX_INTERVAL * INTERVAL_SECONDS:
@@ -87,6 +106,8 @@ def _create_schedule(rows: list[FileRow], topology: Topology) -> ScheduleChange:
     """Join the rows of one direction that have the same limit and no gap between them."""
     steps: list[list[int]] = []
     previous = rows[0]
+    subject = "{} from {}".format(*get_direction_names(topology, previous.direction))
+    _check_borders(rows, subject)
     for row in sorted(rows):
         _check_times(row)
         if steps and row.start_seconds <= steps[-1][1] and row.limit_kw == steps[-1][2]:
@@ -103,7 +124,6 @@ def _create_schedule(rows: list[FileRow], topology: Topology) -> ScheduleChange:
             previous = row
     floor_seconds = time.time() - _PAST_SECONDS
     steps = [step for step in steps if step[1] > floor_seconds]
-    subject = "{} from {}".format(*get_direction_names(topology, previous.direction))
     if not steps:
         raise InputError(
             f"{previous.location}: the limits of {subject} end at "
@@ -114,8 +134,17 @@ def _create_schedule(rows: list[FileRow], topology: Topology) -> ScheduleChange:
             f"the limit of {subject} has {len(steps)} steps; load at most "
             f"{MAX_SCHEDULE_STEP_COUNT} at once"
         )
-    identities = {(row.document, row.revision) for row in rows}
-    document, revision = identities.pop() if len(identities) == 1 else ("", 0)
+    revisions = {
+        row.document: row.revision
+        for row in rows
+        if row.document and row.end_seconds > floor_seconds
+    }
+    if len(revisions) > MAX_SCHEDULE_DOCUMENT_COUNT:
+        raise InputError(
+            f"the limits of {subject} come from {len(revisions)} documents; load at most "
+            f"{MAX_SCHEDULE_DOCUMENT_COUNT} at once"
+        )
+    document, revision = revisions.popitem() if revisions else ("", 0)
     return ScheduleChange(
         steps=[
             LimitStep(
@@ -127,4 +156,5 @@ def _create_schedule(rows: list[FileRow], topology: Topology) -> ScheduleChange:
         ],
         document=document,
         revision=revision,
+        documents=revisions,
     )

@@ -34,6 +34,8 @@ class FileRow(NamedTuple):
     location: str
     document: str = ""
     revision: int = 0
+    # The areas, and any single line between them, whose capacity an A61 series gives.
+    border: str = ""
 
 
 def round_limit(limit_kw: float, location: str) -> int:

@@ -11,9 +11,15 @@ from cerise.protocol import control
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.queries.scheduler import Reply
 from cerise.reservations.state.limit_rows import is_cap
+from cerise.reservations.state.refused_limits import find_refusal_tombstone
 from cerise.reservations.state.state_machine import StateMachine
 
 LEADER_CHANGED = "the leader changed; repeat the call with the same change_id"
+RECORD_DROPPED = "the change has just left the audit trail; repeat the call"
+_UNSTORED_REFUSAL = (
+    "the change does not fit and has changed nothing, but too few other regions store its refusal; "
+    "repeat it, or see the cause with preview, or lower a limit with on_excess=curtail or cap"
+)
 # How long a line change awaits reachable peers. It is below a client's default `attempt_seconds`,
 # after which the client may close the link with all its calls.
 MAX_PEER_WAIT_TICK_COUNT = 45
@@ -24,7 +30,7 @@ _ReceiptCheck = Callable[[], tuple[set[int], bool]]
 
 def _create_receipt_check(machine: StateMachine, change: control.LineChange) -> _ReceiptCheck:
     record, replication = machine.lines.records.get(change.change_id), machine.line_replication
-    # A later change of the same entry can have displaced the record.
+    # A refusal has no record, and a later change of the same entry can have displaced one.
     version = machine.lines.settings.version if record is None else record.version
     return lambda: (
         {peer for peer, receipt in replication.receipts.items() if receipt >= version},
@@ -55,6 +61,7 @@ def reply_after_receipts(
     """Reply once the reachable peers have an applied change, or `pending` if too few peers do.
 
     A cap can be `pending` for hours, so it awaits them in any case, and reports `stored`.
+    A refusal is final, so it is an UnavailableError if too few peers have it.
     """
 
     def check_progress(tick_count: int, is_leading: bool) -> None:
@@ -64,15 +71,21 @@ def reply_after_receipts(
         )
         if not is_leading:
             reply(UnavailableError(LEADER_CHANGED))
-        elif is_complete or tick_count == MAX_PEER_WAIT_TICK_COUNT:
+        elif not is_complete and tick_count != MAX_PEER_WAIT_TICK_COUNT:
+            leader.call_at_next_tick(partial(check_progress, tick_count + 1))
+        elif result.status == "refused":
+            reply(result if has_quorum else UnavailableError(_UNSTORED_REFUSAL))
+        else:
             status = result.status if has_quorum else "pending"
             reply(replace(result, status=status, stored=has_quorum if is_cap(change) else None))
-        else:
-            leader.call_at_next_tick(partial(check_progress, tick_count + 1))
 
     is_stored = stores_line_changes_at_peers(machine.log_version)
     may_restrict = isinstance(change, control.SetLimit | control.SetClosed | control.SetQuota)
-    if not (result.status == "applied" or is_cap(change)) or not (is_stored or may_restrict):
+    is_sent = result.status == "applied" or is_cap(change)
+    if result.status == "refused":
+        # One from before cluster version 7 has no tombstone.
+        is_sent = bool(find_refusal_tombstone(machine.lines.settings.trail.tombstones, change))
+    if not is_sent or not (is_stored or may_restrict):
         reply(result)
         return
     check_receipts = (

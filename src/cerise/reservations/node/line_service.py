@@ -20,7 +20,11 @@ from cerise.reservations.leader.curtailment import (
     mark_overlapping_shifts,
 )
 from cerise.reservations.leader.leader import RegionLeader
-from cerise.reservations.node.line_receipts import LEADER_CHANGED, reply_after_receipts
+from cerise.reservations.node.line_receipts import (
+    LEADER_CHANGED,
+    RECORD_DROPPED,
+    reply_after_receipts,
+)
 from cerise.reservations.node.partial_intervals import RangeChange, round_range
 from cerise.reservations.node.stopped_loads import (
     acknowledge_for_site,
@@ -44,7 +48,7 @@ def check_not_invalid(
 ) -> None:
     """Raise unless `change` is small enough for the log, and no copy of it was invalid."""
     check_texts(change)
-    if machine.lines.refused_limits.get_excess(change) == INVALID_EXCESS:
+    if machine.lines.find_refusal(change) == INVALID_EXCESS:
         raise InputError(
             f"change_id={change.change_id!r} names a change that was invalid; use a new ID"
         )
@@ -62,7 +66,7 @@ def prepare_change(
     depends_on_direction = (
         is_partial
         or isinstance(change, control.OfferSink)
-        or (isinstance(change, control.SetSchedule) and change.document != "")
+        or (isinstance(change, control.SetSchedule) and bool(change.list_revisions()))
     )
     for other in () if change.preview else leader.commands.list_unapplied_changes():
         # `other` may yet be refused, take the ID, alter the rounding or terms, or be newer.
@@ -88,9 +92,10 @@ def serve_change(
         acknowledge_for_site(machine, leader, change, reply)
     elif isinstance(change, control.AttestStopped):
         attest_for_site(machine, leader, change, reply)
-    elif excess := machine.lines.refused_limits.get_excess(change):
+    elif excess := machine.lines.find_refusal(change):
         current = machine.lines.evaluate_change(change, machine.get_register("timestamp"))
-        reply(replace(current, status="refused", excess=current.excess or (excess,)))
+        refusal = replace(current, status="refused", excess=current.excess or (excess,))
+        reply_after_receipts(machine, leader, change, reply, refusal)
     elif not change.preview:
         _commit_change(machine, leader, change, reply)
     else:
@@ -111,10 +116,13 @@ def _commit_change(
         if result is not None and result.status == "applied":
             _report_fitting_change(machine, leader, change, reply)
             return
-        if result is None or result.status != "pending":
-            reply(result or UnavailableError(LEADER_CHANGED))
+        if result is None:
+            reply(UnavailableError(LEADER_CHANGED))
             return
-        if is_cap(change):
+        if result == control.ChangeResult("pending"):
+            reply(UnavailableError(RECORD_DROPPED))
+            return
+        if is_cap(change) or result.status == "refused":
             reply_after_receipts(machine, leader, change, reply, result)
             return
         if (reply_to_all := leader.queries.share_result(change.change_id, reply)) is None:

@@ -30,7 +30,7 @@ def round_range(change: RangeChange, lines: OwnedLines, time_ms: int) -> RangeCh
     # A repetition is rounded like its first copy, whatever the limits are now.
     for trims in product((False, has_partial_start), (False, change.has_partial_end)):
         rounded = _trim_range(change, *trims)
-        if (known and rounded == known.change) or lines.refused_limits.get_excess(rounded):
+        if (known and rounded == known.change) or lines.find_refusal(rounded):
             return rounded
 
     def is_relaxed(interval: int) -> bool:

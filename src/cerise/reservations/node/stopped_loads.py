@@ -22,6 +22,7 @@ from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.node.line_receipts import (
     LEADER_CHANGED,
     MAX_PEER_WAIT_TICK_COUNT,
+    RECORD_DROPPED,
     reply_after_receipts,
 )
 from cerise.reservations.node.protected_replies import wait_for_protection
@@ -233,6 +234,8 @@ def _create_search(
     complete_ms_by_source: dict[int, float] | None = None,
 ) -> Job:
     """`complete_ms_by_source` is a result of `RegionLeader.find_lagging_peers`."""
+    if machine.lines.is_dropped(change):
+        raise UnavailableError(RECORD_DROPPED)
     record = machine.lines.records.get(change.change_id)
     # A repetition does not speak for later revocations, unless their curtailment came before.
     last_timestamp = record.timestamp if record else machine.get_register("timestamp")

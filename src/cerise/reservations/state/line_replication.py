@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 import msgspec
 import numpy as np
+from msgspec.structs import astuple
 
 from cerise.config.topology import MAX_REGION_COUNT
 from cerise.native.buffers import create_sparse_array
@@ -52,6 +53,15 @@ class LineImage(msgspec.Struct, frozen=True, array_like=True):
 _decode_payload = msgspec.msgpack.Decoder(_Payload).decode
 
 
+def _encode_payload(payload: _Payload) -> bytes:
+    """Replicas hash these bytes, so an update without tombstones has those of cluster version 6."""
+    fields = [
+        astuple(each)[:-1] if isinstance(each, LineUpdate) and not each.tombstones else each
+        for each in astuple(payload)
+    ]
+    return msgspec.msgpack.encode(fields)
+
+
 class LineReplication:
     """Replicated state. `send_messages` appends to the stream to a peer."""
 
@@ -74,7 +84,7 @@ class LineReplication:
         self._prefixes: dict[int, bytearray] = defaultdict(bytearray)
 
     def _send_payload(self, peers: list[int], payload: _Payload) -> None:
-        messages = split_payload(msgspec.msgpack.encode(payload))
+        messages = split_payload(_encode_payload(payload))
         for peer in peers:
             self._send_messages(peer, messages)
 
@@ -120,7 +130,7 @@ class LineReplication:
                 return False
             if payload.update is not None:
                 self._merge_copy(peer, payload.update)
-                self.copies[peer].trim_trail(MAX_COPIED_RECORD_COUNT)
+                self.copies[peer].trim_trail(MAX_COPIED_RECORD_COUNT, self._lines.entry_version)
                 self._due_receipts[peer] = payload.update.version
             if payload.report is not None and restoring_mask >> peer & 1:
                 self._lines.restore_settings(payload.report)
@@ -155,14 +165,17 @@ class LineReplication:
         if len(self.receipts) < region_count - 1:
             peers = sorted({*range(region_count)} - {self._region, *self.receipts})
             self._lines.complete_settings()
-            update = self._lines.settings.create_update(MAX_COPIED_RECORD_COUNT)
+            update = self._lines.settings.create_trimmed_update(
+                MAX_COPIED_RECORD_COUNT, self._lines.entry_version
+            )
             self._send_payload(peers, _Payload(update))
             self.receipts |= dict.fromkeys(peers, NO_VERSION)
 
     def drop_history(self, floor_interval: int) -> None:
         for settings in self.copies.values():
             # This region's clock may be ahead of the owner's.
-            settings.drop_history(min(floor_interval, get_interval(settings.version[1])))
+            interval = min(floor_interval, get_interval(settings.version[1]))
+            settings.drop_history(interval, self._lines.entry_version)
 
     def create_image(self) -> LineImage:
         return LineImage(

@@ -27,6 +27,7 @@ from cerise.reservations.state.step_function import (
     StepFunction,
     Version,
 )
+from cerise.reservations.state.tombstones import TombstoneTable
 from cerise.reservations.table.layout import NO_QUOTA_KW
 
 # What a step function of a direction describes. A quota's subject is the operator's index.
@@ -78,6 +79,8 @@ class LineUpdate(msgspec.Struct, frozen=True, array_like=True):
     # times the bytes.
     limit_rows: list[LimitRow] = []
     sinks: dict[_SinkCounter, SinkTerms] = {}
+    # Cluster version 6 has no such field, so streams omit it while it is empty.
+    tombstones: list[TombstoneTable] = []
 
 
 def convert_to_update(record: VersionedRecord) -> LineUpdate:
@@ -149,29 +152,43 @@ class LineSettings:
                 self.sinks[counter] = terms
         self.trail.add_records(update.records)
         self.trail.add_dropped_digests(update.dropped_digests)
+        self.trail.tombstones.merge_tables(update.tombstones)
 
-    def create_update(self, max_record_count: int | None = None) -> LineUpdate:
+    def create_update(self) -> LineUpdate:
+        """Return a copy of all settings."""
+        return self._create_update(self.trail)
+
+    def create_trimmed_update(self, max_record_count: int, entry_version: int) -> LineUpdate:
         """Return a copy of all settings, with at most `max_record_count` records in each group."""
         trail = self.trail
-        if max_record_count is not None and trail.exceeds_count(max_record_count):
+        if trail.exceeds_count(max_record_count, entry_version):
             trail = AuditTrail()
             trail.add_records(self.trail.records.values())
             trail.add_dropped_digests(self.trail.dropped_digests)
-            trail.trim_groups(max_record_count, self._list_effective_ids)
+            trail.tombstones.merge_tables(self.trail.tombstones.list_tables())
+            trail.trim_groups(max_record_count, self._list_effective_ids, entry_version)
+        return self._create_update(trail)
+
+    def _create_update(self, trail: AuditTrail) -> LineUpdate:
         functions = [
             (*key, function.steps.copy())
             for key, function in sorted(self._functions.items())
             if function.steps
         ]
         records, digests = list(trail.records.values()), dict(sorted(trail.dropped_digests.items()))
-        sinks = dict(sorted(self.sinks.items()))
         return LineUpdate(
-            self.version, functions, records, self.unconfirmed_epoch, digests, sinks=sinks
+            self.version,
+            functions,
+            records,
+            self.unconfirmed_epoch,
+            digests,
+            sinks=dict(sorted(self.sinks.items())),
+            tombstones=trail.tombstones.list_tables(),
         )
 
-    def trim_trail(self, max_record_count: int) -> None:
+    def trim_trail(self, max_record_count: int, entry_version: int) -> None:
         """Keep at most `max_record_count` records in each group."""
-        self.trail.trim_groups(max_record_count, self._list_effective_ids)
+        self.trail.trim_groups(max_record_count, self._list_effective_ids, entry_version)
 
     def _list_effective_ids(self, direction: int) -> set[str | None]:
         """Return the IDs of the changes that decide an interval from the latest change on."""
@@ -183,8 +200,8 @@ class LineSettings:
             for step in function.list_steps(start, UNBOUNDED_INTERVAL)
         }
 
-    def drop_history(self, floor_interval: int) -> None:
+    def drop_history(self, floor_interval: int, entry_version: int) -> None:
         """Forget the steps and records that decide no interval from `floor_interval` on."""
         for function in self._functions.values():
             function.drop_steps(floor_interval)
-        self.trail.drop_ineffective_records(floor_interval)
+        self.trail.drop_ineffective_records(floor_interval, entry_version)

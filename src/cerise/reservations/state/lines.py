@@ -28,7 +28,11 @@ from cerise.reservations.capacity.site_usage import (
     free_empty_site_rows,
     load_site_rows,
 )
-from cerise.reservations.state.audit_trail import VersionedRecord, get_range
+from cerise.reservations.state.audit_trail import (
+    VersionedRecord,
+    create_document_tombstones,
+    get_range,
+)
 from cerise.reservations.state.batch import Configuration
 from cerise.reservations.state.ledger_arrays import create_ledger, resize_ledger
 from cerise.reservations.state.limit_rows import (
@@ -51,9 +55,15 @@ from cerise.reservations.state.line_settings import (
     LineUpdate,
     convert_to_update,
 )
-from cerise.reservations.state.refused_limits import RefusedLimits
+from cerise.reservations.state.refused_limits import (
+    INVALID_EXCESS,
+    RefusedLimits,
+    create_refusal_tombstone,
+    find_refusal_tombstone,
+)
 from cerise.reservations.state.sink_offers import add_offer, find_fixed_prices
 from cerise.reservations.state.step_function import NO_VERSION, UNBOUNDED_INTERVAL, Step, Version
+from cerise.reservations.state.tombstones import encode_tombstones
 from cerise.reservations.table.clock import compute_first_unfinished_interval
 from cerise.reservations.table.layout import (
     CELL_DTYPE,
@@ -170,9 +180,12 @@ class OwnedLines:
         self.ledger.site_kw[: count_site_rows(self.ledger), recycled] = 0
         free_empty_site_rows(self.ledger)
         self.current_interval = current_interval
-        self.settings.drop_history(floor_interval)
+        self.settings.drop_history(floor_interval, self.entry_version)
+        self.refused_limits.drop_ended(floor_interval)
         if not self.is_replicated and len(self.records) > MAX_CHANGE_COUNT // 2:
-            self.settings.trail.drop_ineffective_records(current_interval - PAST_INTERVAL_COUNT)
+            self.settings.trail.drop_ineffective_records(
+                current_interval - PAST_INTERVAL_COUNT, self.entry_version
+            )
         for direction in self.list_counters():
             self._derive_cells(direction, current_interval + FUTURE_INTERVAL_COUNT - step_count)
 
@@ -385,17 +398,43 @@ class OwnedLines:
         return ChangeResult("refused" if is_refused else "pending", excess)
 
     def apply_change(self, change: LineChange, timestamp: int) -> ChangeResult:
+        is_checked = applies_version_7_rules(self.entry_version)
+        if is_checked and self.is_dropped(change):
+            # The record was removed after the leader's check, which refuses the next repetition.
+            return ChangeResult("pending")
         result = self.evaluate_change(change, timestamp)
         if result.status == "refused":
-            self.refused_limits.add_refusal(change, result.excess[0])
+            self.add_refusal(change, result.excess[0], timestamp)
         elif change.change_id not in self.records:
             update = self._record_change(change, timestamp, result.excess)
             if self.has_counter(change.direction):
                 self._derive_update(change.direction, update)
             if self.is_replicated:
-                self.settings.trim_trail(MAX_CHANGE_COUNT)
+                self.settings.trim_trail(MAX_CHANGE_COUNT, self.entry_version)
                 self.unsent_updates.append(update)
         return result
+
+    def is_dropped(self, change: LineChange) -> bool:
+        """Return whether a change with this ID was applied, and has no record any more."""
+        return change.change_id not in self.records and self.settings.trail.is_dropped(change)
+
+    def add_refusal(self, change: LineChange, excess: Excess, timestamp: int) -> None:
+        """Record that `change` was refused or, with INVALID_EXCESS, invalid."""
+        if not applies_version_7_rules(self.entry_version):
+            self.refused_limits.add_refusal(change, excess)
+            return
+        if excess != INVALID_EXCESS:
+            # The reply awaits receipts of this version.
+            self.settings.take_version(self.get_recovery_epoch(), timestamp)
+        tables = encode_tombstones([create_refusal_tombstone(change, excess, timestamp)])
+        self.settings.trail.tombstones.merge_tables(tables)
+        if self.is_replicated:
+            self.unsent_updates.append(LineUpdate(self.settings.version, tombstones=tables))
+
+    def find_refusal(self, change: LineChange) -> Excess | None:
+        """Return the `excess` of `add_refusal`, or None if `change` was not refused or invalid."""
+        excess = find_refusal_tombstone(self.settings.trail.tombstones, change)
+        return excess or self.refused_limits.get_excess(change)
 
     def _derive_update(self, direction: int, update: LineUpdate) -> None:
         if rows := update.limit_rows:
@@ -416,6 +455,9 @@ class OwnedLines:
             update = LineUpdate(version, records=[record], limit_rows=rows)
         else:
             update = convert_to_update(record)
+        if isinstance(change, SetSchedule) and applies_version_7_rules(self.entry_version):
+            tombstones = create_document_tombstones(record, change.documents)
+            update = replace(update, tombstones=encode_tombstones(tombstones))
         if isinstance(change, OfferSink):
             update = add_offer(self.settings, update, change, timestamp)
         if (
@@ -446,9 +488,14 @@ class OwnedLines:
 
     def load_records(self, records: Iterable[ChangeRecord]) -> None:
         """Replace `settings` by the replay of an audit trail of cluster version 5."""
-        self.settings = LineSettings()
+        self._reset_settings()
         for record in records:
             self._record_change(record.change, record.timestamp)
+
+    def _reset_settings(self) -> None:
+        """Keep only the tombstones, since a rebuilding region already answers invalid changes."""
+        tombstones, self.settings = self.settings.trail.tombstones, LineSettings()
+        self.settings.trail.tombstones = tombstones
 
     def list_records(self) -> list[ChangeRecord]:
         """Return the audit trail in the format of cluster version 5."""
@@ -473,7 +520,8 @@ class OwnedLines:
         """Add a peer's copy of `settings`, without evaluating its changes again."""
         if not self.is_replicated:
             # The copy includes the effect of every earlier change.
-            unconfirmed_epoch, self.settings = self.settings.unconfirmed_epoch, LineSettings()
+            unconfirmed_epoch = self.settings.unconfirmed_epoch
+            self._reset_settings()
             self.settings.unconfirmed_epoch, self.is_replicated = unconfirmed_epoch, True
         self.settings.merge_update(report)
         # The lost log's clock may have been ahead. A declaration must cover no later revocation.
@@ -482,7 +530,7 @@ class OwnedLines:
             is_declaration = isinstance(record.change, AcknowledgeSite | AttestStopped)
             if is_declaration and record.timestamp > timestamp:
                 self._record_change(record.change, timestamp)
-        self.settings.trim_trail(MAX_CHANGE_COUNT)
+        self.settings.trim_trail(MAX_CHANGE_COUNT, self.entry_version)
         self.derive_ledger()
 
     def unconfirm_directions(self) -> None:

@@ -412,15 +412,13 @@ class StateMachine:
         set_peers(self.arrays, batch.unreachable_mask, peers)
 
     def _apply_changes(self, batch: Batch, time_ms: int) -> list[ChangeResult]:
+        timestamp = time_ms << TIMESTAMP_COUNTER_BITS
         for change in batch.invalid_changes:
-            self.lines.refused_limits.add_refusal(change, INVALID_EXCESS)
-        results = [
-            self.lines.apply_change(change, time_ms << TIMESTAMP_COUNTER_BITS)
-            for change in batch.changes
-        ]
+            self.lines.add_refusal(change, INVALID_EXCESS, timestamp)
+        results = [self.lines.apply_change(change, timestamp) for change in batch.changes]
         if batch.changes:
             self._add_sinks()
-        if batch.changes and stores_line_changes_at_peers(batch.format_version):
+        if stores_line_changes_at_peers(batch.format_version):
             self.line_replication.send_updates()
         elif batch.changes and detects_rollbacks(batch.format_version):
             send_change_markers(self.arrays)

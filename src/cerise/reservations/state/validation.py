@@ -40,8 +40,6 @@ from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.step_function import NO_VERSION, UNBOUNDED_INTERVAL
 
 MAX_TEXT_LENGTH = 500
-MAX_ACKNOWLEDGEMENT_COUNT = 2000
-MAX_ATTESTATION_COUNT = 10_000
 # More than a year of 5-minute steps.
 MAX_STEP_COUNT = 120_000
 # For each operator and region. Every snapshot copies 48 KiB of each sink.
@@ -67,7 +65,8 @@ def check_limit_form(change: LimitSetting, log_version: int) -> None:
     if change.cap and change.curtail:
         raise InputError("cap and curtail exclude each other; set one of them")
     if isinstance(change, SetSchedule):
-        check_range("length of document", len(change.document), 0, MAX_TEXT_LENGTH)
+        for document, _ in ((change.document, 0), *change.documents):
+            check_range("length of document", len(document), 0, MAX_TEXT_LENGTH)
         previous_end = 0
         for start, end, limit_kw in change.steps:
             if not previous_end <= start < end or limit_kw > MAX_POWER_KW:
@@ -130,7 +129,7 @@ def check_change(change: LineChange, lines: OwnedLines) -> None:
         if known.change != summarize_change(change) and not change.preview:
             raise InputError(f"change_id={change.change_id!r} names another change; use a new ID")
         return
-    if lines.settings.trail.is_dropped(change):
+    if lines.is_dropped(change):
         raise InputError(
             f"change_id={change.change_id!r} was committed before, and has left the audit trail; "
             "see `cerise line show`, and use a new ID to apply the change again"
@@ -138,30 +137,19 @@ def check_change(change: LineChange, lines: OwnedLines) -> None:
     if isinstance(change, SetSchedule):
         _check_schedule(change, lines)
         return
-    record_count = lines.settings.trail.count_records(change)
     if isinstance(change, AcknowledgeSite):
         check_range("site_key", change.site_key, 0, (MAX_OPERATOR_COUNT << SITE_INDEX_BITS) - 1)
-        if record_count >= MAX_ACKNOWLEDGEMENT_COUNT:
-            raise InputError(
-                f"the region holds {MAX_ACKNOWLEDGEMENT_COUNT} acknowledgements of this operator; "
-                "acknowledge with the site's token"
-            )
         return
     if isinstance(change, AttestStopped):
         check_range("operator_index", change.operator_index, 0, MAX_OPERATOR_COUNT - 1)
         check_range("site_index", change.site_index, 0, (1 << SITE_INDEX_BITS) - 1)
-        if record_count >= MAX_ATTESTATION_COUNT:
-            raise InputError(
-                f"the direction holds {MAX_ATTESTATION_COUNT} attestations; repeat the change with "
-                "a new change_id once the oldest have expired"
-            )
         return
     if isinstance(change, SetQuota):
         check_range("operator_index", change.operator_index, 0, MAX_OPERATOR_COUNT - 1)
         check_range("quota_kw", change.quota_kw, 0, MAX_POWER_KW)
     elif not isinstance(change, ConfirmLimits):
         _check_range_change(change, lines.current_interval)
-    _check_capacity(change, lines, record_count)
+    _check_capacity(change, lines)
 
 
 def _check_sink_change(change: LineChange, lines: OwnedLines) -> None:
@@ -184,6 +172,7 @@ def _check_sink_change(change: LineChange, lines: OwnedLines) -> None:
     has_bounded_price = change.price is not None and change.end_interval is not None
     if (
         has_bounded_price
+        and change.limit_kw > 0
         and lines.settings.count_steps(change.direction, PRICE_SUBJECT) >= MAX_STEP_COUNT
     ):
         raise InputError(
@@ -192,6 +181,11 @@ def _check_sink_change(change: LineChange, lines: OwnedLines) -> None:
     if sink is not None:
         _check_same_terms(change, sink)
         return
+    if change.limit_kw == 0:
+        raise InputError(
+            f"this region has no sink={name!r} to withdraw; see its name and region in "
+            "`cerise sink list`, or offer a power above 0"
+        )
     owners = [each.owner_index for each in lines.settings.sinks.values()]
     if change.direction == SINK_COUNTER_BASE:
         raise InputError(f"sink={name!r} would get a reserved number; choose another name")
@@ -217,12 +211,13 @@ def _check_same_terms(offer: OfferSink, sink: SinkTerms) -> None:
 def _check_schedule(change: SetSchedule, lines: OwnedLines) -> None:
     if change.end_interval <= lines.current_interval:
         raise InputError("every step of the schedule has ended; load a current one")
-    for record in lines.settings.trail.list_schedules(change.direction) if change.document else ():
-        summary = record.change.schedule if isinstance(record.change, SetLimit) else None
-        if summary and summary.document == change.document and summary.revision > change.revision:
+    revisions = change.list_revisions()
+    highest = lines.settings.trail.find_revisions(change.direction, dict(revisions))
+    for document, revision in revisions:
+        if highest[document] > revision:
             raise InputError(
-                f"revision {change.revision} of document {change.document!r} is superseded by "
-                f"revision {summary.revision}; load that one or a later one"
+                f"revision {revision} of document {document!r} is superseded by "
+                f"revision {highest[document]}; load that one or a later one"
             )
     if lines.settings.count_steps(change.direction, LIMIT_SUBJECT) >= MAX_STEP_COUNT:
         raise InputError(
@@ -244,12 +239,12 @@ def _check_range_change(change: SetLimit | SetClosed, current_interval: int) -> 
     check_range("end_interval", change.end_interval, 0, _MAX_INTERVAL)
 
 
-def _check_capacity(change: LineChange, lines: OwnedLines, record_count: int) -> None:
+def _check_capacity(change: LineChange, lines: OwnedLines) -> None:
     """Raise InputError if `change` would grow a full direction, unless it only restricts it."""
     timestamp = lines.current_interval * INTERVAL_MS << TIMESTAMP_COUNTER_BITS
     update = convert_to_update(VersionedRecord(change, timestamp, version=NO_VERSION))
     ((direction, subject, (step,)),) = update.functions
-    if not lines.is_replicated and record_count >= MAX_CHANGE_COUNT:
+    if not lines.is_replicated and lines.settings.trail.count_records(change) >= MAX_CHANGE_COUNT:
         message = (
             f"the direction holds {MAX_CHANGE_COUNT} line changes, and takes only those that "
             "restrict it; run `cerise member activate`, then repeat it with a new change_id"

@@ -19,6 +19,9 @@ from cerise.learning.history.zones import ZONE_NAMES
 
 _DAY_AHEAD_CONTRACT = "A01"
 FIXED_BLOCKS, _VARIABLE_BLOCKS = "A01", "A03"
+# Intermediate, final, active and estimated.
+_VALID_STATUSES = ("A01", "A02", "A05", "X01")
+_INVALID_STATUS_NAMES = {"A09": "cancelled", "A13": "withdrawn"}
 
 
 def read_entsoe(elements: Iterable[Element], options: ReadOptions) -> Iterator[Series]:
@@ -26,6 +29,7 @@ def read_entsoe(elements: Iterable[Element], options: ReadOptions) -> Iterator[S
     interval_count = 0
     with ReadingBuffer() as buffer:
         for element in elements:
+            check_document_status(element)
             if element.tag == "type" and (document_type := get_text(element, ".")) != "A44":
                 raise InputError(
                     f"ENTSO-E document type {document_type!r} is not supported; "
@@ -44,6 +48,16 @@ def read_entsoe(elements: Iterable[Element], options: ReadOptions) -> Iterator[S
         for series in _separate_overlaps(list(build_buffered_series(buffer))):
             if series.name in (options.series_names or [series.name]):
                 yield series
+
+
+def check_document_status(element: Element) -> None:
+    """Raise InputError if `element`, a child of the root, says that the values do not apply."""
+    if element.tag == "docStatus" and (code := get_text(element, "value")) not in _VALID_STATUSES:
+        name = _INVALID_STATUS_NAMES.get(code, "unknown")
+        raise InputError(
+            f"the document has docStatus={code[:8]} ({name}), so its values are not read, and "
+            "those of an earlier revision stay; use the document that replaces it"
+        )
 
 
 def _build_key(time_series: Element, period: Element) -> SeriesKey:

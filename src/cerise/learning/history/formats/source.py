@@ -18,6 +18,7 @@ from cerise.learning.history.options import (
 )
 
 _DOCUMENT_SUFFIX = re.compile(r"\.(x?html?|pdf|docx?|rtf|md|xslt?|xsd|css|js|png|jpe?g|gif|svg|db)")
+_ZIP_METHODS = (zipfile.ZIP_STORED, zipfile.ZIP_DEFLATED, zipfile.ZIP_BZIP2, zipfile.ZIP_LZMA)
 
 
 class UnusableDocumentError(InputError):
@@ -100,6 +101,11 @@ def _list_archive_members(path: Path) -> Iterator[Source]:
         for member in members:
             if member.flag_bits & 1:
                 raise InputError("the archive is encrypted; extract it first")
+            if member.compress_type not in _ZIP_METHODS:
+                raise InputError(
+                    f"the archive uses compression method {member.compress_type}, which is not "
+                    "supported; extract it first"
+                )
             yield Source(path, member.filename, functools.partial(archive.open, member))
 
 
