@@ -46,6 +46,8 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Resending only what changed](incremental-resend.md)
 - [How long a shift waits for its votes](vote-timeouts.md)
 - [Limit schedules and caps](limit-schedules.md)
+- [Tombstones of line changes](tombstones.md)
+- [One definition of an exceeded limit](excess-definition.md)
 - [Further counters: interfaces and sinks](further-counters.md)
 - [The price that a buyer has read](sink-prices.md)
 

@@ -61,7 +61,6 @@ and restoring 0.54 s instead of 0.11. The settings are encoded in parts, of whic
 - Of 165 variants of three files, as spreadsheets and people write them, 96 gave the expected result, and the others an error that names the cause. That showed that errors masked
   a limit's digits, as they must for meter readings.
 
-## What remains
-- A curtailment command checks only that some interval of its shift exceeds the limit. A shift that was already selected can so be revoked although its own limit was just raised, if it also crosses an exceeded cap.
-- A confirmation after a recovery reads `pending` while a cap is exceeded, although the direction is open again.
-- A revision is compared only with the direction's last 45 to 50 loads, and after 1,024 more a repeated `change_id` is a new change.
+## What remained
+The kernels did not know the tolerance, and the bounds of the audit trail let old loads apply again. See
+[One definition of an exceeded limit](excess-definition.md) and [Tombstones of line changes](tombstones.md).

@@ -105,7 +105,7 @@ Otherwise the answer is `pending`. Until cluster version 6 is active, the others
 | For each direction | Bound |
 | --- | --- |
 | Steps of the limit, or of the closure | Each is kept for `retention_seconds` after its end, and at least 21 hours. At 120,000, only single changes that restrict the line or have no end are valid |
-| Changes in the audit trail | 10,000. The oldest are dropped, first those that decide no interval any more. Repeating one of the last 131,072 dropped IDs is an error |
-| Schedules in the audit trail | 50, and 1,024 dropped IDs |
-| Attestations, refused limits | 10,000 each. A recovery forgets the refused limits since its backup |
-| Acknowledgements | 2,000 of each operator, for all directions together |
+| Changes in the audit trail | 10,000. The oldest are dropped, first those that decide no interval any more. Each leaves a [tombstone](tombstones.md) |
+| Schedules in the audit trail | 50 |
+| Attestations | 10,000, also in a peer's copy |
+| Acknowledgements | 10,000 of each operator, for all directions together |

@@ -44,7 +44,7 @@ _DTYPES = {
 
 # (kind, owner, whether its rows have an end). The owner is a counter or an operator.
 _TableKey = tuple[TombstoneKind, int, bool]
-# With its rows, in the order of their digests.
+# With its rows.
 TombstoneTable = tuple[_TableKey, bytes]
 
 
@@ -63,26 +63,19 @@ def compute_digest(name: bytes) -> bytes:
     return hashlib.blake2b(name, digest_size=8).digest()
 
 
-def _compute_key(name: bytes) -> int:
-    return int.from_bytes(compute_digest(name), "little")
-
-
-def _clip_field(value: int) -> int:
-    return min(max(value, 0), _MAX_FIELD_VALUE)
+def _encode_field(value: int) -> bytes:
+    return min(max(value, 0), _MAX_FIELD_VALUE).to_bytes(4, "little")
 
 
 def encode_tombstones(tombstones: Iterable[Tombstone]) -> list[TombstoneTable]:
-    rows_by_key: dict[_TableKey, list[tuple[int, int, list[int]]]] = defaultdict(list)
+    parts_by_key: dict[_TableKey, list[bytes]] = defaultdict(list)
     for kind, owner, name, end_interval, timestamp, values in tombstones:
         seconds = (timestamp >> TIMESTAMP_COUNTER_BITS) // 1000
         if end_interval is not None:
             seconds = end_interval * INTERVAL_SECONDS
-        row = _compute_key(name), _clip_field(seconds), list(map(_clip_field, values))
-        rows_by_key[kind, owner, end_interval is not None].append(row)
-    return [
-        (key, np.array(sorted(rows), _DTYPES[key[0]]).tobytes())
-        for key, rows in sorted(rows_by_key.items())
-    ]
+        parts = parts_by_key[kind, owner, end_interval is not None]
+        parts += compute_digest(name), _encode_field(seconds), *map(_encode_field, values)
+    return [(key, b"".join(parts)) for key, parts in sorted(parts_by_key.items())]
 
 
 def _view_rows(kind: TombstoneKind, data: bytes) -> Records:
@@ -114,7 +107,7 @@ def _trim_rows(rows: Records) -> Records:
 
 
 class Tombstones:
-    """The tables are immutable bytes, so a snapshot shares them without a copy."""
+    """The tables are sorted by digest. They are immutable bytes, so a snapshot shares them."""
 
     def __init__(self) -> None:
         self._tables: dict[_TableKey, bytes] = {}
@@ -124,7 +117,7 @@ class Tombstones:
     ) -> dict[bytes, list[int]]:
         """Return the values of those `names` that have a tombstone."""
         names = list(names)
-        digests, values_by_name = np.array(list(map(_compute_key, names)), np.uint64), {}
+        digests, values_by_name = np.frombuffer(b"".join(map(compute_digest, names)), "<u8"), {}
         for has_end in (False, True):
             if data := self._tables.get((kind, owner, has_end)):
                 rows = _view_rows(kind, data)
