@@ -13,6 +13,7 @@ from cerise.learning.history.series import Series, SeriesKind
 from cerise.site.clock import Clocks
 from cerise.site.controller import Site
 from cerise.site.forecasts import ForecastSource
+from cerise.site.setpoints import EquipmentUnchangedError
 from cerise.site.settings import Job, SiteSettings
 from cerise.site.view import AllianceView
 from tests.support.clusters import create_cluster, issue_test_token
@@ -33,7 +34,7 @@ class Harness:
 
     def __init__(self, cluster, settings, hourly_prices=None, first_hour=0, data_directory=None):
         self.now, self.is_failing, self.applied = START - 15, False, []
-        prices = {}
+        self.error_type, prices = OSError, {}
         if hourly_prices is not None:
             first_start, values = START + 3600 * first_hour, np.array(hourly_prices, float)
             prices["north"] = Series("p", SeriesKind.PRICE, "EUR/MWh", first_start, 3600, values)
@@ -50,7 +51,7 @@ class Harness:
 
     async def _apply_setpoints(self, setpoints):
         if self.is_failing:
-            raise OSError("the equipment is offline")
+            raise self.error_type("the equipment is offline")
         self.applied = setpoints
 
     async def decide_intervals(self, count):
@@ -220,17 +221,23 @@ async def test_setpoint_earns_energy_only_from_its_application(
     assert (await harness.decide_intervals(4)).sum() == pytest.approx(30 - expected_kwh)
 
 
+@pytest.mark.parametrize(
+    ("error_type", "unknown_kwh"), [(EquipmentUnchangedError, 0), (OSError, 500 / 12)]
+)
 @run_in_loop
-async def test_bank_gains_nothing_while_its_equipment_fails(stopped_cluster, monkeypatch):
+async def test_bank_gains_nothing_while_its_equipment_fails(
+    stopped_cluster, monkeypatch, error_type, unknown_kwh
+):
+    """After an unknown outcome, it leaves room for the first interval's charge."""
     monkeypatch.setattr("cerise.site.controller.DECISION_LEAD_SECONDS", 0.01)
     monkeypatch.setattr("cerise.site.setpoints._RETRY_SECONDS", 0.001)
     harness = Harness(stopped_cluster, BANK, [10, 20] + [300] * 46)
-    harness.is_failing = True
+    harness.is_failing, harness.error_type = True, error_type
     await harness.decide_intervals(6)
     harness.now, harness.is_failing = START + 1800, False
     await wait_until_true(lambda: harness.applied)
 
-    assert (await harness.decide_intervals(18)).sum() == pytest.approx(500 / 0.95)
+    assert (await harness.decide_intervals(18)).sum() == pytest.approx(500 / 0.95 - unknown_kwh)
 
 
 @pytest.mark.parametrize("is_announced", [True, False])

@@ -12,8 +12,11 @@ import numpy as np
 from cerise.errors import InputError
 from cerise.learning.history.series import Values
 
+# The largest energy, power or index.
+MAX_VALUE = 1e12
 
-def _check_range(owner: object, names: str, low: float = 0, high: float = 1e12) -> None:
+
+def _check_range(owner: object, names: str, low: float = 0, high: float = MAX_VALUE) -> None:
     for name in names.split():
         value = getattr(owner, name)
         if not low <= value <= high:

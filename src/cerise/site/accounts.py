@@ -1,9 +1,11 @@
 """The energy that a site's jobs or battery have received. Times are Unix seconds.
 
 A commitment is credited when it is decided, so that plans can build on it. As its time passes, that
-credit is replaced by the energy of what the equipment had confirmed by then.
+credit is replaced by the energy of what the equipment had confirmed by then. A call without a
+confirmation may or may not have run: a job gets the lower power, and a bank an error range.
 """
 
+import copy
 import math
 import statistics
 import sys
@@ -11,17 +13,22 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
 import msgspec
+import structlog
 
 from cerise.errors import InputError
 from cerise.learning import sites
 from cerise.site.billing import record_home_energy
+from cerise.site.clock import CLOCK_TOLERANCE_SECONDS
+from cerise.site.power_range import extend_range
 from cerise.site.settings import SiteSettings
-from cerise.site.state import Commitment, Progress, SiteState
+from cerise.site.state import Commitment, PowerRange, Progress, SiteState, UnconfirmedStart
 
 # A measurement may be this share of the capacity above full or below empty. More is a wrong unit.
 _MEASUREMENT_TOLERANCE = 0.1
 # Two solutions of the same program differ by less.
 _POWER_TOLERANCE = 1e-7
+_MAX_UNCONFIRMED_START_COUNT = 8
+_logger = structlog.get_logger(__name__)
 
 
 def _iterate_hours(
@@ -73,20 +80,34 @@ class Accounts:
         site = settings.create_planner_site([], 0)
         self._bank = site if isinstance(site, sites.BatteryBank) else None
         # The setpoints of the previous process that it had not settled. A measurement clears them.
-        self._inherited = _slice_commitments(state.applied, state.accounted_until)
+        self._inherited = copy.deepcopy(
+            _slice_commitments(self._get_credited(), state.accounted_until)
+        )
+        # This process's entry of `state.unconfirmed_starts`, which `correct_start_time` corrects.
+        self._own_start: UnconfirmedStart | None = None
+        # The values of `state` without the running call.
+        self._earlier_range, self._earlier_errors_kwh = state.unconfirmed, state.stored_errors_kwh
+
+    @property
+    def is_bank_suspended(self) -> bool:
+        """Whether a bank must stay idle, because it may or may not follow the failing calls."""
+        is_failing = self._state.failing_since is not None
+        return self._bank is not None and is_failing and self._earlier_range is not None
 
     def compute_pending_kwh(self, start: float) -> defaultdict[int, float]:
         """Return by job ID the credit for the commitments after `start`."""
         return self._sum_by_job(self._iterate_pending(start))
 
-    def list_applied_progress(self) -> list[Progress]:
-        """Return the active jobs, without the credit for commitments that are not applied."""
+    def list_applied_progress(self, now: float) -> list[Progress]:
+        """Return the open jobs, without the credit for commitments that are not applied."""
         state = self._state
         decided_kwh = self.compute_pending_kwh(state.accounted_until)
-        applied_kwh = self._sum_by_job(_iterate_hours(state.applied, state.accounted_until))
+        applied_kwh = self._sum_by_job(_iterate_hours(self._get_credited(), state.accounted_until))
+        ended_ids = set(state.ended_job_ids)
         records = []
         for progress in state.jobs:
-            if progress.is_active:
+            is_running = progress.job_id in ended_ids and now < progress.job.deadline.timestamp()
+            if progress.is_active or is_running:
                 unapplied_kwh = decided_kwh[progress.job_id] - applied_kwh[progress.job_id]
                 delivered_kwh = max(round(progress.delivered_kwh - unapplied_kwh, 9), 0.0)
                 records.append(msgspec.structs.replace(progress, delivered_kwh=delivered_kwh))
@@ -95,6 +116,10 @@ class Accounts:
     def compute_stored_kwh(self, start: float) -> float:
         """Return a battery bank's energy at `start`."""
         return self._clip_energy(self._get_final_kwh() - self._compute_pending_charge(start))
+
+    def compute_stored_errors(self, start: float) -> tuple[float, float]:
+        """Return how far a bank may be below (negative) and above `compute_stored_kwh(start)`."""
+        return self._add_stored_errors(self._state.commitments, start)
 
     def set_stored_energy(self, stored_kwh: float, start: float) -> None:
         """Correct a battery bank's energy at `start`."""
@@ -109,12 +134,25 @@ class Accounts:
                 "check its unit"
             )
         self._state.stored_kwh = self._clip_energy(stored_kwh) + self._compute_pending_charge(start)
-        self._inherited = []
+        self._state.stored_errors_kwh = self._earlier_errors_kwh = (0.0, 0.0)
+        self._inherited, self._state.unconfirmed_starts = [], []
 
     def set_delivered_energy(self, progress: Progress, delivered_kwh: float, now: float) -> None:
         """Correct the energy that a job has received until `now`, which is settled."""
         progress.delivered_kwh = delivered_kwh + self.compute_pending_kwh(int(now))[progress.job_id]
-        self._inherited = []
+        credited = [part for each in self._state.unconfirmed_starts for part in each.credited]
+        for part in self._inherited + credited:
+            part.power_kw_by_job_id.pop(progress.job_id, None)
+
+    def record_unconfirmed_start(self, now: int) -> None:
+        """Settle the downtime until `now`, and store what a later process would have to undo."""
+        state, downtime_seconds = self._state, now - self._state.accounted_until
+        credited = _slice_commitments(self._inherited, 0, min(now, state.decided_until))
+        self.settle_energy(now)
+        if credited and downtime_seconds > CLOCK_TOLERANCE_SECONDS:
+            self._own_start = UnconfirmedStart(downtime_seconds, credited)
+            starts = [*state.unconfirmed_starts, self._own_start]
+            state.unconfirmed_starts = starts[-_MAX_UNCONFIRMED_START_COUNT:]
 
     def correct_start_time(self, assumed_time: int, actual_time: int) -> None:
         """Credit the previous process's setpoints until `actual_time`, not `assumed_time`."""
@@ -161,20 +199,50 @@ class Accounts:
         """Continue at `now` after a clock step at `previous_time`, which ends all setpoints."""
         self.settle_energy(previous_time)
         self.withdraw_commitments(min(previous_time, now))
-        self._state.applied, self._state.accounted_until = [], now
+        state = self._state
+        self._revoke_downtime_credit(state.accounted_until - now)
+        state.applied, state.accounted_until = [], now
+        state.unconfirmed = self._earlier_range = None
+
+    def record_attempt(self, attempted: list[Commitment], now: float) -> bool:
+        """Record that the equipment may follow `attempted` from `now`. Return if that is new."""
+        state = self._state
+        self.settle_energy(now)
+        self._earlier_range, self._earlier_errors_kwh = state.unconfirmed, state.stored_errors_kwh
+        earlier = state.unconfirmed or PowerRange(state.applied, state.applied)
+        state.unconfirmed = extend_range(earlier, attempted, state.accounted_until)
+        return state.unconfirmed != self._earlier_range
+
+    def record_failure(self, *, is_unchanged: bool) -> None:
+        """End the attempt. With `is_unchanged`, the equipment has certainly not followed it."""
+        state = self._state
+        if is_unchanged:
+            state.unconfirmed = self._earlier_range
+            if state.unconfirmed is None:
+                state.stored_errors_kwh = self._earlier_errors_kwh
+        self._earlier_range = state.unconfirmed
 
     def record_application(self, applied: list[Commitment], now: float) -> None:
         """Record that the equipment follows `applied` from `now`."""
+        state = self._state
         self.settle_energy(now)
-        self._state.applied, self._state.unknown_until = applied, 0
+        if self._earlier_range is None:
+            # If the duration of each successful call counted, the errors would only ever grow.
+            state.stored_errors_kwh = self._earlier_errors_kwh
+        elif any(state.stored_errors_kwh):
+            _logger.warning("stored_energy_uncertain", errors_kwh=state.stored_errors_kwh)
+        state.applied, state.unknown_until = applied, 0
+        state.unconfirmed = self._earlier_range = None
+        self._earlier_errors_kwh = state.stored_errors_kwh
 
     def settle_energy(self, now: float) -> None:
         """Replace the credit for the commitments until `now` by that of what was applied."""
         state = self._state
         end = int(min(now, state.decided_until))
         if end > state.accounted_until:
+            state.stored_errors_kwh = self._add_stored_errors(state.applied, end)
             self._add_credit(state.commitments, -1, end)
-            self._add_credit(state.applied, 1, end)
+            self._add_credit(self._get_credited(), 1, end)
             state.accounted_until = end
 
     def is_applied_as_decided(self, now: float) -> bool:
@@ -182,13 +250,54 @@ class Accounts:
         state = self._state
         decided, applied = (
             list(_iterate_hours(timeline, state.accounted_until, int(now)))
-            for timeline in (state.commitments, state.applied)
+            for timeline in (state.commitments, self._get_credited())
         )
         decided_kwh, applied_kwh = (
             {None: sum(hours * each.power_kw for each, hours in parts), **self._sum_by_job(parts)}
             for parts in (decided, applied)
         )
         return _have_equal_values(decided_kwh, applied_kwh)
+
+    def _get_credited(self) -> list[Commitment]:
+        state = self._state
+        if state.unconfirmed is None or self._bank is not None:
+            return state.applied
+        return state.unconfirmed.lowest
+
+    def _add_stored_errors(self, credited: list[Commitment], end: float) -> tuple[float, float]:
+        """Return a bank's errors at `end`, if `credited` counts for the unsettled time."""
+        state, (low_kwh, high_kwh) = self._state, self._state.stored_errors_kwh
+        if state.unconfirmed is None:
+            return low_kwh, high_kwh
+        lowest_kwh, credited_kwh, highest_kwh = (
+            self._sum_charge(_iterate_hours(each, state.accounted_until, end))
+            for each in (state.unconfirmed.lowest, credited, state.unconfirmed.highest)
+        )
+        return (
+            low_kwh + min(lowest_kwh - credited_kwh, 0),
+            high_kwh + max(highest_kwh - credited_kwh, 0),
+        )
+
+    def _revoke_downtime_credit(self, step_seconds: int) -> None:
+        """Undo the credit of the earlier start that a step back by `step_seconds` proves wrong.
+
+        That start's actual time is unknown, so none of its downtime counts.
+        """
+        state = self._state
+        for start in reversed(state.unconfirmed_starts):
+            if (
+                CLOCK_TOLERANCE_SECONDS
+                < step_seconds
+                <= (start.downtime_seconds + CLOCK_TOLERANCE_SECONDS)
+            ):
+                if start is not self._own_start:
+                    parts = list(_iterate_hours(start.credited, 0))
+                    self._credit_hours(parts, -1)
+                    change_kwh, (low, high) = self._sum_charge(parts), state.stored_errors_kwh
+                    state.stored_errors_kwh = low + min(change_kwh, 0), high + max(change_kwh, 0)
+                    self._earlier_errors_kwh = state.stored_errors_kwh
+                state.unconfirmed_starts.remove(start)
+                return
 
     def _discard_excess_energy(self, start: int) -> None:
         """Remove what a bank has above full, or below empty, both at present and at `start`.
@@ -231,9 +340,11 @@ class Accounts:
         return _iterate_hours(self._state.commitments, start)
 
     def _compute_pending_charge(self, start: float) -> float:
+        return self._sum_charge(self._iterate_pending(start))
+
+    def _sum_charge(self, parts: Iterable[tuple[Commitment, float]]) -> float:
         if (bank := self._bank) is None:
             return 0.0
-        parts = self._iterate_pending(start)
         return sum(bank.compute_stored_change(each.power_kw, hours) for each, hours in parts)
 
     def _get_final_kwh(self) -> float:

@@ -25,13 +25,13 @@ from cerise.learning.history.store import AppendResult
 from cerise.learning.history.units import classify_unit, convert_to_rate, parse_unit
 from cerise.site.daemon import SiteDaemon
 from cerise.site.directory import SiteDirectory
+from cerise.site.job_list import MAX_JOB_COUNT
 from cerise.site.limits import MAX_LIMIT_COUNT
 from cerise.site.metrics import collect_site_metrics, collect_token_metrics
 from cerise.site.readings import Reading, store_readings
 from cerise.site.setpoints import Setpoint, SitePlan
 from cerise.site.settings import Job, Limit
 from cerise.site.state import Progress
-from cerise.site.workload import MAX_JOB_COUNT
 from cerise.transport.http.messages import (
     KEEPALIVE_EVENT,
     HttpError,

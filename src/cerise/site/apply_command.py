@@ -68,13 +68,18 @@ class ApplyCommand:
 
     async def _call_command(self, setpoints_path: Path, descriptor: int, call_id: str) -> None:
         # Popen uses vfork. uvloop would fork, which copies the page tables (journal/fleets.md).
-        process = subprocess.Popen(
-            [*self._arguments, setpoints_path],
-            stdout=sys.stderr,
-            env=os.environ | {_CALL_ID_VARIABLE: call_id},
-            pass_fds=[descriptor],
-            start_new_session=True,
-        )
+        try:
+            process = subprocess.Popen(
+                [*self._arguments, setpoints_path],
+                stdout=sys.stderr,
+                env=os.environ | {_CALL_ID_VARIABLE: call_id},
+                pass_fds=[descriptor],
+                start_new_session=True,
+            )
+        except OSError as error:
+            raise CeriseError(
+                f"cannot start apply_command {self._arguments[0]!r}: {error.strerror}"
+            ) from None
         try:
             async with asyncio.timeout(APPLY_TIMEOUT_SECONDS):
                 exit_code = await _wait_for_exit(process)

@@ -175,6 +175,7 @@ class Site:
         self._adopt_clock_step()
         if not self.clock.is_confirmed:
             self._unconfirmed_start = self._get_time(), self.clock.clocks.get_boot_seconds()
+            self._accounts.record_unconfirmed_start(int(self._unconfirmed_start[0]))
         if self._state.bookings:
             self._tasks.start_task(self._synchronizer.publish_setpoints())
             self._tasks.start_task(self.reconcile_shifts())
@@ -272,9 +273,13 @@ class Site:
         return await self._admissions.update_jobs(jobs, start, delay_seconds)
 
     def check_jobs(self, jobs: Sequence[Job], start: int) -> None:
-        """Raise the InputError that `replace_jobs` would."""
+        """Raise the InputError that `replace_jobs` would. Only new and changed jobs cause one."""
         self._check_regions(jobs)
-        self._workload.select_open_jobs(jobs, start)
+        self._workload.job_list.check_additions(jobs, start)
+
+    def restore_jobs(self, jobs: Sequence[Job]) -> None:
+        """Exempt `jobs`, which an earlier process accepted, from `check_jobs`."""
+        self._workload.job_list.accepted_jobs.update(jobs)
 
     async def set_limits(self, limits: Sequence[Limit]) -> dict[str, str]:
         """Durably replace the limits of the intervals in `limits`. Call `revise_setpoints` next.
@@ -295,7 +300,8 @@ class Site:
 
     def list_jobs(self) -> list[Progress]:
         """Return the open jobs, with the energy of the setpoints that were applied for them."""
-        return self._accounts.list_applied_progress()
+        records = self._accounts.list_applied_progress(self._get_time())
+        return records + self._workload.list_deferred_jobs()
 
     def record_progress(self, name: str, delivered_kwh: float) -> None:
         """Durably correct the energy that the job `name` has received until now."""
@@ -400,6 +406,8 @@ class Site:
                 self._accounts.restart_timeline(now, now)
             elif self.decided_until > (now // step + 2) * step:
                 self.withdraw_setpoints(now)
+            if self.clock.is_confirmed:
+                self._state.unconfirmed_starts = []
 
     def withdraw_setpoints(self, start: int) -> None:
         """Undo the decisions from `start` on, which is not in the past, to make them again."""
@@ -468,6 +476,10 @@ class Site:
         """Apply the setpoints in the background, and then release the capacity they do not use."""
         return self._synchronizer.start_synchronization()
 
+    async def suspend_shifts(self) -> None:
+        """While the equipment fails, give up the shifts under which it cannot be running load."""
+        await self._synchronizer.suspend_shifts()
+
     async def release_shifts(self) -> None:
         """Bring all load home and cancel every shift, as before the site is shut down for good."""
         async with self._planning_lock:
@@ -480,7 +492,8 @@ class Site:
     def _check_regions(self, jobs: Sequence[Job]) -> None:
         names = [region.name for region in self._view.alliance.topology.regions]
         for job in jobs:
-            if unknown := [name for name in job.regions or () if name not in names]:
+            unknown = [name for name in job.regions or () if name not in names]
+            if unknown and job not in self._workload.job_list.accepted_jobs:
                 raise InputError(
                     f"job {job.name!r}: regions has {unknown[0]!r}; use any of {', '.join(names)}"
                 )
@@ -569,14 +582,23 @@ class Site:
 
     async def _handle_revocation(self, shift: Shift) -> None:
         booking = self._state.bookings.get(shift.id)
+        replaced_id = self._requester.revoke_replaced_booking(shift.id)
         if booking is not None and booking.status != "revoked":
             booking.status = "revoked"
-            self._requester.revoke_replaced_booking(shift.id)
             self._on_shift(shift)
             self._tasks.start_task(self._replace_shift(booking))
+
+        def is_unused() -> bool:
+            # Until the response to a replacement, its load is recorded under the replaced shift.
+            earliest_time = self.clock.get_earliest_seconds()
+            return booking is not None and not any(
+                self._equipment.may_run_shift(shift_id, booking, earliest_time)
+                for shift_id in (shift.id, replaced_id or shift.id)
+            )
+
         # `replace_token` cancels this callback, which must not interrupt the equipment.
         self._tasks.start_task(self._synchronizer.publish_setpoints())
-        await self._equipment.wait_for_application()
+        await self._equipment.wait_for_application(is_unused)
 
     async def _replace_shift(self, revoked: Booking) -> None:
         async with self._planning_lock:

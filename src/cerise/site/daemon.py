@@ -23,19 +23,20 @@ from cerise.errors import CeriseError, InputError
 from cerise.files import create_private_directory, exclude_writers, write_file_atomically
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.planning.flow import load_kernel
+from cerise.paths import path_exists
 from cerise.site.apply_command import APPLY_TIMEOUT_SECONDS, FAST_APPLY_SECONDS, ApplyCommand
 from cerise.site.clock import Clocks
 from cerise.site.controller import DECISION_LEAD_SECONDS, Site
 from cerise.site.directory import Inputs, SiteDirectory
 from cerise.site.forecasts import ForecastSource
 from cerise.site.forwarding import ReadingForwarder
+from cerise.site.job_list import HORIZON_SECONDS
 from cerise.site.setpoints import Decision, Setpoint, SitePlan
 from cerise.site.settings import Job
 from cerise.site.solver_thread import is_slow_to_solve
 from cerise.site.state import STATE_FILE_NAME, Progress
 from cerise.site.token_renewer import TokenRenewer
 from cerise.site.view import AllianceView
-from cerise.site.workload import HORIZON_SECONDS
 
 SETPOINTS_FORMAT_VERSION = 1
 # The clock is read again this often, because it may be set or the machine suspended.
@@ -149,6 +150,8 @@ class SiteDaemon:
             data_directory=directory.data_directory,
             clocks=clocks,
         )
+        is_file_accepted = path_exists(directory.file_jobs_path)
+        self.site.restore_jobs(self._posted_jobs + self._file_jobs * is_file_accepted)
         self.forwarder = ReadingForwarder(view, token, directory.history)
         get_time_seconds = self.site.follower.guard.get_time_seconds
         self.renewer = (
@@ -306,14 +309,7 @@ class SiteDaemon:
                     on_decision(await site.decide_interval(start))
                     if is_single:
                         await self._revise_after_writer()
-                        if not site.is_equipment_failing:
-                            if site.has_unconfirmed_shifts:
-                                # A single run has no later listing.
-                                await site.reconcile_shifts()
-                            synchronization = site.start_synchronization()
-                            await asyncio.wait([synchronization], timeout=APPLY_TIMEOUT_SECONDS)
-                        # After the decision, which an unreachable operator must not delay.
-                        await self.renewer.renew_if_due()
+                        await self._finish_single_run()
                         return
                     continue
                 if not has_setpoint or change_count > self._planned_change_count:
@@ -328,6 +324,24 @@ class SiteDaemon:
                 await site.revise_setpoints(start)
                 self._planned_change_count = change_count
                 site.changes.notify_waiters()
+
+    async def _finish_single_run(self) -> None:
+        """Raise CeriseError unless the equipment confirms the setpoints."""
+        site = self.site
+        if not site.is_equipment_failing:
+            if site.has_unconfirmed_shifts:
+                # A single run has no later listing.
+                await site.reconcile_shifts()
+            await asyncio.wait([site.start_synchronization()], timeout=APPLY_TIMEOUT_SECONDS)
+        if site.is_equipment_failing:
+            await site.suspend_shifts()
+        # After the decision, which an unreachable operator must not delay.
+        await self.renewer.renew_if_due()
+        if not site.is_equipment_current:
+            raise CeriseError(
+                f"the equipment has not confirmed {self.directory.setpoints_path}; see the log, "
+                f"and check apply_command={list(self.settings.apply_command)}"
+            )
 
     async def _watch_inputs(self) -> None:
         """Request a plan once a changed `jobs.toml` has stayed the same for one poll.

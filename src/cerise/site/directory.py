@@ -21,8 +21,8 @@ from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore, SeriesSummary
 from cerise.paths import path_exists
 from cerise.site.forecasts import HISTORY_SECONDS
+from cerise.site.job_list import HORIZON_SECONDS
 from cerise.site.settings import Job, SiteSettings
-from cerise.site.workload import HORIZON_SECONDS
 from cerise.versioning import decode_versioned_json
 
 FORMAT_VERSION = 1

@@ -18,6 +18,8 @@ from cerise.site.state import Commitment, SiteState
 # Three and a half days of 5-minute intervals.
 MAX_LIMIT_COUNT = 1000
 _MAX_AHEAD_DAYS = 31
+# The solver may report a final energy that needs exactly every limit as unreachable.
+_FINAL_REACH_SHARE = 0.999
 
 
 def store_limits(state: SiteState, limits: Sequence[Limit], now: int, step: int) -> None:
@@ -96,20 +98,32 @@ def list_limits(state: SiteState, now: int) -> list[Limit]:
 
 
 def apply_bank_limits(
-    bank: sites.BatteryBank, state: SiteState, start: int, outlook: sites.Outlook
+    bank: sites.BatteryBank, state: SiteState, start: int, step: int, count: int
 ) -> sites.BatteryBank:
-    """Return `bank` for a plan from `start`, with a final energy that the limits let it reach."""
-    step, count = outlook.interval_seconds, len(outlook.prices)
+    """Return `bank` for `count` intervals from `start`, with a final energy that it can reach."""
     import_kw, export_kw = (
         compute_interval_limits(limits, start - start % step, step, count)
         for limits in (state.import_limits, state.export_limits)
     )
     # The first interval may have almost ended.
-    charge_kwh = np.minimum(import_kw[1:], bank.power_cap_kw).sum() * outlook.interval_hours
+    charge_kwh = np.minimum(import_kw[1:], bank.power_cap_kw).sum() * step / 3600
+    reachable_kwh = bank.stored_kwh + charge_kwh * bank.efficiency * _FINAL_REACH_SHARE
     return replace(
         bank,
-        final_kwh=min(bank.final_kwh, bank.stored_kwh + charge_kwh * bank.efficiency),
+        final_kwh=min(bank.final_kwh, reachable_kwh),
         elapsed_share=start % step / step,
         import_limits_kw=import_kw,
         export_limits_kw=export_kw,
     )
+
+
+def narrow_bank_bounds(
+    bank: sites.BatteryBank, errors_kwh: tuple[float, float]
+) -> sites.BatteryBank:
+    """Return `bank` with bounds that hold for any error of `stored_kwh` within `errors_kwh`."""
+    min_kwh = min(bank.min_kwh - errors_kwh[0], bank.capacity_kwh)
+    max_kwh = max(min(bank.max_kwh, bank.capacity_kwh) - errors_kwh[1], 0)
+    if min_kwh > max_kwh:
+        min_kwh = max_kwh = min(max(bank.stored_kwh, max_kwh), min_kwh)
+    final_kwh = min(max(bank.final_kwh, min_kwh), max_kwh)
+    return replace(bank, min_kwh=min_kwh, max_kwh=max_kwh, final_kwh=final_kwh)

@@ -17,12 +17,13 @@ from cerise.site.bookings import Bookings
 from cerise.site.clock import SchedulingClock
 from cerise.site.forecasts import ForecastSource
 from cerise.site.freshness import FreshnessGuard, Selection
+from cerise.site.job_list import HORIZON_SECONDS
 from cerise.site.offers import fetch_sink_prices
 from cerise.site.settings import SiteSettings
 from cerise.site.shift_requests import ShiftRequester
 from cerise.site.state import SiteState
 from cerise.site.view import AllianceView
-from cerise.site.workload import HORIZON_SECONDS, Schedule, Workload
+from cerise.site.workload import Schedule, Workload
 
 # Later shifts are planned but not yet requested, because their forecasts will still change.
 BOOKING_WINDOW_SECONDS = 3600

@@ -11,7 +11,7 @@ from cerise.errors import CeriseError
 from cerise.learning.history.series import Values
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.shifts import get_interval_start
-from cerise.site.workload import HORIZON_SECONDS
+from cerise.site.job_list import HORIZON_SECONDS
 
 _INTERVAL_COUNT = HORIZON_SECONDS // INTERVAL_SECONDS
 _logger = structlog.get_logger(__name__)

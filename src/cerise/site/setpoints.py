@@ -61,6 +61,7 @@ Update = list[tuple[Commitment, Setpoint]]
 class Equipment:
     """Applies the result of `create_update`. Calls `on_attempt`, and `on_applied` or `on_failed`.
 
+    `on_failed` gets whether the call has certainly changed nothing.
     Until the first success, the equipment may follow a former process until `unknown_until`.
     `before_retry` runs between a failure and the creation of the next attempt's setpoints.
     """
@@ -71,7 +72,7 @@ class Equipment:
         create_update: Callable[[], Update],
         on_attempt: Callable[[Update], None],
         on_applied: Callable[[list[Commitment]], None],
-        on_failed: Callable[[], None],
+        on_failed: Callable[[bool], None],
         unknown_until: int,
         before_retry: Callable[[], Awaitable[None]] | None = None,
     ) -> None:
@@ -137,12 +138,15 @@ class Equipment:
             if replaced_id in load_ends:
                 load_ends[shift_id] = load_ends[replaced_id]
 
-    async def wait_for_application(self) -> None:
-        """Return once `publish_setpoints` has applied the present setpoints or later ones."""
+    async def wait_for_application(self, is_unneeded: Callable[[], bool] = lambda: False) -> None:
+        """Return once the present setpoints or later ones are applied, or once `is_unneeded()`."""
         attempt_count = self._attempt_count
-        await self._signal.wait_until(
-            lambda: self._applied_attempt_number > attempt_count or self.is_current
-        )
+
+        def is_finished() -> bool:
+            return self._applied_attempt_number > attempt_count or self.is_current or is_unneeded()
+
+        while not await self._signal.wait_until(is_finished, _RETRY_SECONDS):
+            pass
 
     async def publish_setpoints(self) -> None:
         """Call `apply_setpoints` until it has succeeded with setpoints that are still current."""
@@ -162,9 +166,9 @@ class Equipment:
                     await self._apply_setpoints([setpoint for _, setpoint in update])
                 except Exception as error:
                     _logger.error("setpoints_not_applied", reason=repr(error))
-                    if isinstance(error, EquipmentUnchangedError):
+                    if is_unchanged := isinstance(error, EquipmentUnchangedError):
                         self._attempt_load_ends = {}
-                    self._on_failed()
+                    self._on_failed(is_unchanged)
                     await asyncio.sleep(_RETRY_SECONDS)
                     if self._before_retry is not None:
                         await self._before_retry()

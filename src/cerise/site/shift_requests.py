@@ -107,10 +107,14 @@ class ShiftRequester:
                 return response.status != "accepted"
         return None
 
-    def revoke_replaced_booking(self, shift_id: str) -> None:
-        """Stop using the shift that the revoked `shift_id` replaced, if its response is pending."""
+    def revoke_replaced_booking(self, shift_id: str) -> str | None:
+        """Stop using the shift that the revoked `shift_id` replaced, if its response is pending.
+
+        Return the ID of that shift.
+        """
         if replaced_id := self._replaced_ids.get(shift_id):
             self._bookings.by_id[replaced_id].status = "revoked"
+        return replaced_id
 
     async def request_shifts(
         self, origin: int, interval_seconds: int, shifts: Sequence[sites.Shift]

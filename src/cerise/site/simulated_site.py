@@ -16,10 +16,10 @@ from cerise.learning.synthetic import generate_meter, generate_prices
 from cerise.rounds.distribution.protocol import MAX_MODEL_AGE_ROUNDS
 from cerise.site.controller import Site
 from cerise.site.forecasts import ForecastSource
+from cerise.site.job_list import ENERGY_TOLERANCE
 from cerise.site.setpoints import Decision, Setpoint
 from cerise.site.settings import Job, SiteSettings
 from cerise.site.view import AllianceView
-from cerise.site.workload import ENERGY_TOLERANCE
 
 DAY_SECONDS = 86_400
 HISTORY_SECONDS = 42 * DAY_SECONDS

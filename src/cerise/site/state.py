@@ -41,6 +41,20 @@ class Commitment(msgspec.Struct, frozen=True):
     remote_kw: float = 0.0
 
 
+class PowerRange(msgspec.Struct, frozen=True):
+    """`lowest` bounds the total, the home and each job's power. `highest` bounds the total."""
+
+    lowest: list[Commitment]
+    highest: list[Commitment]
+
+
+class UnconfirmedStart(msgspec.Struct, frozen=True):
+    """A start whose time no second clock has confirmed, and what it credited for its downtime."""
+
+    downtime_seconds: int
+    credited: list[Commitment]
+
+
 class RemoteLoad(msgspec.Struct, frozen=True):
     """Load that runs in `region` under an accepted shift."""
 
@@ -99,6 +113,12 @@ class SiteState(msgspec.Struct):
     commitments: list[Commitment] = []
     # The commitments that the equipment last confirmed.
     applied: list[Commitment] = []
+    # The range of `applied` and of the calls since then that the equipment may have followed.
+    unconfirmed: PowerRange | None = None
+    # How far such calls may have put a bank below (negative) and above `stored_kwh`.
+    stored_errors_kwh: tuple[float, float] = (0.0, 0.0)
+    # The latest ones, in order.
+    unconfirmed_starts: list[UnconfirmedStart] = []
     # Those of the setpoints that the equipment was last given, in order.
     remote_spans: list[RemoteSpan] = []
     # The energies above count what was applied until this time, and `commitments` after it.

@@ -9,7 +9,7 @@ from cerise.site.admissions import Admissions
 from cerise.site.apply_command import APPLY_TIMEOUT_SECONDS, FAST_APPLY_SECONDS
 from cerise.site.bookings import Bookings
 from cerise.site.clock import SchedulingClock
-from cerise.site.setpoints import ApplySetpoints, Equipment
+from cerise.site.setpoints import ApplySetpoints, Equipment, Update, record_remote_power
 from cerise.site.shift_requests import ShiftRequester
 from cerise.site.state import Commitment, SiteState
 from cerise.site.tasks import BackgroundTasks
@@ -41,6 +41,7 @@ class Synchronizer:
         self._state = state
         self._accounts = workload.accounts
         self._bookings = bookings
+        self._timeline = timeline
         self._get_time = clock.get_time_seconds
         self._tasks = tasks
         self._save_state = save_state
@@ -48,7 +49,7 @@ class Synchronizer:
         self.equipment = Equipment(
             apply_setpoints,
             timeline.create_update,
-            timeline.record_publication,
+            self._record_attempt,
             self._record_application,
             self._record_failure,
             unknown_until=state.unknown_until,
@@ -64,6 +65,8 @@ class Synchronizer:
         self.changes = ChangeSignal()
         # Whether setpoints were applied late or a shift was split. The caller resets it.
         self.is_behind_plan = False
+        # Whether an attempt since the last success has settled other powers than the decided ones.
+        self._is_late = False
         self._synchronization: asyncio.Task[None] | None = None
         self._suspension: asyncio.Task[None] | None = None
 
@@ -121,14 +124,24 @@ class Synchronizer:
         shift_ids = [key for key, each in self._state.bookings.items() if each.status == "accepted"]
         await asyncio.gather(*map(self.requester.verify_booking, shift_ids))
 
+    def _record_attempt(self, update: Update) -> None:
+        """Store the setpoints before the call, which may outlast this process."""
+        self._timeline.record_publication(update)
+        now = self._get_time()
+        self._is_late |= not self._accounts.is_applied_as_decided(now)
+        attempted = [record_remote_power(*each) for each in update]
+        if self._accounts.record_attempt(attempted, now):
+            self._save_state()
+
     def _record_application(self, applied: list[Commitment]) -> None:
         now = self._get_time()
-        is_late = not self._accounts.is_applied_as_decided(now)
+        is_late = self._is_late or not self._accounts.is_applied_as_decided(now)
+        self._is_late = False
         self.is_behind_plan |= is_late
         if self._state.failing_since is not None:
             # These admissions have been reported.
             self.admissions.provisional.clear()
-        self.is_behind_plan |= self._bookings.is_suspended
+        self.is_behind_plan |= self._bookings.is_suspended or self._accounts.is_bank_suspended
         self._state.failing_since, self._bookings.is_suspended = None, False
         self._accounts.record_application(applied, now)
         if self.admissions.provisional:
@@ -137,9 +150,11 @@ class Synchronizer:
             self.changes.notify_waiters()
         self._save_state()
 
-    def _record_failure(self) -> None:
+    def _record_failure(self, is_unchanged: bool) -> None:
+        self._accounts.record_failure(is_unchanged=is_unchanged)
         if self._state.failing_since is None:
             self._state.failing_since = int(self._get_time())
+            self.is_behind_plan |= self._accounts.is_bank_suspended
             self._save_state()
             self.changes.notify_waiters()
         elif self._is_failure_persistent():
@@ -147,13 +162,15 @@ class Synchronizer:
             is_due = not self._bookings.is_suspended or self._bookings.has_accepted_shifts
             self._bookings.is_suspended = True
             if is_due and (self._suspension is None or self._suspension.done()):
-                self._suspension = self._tasks.start_task(self._suspend_shifts())
+                self._suspension = self._tasks.start_task(self.suspend_shifts())
 
     def _is_failure_persistent(self) -> bool:
         since = self._state.failing_since
         return since is not None and self._get_time() - since >= MAX_FAILURE_SECONDS
 
-    async def _suspend_shifts(self) -> None:
+    async def suspend_shifts(self) -> None:
+        """Until the next success, hold only the capacity under which the equipment may run load."""
+        self._bookings.is_suspended = self._state.failing_since is not None
         async with self.planning_lock:
             await self.release_unused()
         self.changes.notify_waiters()

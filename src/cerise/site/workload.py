@@ -15,7 +15,6 @@ import numpy as np
 from cerise.errors import InputError
 from cerise.learning import sites
 from cerise.learning.history.series import Values
-from cerise.learning.model.dimensions import HORIZON_HOURS
 from cerise.learning.planner import (
     Plan,
     compute_feasible_shares,
@@ -28,7 +27,13 @@ from cerise.learning.planning.costs import PeriodCosts
 from cerise.learning.planning.solver import format_overload_message
 from cerise.site.accounts import Accounts
 from cerise.site.job_identity import match_jobs
-from cerise.site.limits import apply_bank_limits, find_lowest_limit, store_limits
+from cerise.site.job_list import ENERGY_TOLERANCE, HORIZON_SECONDS, JobList, is_urgent
+from cerise.site.limits import (
+    apply_bank_limits,
+    find_lowest_limit,
+    narrow_bank_bounds,
+    store_limits,
+)
 from cerise.site.placement import compute_movable_kw
 from cerise.site.run_planner import RunPlanner
 from cerise.site.settings import Job, Limit, SiteSettings
@@ -40,10 +45,6 @@ from cerise.site.solver_thread import (
 )
 from cerise.site.state import Commitment, Progress, SiteState
 
-HORIZON_SECONDS = 3600 * HORIZON_HOURS
-MAX_JOB_COUNT = 1000
-# The solver's rounding can leave this share of a job's energy undelivered.
-ENERGY_TOLERANCE = 1e-6
 # Without slack, rounding could make a plan with no spare time infeasible one step later.
 _SLACK = ENERGY_TOLERANCE / 1000
 # A lower power is the solver's rounding.
@@ -127,10 +128,6 @@ def sum_by_name(amounts: Iterable[tuple[Job, float]]) -> dict[str, float]:
     return dict(totals)
 
 
-def _compute_latest_start(job: Job) -> float:
-    return job.deadline.timestamp() - 3600 * job.energy_kwh / max(job.max_power_kw, 1e-9)
-
-
 def _is_expired(progress: Progress, start: int) -> bool:
     return progress.job.deadline.timestamp() <= start
 
@@ -159,6 +156,7 @@ class Workload:
         self._state = state
         self._interval_hours = settings.interval_seconds / 3600
         self.accounts = Accounts(settings, state)
+        self.job_list = JobList(settings, state)
         # The jobs that were admitted until they were withdrawn, as by a half-written `jobs.toml`.
         self._withdrawn_ids: set[int] = set()
         # The jobs that the previous process admitted, and whether a wrong clock has decided since.
@@ -198,7 +196,8 @@ class Workload:
         A job is admitted only if every admitted job can still finish at home. Any other job runs
         as far as they allow. A job without an admission must fit from `earliest_start` on.
         """
-        state, open_jobs = self._state, self.select_open_jobs(jobs, start)
+        self.job_list.check_additions(jobs, start)
+        state, open_jobs = self._state, self.job_list.select_open_jobs(jobs, start)
         for progress in state.jobs:
             if progress.job_id in state.ended_job_ids and not _is_expired(progress, start):
                 progress.is_active = True
@@ -311,7 +310,7 @@ class Workload:
         stored_kwh = self.accounts.compute_stored_kwh(start)
         site = replace(self._settings.create_planner_site(planned, stored_kwh), tariff=tariff)
         if isinstance(site, sites.BatteryBank):
-            site = apply_bank_limits(site, self._state, start, outlook)
+            site = self._create_bank(site, start, len(outlook.prices))
         else:
             site = replace(site, cap_reductions=reductions)
         if isinstance(site, sites.DataCenterPark):
@@ -324,6 +323,11 @@ class Workload:
         for (progress, _), part in zip(rows, planned, strict=True):
             lacking_kwh[progress.job_id] -= part.energy_kwh
         shortfalls = [(each.job, lacking_kwh[each.job_id]) for each in records]
+        shortfalls += [
+            (each.job, each.job.energy_kwh - each.delivered_kwh)
+            for each in self.list_deferred_jobs()
+            if is_urgent(each.job, start)
+        ]
         listed_jobs, job_ids = [each.job for each, _ in rows], [each.job_id for each, _ in rows]
         return Schedule(start, self._settings, plan, listed_jobs, job_ids, shortfalls)
 
@@ -411,27 +415,20 @@ class Workload:
         # A plan at the cap may leave them short by its rounding.
         return bool((flow.shares >= 1 - ENERGY_TOLERANCE).all())
 
-    def select_open_jobs(self, jobs: Sequence[Job], start: int) -> list[Job]:
-        """Drop the jobs that were due by the last decision, and the least urgent of too many."""
-        if jobs and self._settings.kind == "battery_bank":
-            raise InputError("a battery_bank has no jobs; remove them")
-        for job in jobs:
-            least_kwh = job.min_power_kw * job.min_run_minutes / 60 * self._settings.job_efficiency
-            if 0 < job.energy_kwh < least_kwh * (1 - ENERGY_TOLERANCE):
-                raise InputError(
-                    f"job {job.name!r}: energy_kwh={job.energy_kwh:g} is below the {least_kwh:g} "
-                    "of one run of min_run_minutes at min_power_kw; lower one of those"
-                )
-        since = min(self._state.decided_until or start, start) - self._settings.interval_seconds
-        jobs = [job for job in jobs if job.deadline.timestamp() > since]
-        if len({(job.name, job.deadline) for job in jobs}) < len(jobs):
-            raise InputError("jobs with the same deadline need distinct names")
-        later_jobs = [job for job in jobs if job.deadline.timestamp() > start + HORIZON_SECONDS]
-        free_count = MAX_JOB_COUNT - (len(jobs) - len(later_jobs))
-        if free_count < 0:
-            raise InputError(f"at most {MAX_JOB_COUNT} jobs may be due in {HORIZON_HOURS} hours")
-        deferred_jobs = set(sorted(later_jobs, key=_compute_latest_start)[free_count:])
-        return [job for job in jobs if job not in deferred_jobs]
+    def list_deferred_jobs(self) -> list[Progress]:
+        """Return the listed jobs that are not planned yet. One without a record has the ID -1."""
+        records = {each.job: each for each in self._state.jobs}
+        return [
+            records.get(job) or Progress(job, is_active=False, is_admitted=False, job_id=-1)
+            for job in self.job_list.deferred_jobs
+        ]
+
+    def _create_bank(self, bank: sites.BatteryBank, start: int, count: int) -> sites.BatteryBank:
+        """Return `bank` under its limits, and within its bounds whichever setpoints it has run."""
+        bank = narrow_bank_bounds(bank, self.accounts.compute_stored_errors(start))
+        if self.accounts.is_bank_suspended:
+            bank = replace(bank, power_cap_kw=0)
+        return apply_bank_limits(bank, self._state, start, self._settings.interval_seconds, count)
 
     def _is_finished(self, progress: Progress, time: float) -> bool:
         pending_kwh = self.accounts.compute_pending_kwh(time)[progress.job_id]

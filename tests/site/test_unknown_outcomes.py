@@ -1,0 +1,163 @@
+"""A call without a confirmation may or may not have run. A meter shows what did. No server runs."""
+
+import asyncio
+import collections
+import random
+
+import numpy as np
+import pytest
+
+from cerise.errors import CeriseError
+from cerise.learning.history.series import Series, SeriesKind
+from cerise.site.daemon import SiteDaemon
+from cerise.site.setpoints import EquipmentUnchangedError
+from cerise.site.settings import SiteSettings
+from tests.site.test_accounts import DEPOT, START, Harness, create_job, stopped_cluster
+from tests.site.test_daemon_faults import depot, follow_operator
+from tests.support.event_loop import run_in_loop
+
+__all__ = ["depot", "stopped_cluster"]
+
+OUTCOMES = ("success", "failure_before", "failure_after", "unchanged", "hang_before", "hang_after")
+
+
+class MeteredSite:
+    """Restarts a site from its directory, and meters the setpoints that its equipment follows."""
+
+    def __init__(self, cluster, settings, path, seed):
+        self.generator = random.Random(seed)
+        self._arguments = cluster, settings, path
+        self.seconds, self.outcome, self.jobs = 0, "success", []
+        self.followed, self.job_kwh = [], collections.Counter()
+        self.stored_kwh = [settings.capacity_kwh / 2]
+        self.harness = None
+
+    async def restart_site(self, downtime_seconds):
+        """Nothing is saved at the end, as after SIGKILL. The new process has new prices."""
+        if self.harness is not None:
+            await self.harness.site.close()
+        self.advance_time(downtime_seconds)
+        cluster, settings, path = self._arguments
+        values = np.array([self.generator.choice((10.0, 300.0, 900.0)) for _ in range(400)])
+        prices = {"north": Series("north", SeriesKind.PRICE, "EUR/MWh", START, 300, values)}
+        self.harness = Harness(cluster, settings, data_directory=path)
+        self.harness.site._negotiator.prices.read_history = lambda _: prices
+        self.harness.now = START + self.seconds
+        self.harness.site._equipment._apply_setpoints = self._apply_setpoints
+
+    async def _apply_setpoints(self, setpoints):
+        outcome = self.outcome
+        if outcome in ("success", "failure_after", "hang_after"):
+            self.followed = setpoints
+        if outcome.startswith("hang"):
+            await asyncio.Event().wait()
+        if outcome != "success":
+            raise EquipmentUnchangedError() if outcome == "unchanged" else OSError()
+
+    def advance_time(self, seconds):
+        efficiency, first = self._arguments[1].efficiency, START + self.seconds
+        for each in self.followed:
+            end = min(each.end.timestamp(), first + seconds)
+            hours = max(end - max(each.start.timestamp(), first), 0) / 3600
+            self.job_kwh.update({name: hours * kw for name, kw in each.job_power_kw.items()})
+            factor = efficiency if each.home_kw > 0 else 1 / efficiency
+            self.stored_kwh.append(self.stored_kwh[-1] + hours * each.home_kw * factor)
+        self.seconds += seconds
+        if self.harness is not None:
+            self.harness.now = START + self.seconds
+
+    async def revise_setpoints(self):
+        site = self.harness.site
+        for _ in range(2):
+            start = site.get_revision_start()
+            site.replace_jobs(self.jobs, start)
+            await site.revise_setpoints(start)
+            await asyncio.sleep(0.005)
+            if not site.is_behind_plan:
+                break
+
+    async def run_random_step(self):
+        generator = self.generator
+        if self.harness is None or self.outcome.startswith("hang") or generator.random() < 0.4:
+            await self.restart_site(generator.choice((0, 10, 120)))
+        self.outcome = generator.choice(OUTCOMES)
+        await self.revise_setpoints()
+        self.advance_time(generator.choice((5, 30, 100)))
+
+
+@pytest.fixture(autouse=True)
+def fast_retries(monkeypatch):
+    monkeypatch.setattr("cerise.site.setpoints._RETRY_SECONDS", 0.001)
+
+
+@pytest.mark.parametrize("seed", range(6))
+@run_in_loop
+async def test_credit_never_exceeds_the_meter(stopped_cluster, tmp_path, seed):
+    metered = MeteredSite(stopped_cluster, DEPOT, tmp_path, seed)
+    metered.jobs = [create_job(40, 60, 0, 7200, name) for name in ("van", "bus")]
+    for _ in range(25):
+        await metered.run_random_step()
+
+        accounts, now = metered.harness.site._accounts, START + metered.seconds
+        accounts.settle_energy(now)
+        for each in metered.harness.site._state.jobs:
+            credit_kwh = each.delivered_kwh - accounts.compute_pending_kwh(now)[each.job_id]
+            assert credit_kwh <= metered.job_kwh[each.job.name] + 1e-6
+    await metered.harness.site.close()
+
+    assert metered.job_kwh.total() > 0
+
+
+@pytest.mark.parametrize("seed", range(6))
+@run_in_loop
+async def test_bank_stays_within_its_bounds_for_every_outcome(stopped_cluster, tmp_path, seed):
+    settings = SiteSettings(
+        kind="battery_bank", power_cap_kw=1000, capacity_kwh=200, min_kwh=90, max_kwh=110
+    )
+    metered = MeteredSite(stopped_cluster, settings, tmp_path, seed)
+    for step in range(25):
+        await metered.run_random_step()
+        if step % 8 == 7 and not metered.outcome.startswith("hang"):
+            metered.outcome = "success"
+            metered.harness.site.record_stored_energy(metered.stored_kwh[-1])
+            await metered.revise_setpoints()
+
+        accounts, now = metered.harness.site._accounts, START + metered.seconds
+        accounts.settle_energy(now)
+        low_kwh, high_kwh = accounts.compute_stored_errors(now)
+        error_kwh = metered.stored_kwh[-1] - accounts.compute_stored_kwh(now)
+        assert low_kwh - 1e-6 <= error_kwh <= high_kwh + 1e-6
+    await metered.harness.site.close()
+
+    assert 90 - 1e-3 <= min(metered.stored_kwh) < max(metered.stored_kwh) <= 110 + 1e-3
+
+
+@run_in_loop
+async def test_second_restart_revokes_the_credit_of_a_wrong_clock(depot):
+    depot.create_files()
+    depot.write_job(create_job(500, 600, 0, 7200))
+    async with depot.run_daemon():
+        await depot.wait_for_power(20, 600)
+    depot.seconds, depot.wall_error_seconds = 40, 3600
+    async with depot.run_daemon() as site:
+        await site.start_synchronization()
+    depot.wall_error_seconds, depot.log_error_seconds = 0, 0
+
+    async with depot.run_daemon() as site:
+        await follow_operator(depot, 0)
+        await site.start_synchronization()
+
+        assert 0 < site.list_jobs()[0].delivered_kwh <= 600 * 290 / 3600
+        assert site._state.unconfirmed_starts == []
+
+
+@pytest.mark.parametrize("command", ["false", "./missing-command"])
+@run_in_loop
+async def test_single_run_fails_with_its_equipment(depot, monkeypatch, command):
+    monkeypatch.setattr("cerise.site.controller.DECISION_LEAD_SECONDS", 0.01)
+    depot.create_files(apply_command=(command,))
+    daemon = SiteDaemon(depot.directory, depot.clocks)
+    monkeypatch.setattr("cerise.site.daemon.APPLY_TIMEOUT_SECONDS", 0.1)
+
+    with pytest.raises(CeriseError, match=command):
+        await daemon.run(lambda _: None, is_single=True)
