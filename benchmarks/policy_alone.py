@@ -71,11 +71,10 @@ def main() -> None:
         for number in range(first_round, first_round + max(days) * ROUNDS_PER_DAY):
             if has_eligible_sites(members[0], number):
                 updates = [*filter(None, (each.compute_update(state, number) for each in members))]
-                activities = {index: update.activity for index, update in enumerate(updates)}
-                counts = [update.sample_count for update in updates]
-                for member in members:
-                    member.quorum.record_activities(number, activities, counts)
-                is_decrypted = is_sum_decryptable(list(activities.values()), counts)
+                reports = dict(enumerate(updates))
+                for index, member in enumerate(members):
+                    member.quorum.record_manifest(number, reports, len(members), index)
+                is_decrypted = is_sum_decryptable(updates, len(members))
                 if is_decrypted and not has_eligible_sites(members[1], number):
                     update_sum = np.sum([update.values for update in updates], axis=0)
                     total += update_sum

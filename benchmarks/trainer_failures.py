@@ -1,68 +1,268 @@
-"""How often key holders decrypt a sum in which the sites of all operators but one have stopped.
+"""How often key holders decrypt a sum with the gradients of only one to five operators.
 
-Simulates only the noised counts, under the default privacy settings.
+Simulates the samples and noised counts under the default privacy settings, records which operators
+have a nonzero gradient, and runs the product's schedule, quorum and decryption rule on them.
 """
 
-from collections.abc import Callable
+import argparse
+import itertools
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 import numpy as np
 
+from cerise.config.cluster_version import MAX_CLUSTER_VERSION
 from cerise.config.privacy import PrivacySettings
+from cerise.config.training import THRESHOLD
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.learning.privacy.accounting import calibrate_sampling_rate
 from cerise.learning.privacy.eligibility import PrivacySchedule
-from cerise.learning.training.gradient import COUNT_WEIGHT
-from cerise.learning.training.gradient_quorum import GradientQuorum, is_sum_decryptable
-from cerise.learning.training.sample_counts import create_sample_count
-from cerise.learning.training.step_size import update_activity
+from cerise.learning.training.gradient import COUNT_WEIGHT, CountHistory
+from cerise.learning.training.gradient_quorum import (
+    MIN_GRADIENT_COUNT,
+    GradientQuorum,
+    decode_activity,
+    encode_withheld_activity,
+    is_gradient_withheld,
+    is_sum_decryptable,
+)
+from cerise.learning.training.sample_counts import SampleCount, create_sample_count
+from cerise.learning.training.step_size import MAX_ACTIVITY, compute_step_size, update_activity
 
-WARMUP_ROUND_COUNT = 40
-IS_FAILING_BY_PATTERN: dict[str, Callable[[int], bool]] = {
-    "none": lambda _: False,
-    "isolated": lambda index: index % 40 == 39,
-    "intermittent": lambda index: index % 3 > 0,
+SCHEDULE = PrivacySchedule(PrivacySettings(), 0, 300)
+_ROUNDS = SCHEDULE.site_rounds
+_UNIT_COUNT = COUNT_WEIGHT / SCHEDULE.settings.noise_multiplier
+
+
+class Report(NamedTuple):
+    activity: float
+    sample_count: SampleCount
+
+
+class Conditions(NamedTuple):
+    """The operators, by index, to which something happens in one round."""
+
+    round_number: int
+    # No site is eligible.
+    stopped: Sequence[int] = ()
+    # Sites are sampled, but their readings give no example.
+    gappy: Sequence[int] = ()
+    # Not in the manifest.
+    absent: Sequence[int] = ()
+    restarted: Sequence[int] = ()
+
+
+def generate_history(pattern: str, operator_count: int, spared_count: int) -> Iterator[Conditions]:
+    """Yield rounds for ever. Faults affect all operators but the first `spared_count`."""
+    others = range(spared_count, operator_count)
+    if pattern == "phases":
+        yield from _generate_phases(others)
+    conditions_by_pattern: dict[str, Callable[[int], dict[str, Sequence[int]]]] = {
+        "none": lambda _: {},
+        "isolated": lambda index: {"stopped": others} if index % 40 == 39 else {},
+        "intermittent": lambda index: {"stopped": others} if index % 3 else {},
+        "lasting": lambda index: {"stopped": others} if index % 60 >= 30 else {},
+        "gaps": lambda index: {"gappy": others} if index % 60 >= 30 else {},
+        "pauses": lambda index: {"absent": others[: THRESHOLD - 1]} if index % 4 == 3 else {},
+        "restarts": lambda index: {"restarted": others} if index % 7 == 6 else {},
+    }
+    for index in itertools.count():
+        yield Conditions(index * _ROUNDS.daily_interval, **conditions_by_pattern[pattern](index))
+
+
+def _generate_phases(others: range) -> Iterator[Conditions]:
+    """Let the sites of `others` change each phase half a day before the rest, again and again."""
+    day, cycle_length = _ROUNDS.daily_interval, 100 * _ROUNDS.daily_interval
+    for start in itertools.count(0, cycle_length):
+        for number in range(start, start + cycle_length):
+            is_spared_eligible, is_other_eligible = (
+                any(SCHEDULE.count_site_rounds(start + offset, range(number, number + 1)))
+                for offset in (day // 2, 0)
+            )
+            stopped = [
+                *(() if is_spared_eligible else range(others.start)),
+                *(() if is_other_eligible else others),
+            ]
+            if is_spared_eligible or is_other_eligible:
+                yield Conditions(number, stopped)
+
+
+class Operator:
+    """Without `is_upgraded`, it behaves as release 0.5.0 does."""
+
+    def __init__(self, site_count: int, version: int, is_upgraded: bool) -> None:
+        self._site_count, self._version, self._is_upgraded = site_count, version, is_upgraded
+        self._clear_state()
+
+    def _clear_state(self) -> None:
+        self.quorum = GradientQuorum(SCHEDULE)
+        self.quorum.version = self._version
+        self._history_by_round_kind: dict[int, CountHistory] = {}
+
+    def create_report(
+        self, index: int, conditions: Conditions, rate: float, generator: np.random.Generator
+    ) -> tuple[Report, bool]:
+        """Return the report, and whether the sample has a gradient, even if that is withheld."""
+        number, is_restarted = conditions.round_number, index in conditions.restarted
+        if is_restarted and not self._is_upgraded:
+            self._clear_state()
+        has_sample = not is_restarted and index not in conditions.stopped
+        sampled_count = generator.binomial(self._site_count, rate) * has_sample
+        gradient_count = sampled_count * (index not in conditions.gappy)
+        unit_count = gradient_count if self._is_upgraded else sampled_count
+        count = generator.normal(_UNIT_COUNT * unit_count)
+        kind = SCHEDULE.get_round_kind(number)
+        previous = self._history_by_round_kind.get(kind, CountHistory())
+        activity = update_activity(previous.activity, count)
+        self._history_by_round_kind[kind] = CountHistory(activity, count)
+        if is_restarted or not self.quorum.is_gradient_permitted(number):
+            activity = encode_withheld_activity(activity)
+        if self._is_upgraded:
+            activity = self.quorum.limit_activity(number, activity)
+        sample_count = create_sample_count(count, previous.count, previous.activity)
+        return Report(activity, sample_count), gradient_count > 0
+
+    def record_manifest(
+        self, index: int, round_number: int, reports: dict[int, Report], member_count: int
+    ) -> None:
+        if not self._is_upgraded:
+            # Release 0.5.0 joins a quorum whatever its own activity is.
+            index = max(reports, key=lambda each: decode_activity(reports[each].activity))
+        self.quorum.record_manifest(round_number, reports, member_count, index)
+
+
+@dataclass
+class Outcomes:
+    """Numbers of rounds. The counters are by the number of operators with a gradient."""
+
+    round_count: int = 0
+    # Before any gradient is withheld.
+    sampled_counts: Counter[int] = field(default_factory=Counter)
+    decrypted_counts: Counter[int] = field(default_factory=Counter)
+    # Rounds with a gradient that was not withheld.
+    uploaded_count: int = 0
+    aborted_count: int = 0
+    learned_count: int = 0
+
+    def compute_exposure_rate(self, gradient_count: int) -> float:
+        """Return the decrypted sums with that many gradients, over the rounds with that many."""
+        return self.decrypted_counts[gradient_count] / self.sampled_counts[gradient_count]
+
+
+def simulate_rounds(
+    site_counts: Sequence[int],
+    pattern: str,
+    round_count: int,
+    spared_count: int = 1,
+    version: int = MAX_CLUSTER_VERSION,
+    previous_release_count: int = 0,
+) -> Outcomes:
+    """Simulate one operator for each of `site_counts`. The first ones run the previous release."""
+    rate = calibrate_sampling_rate(SCHEDULE.settings, _ROUNDS.first_year_round_count)
+    generator, outcomes = np.random.default_rng(0), Outcomes(round_count)
+    operators = [
+        Operator(site_count, version, index >= previous_release_count)
+        for index, site_count in enumerate(site_counts)
+    ]
+    history = generate_history(pattern, len(operators), spared_count)
+    for conditions in itertools.islice(history, round_count):
+        reports, sampled_count, gradient_count = {}, 0, 0
+        for index, operator in enumerate(operators):
+            if index not in conditions.absent:
+                reports[index], has_gradient = operator.create_report(
+                    index, conditions, rate, generator
+                )
+                sampled_count += has_gradient
+                gradient_count += has_gradient and not is_gradient_withheld(reports[index].activity)
+        if len(reports) < THRESHOLD:
+            outcomes.aborted_count += 1
+            continue
+        outcomes.sampled_counts[sampled_count] += 1
+        outcomes.uploaded_count += gradient_count > 0
+        is_decrypted = is_sum_decryptable(reports.values(), len(operators), version)
+        is_published = is_decrypted or applies_version_7_rules(version)
+        outcomes.aborted_count += not is_published
+        if is_decrypted:
+            outcomes.decrypted_counts[gradient_count] += 1
+            activities = [report.activity for report in reports.values()]
+            outcomes.learned_count += compute_step_size(activities, 0).fraction > 0
+        for index, operator in enumerate(operators):
+            if index in reports:
+                operator.record_manifest(index, conditions.round_number, reports, len(operators))
+            elif is_published:
+                operator.quorum.discard_outdated_counts(conditions.round_number)
+    return outcomes
+
+
+def measure_worst_rate(member_count: int, gradient_count: int, trial_count: int) -> float:
+    """Return the share of decrypted sums after the worst history, with the largest operators.
+
+    Every operator then looks active, and none withholds. No smaller manifest passes more often.
+    """
+    generator, decrypted_count = np.random.default_rng(0), 0
+    for _ in range(trial_count):
+        counts = [5.0] * gradient_count + generator.normal(
+            size=member_count - gradient_count
+        ).tolist()
+        reports = [Report(MAX_ACTIVITY, SampleCount(count, 0.0)) for count in counts]
+        decrypted_count += is_sum_decryptable(reports, member_count)
+    return decrypted_count / trial_count
+
+
+SITE_COUNTS_BY_NAME = {
+    "10 of 643": [643] * 10,
+    "14 of 643": [643] * 14,
+    "14 of 450": [450] * 14,
+    "14 of 300": [300] * 14,
+    "10 of 200": [200] * 10,
+    "32 of 281": [281] * 32,
+    "10 of 643, 4 empty": [643] * 10 + [0] * 4,
+    "10 of 643, 22 empty": [643] * 10 + [0] * 22,
+    "14 unequal": [4000, 2000, 1000, 500, 300] + [134] * 9,
+    "8000, 13 of 77": [8000] + [77] * 13,
 }
-
-
-class Rates(NamedTuple):
-    """Fractions of the rounds with a failure, or of all rounds under the pattern "none"."""
-
-    # Sums of pure noise are not included.
-    decrypted: float
-    aborted: float
-
-
-def measure_rates(
-    operator_count: int, site_count: int, pattern: str, round_count: int, has_counts: bool = True
-) -> Rates:
-    """Simulate operators with `site_count` sites each. Without `has_counts`, none are reported."""
-    settings, generator = PrivacySettings(), np.random.default_rng(0)
-    schedule = PrivacySchedule(settings, 0, 300)
-    rate = calibrate_sampling_rate(settings, schedule.site_rounds.first_year_round_count)
-    quorum, outcomes = GradientQuorum(schedule), []
-    activities = previous_counts = [0.0] * operator_count
-    for index in range(WARMUP_ROUND_COUNT + round_count):
-        round_number = index * schedule.site_rounds.daily_interval
-        unit_counts = generator.binomial(site_count, rate, operator_count)
-        if is_failing := IS_FAILING_BY_PATTERN[pattern](index):
-            unit_counts[1:] = 0
-        counts = generator.normal(COUNT_WEIGHT * unit_counts / settings.noise_multiplier).tolist()
-        reports = list(map(create_sample_count, counts, previous_counts, activities)) * has_counts
-        activities, previous_counts = list(map(update_activity, activities, counts)), counts
-        if index >= WARMUP_ROUND_COUNT and (is_failing or pattern == "none"):
-            has_gradient = quorum.is_gradient_permitted(round_number)
-            is_decryptable = is_sum_decryptable(activities, reports)
-            outcomes.append((has_gradient and is_decryptable, has_gradient and not is_decryptable))
-        quorum.record_activities(round_number, dict(enumerate(activities)), reports)
-    return Rates(*np.mean(outcomes, axis=0))
+FAULT_PATTERNS = ("isolated", "intermittent", "lasting", "gaps", "phases", "pauses", "restarts")
 
 
 def main() -> None:
-    for size in ((14, 643), (10, 643), (14, 300), (10, 200)):
-        for pattern in IS_FAILING_BY_PATTERN:
-            for has_counts in (False, True):
-                decrypted, aborted = measure_rates(*size, pattern, 80_000, has_counts)
-                print(f"{size} {pattern} {has_counts=}: {decrypted=:.2%} {aborted=:.2%}")
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("table", choices=("worst", "learning", "faults"))
+    parser.add_argument("--rounds", type=int, default=10_000)
+    parser.add_argument("--spared", type=int, default=1, help="Operators that no fault affects.")
+    parser.add_argument("--version", type=int, default=MAX_CLUSTER_VERSION)
+    parser.add_argument("--previous-release", type=int, default=0, help="Operators of 0.5.0.")
+    arguments = parser.parse_args()
+    if arguments.table == "worst":
+        for member_count in (10, 14, 32):
+            rates = (
+                measure_worst_rate(member_count, count, arguments.rounds)
+                for count in range(1, MIN_GRADIENT_COUNT)
+            )
+            print(f"{member_count} operators:", *(f"{rate:.4%}" for rate in rates), flush=True)
+        return
+    patterns = FAULT_PATTERNS if arguments.table == "faults" else ("none",)
+    for (name, site_counts), pattern in itertools.product(SITE_COUNTS_BY_NAME.items(), patterns):
+        # With fewer operators, such a pause leaves no manifest.
+        if pattern == "pauses" and len(site_counts) < 2 * THRESHOLD:
+            continue
+        count = arguments.spared
+        outcomes = simulate_rounds(
+            site_counts,
+            pattern,
+            arguments.rounds,
+            count,
+            arguments.version,
+            arguments.previous_release,
+        )
+        print(
+            f"{name}, {pattern}: {outcomes.decrypted_counts[count]} of "
+            f"{outcomes.sampled_counts[count]} sums with gradient_count={count} decrypted, "
+            f"{outcomes.learned_count / outcomes.round_count:.2%} learned, "
+            f"{outcomes.aborted_count / outcomes.round_count:.2%} aborted",
+            flush=True,
+        )
 
 
 if __name__ == "__main__":

@@ -30,7 +30,7 @@ def _compute_biased_update(
     bias = np.concatenate([gradients[name].ravel() for name, _ in layout.list_tensors()])
     bias *= _BIAS_NORM * bounds.get_noise_scale(layout) / np.linalg.norm(bias)
     limit = bounds.get_coordinate_bound(layout)
-    return Update(np.clip(bias, -limit, limit), update.activity)
+    return replace(update, values=np.clip(bias, -limit, limit))
 
 
 UpdateMechanism.compute_update = _compute_biased_update  # type: ignore[assignment]

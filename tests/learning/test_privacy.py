@@ -107,7 +107,7 @@ def test_one_unit_moves_the_update_by_at_most_the_clip_norm(replacement: float) 
         values = (factor * np.random.default_rng(0).random(len(meters[0].values))).astype("f4")
         changed = [replace(meters[0], values=values), *meters[1:]]
         operator = SimulatedOperator(changed, schedule, compute_gradient_sum, "")
-        operator.quorum.record_activities(0, dict.fromkeys(range(10), 1.0))
+        operator.quorum.is_gradient_permitted = lambda _: True
         update = operator.compute_update(STATE, 0)
         return update.values * 2 / bounds.get_noise_scale(LAYOUT)
 
@@ -143,9 +143,14 @@ def test_round_is_charged_once_even_across_a_restart(tmp_path: Path) -> None:
 
 def test_charge_is_on_disk_before_the_update_is_computed(tmp_path: Path, monkeypatch) -> None:
     import_history(tmp_path)
-    monkeypatch.setattr(UpdateMechanism, "compute_update", lambda *_: load_ledger(tmp_path))
+    ledgers = []
+    monkeypatch.setattr(
+        UpdateMechanism, "compute_update", lambda *_: ledgers.append(load_ledger(tmp_path))
+    )
 
-    assert start_producer(tmp_path).compute_update(STATE, 9).last_round == 9
+    start_producer(tmp_path).compute_update(STATE, 9)
+
+    assert [ledger.last_round for ledger in ledgers] == [9]
 
 
 def test_history_imported_under_a_running_producer_gets_its_initial_rounds(tmp_path: Path) -> None:

@@ -1,28 +1,72 @@
-"""The end of most operators' samples must not leave one gradient in a decrypted sum."""
+"""Whatever stops the other operators' gradients, a decrypted sum must not have only one."""
 
 import pytest
 
-from benchmarks.trainer_failures import measure_rates
-from cerise.config.privacy import PrivacySettings
-from cerise.learning.privacy.eligibility import PrivacySchedule
-from cerise.learning.training.gradient_quorum import GradientQuorum, is_sum_decryptable
-from cerise.learning.training.sample_counts import SampleCount
+from benchmarks.trainer_failures import measure_worst_rate, simulate_rounds
+
+SIZES = {
+    "10 of 643": [643] * 10,
+    "14 of 643": [643] * 14,
+    "14 of 300": [300] * 14,
+    "unequal": [4000, 2000, 1000, 500, 300] + [134] * 9,
+    "mostly empty": [643] * 10 + [0] * 22,
+}
 
 
-def test_round_after_a_refused_sum_has_no_gradient():
-    quorum = GradientQuorum(PrivacySchedule(PrivacySettings(), 0, 300))
-    activities, counts = [0.6] * 10, [SampleCount(0.0, 2.5)] * 9 + [SampleCount(5.0, 2.5)]
+@pytest.mark.parametrize("pattern", ["isolated", "intermittent", "lasting", "gaps", "phases"])
+@pytest.mark.parametrize("size", SIZES)
+def test_single_gradient_is_not_decrypted_and_no_round_aborts(size, pattern):
+    outcomes = simulate_rounds(SIZES[size], pattern, 480)
 
-    quorum.record_activities(1, dict(enumerate(activities)), counts)
-
-    assert not is_sum_decryptable(activities, counts)
-    assert not quorum.is_gradient_permitted(2)
-
-
-def test_working_trainers_abort_no_round():
-    assert measure_rates(14, 643, "none", 2000).aborted == 0
+    assert outcomes.sampled_counts[1] >= 12
+    assert (outcomes.decrypted_counts[1], outcomes.aborted_count) == (0, 0)
 
 
-@pytest.mark.parametrize("pattern", ["isolated", "intermittent"])
-def test_counts_show_that_most_sites_have_stopped(pattern):
-    assert measure_rates(14, 643, pattern, 4000).decrypted < 0.02
+def test_empty_operators_do_not_stand_in_for_absent_ones():
+    outcomes = simulate_rounds(SIZES["mostly empty"], "pauses", 600)
+
+    assert outcomes.sampled_counts[1] == 150 and outcomes.learned_count > 50
+    assert (outcomes.decrypted_counts[1], outcomes.aborted_count) == (0, 0)
+
+
+@pytest.mark.parametrize("member_count", [10, 32])
+def test_bound_holds_after_the_worst_history(member_count):
+    assert measure_worst_rate(member_count, 1, 50_000) <= 1e-4
+
+
+def test_counts_of_small_operators_show_that_most_sites_have_stopped():
+    assert simulate_rounds([200] * 10, "isolated", 4000).compute_exposure_rate(1) == 0
+
+
+def test_small_alliance_withholds_its_gradients_and_aborts_no_round():
+    outcomes = simulate_rounds([200] * 10, "none", 1000)
+
+    assert outcomes.uploaded_count < 30 and outcomes.aborted_count == 0
+
+
+@pytest.mark.parametrize("version", [6, 7])
+@pytest.mark.parametrize("operator_count", [10, 14])
+def test_working_trainers_learn_and_abort_no_round(operator_count, version):
+    outcomes = simulate_rounds([643] * operator_count, "none", 2000, version=version)
+
+    assert outcomes.learned_count > 0.99 * 2000 and outcomes.aborted_count == 0
+
+
+@pytest.mark.parametrize("previous_release_count", [1, 5, 9, 13])
+def test_upgraded_operators_abort_no_more_rounds_under_version_6(previous_release_count):
+    mixed, previous = (
+        simulate_rounds([250] * 14, "none", 600, version=6, previous_release_count=count)
+        for count in (previous_release_count, 14)
+    )
+
+    assert mixed.aborted_count <= previous.aborted_count
+
+
+@pytest.mark.parametrize(("pattern", "previous_release_count"), [("lasting", 9), ("gaps", 0)])
+def test_upgraded_operators_end_a_stale_quorum_under_version_6(pattern, previous_release_count):
+    mixed, previous = (
+        simulate_rounds([643] * 14, pattern, 900, version=6, previous_release_count=count)
+        for count in (previous_release_count, 14)
+    )
+
+    assert mixed.decrypted_counts[1] == 0 < previous.decrypted_counts[1]

@@ -1,12 +1,15 @@
 """The default trainer's work does not depend on the sample, so a timeout can be declared."""
 
 import itertools
+from collections import defaultdict
+from dataclasses import replace
 from unittest import mock
 
 import numpy as np
 import pytest
 from dp_accounting import GaussianDpEvent, PoissonSampledDpEvent, pld
 from scipy.stats import binom
+from structlog.testing import capture_logs
 
 from cerise.config.privacy import PrivacySettings
 from cerise.config.training import TrainingSettings
@@ -22,6 +25,7 @@ from cerise.learning.training import gradient, update
 from cerise.learning.training.gradient import TrainingPlan, UpdateMechanism
 from cerise.learning.training.gradient_quorum import (
     GradientQuorum,
+    decode_activity,
     is_gradient_withheld,
     is_sum_decryptable,
 )
@@ -86,7 +90,7 @@ def test_counts_of_small_operators_show_the_failure_of_default_trainers(monkeypa
     monkeypatch.setattr(gradient, "compute_gradient", compute_gradient)
     generator, random = np.random.default_rng(0), SecureRandom(KEY)
     mechanisms = [UpdateMechanism(SETTINGS) for _ in range(10)]
-    outcomes = {True: [], False: []}
+    outcomes = defaultdict(list)
     for number in range(1, 1001):
         is_failing = number % 10 == 0
         plans = [TrainingPlan(), *[EXPIRED_PLAN if is_failing else TrainingPlan()] * 9]
@@ -96,16 +100,16 @@ def test_counts_of_small_operators_show_the_failure_of_default_trainers(monkeypa
             )
             for mechanism, plan in zip(mechanisms, plans, strict=True)
         ]
-        activities, counts = zip(
-            *((each.activity, each.sample_count) for each in updates), strict=True
-        )
-        outcomes[is_failing].append(is_sum_decryptable(activities, counts))
+        for version in (6, 7):
+            outcomes[version, is_failing].append(is_sum_decryptable(updates, 10, version))
 
-    assert not any(outcomes[True]) and np.mean(outcomes[False]) > 0.9
+    assert not any(outcomes[6, True] + outcomes[7, True]) and np.mean(outcomes[6, False]) > 0.9
 
 
-def test_operators_that_keep_timing_out_stop_aborting_rounds():
+@pytest.mark.parametrize("version", [6, 7])
+def test_operators_that_keep_timing_out_stop_causing_refused_sums(version):
     quorum, random = GradientQuorum(create_schedule()), SecureRandom(KEY)
+    quorum.version = version
     mechanisms, outcomes = [UpdateMechanism(SETTINGS) for _ in range(10)], []
     for number in range(1, 13):
         is_permitted = quorum.is_gradient_permitted(number)
@@ -114,9 +118,8 @@ def test_operators_that_keep_timing_out_stop_aborting_rounds():
             mechanism.compute_update(STATE, SITES, random, 0, is_permitted, plan)
             for mechanism, plan in zip(mechanisms, plans, strict=True)
         ]
-        activities = [each.activity for each in updates]
-        quorum.record_activities(number, dict(enumerate(activities)))
-        outcomes.append(is_sum_decryptable(activities))
+        quorum.record_manifest(number, dict(enumerate(updates)), 10, 0)
+        outcomes.append(is_sum_decryptable(updates, 10, version))
 
     assert outcomes.count(False) == 1 and all(outcomes[-6:])
 
@@ -169,7 +172,7 @@ class Operator:
             directory, self.schedule, LedgerConfirmation(True, round_number=10**6)
         )
         self.producer.quorum.is_gradient_permitted = lambda _: True
-        self.producer._mechanism = mock.Mock()
+        self.producer._mechanism = mock.Mock(**{"compute_update.return_value": None})
 
     def run_round(self, round_number):
         """Return the sampled sites, whether the gradient is permitted, and the slot count."""
@@ -207,6 +210,30 @@ def test_sample_omits_a_removed_site_and_is_cut_to_the_slots(tmp_path, monkeypat
     assert {unit.name for unit in operator.run_round(1)[0]} == {f"a site {i}" for i in range(1, 40)}
     monkeypatch.setattr(update, "compute_slot_count", lambda *_: 7)
     assert len(operator.run_round(2)[0]) == 7
+
+
+def test_restart_keeps_the_activity_of_each_round_kind(tmp_path, monkeypatch):
+    monkeypatch.setattr(gradient, "update_activity", lambda activity, _: activity + 0.25)
+
+    def restart_and_train(round_number):
+        producer = update.UpdateProducer(tmp_path, create_schedule(), LedgerConfirmation(True))
+        return decode_activity(producer.compute_update(STATE, round_number).activity)
+
+    assert list(map(restart_and_train, (288, 289, 290, 576))) == [0.25, 0.25, 0.5, 0.5]
+
+
+def test_meter_that_cannot_count_is_logged_once(tmp_path):
+    operator = Operator(tmp_path, noise_multiplier=100, budget_period="lifetime")
+    _, load = generate_history("b", "north", START_SECONDS, 1, 30)
+
+    with capture_logs() as logs:
+        operator.run_round(0)
+        assert not logs
+        store_registered(operator.store, [replace(load, values=np.zeros_like(load.values))])
+        operator.run_round(1)
+        operator.run_round(2)
+
+    assert ["too many gaps" in log["event"] for log in logs] == [True]
 
 
 def test_unreadable_site_causes_neither_an_error_nor_a_declaration(tmp_path):

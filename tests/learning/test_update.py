@@ -123,6 +123,34 @@ def test_site_without_readings_is_not_counted() -> None:
     assert first.sample_count == second.sample_count
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_site_is_counted_exactly_if_it_has_a_gradient(monkeypatch, seed: int) -> None:
+    monkeypatch.setattr(SecureRandom, "add_gaussian_noise", lambda *_: None)
+    generator, hours, counts = np.random.default_rng(seed), np.arange(40 * 24), []
+    masks = [hours % 24 >= count for count in (11, 12, 13, 24)]
+    masks += [hours >= count for count in (1, 83, 168, 169, 200)]
+    masks += [generator.random(len(hours)) < share for share in (0.4, 0.5, 0.55, 0.6, 0.7)]
+    for site, is_missing in zip(create_history(len(masks)), masks, strict=True):
+        site.values[is_missing] = np.nan
+        random = SecureRandom(bytes([seed]) * 32)
+        update = UpdateMechanism(PrivacySettings()).compute_update(STATE, [site], random)
+        counts.append(update.sample_count.observed)
+
+        assert (update.sample_count.observed > 0) == update.values.any()
+    assert 0 < np.count_nonzero(counts) < len(counts)
+
+
+@pytest.mark.parametrize("reading", [0.0, 7.5])
+def test_constant_meter_is_not_counted(monkeypatch, reading: float) -> None:
+    monkeypatch.setattr(SecureRandom, "add_gaussian_noise", lambda *_: None)
+    (site,) = create_history(1)
+    site.values[:] = reading
+
+    update = UpdateMechanism(PrivacySettings()).compute_update(STATE, [site], SecureRandom())
+
+    assert update.sample_count.observed == 0
+
+
 def test_month_of_noise_after_training_takes_almost_no_step() -> None:
     generator, activities, fractions = np.random.default_rng(0), [0.0] * 14, []
     allowance = step_size.INITIAL_SOLO_ALLOWANCE

@@ -2,6 +2,7 @@
 
 import copy
 
+import msgspec
 import pytest
 
 from cerise.config.training import TrainingSettings
@@ -69,6 +70,30 @@ def state() -> LogState:
     state = LogState()
     apply_commands(state, activate_epoch())
     return state
+
+
+def test_version_7_publishes_without_a_decryption_and_clears_no_suspect(state: LogState) -> None:
+    state.entry_version, state.fault_search.suspects = 7, [3, 4]
+    digest = seal_round(state, 1)
+    assert state.active.opened_version == 7
+    assert_refused(state, certify(0, 1, digest), "not decrypted")
+
+    for step in (endorse, certify):
+        apply_commands(state, *(step(index, 1, digest) for index in range(10)))
+    apply_commands(state, commands.PublishModel(1))
+
+    (summary,) = state.finished
+    assert summary.phase == "published" and state.fault_search.suspects == [3, 4]
+    assert summary.decrypted_ms is None and summary.precision_margin_bits is None
+
+
+def test_version_6_stores_no_opened_version_and_requires_a_decryption(state: LogState) -> None:
+    state.entry_version = 6
+    digest = seal_round(state, 1)
+    apply_commands(state, *(endorse(index, 1, digest) for index in range(10)))
+
+    assert_refused(state, certify(0, 1, digest), "not decrypted")
+    assert b"opened_version" not in msgspec.msgpack.encode(state)
 
 
 def test_manifest_does_not_change_after_the_seal(state: LogState) -> None:

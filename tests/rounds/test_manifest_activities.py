@@ -16,9 +16,11 @@ async def test_only_a_manifest_of_the_current_format_is_recorded(monkeypatch, ha
     error = None if has_current_format else CeriseError("another update format")
     monkeypatch.setattr(holder, "fetch_verified_chunk", mock.AsyncMock(side_effect=error))
     monkeypatch.setattr(holder, "verify_manifest", lambda *_: [mock.Mock(activity=1.0)])
-    session = mock.Mock(**{"cipher.threshold_chunk_count": 1})
+    session = mock.Mock(
+        **{"cipher.threshold_chunk_count": 1, "cipher.public_key.members": range(10)}
+    )
 
     with contextlib.suppress(CeriseError):
         await holder.check_manifest(session, mock.Mock(headers={}), {})
 
-    assert session.services.gradient_quorum.record_activities.called == has_current_format
+    assert session.services.gradient_quorum.record_manifest.called == has_current_format

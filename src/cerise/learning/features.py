@@ -45,17 +45,39 @@ def cut_windows(
     return windows, actual
 
 
+def list_window_starts(series: HourlySeries) -> NDArray[np.int64]:
+    """Return the start hours for which `cut_windows` gives at least one reading to predict."""
+    present_counts = np.concatenate([[0], np.cumsum(np.isfinite(series.values))])
+    offsets = np.arange(WEEK_HOURS, len(series.values) - HORIZON_HOURS + 1)
+    has_context = present_counts[offsets] - present_counts[offsets - WEEK_HOURS] >= WEEK_HOURS // 2
+    has_target = present_counts[offsets + HORIZON_HOURS] > present_counts[offsets]
+    start_hours: NDArray[np.int64] = series.start_hour + offsets[has_context & has_target]
+    return start_hours
+
+
+def has_private_gradient(series: HourlySeries) -> bool:
+    """Return whether every example of `series` has a weight, and its readings vary.
+
+    Anybody can compute the gradient of a constant meter, so it hides no other one.
+    """
+    readings = series.values[np.isfinite(series.values)]
+    return len(list_window_starts(series)) > 0 and bool(readings.min() < readings.max())
+
+
+def _select_window_starts(unit: HourlySeries, positions: NDArray[np.float64]) -> NDArray[np.int64]:
+    start_hours = list_window_starts(unit)
+    if len(start_hours) == 0:
+        # The unit then has no readings to predict, so any window has the weight 0.
+        return np.full(len(positions), unit.end_hour + HORIZON_HOURS)
+    return start_hours[(positions * len(start_hours)).astype(np.int64)]
+
+
 def create_examples(units: Sequence[HourlySeries], positions: NDArray[np.float64]) -> Examples:
     """Return one example for each of `units`, which depends on that unit alone.
 
-    `positions` is (unit, window), in [0, 1): 0 is the unit's earliest window and 1 its latest.
+    `positions` is (unit, window), in [0, 1): 0 is the first of `list_window_starts` and 1 the last.
     """
-    start_hours = [
-        unit.start_hour
-        + WEEK_HOURS
-        + (row * max(len(unit.values) - EXAMPLE_HOURS + 1, 0)).astype(np.int64)
-        for unit, row in zip(units, positions, strict=True)
-    ]
+    start_hours = [_select_window_starts(*each) for each in zip(units, positions, strict=True)]
     windows, actual = map(np.concatenate, zip(*map(cut_windows, units, start_hours), strict=True))
     features = compute_features(windows, np.concatenate(start_hours))
     targets = features.encode_targets(actual)

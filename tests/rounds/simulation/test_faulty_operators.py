@@ -10,6 +10,7 @@ from cerise.crypto import RoundCipher
 from cerise.crypto.keys import compute_public_key_share
 from cerise.learning.model.layout import Network
 from cerise.learning.training.gradient import Update
+from cerise.learning.training.sample_counts import SampleCount
 from cerise.learning.training.update import UpdateProducer
 from cerise.rounds.log import fault_search
 from cerise.rounds.log.fault_search import FaultSearch
@@ -65,7 +66,7 @@ def test_update_that_is_concentrated_on_one_network_aborts_the_round(
         update = compute_update(producer, state, round_number)
         if producer.accounts._data_directory.name == "operator-0":
             update.values[state.layout.get_network_slice(Network.HEAD)] = 1
-        return Update(update.values)
+        return Update(update.values, 1.0, SampleCount(5.0, 0.0))
 
     monkeypatch.setattr(UpdateProducer, "compute_update", concentrate_update)
     settings = msgspec.structs.replace(LONG_TIMEOUTS, trainer="policy", hidden_width=160)
@@ -222,7 +223,7 @@ def test_biased_updates_blame_nobody_and_votes_undo_them(monkeypatch: pytest.Mon
         if producer.accounts._data_directory.name == "operator-6":
             update.values[state.layout.get_network_slice(Network.HEAD)] += update.values.std() / 10
             biased_rounds.add(round_number)
-        return Update(update.values)
+        return Update(update.values, 1.0, SampleCount(5.0, 0.0))
 
     monkeypatch.setattr(UpdateProducer, "compute_update", bias_update)
     # The checker cannot recompute the policy trainer's models.

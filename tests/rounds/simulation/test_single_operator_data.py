@@ -15,10 +15,12 @@ from cerise.learning.training import bounds, gradient
 from cerise.learning.training.gradient_quorum import GradientQuorum
 from cerise.learning.training.sample_counts import SampleCount
 from cerise.rounds.operator import certifier, process
+from cerise.rounds.operator.trainers import create_privacy_schedule
 from tests.learning.builders import store_registered
 from tests.rounds.simulation import alliance as alliance_module
 from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
 from tests.rounds.simulation.checker import ExpectedModel, PromiseChecker
+from tests.rounds.simulation.event_loop import SimulatedLoop
 from tests.rounds.simulation.test_site_ledger import run_rounds
 
 # Every site is sampled in every round, and one site makes its operator active.
@@ -55,6 +57,18 @@ def gradient_count_by_round(monkeypatch):
     return counts
 
 
+@pytest.fixture
+def constant_job_delay(monkeypatch):
+    """A random stall of the executor would make an operator miss a seal, and lower a count."""
+
+    def run_in_executor(loop, _executor, function, *arguments):
+        future = loop.create_future()
+        loop.call_later(0.01, loop._run_job, future, function, arguments)
+        return future
+
+    monkeypatch.setattr(SimulatedLoop, "run_in_executor", run_in_executor)
+
+
 @contextlib.contextmanager
 def start_alliance(data_operator_count, active_version=6, operator_count=10):
     with simulate_alliance(0, 3, operator_count, replace(SETTINGS, trainer="policy")) as alliance:
@@ -65,7 +79,9 @@ def start_alliance(data_operator_count, active_version=6, operator_count=10):
         yield alliance
 
 
-@pytest.mark.parametrize(("data_operator_count", "active_version"), [(1, 5), (1, 6), (5, 6)])
+@pytest.mark.parametrize(
+    ("data_operator_count", "active_version"), [(1, 5), (1, 6), (5, 6), (1, 7), (5, 7)]
+)
 def test_sums_have_no_gradient_while_few_operators_train(
     gradient_count_by_round, data_operator_count, active_version
 ):
@@ -77,21 +93,16 @@ def test_sums_have_no_gradient_while_few_operators_train(
         assert max(gradient_count_by_round.values()) < 0.8
 
 
+@pytest.mark.usefixtures("constant_job_delay")
 def test_ten_operators_learn_and_four_of_them_can_stop(gradient_count_by_round):
     with start_alliance(10, operator_count=14) as alliance:
         run_rounds(alliance, 5)
-        # A random stall of the simulated executor can make an operator miss a seal, after which
-        # the next sum rightly has no gradient.
-        for _ in range(4):
-            finished = alliance.get_leader_state().finished[-2:]
-            if any(len(summary.contributor_indexes) < 14 for summary in finished):
-                run_rounds(alliance, 1)
         for operator in alliance.operators[:4]:
             operator.crash()
         run_rounds(alliance, 2)
 
         counts = list(gradient_count_by_round.values())[-3:]
-        assert counts == pytest.approx([10, 6, 0], abs=1)
+        assert counts == pytest.approx([10, 6, 0], abs=0.7)
         state = alliance.get_leader_state()
         assert state.last_learned_round is not None
         assert [summary.phase for summary in state.finished[-3:]] == ["published"] * 3
@@ -107,6 +118,56 @@ def test_holders_do_not_decrypt_a_sum_with_one_gradient(gradient_count_by_round,
         assert alliance.get_leader_state().finished[-1].sealed_ms is not None
         # The first round after a start has no sample, so its sum is declared as noise.
         assert list(gradient_count_by_round.items()) == [(1, pytest.approx(0, abs=0.5))]
+
+
+@pytest.mark.parametrize("is_downgraded", [False, True])
+def test_sum_with_one_gradient_is_published_without_decryption(
+    gradient_count_by_round, monkeypatch, is_downgraded
+):
+    """In the worst history, all operators look active and expect no count."""
+    monkeypatch.setattr(GradientQuorum, "is_gradient_permitted", lambda *_: True)
+    monkeypatch.setattr(gradient, "update_activity", lambda *_: 1.0)
+    monkeypatch.setattr(
+        gradient, "create_sample_count", lambda count, *_: SampleCount(min(count, 5.0), 0.0)
+    )
+    if is_downgraded:
+        run_round = process.Operator._run_round
+        monkeypatch.setattr(process.Operator, "_run_round", lambda *each: run_round(*each[:-1], 6))
+    with start_alliance(1, active_version=7) as alliance:
+        run_rounds(alliance, 6)
+
+        state = alliance.get_leader_state()
+        actual = [(each.phase, each.partial_decryption_count) for each in state.finished[-3:]]
+        assert actual == [("published", 0)] * 3 and state.last_learned_round is None
+        assert list(gradient_count_by_round.items()) == [(1, pytest.approx(0, abs=0.5))]
+
+
+@pytest.mark.usefixtures("constant_job_delay")
+def test_rounds_publish_when_the_sites_of_all_operators_but_one_stop(gradient_count_by_round):
+    with start_alliance(10, active_version=7) as alliance:
+        run_rounds(alliance, 5)
+        assert max(gradient_count_by_round.values()) == pytest.approx(10, abs=1)
+        for operator in alliance.operators[1:]:
+            HistoryStore(operator.directory / "history").remove_series(["a site 0"])
+        run_rounds(alliance, 6)
+
+        finished = alliance.get_leader_state().finished[-7:]
+        assert {summary.phase for summary in finished} == {"published"}
+        assert [summary.decrypted_ms for summary in finished].count(None) == 1
+        assert all(not 0.6 < count < 9 for count in gradient_count_by_round.values())
+
+
+@pytest.mark.usefixtures("constant_job_delay")
+def test_operators_store_the_quorum(gradient_count_by_round):
+    with start_alliance(10, active_version=7) as alliance:
+        run_rounds(alliance, 5)
+
+        for operator in alliance.operators:
+            quorum = GradientQuorum(
+                create_privacy_schedule(alliance.manifest),
+                operator.directory / "privacy" / "quorum.json",
+            )
+            assert quorum.is_gradient_permitted(6)
 
 
 def test_gradient_on_a_checkpoint_stays_out_of_an_ordinary_sum(
@@ -142,13 +203,13 @@ def test_trainers_that_time_out_do_not_form_the_quorum(gradient_count_by_round, 
         for operator in alliance.operators[1:]:
             store = HistoryStore(operator.directory / "history")
             store_registered(store, [dataclasses.replace(load, name="slow")])
-        run_rounds(alliance, 6)
+        run_rounds(alliance, 7)
 
         assert len(gradient_count_by_round) >= 4
         assert max(gradient_count_by_round.values()) < 0.8
 
 
-@pytest.mark.parametrize("active_version", [5, 6])
+@pytest.mark.parametrize("active_version", [5, 6, 7])
 def test_trainers_that_start_to_fail_leave_no_single_gradient(
     gradient_count_by_round, monkeypatch, active_version
 ):
@@ -177,13 +238,18 @@ def test_trainers_that_start_to_fail_leave_no_single_gradient(
 
 def test_headers_have_sample_counts(gradient_count_by_round, monkeypatch):
     counts = []
-    monkeypatch.setattr(GradientQuorum, "record_activities", lambda *each: counts.extend(each[-1]))
+
+    def record_counts(_quorum, _round_number, reports, *_):
+        counts.extend(report.sample_count for report in reports.values())
+
+    monkeypatch.setattr(GradientQuorum, "record_manifest", record_counts)
     with start_alliance(1, active_version=5) as alliance:
         run_rounds(alliance, 2)
 
     assert counts and None not in counts
 
 
+@pytest.mark.usefixtures("constant_job_delay")
 def test_operators_that_missed_a_round_do_not_abort_the_next(gradient_count_by_round, monkeypatch):
     participate_in_round = process.participation.participate_in_round
 
@@ -202,4 +268,4 @@ def test_operators_that_missed_a_round_do_not_abort_the_next(gradient_count_by_r
 
         finished = alliance.get_leader_state().finished[-3:]
         assert [summary.phase for summary in finished] == ["published"] * 3
-        assert list(gradient_count_by_round.values())[-3:] == pytest.approx([9, 0, 11], abs=1)
+        assert list(gradient_count_by_round.values())[-3:] == pytest.approx([9, 0, 11], abs=0.7)

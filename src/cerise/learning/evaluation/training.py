@@ -20,7 +20,7 @@ from cerise.learning.privacy.sampling import Span, sample_units
 from cerise.learning.series import HourlySeries
 from cerise.learning.trainer import Trainer, compute_gradient_sum
 from cerise.learning.training.gradient import Update, UpdateMechanism
-from cerise.learning.training.gradient_quorum import GradientQuorum
+from cerise.learning.training.gradient_quorum import GradientQuorum, is_sum_decryptable
 from cerise.learning.training.optimizer import ModelState, apply_update_sum, create_initial_state
 
 
@@ -100,20 +100,23 @@ class Simulation:
     ) -> ModelState:
         """Return the state that the round publishes."""
 
-        def contribute(member: SimulatedOperator) -> tuple[NDArray[np.int32], float] | None:
+        def contribute(member: SimulatedOperator) -> tuple[NDArray[np.int32], Update] | None:
             update = member.compute_update(state, round_number)
             return (
-                None
-                if update is None
-                else (self.quantizer.quantize_update(update.values), update.activity)
+                None if update is None else (self.quantizer.quantize_update(update.values), update)
             )
 
-        total, activities = np.zeros(self.layout.parameter_count, np.int32), []
-        for values, activity in filter(None, executor.map(contribute, members)):
+        total, updates = np.zeros(self.layout.parameter_count, np.int32), []
+        for values, update in filter(None, executor.map(contribute, members)):
             total += values
-            activities.append(activity)
-        for member in members:
-            member.quorum.record_activities(round_number, dict(enumerate(activities)))
+            updates.append(update)
+        if members[0].schedule.settings.has_site_ledger:
+            reports = dict(enumerate(updates))
+            for index, member in enumerate(members):
+                member.quorum.record_manifest(round_number, reports, len(members), index)
+            if not is_sum_decryptable(updates, len(members)):
+                return state
+        activities = [update.activity for update in updates]
         if len(members) == 1:
             # An operator that trains its own model is not limited by the solo allowance.
             activities *= 2

@@ -6,11 +6,13 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 import structlog
 
 from cerise.config.privacy import PrivacySettings
 from cerise.errors import CeriseError
+from cerise.learning.features import has_private_gradient
 from cerise.learning.model.layout import FloatArray
 from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.series import HourlySeries
@@ -58,18 +60,30 @@ class TrainingPlan(NamedTuple):
 _UNBOUNDED_PLAN = TrainingPlan()
 
 
+class CountHistory(msgspec.Struct, frozen=True):
+    """An operator's own activity and noised count in its latest round of one kind."""
+
+    activity: float = 0.0
+    count: float = 0.0
+
+
 class UpdateMechanism:
     """Turns the samples of one operator's successive rounds into updates.
 
     journal/sample-independent-training.md has the privacy argument.
     """
 
-    def __init__(self, settings: PrivacySettings, trainer: Trainer = compute_gradient_sum) -> None:
+    def __init__(
+        self,
+        settings: PrivacySettings,
+        trainer: Trainer = compute_gradient_sum,
+        history_by_round_kind: dict[int, CountHistory] | None = None,
+    ) -> None:
+        """Each noised update is recorded in `history_by_round_kind`, which the caller may store."""
         self._settings = settings
         self._trainer = trainer
         self._has_timed_out = False
-        self._activity_by_round_kind: dict[int, float] = {}
-        self._count_by_round_kind: dict[int, float] = {}
+        self._history_by_round_kind = {} if history_by_round_kind is None else history_by_round_kind
 
     def compute_update(
         self,
@@ -115,11 +129,10 @@ class UpdateMechanism:
         noised = np.append(gradient, np.float32(COUNT_WEIGHT * unit_count))
         random.add_gaussian_noise(noised, deviation)
         count = float(noised[-1]) / deviation
-        activity = self._activity_by_round_kind.get(round_kind, 0.0)
-        previous_count = self._count_by_round_kind.get(round_kind, 0.0)
-        sample_count = create_sample_count(count, previous_count, activity)
-        self._count_by_round_kind[round_kind] = count
-        activity = self._activity_by_round_kind[round_kind] = update_activity(activity, count)
+        previous = self._history_by_round_kind.get(round_kind, CountHistory())
+        sample_count = create_sample_count(count, previous.count, previous.activity)
+        activity = update_activity(previous.activity, count)
+        self._history_by_round_kind[round_kind] = CountHistory(activity, count)
         noised *= np.float32(bounds.get_noise_scale(state.layout) / deviation)
         if not is_gradient_permitted:
             activity = encode_withheld_activity(activity)
@@ -145,8 +158,8 @@ class UpdateMechanism:
             gradient += compute_gradient(
                 state.layout, state.parameters, *arguments, plan.slot_count, deadline_seconds
             )
-        # A unit without a gradient hides no other operator's, so it must not add to the activity.
-        return gradient, unit_count + sum(bool(np.isfinite(unit.values).any()) for unit in units)
+        # The bound of the gradient quorum needs a count of 0 whenever the gradient is 0.
+        return gradient, unit_count + sum(map(has_private_gradient, units))
 
 
 def _normalize_gradient(gradient: FloatArray, state: ModelState) -> Update | None:

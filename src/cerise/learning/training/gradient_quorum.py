@@ -1,28 +1,47 @@
-"""Keeps an operator's gradient out of the sums in which too few other operators have one.
+"""Keeps an operator's gradient out of the decrypted sums in which too few others have one.
 
-An update of pure noise hides no gradient from somebody who averages many sums. So an operator adds
-its gradient only if 10 operators were active in the previous round of the same kind. Activities are
-noised and already released, so the decision spends no budget and reveals no site.
+An update of pure noise hides no gradient from somebody who averages many sums. The bound rests on
+`is_sum_decryptable` alone, which reads only the sum's own headers. `GradientQuorum` also withholds
+a gradient unless the previous round of the same kind had enough of them. Both read noised values
+that are already released, so they spend no budget and reveal no site.
 """
 
 import statistics
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping
+from pathlib import Path
+from typing import Protocol
 
+import msgspec
+
+from cerise.config.cluster_version import MAX_CLUSTER_VERSION
 from cerise.config.training import THRESHOLD
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.learning.privacy.eligibility import PrivacySchedule
+from cerise.learning.training.count_score import has_min_score
+from cerise.learning.training.round_kind_file import RoundKindFile
 from cerise.learning.training.sample_counts import SampleCount, have_counts_collapsed
 
 # About 110 sites by default, and two standard deviations of the activity of an empty operator.
 _QUORUM_ACTIVITY = 0.1
-# What a sum needs is lower, so that neither noise nor four absent operators abort its round.
+# What a sum needs is lower, so that neither noise nor four absent operators prevent its decryption.
 MIN_GRADIENT_COUNT = THRESHOLD - 4
 _SUM_ACTIVITY = _QUORUM_ACTIVITY / 2
-# Without sites an activity loses a tenth in each round. Half of that counts as a stop.
+# Without sites an activity loses a tenth in each round. Version 6 counts half of that as a stop.
 _MIN_ACTIVITY_RATIO = 0.95
 # The activity of an update without a gradient is multiplied by this power of two. That loses no
 # bits, and the step size of every release then counts the update as noise.
 _WITHHELD_SCALE = 2.0**-60
 _MAX_WITHHELD_MAGNITUDE = 2.0**-58
+
+
+class Report(Protocol):
+    """What an update or its header discloses."""
+
+    @property
+    def activity(self) -> float: ...
+
+    @property
+    def sample_count(self) -> SampleCount | None: ...
 
 
 def encode_withheld_activity(activity: float) -> float:
@@ -42,69 +61,114 @@ def decode_activity(reported_activity: float) -> float:
 
 
 def is_sum_decryptable(
-    reported_activities: Sequence[float], sample_counts: Sequence[SampleCount | None] = ()
+    reports: Collection[Report], member_count: int, version: int = MAX_CLUSTER_VERSION
 ) -> bool:
-    """Return whether the sum has no gradient, or those of MIN_GRADIENT_COUNT active operators."""
-    # Activities are smoothed, so only the counts show a failure that starts in this round.
-    if have_counts_collapsed(
-        count
-        for count, activity in zip(sample_counts, reported_activities, strict=False)
-        if not is_gradient_withheld(activity)
-    ):
+    """Return whether a sum of noised updates has no gradient, or its `reports` show enough.
+
+    `member_count` is the number of operators from which the aggregators could choose the sum.
+    """
+    reports = [report for report in reports if not is_gradient_withheld(report.activity)]
+    if not reports:
+        return True
+    if sum(report.activity > _SUM_ACTIVITY for report in reports) < MIN_GRADIENT_COUNT:
         return False
-    active_count = sum(activity > _SUM_ACTIVITY for activity in reported_activities)
-    return active_count >= MIN_GRADIENT_COUNT or all(map(is_gradient_withheld, reported_activities))
+    counts = [report.sample_count for report in reports]
+    if applies_version_7_rules(version):
+        return has_min_score(counts, member_count)
+    return not have_counts_collapsed(counts)
+
+
+class _ManifestSummary(msgspec.Struct):
+    round_number: int = -1
+    # The operators above _QUORUM_ACTIVITY.
+    activity_by_operator: dict[int, float] = {}
+    # Whether the counts would have passed the test, had no gradient been withheld.
+    has_min_score: bool = False
+    # Whether this operator adds its next gradient under cluster version 6.
+    is_in_version_6_quorum: bool = False
 
 
 class GradientQuorum:
-    """What one operator process has seen of the alliance's activity."""
+    """What one operator has seen of the alliance's activity. `path` keeps it across restarts.
 
-    def __init__(self, schedule: PrivacySchedule) -> None:
+    Under cluster version 6 a refused sum aborts its round, so all operators must withhold together.
+    This one then follows the rule of that version, and ends the quorum through its own activity.
+    """
+
+    def __init__(self, schedule: PrivacySchedule, path: Path | None = None) -> None:
         self._schedule = schedule
+        self.file = RoundKindFile(path, _ManifestSummary)
+        self._summary_by_round_kind = self.file.value_by_round_kind
+        # The cluster version of the round that is being trained.
+        self.version = MAX_CLUSTER_VERSION
         # A round whose update has no gradient, whatever the activity.
         self.withheld_round: int | None = None
-        self._active_count_by_round_kind: dict[int, int] = {}
-        self._latest_by_round_kind: dict[int, tuple[int, dict[int, float]]] = {}
 
-    def record_activities(
-        self,
-        round_number: int,
-        reported_activities: Mapping[int, float],
-        sample_counts: Sequence[SampleCount | None] = (),
+    def record_manifest(
+        self, round_number: int, reports: Mapping[int, Report], member_count: int, own_index: int
     ) -> None:
-        """Record the activities, by operator index, in the verified manifest of `round_number`."""
-        kind = self._schedule.get_round_kind(round_number)
-        previous_round, previous = self._latest_by_round_kind.get(kind, (-1, {}))
-        if round_number == previous_round:
+        """Record the `reports`, by operator index, in the verified manifest of `round_number`."""
+        previous = self._get_summary(round_number)
+        if round_number == previous.round_number:
             return
-        current = {index: decode_activity(each) for index, each in reported_activities.items()}
-        self._latest_by_round_kind[kind] = round_number, current
-        # Activities are smoothed, so they stay high for ten rounds after the sites have stopped.
+        current = {index: decode_activity(each.activity) for index, each in reports.items()}
+        active = {index: each for index, each in current.items() if each > _QUORUM_ACTIVITY}
+        counts = [report.sample_count for report in reports.values()]
         ratios = [
             current[index] / activity
-            for index, activity in previous.items()
-            if activity > _QUORUM_ACTIVITY and index in current
+            for index, activity in previous.activity_by_operator.items()
+            if index in current
         ]
         has_stopped = bool(ratios) and statistics.median(ratios) < _MIN_ACTIVITY_RATIO
-        # Holders would refuse every sum with gradients for as long as the counts stay this low.
-        has_stopped |= have_counts_collapsed(sample_counts)
-        count = sum(activity > _QUORUM_ACTIVITY for activity in current.values())
-        self._active_count_by_round_kind[kind] = 0 if has_stopped else count
+        has_stopped |= have_counts_collapsed(counts)
+        has_score = has_min_score(counts, member_count)
+        # The quorum does not rest on an inactive or absent operator, so that one may withhold.
+        is_included = own_index in active or (own_index not in reports and has_score)
+        self._summary_by_round_kind[self._schedule.get_round_kind(round_number)] = _ManifestSummary(
+            round_number,
+            active,
+            has_score,
+            len(active) >= THRESHOLD and not has_stopped and is_included,
+        )
 
     def discard_outdated_counts(self, published_round: int) -> None:
-        """Forget the count of each kind that had an unrecorded round up to `published_round`.
+        """Leave the version 6 quorum of each kind with an unrecorded round up to `published_round`.
 
         The other operators may withhold their gradients because of that round's manifest.
         """
-        recorded_rounds = (number for number, _ in self._latest_by_round_kind.values())
-        for number in range(max(recorded_rounds, default=published_round) + 1, published_round + 1):
-            self._active_count_by_round_kind.pop(self._schedule.get_round_kind(number), None)
+        recorded_rounds = (each.round_number for each in self._summary_by_round_kind.values())
+        last_round, rounds = max(recorded_rounds, default=-1), self._schedule.site_rounds
+        # Of two consecutive multiples of an interval, at most one is a multiple of a longer one.
+        for interval in (1, rounds.frequent_interval, rounds.daily_interval):
+            latest = published_round - published_round % interval
+            for number in (latest, latest - interval):
+                if number > last_round:
+                    self._get_summary(number).is_in_version_6_quorum = False
 
     def get_active_count(self, round_number: int) -> int:
         """Return the active operators of the latest recorded round of `round_number`'s kind."""
-        return self._active_count_by_round_kind.get(self._schedule.get_round_kind(round_number), 0)
+        return len(self._get_summary(round_number).activity_by_operator)
 
     def is_gradient_permitted(self, round_number: int) -> bool:
         """Return whether the update of `round_number` may have a gradient."""
-        is_withheld = round_number == self.withheld_round
-        return not is_withheld and self.get_active_count(round_number) >= THRESHOLD
+        summary = self._get_summary(round_number)
+        if round_number == self.withheld_round:
+            return False
+        if applies_version_7_rules(self.version):
+            return summary.has_min_score and self.get_active_count(round_number) >= THRESHOLD
+        return summary.is_in_version_6_quorum
+
+    def limit_activity(self, round_number: int, reported_activity: float) -> float:
+        """Return the activity to report. Under version 6, a low score makes it inactive.
+
+        It still counts for the decryption of this round, and no longer for the next one's quorum.
+        """
+        if applies_version_7_rules(self.version) or self._get_summary(round_number).has_min_score:
+            return reported_activity
+        if is_gradient_withheld(reported_activity):
+            return min(reported_activity, encode_withheld_activity(_QUORUM_ACTIVITY))
+        return min(reported_activity, _QUORUM_ACTIVITY)
+
+    def _get_summary(self, round_number: int) -> _ManifestSummary:
+        kind = self._schedule.get_round_kind(round_number)
+        return self._summary_by_round_kind.get(kind) or _ManifestSummary()

@@ -1,4 +1,4 @@
-"""Detects, from one round's noised counts, that most operators' samples gave no gradient.
+"""One round's noised counts, and the test that cluster version 6 applies to them.
 
 Counts are in standard deviations of their noise. They are outputs of the accounted mechanism, so
 releasing them spends no more budget.
@@ -39,7 +39,7 @@ def create_sample_count(
 def have_counts_collapsed(counts: Iterable[SampleCount | None]) -> bool:
     """Return whether all counts but one are far likelier without samples than as expected.
 
-    A contribution from before cluster version 5 has None.
+    Only cluster version 6 uses this test, and `SampleCount.expected`.
     """
     log_ratios = sorted(
         count.expected * (count.expected / 2 - count.observed) for count in counts if count

@@ -23,6 +23,7 @@ import structlog
 
 from cerise.errors import CeriseError
 from cerise.learning.custom_trainer import CheckedTrainer, TrainerSettings
+from cerise.learning.features import has_private_gradient
 from cerise.learning.model.layout import FloatArray, ModelLayout
 from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.series import HourlySeries
@@ -72,7 +73,7 @@ class TrainerProcess:
         slot_count: int,
         duration_seconds: float,
     ) -> tuple[FloatArray, int, Sequence[HourlySeries]]:
-        """Return the sum, the number of nonzero gradients in it, and the sites that failed.
+        """Return the sum, the number of private gradients in it, and the sites that failed.
 
         This takes `duration_seconds` for any sample, unless the trainer fails on public sites.
         """
@@ -188,7 +189,7 @@ def _compute_slot(
 def _compute_round(
     task: _Task, slots: list[HourlySeries | None], start_seconds: float, slot_seconds: float
 ) -> tuple[FloatArray, int, list[tuple[HourlySeries, str]]] | str:
-    """Return the sum, its nonzero terms' count and the failures; or why every probe failed."""
+    """Return the sum, its private terms' count and the failures; or why every probe failed."""
     for index in range(_PROBE_COUNT):
         probe = _compute_slot(task, create_public_site(index), time.monotonic(), slot_seconds)
         if not isinstance(probe, str) and probe.any():
@@ -204,7 +205,7 @@ def _compute_round(
             failures.append((site, result))
         else:
             total += result
-            gradient_count += bool(result.any())
+            gradient_count += bool(result.any()) and has_private_gradient(site)
     _sleep_until(start_seconds + (_LEADING_SLOT_COUNT + len(slots)) * slot_seconds)
     return total, gradient_count, failures
 

@@ -1,5 +1,6 @@
 """The operator's side of training: its private history, its ledger and its trainer."""
 
+import dataclasses
 import itertools
 import math
 from pathlib import Path
@@ -9,6 +10,7 @@ import structlog
 
 from cerise.errors import StorageError
 from cerise.learning.custom_trainer import CheckedTrainer, load_trainer
+from cerise.learning.features import has_private_gradient
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
 from cerise.learning.privacy.accounting import compute_slot_count
 from cerise.learning.privacy.accounts import (
@@ -18,7 +20,7 @@ from cerise.learning.privacy.accounts import (
     SiteAccounts,
 )
 from cerise.learning.privacy.eligibility import PrivacySchedule
-from cerise.learning.privacy.ledger import LedgerConfirmation
+from cerise.learning.privacy.ledger import LedgerConfirmation, get_ledger_path
 from cerise.learning.privacy.noise import SecureRandom
 from cerise.learning.privacy.sampling import (
     RECENT_HOURS,
@@ -29,9 +31,10 @@ from cerise.learning.privacy.sampling import (
 )
 from cerise.learning.series import HourlySeries, convert_to_hourly
 from cerise.learning.trainer import compute_gradient_sum
-from cerise.learning.training.gradient import TrainingPlan, Update, UpdateMechanism
+from cerise.learning.training.gradient import CountHistory, TrainingPlan, Update, UpdateMechanism
 from cerise.learning.training.gradient_quorum import GradientQuorum
 from cerise.learning.training.optimizer import ModelState
+from cerise.learning.training.round_kind_file import RoundKindFile
 from cerise.learning.training.trainer_process import TrainerProcess
 
 # The rest of the release interval is for the noise and the encryption.
@@ -60,11 +63,16 @@ class UpdateProducer:
         if self._is_private and isinstance(trainer, CheckedTrainer):
             self._plan = TrainingPlan(process=TrainerProcess(trainer.settings))
             trainer = compute_gradient_sum
-        self._mechanism = UpdateMechanism(schedule.settings, trainer)
+        directory = get_ledger_path(data_directory).parent
+        self._history_file = RoundKindFile(directory / "activity.json", CountHistory)
+        self._mechanism = UpdateMechanism(
+            schedule.settings, trainer, self._history_file.value_by_round_kind
+        )
         # The readings of the sites that the next round may sample. None until they are read.
         self._candidate_by_name: dict[str, HourlySeries] | None = None
+        self._has_logged_unusable_site = False
         self._store = HistoryStore(data_directory / DIRECTORY_NAME)
-        self.quorum = GradientQuorum(schedule)
+        self.quorum = GradientQuorum(schedule, directory / "quorum.json")
         self.accounts = SiteAccounts(data_directory, schedule, confirmation, membership)
         # These describe the latest round without noise, so they must not leave the operator.
         self.charged, self.eligible_count = ChargedRound(), 0
@@ -83,6 +91,14 @@ class UpdateProducer:
         is_candidate = uniforms < find_max_sampling_rate(self._schedule)
         candidates = itertools.compress(self.charged.sites, is_candidate)
         self._candidate_by_name = {site.name: self._read_series(site) for site in candidates}
+        is_usable = all(map(has_private_gradient, self._candidate_by_name.values()))
+        if not is_usable and not self._has_logged_unusable_site:
+            # Its name would disclose the sample.
+            _logger.warning(
+                "a meter has too many gaps or only equal readings, so it does not count",
+                correction="import readings for at least half of a week's hours",
+            )
+            self._has_logged_unusable_site = True
 
     def compute_update(self, state: ModelState, round_number: int) -> Update | None:
         """Return the update for `round_number`. Its charge is on disk before this returns.
@@ -104,7 +120,7 @@ class UpdateProducer:
         slot_count = compute_slot_count(self._schedule.settings, rate, charged.site_capacity)
         # A candidate keeps the hours that were read, since they may be another series' of its ID.
         units = [candidates[name] for name, *_ in sample.units if candidates and name in candidates]
-        return self._mechanism.compute_update(
+        update = self._mechanism.compute_update(
             state,
             units[:slot_count],
             random,
@@ -112,6 +128,10 @@ class UpdateProducer:
             # The first round after a start has no candidates, whatever the sites are.
             candidates is not None and self.quorum.is_gradient_permitted(round_number),
             self._plan._replace(slot_count=slot_count),
+        )
+        self._history_file.save_values()
+        return update and dataclasses.replace(
+            update, activity=self.quorum.limit_activity(round_number, update.activity)
         )
 
     def _read_series(self, site: Span) -> HourlySeries:

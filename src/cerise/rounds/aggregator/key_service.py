@@ -80,7 +80,10 @@ def _is_latest_key_suspect(state: LogState) -> bool:
         and last.decrypted_ms is not None
         and not any(
             each.epoch == key.epoch
-            and (each.model_digest or each.precision_margin_bits is not None)
+            # A restored round has no record of its steps. Others can publish without a decryption.
+            and (
+                each.precision_margin_bits is not None or (each.model_digest and not each.sealed_ms)
+            )
             for each in reversed(state.finished)
         )
     )

@@ -44,6 +44,8 @@ class ActiveRound(msgspec.Struct):
     member_lists: dict[int, Signed] = {}
     # Whether a certification of cluster version 5 arrived before the round had a certificate.
     are_member_lists_required: bool = False
+    # From cluster version 7: the version of the entry that opened the round.
+    opened_version: int | msgspec.UnsetType = msgspec.UNSET
 
     def find_certificate(self) -> Certificate | None:
         """Return the certificate of the model that at least 10 holders signed, if there is one."""

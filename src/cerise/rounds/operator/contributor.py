@@ -112,9 +112,11 @@ def create_upload(session: RoundSession) -> Upload | None:
     services, cipher = session.services, session.cipher
     # A random choice never equals the recorded one, so the trainer runs once per round at most.
     services.record.record_choice("contribution", session.round_number, os.urandom(16))
-    # A gradient on a checkpoint must not enter an ordinary sum.
-    if services.gradient_quorum is not None and session.is_parent_substituted:
-        services.gradient_quorum.withheld_round = session.round_number
+    if (quorum := services.gradient_quorum) is not None:
+        quorum.version = session.version
+        # A gradient on a checkpoint must not enter an ordinary sum.
+        if session.is_parent_substituted:
+            quorum.withheld_round = session.round_number
     update = services.trainer.compute_update(session.parent.state, session.round_number)
     if update is None:
         return None

@@ -5,6 +5,7 @@ import contextlib
 from dataclasses import dataclass
 
 from cerise.concurrency import map_concurrently
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.errors import CeriseError
 from cerise.learning.training.gradient_quorum import MIN_GRADIENT_COUNT, is_sum_decryptable
 from cerise.rounds.certificates import compute_digest
@@ -30,6 +31,8 @@ class VerifiedManifest:
     digest: bytes
     headers: list[Header]
     threshold_sums: list[bytes]
+    # False if the sum may have too few operators' gradients.
+    is_decryptable: bool = True
 
     @property
     def contributor_indexes(self) -> tuple[int, ...]:
@@ -86,13 +89,19 @@ async def check_manifest(
     headers = verify_manifest(
         sealed.headers, roster, cipher, session.round_number, session.parent_digest
     )
+    is_decryptable = True
     if (quorum := session.services.gradient_quorum) is not None:
         if not first_chunks:
             # A header of release 0.1.0 reads as fully active, and only a chunk shows its format.
             first_chunks = {headers[0]: await fetch_verified_chunk(session, headers[0], 0)}
-        activities = {header.operator_index: header.activity for header in headers}
-        counts = [header.sample_count for header in headers]
-        quorum.record_activities(session.round_number, activities, counts)
+        member_count = len(cipher.public_key.members)
+        is_decryptable = is_sum_decryptable(headers, member_count, session.version)
+        quorum.record_manifest(
+            session.round_number,
+            {header.operator_index: header for header in headers},
+            member_count,
+            session.services.signer.operator_index,
+        )
 
     async def add_chunks(chunk_index: int) -> bytes:
         async def get_chunk(header: Header) -> bytes:
@@ -107,6 +116,7 @@ async def check_manifest(
         compute_manifest_digest(sealed.headers),
         headers,
         [await add_chunks(chunk_index) for chunk_index in range(cipher.threshold_chunk_count)],
+        is_decryptable,
     )
 
 
@@ -121,9 +131,8 @@ def _create_endorsement(session: RoundSession, manifest: VerifiedManifest) -> En
 async def endorse_manifest(session: RoundSession, manifest: VerifiedManifest) -> None:
     """Record the manifest as this round's only one, then sign it."""
     services = session.services
-    activities = [header.activity for header in manifest.headers]
-    counts = [header.sample_count for header in manifest.headers]
-    if not is_sum_decryptable(activities, counts):
+    # Operators and aggregators of cluster version 6 cannot finish a round without a decryption.
+    if not manifest.is_decryptable and not applies_version_7_rules(session.version):
         raise VerificationError(
             f"the manifest of round {session.round_number} has gradients, but those of fewer than "
             f"{MIN_GRADIENT_COUNT} active operators; its sum must not be decrypted"
@@ -134,13 +143,15 @@ async def endorse_manifest(session: RoundSession, manifest: VerifiedManifest) ->
         for header in manifest.headers
         if header.ledger_signature
     }
-    await asyncio.to_thread(
-        services.record.record_choice,
-        "endorsement",
-        session.round_number,
-        manifest.digest,
-        receipts,
-    )
+
+    def store_manifest() -> None:
+        services.record.record_choice(
+            "endorsement", session.round_number, manifest.digest, receipts
+        )
+        if services.gradient_quorum is not None:
+            services.gradient_quorum.file.save_values()
+
+    await asyncio.to_thread(store_manifest)
     signed = services.signer.sign_statement(_create_endorsement(session, manifest))
     await services.links.submit_command(AddEndorsement(signed))
 
@@ -163,7 +174,7 @@ def is_endorsed(session: RoundSession, manifest: VerifiedManifest, active: Activ
 async def release_partial_decryption(session: RoundSession, manifest: VerifiedManifest) -> None:
     """Upload this holder's partial decryption once a quorum has endorsed the manifest."""
     services = session.services
-    if not session.key_share.is_holder:
+    if not session.key_share.is_holder or not manifest.is_decryptable:
         return
     # Computed while the endorsements arrive. It leaves the process only after them.
     chunks = [

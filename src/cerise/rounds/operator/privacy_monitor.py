@@ -64,7 +64,7 @@ class MonitoredTrainer:
                 "too few operators train, or the trainer timed out, so the update is only noise",
                 round=round_number,
                 active_operator_count=self._producer.quorum.get_active_count(round_number),
-                correction=f"if this lasts, have {THRESHOLD} operators import their sites",
+                correction=f"if this lasts, have {THRESHOLD} operators import more sites",
             )
 
     def _report_round(self, charged: ChargedRound, round_number: int) -> None:

@@ -95,7 +95,7 @@ class Operator:
             has_noise=backup is not None,
             prepare_sample=prepare_sample,
             ledger_backup=backup,
-            gradient_quorum=self._producer.quorum if self._producer else None,
+            gradient_quorum=self._producer.quorum if self._producer and backup else None,
         )
         self._adopt_alliance(context.alliance)
         self._keys = self._create_key_manager()
@@ -227,7 +227,7 @@ class Operator:
                 continue
             round_number = active.summary.round_number
             await run_until_first(
-                self._run_round(round_number, active.summary.epoch),
+                self._run_round(round_number, active.summary.epoch, active.opened_version or 0),
                 self._wait_for_finish(round_number),
             )
             await self._wait_for_finish(round_number)
@@ -238,7 +238,7 @@ class Operator:
         mirror = self._services.mirror
         await mirror.changes.wait_until(lambda: mirror.find_active(round_number) is None)
 
-    async def _run_round(self, round_number: int, epoch: int) -> None:
+    async def _run_round(self, round_number: int, epoch: int, opened_version: int) -> None:
         # Aggregators must not be able to spend the privacy budget of future rounds.
         while self._get_clock_round() < round_number:
             remaining_seconds = self._schedule.get_start_seconds(round_number) - time.time()
@@ -256,8 +256,12 @@ class Operator:
             round_number,
             parent_digest,
         )
+        # Aggregators must not be able to select the weaker rules of an earlier version.
+        version = max(opened_version, self._context.alliance.active_version)
         await participation.participate_in_round(
-            RoundSession(self._services, round_number, key_share, parent, parent_digest, cipher)
+            RoundSession(
+                self._services, round_number, key_share, parent, parent_digest, cipher, version
+            )
         )
 
     async def _wait_for_key_share(self, round_number: int, epoch: int) -> KeyShare:

@@ -9,6 +9,7 @@ from pathlib import Path
 import structlog
 
 from cerise.concurrency import Result
+from cerise.config.cluster_version import MAX_CLUSTER_VERSION
 from cerise.crypto import KeyShare, RoundCipher
 from cerise.errors import CeriseError
 from cerise.learning.training.gradient_quorum import GradientQuorum
@@ -71,6 +72,8 @@ class RoundSession:
     parent: Model
     parent_digest: bytes
     cipher: RoundCipher
+    # The cluster version whose rules the operators apply in this round.
+    version: int = MAX_CLUSTER_VERSION
 
     @property
     def ciphertext_bucket(self) -> Bucket:
