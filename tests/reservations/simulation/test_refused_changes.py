@@ -1,8 +1,10 @@
 """A refused or invalid line change stays so after the loss of its region."""
 
 import pytest
+from msgspec.structs import replace
 
 from cerise.errors import InputError, UnavailableError
+from cerise.protocol.changes import LimitChange
 from cerise.protocol.codes import SINK_COUNTER_BASE, Kind
 from cerise.protocol.control import OfferSink, SetLimit
 from cerise.protocol.sink_names import compute_counter
@@ -12,6 +14,7 @@ from tests.reservations.simulation.test_dependent_answers import copy_first_disk
 from tests.reservations.simulation.test_line_changes import (
     call_leader,
     create_booked_grid,
+    create_range_change,
     get_line_status,
 )
 from tests.reservations.simulation.test_stale_reads import isolate_replicas
@@ -34,6 +37,29 @@ def test_refusal_survives_a_recovery_right_after_its_reply(cap):
 
     assert refusal.status == "refused" and call_leader(grid, change) == refusal
     assert get_line_status(grid).intervals[2].limit_kw == (100 if cap else 400_000)
+
+
+@pytest.mark.parametrize("field", ["actor", "reason"])
+def test_refusal_holds_for_another_token_or_reason(field):
+    grid, shift = create_booked_grid()
+    change = create_change(SetLimit, limit_kw=200_000)
+    refusal = call_leader(grid, change)
+    grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_for(1)
+
+    assert call_leader(grid, replace(change, **{field: "other"})) == refusal
+    assert call_leader(grid, replace(change, curtail=True)).status == "applied"
+
+
+def test_another_token_can_repeat_an_applied_change():
+    grid, start = SimulatedGrid(0), START_INTERVAL + 5
+    change = create_range_change(grid, LimitChange, start + 0.8, start + 2.2, limit_kw=9)
+    for each in (change, create_change(SetLimit, limit_kw=1)):
+        assert call_leader(grid, each).status == "applied"
+
+    assert isinstance(call_leader(grid, replace(change, reason="other")), InputError)
+    assert call_leader(grid, replace(change, actor="other")).status == "applied"
+    assert [each.limit_kw for each in get_line_status(grid, start).intervals] == [1, 1, 1]
 
 
 def test_invalid_change_stays_invalid_after_a_recovery(monkeypatch):

@@ -34,7 +34,7 @@ from cerise.reservations.node.stopped_loads import (
 from cerise.reservations.queries.curtailed_sites import UNREADABLE_REVOCATIONS
 from cerise.reservations.queries.scheduler import Caller, Job, Reply, Result
 from cerise.reservations.records import VICTIM_DTYPE
-from cerise.reservations.state.limit_rows import is_cap, is_refusable
+from cerise.reservations.state.limit_rows import identify_change, is_cap, is_refusable
 from cerise.reservations.state.refused_limits import INVALID_EXCESS
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.validation import check_change, check_texts
@@ -52,7 +52,8 @@ def check_not_invalid(
         raise InputError(
             f"change_id={change.change_id!r} names a change that was invalid; use a new ID"
         )
-    if change in leader.commands.list_unapplied_invalid_changes():
+    unapplied = leader.commands.list_unapplied_invalid_changes()
+    if identify_change(change) in map(identify_change, unapplied):
         raise UnavailableError("an earlier change is being committed; repeat the call")
 
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from cerise.errors import InputError
 from cerise.protocol.codes import INTERVAL_MS
 from cerise.protocol.control import SetClosed, SetLimit
+from cerise.reservations.state.limit_rows import identify_change
 from cerise.reservations.state.lines import OwnedLines
 
 RangeChange = SetLimit | SetClosed
@@ -30,7 +31,8 @@ def round_range(change: RangeChange, lines: OwnedLines, time_ms: int) -> RangeCh
     # A repetition is rounded like its first copy, whatever the limits are now.
     for trims in product((False, has_partial_start), (False, change.has_partial_end)):
         rounded = _trim_range(change, *trims)
-        if (known and rounded == known.change) or lines.find_refusal(rounded):
+        is_known = known and identify_change(rounded) == identify_change(known.change)
+        if is_known or lines.find_refusal(rounded):
             return rounded
 
     def is_relaxed(interval: int) -> bool:

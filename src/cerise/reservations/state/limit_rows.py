@@ -61,6 +61,11 @@ def summarize_change(change: LineChange) -> LineChange:
     )
 
 
+def identify_change(change: LineChange) -> LineChange:
+    """Return what all repetitions of `change` have in common, whichever token sends them."""
+    return msgspec.structs.replace(summarize_change(change), actor="")
+
+
 def list_limit_rows(change: LimitSetting, timestamp: int, tolerated_kw: int = 0) -> list[LimitRow]:
     """Return the limits of `change`, without the intervals that had passed at `timestamp`."""
     first, last_end = get_range(ChangeRecord(change, timestamp))

@@ -7,7 +7,7 @@ import msgspec
 from cerise.protocol.codes import SINK_COUNTER_BASE
 from cerise.protocol.control import AcknowledgeSite, Excess, LineChange
 from cerise.reservations.state.audit_trail import get_end_interval
-from cerise.reservations.state.limit_rows import summarize_change
+from cerise.reservations.state.limit_rows import identify_change, summarize_change
 from cerise.reservations.state.tombstones import Tombstone, TombstoneKind, Tombstones
 
 _MAX_COUNT_PER_DIRECTION = 10_000
@@ -22,23 +22,27 @@ def _get_owner(kind: TombstoneKind, change: LineChange) -> int:
     return SINK_COUNTER_BASE if is_shared and is_invalid else change.direction
 
 
-def _encode_name(change: LineChange) -> bytes:
+def _encode_name(kind: TombstoneKind, change: LineChange) -> bytes:
     """Another change may take the same ID, for example the same limit as a curtailment."""
-    return msgspec.msgpack.encode(summarize_change(change))
+    identity = identify_change(change)
+    # Another reason makes the repetition of a recorded change invalid, but not the change itself.
+    if kind == TombstoneKind.REFUSAL:
+        identity = msgspec.structs.replace(identity, reason="")
+    return msgspec.msgpack.encode(identity)
 
 
 def create_refusal_tombstone(change: LineChange, excess: Excess, timestamp: int) -> Tombstone:
     is_invalid = excess == INVALID_EXCESS
     kind = TombstoneKind.INVALID_CHANGE if is_invalid else TombstoneKind.REFUSAL
     values = () if is_invalid else (excess.interval, excess.reserved_kw)
-    identity = kind, _get_owner(kind, change), _encode_name(change)
+    identity = kind, _get_owner(kind, change), _encode_name(kind, change)
     return Tombstone(*identity, get_end_interval(change), timestamp, values)
 
 
 def find_refusal_tombstone(tombstones: Tombstones, change: LineChange) -> Excess | None:
     """Return why `change` was refused, or None if it has no such tombstone."""
-    name = _encode_name(change)
     for kind in (TombstoneKind.INVALID_CHANGE, TombstoneKind.REFUSAL):
+        name = _encode_name(kind, change)
         for values in tombstones.find_values(kind, _get_owner(kind, change), [name]).values():
             return Excess(*values) if values else INVALID_EXCESS
     return None

@@ -28,7 +28,7 @@ from cerise.protocol.control import (
 from cerise.protocol.sink_names import compute_counter, normalize_name
 from cerise.protocol.sinks import CONTRACT_PATTERN
 from cerise.reservations.state.audit_trail import VersionedRecord
-from cerise.reservations.state.limit_rows import summarize_change
+from cerise.reservations.state.limit_rows import identify_change
 from cerise.reservations.state.line_settings import (
     LIMIT_SUBJECT,
     PRICE_SUBJECT,
@@ -126,7 +126,7 @@ def check_change(change: LineChange, lines: OwnedLines) -> None:
         )
     known = lines.records.get(change.change_id)
     if known is not None:
-        if known.change != summarize_change(change) and not change.preview:
+        if identify_change(known.change) != identify_change(change) and not change.preview:
             raise InputError(f"change_id={change.change_id!r} names another change; use a new ID")
         return
     if lines.is_dropped(change):
