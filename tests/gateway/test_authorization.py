@@ -1,6 +1,7 @@
 """The filters that a client can put in a call, beyond those that the Python client offers."""
 
 import pytest
+from msgspec.structs import replace
 
 from cerise.config.topology_file import parse_topology
 from cerise.errors import AuthorizationError
@@ -55,4 +56,8 @@ def test_filter_for_foreign_shifts_is_refused(role: TokenRole, requested: ShiftF
 def test_filter_on_an_owned_line_is_narrowed_by_role(
     role: TokenRole, expected: ShiftFilter
 ) -> None:
-    assert restrict_filter(create_principal(role), TOPOLOGY, ShiftFilter(direction=1)) == expected
+    requested = ShiftFilter(direction=1, caller_index=0)
+
+    actual = restrict_filter(create_principal(role), TOPOLOGY, requested)
+
+    assert actual == replace(expected, caller_index=1)

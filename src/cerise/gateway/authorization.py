@@ -95,11 +95,10 @@ def restrict_filter(
     principal: Principal, topology: Topology, requested: ShiftFilter
 ) -> ShiftFilter:
     """Return `requested` narrowed to the shifts that `principal` may read, or raise."""
-    if (requested.direction or 0) >= SINK_COUNTER_BASE:
+    requested = replace(requested, caller_index=principal.operator_index)
+    if (requested.direction or 0) >= SINK_COUNTER_BASE and may_see_sites(principal):
         # The leader narrows it, unless the sink is the operator's own.
-        requested = replace(requested, caller_index=principal.operator_index)
-        if may_see_sites(principal):
-            return requested
+        return requested
     if principal.role is TokenRole.CONTROL and requested.direction is not None:
         _require_ownership(principal, topology, requested.direction)
         return requested

@@ -55,10 +55,19 @@ def restrict_sink_query(machine: StateMachine, call: _Query) -> _Query:
     sink = machine.lines.settings.sinks.get(shift_filter.direction or 0)
     if sink is None and shift_filter.direction != SINK_COUNTER_BASE:
         raise InputError("the sink is unknown in this region; see `cerise sink list`")
-    # A settlement covers several sinks, and omits the shifts of other operators in others' sinks.
-    if is_settlement or (sink is not None and sink.owner_index == shift_filter.caller_index):
+    caller_index = shift_filter.caller_index
+    if not is_settlement and (sink is None or sink.owner_index != caller_index):
+        return replace(call, filter=replace(shift_filter, operator_index=caller_index))
+    if shift_filter.operator_index == caller_index:
         return call
-    return replace(call, filter=replace(shift_filter, operator_index=shift_filter.caller_index))
+    # A settlement covers several sinks, and omits the shifts of other operators in others' sinks.
+    if is_settlement and (shift_filter.operator_index, shift_filter.site_key) != (None, None):
+        raise AuthorizationError(
+            "a settlement cannot select another operator's shifts; omit filter.operator_index and "
+            "filter.site_key"
+        )
+    # A refusal has booked nothing, and has the power that its job requested.
+    return replace(call, filter=replace(shift_filter, include_refused=False))
 
 
 def list_sink_names(machine: StateMachine) -> control.SinkNames:

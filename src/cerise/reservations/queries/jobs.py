@@ -7,6 +7,7 @@ import dataclasses
 from collections.abc import Callable, Sequence
 from datetime import UTC, datetime
 from functools import partial
+from typing import Any
 
 import numpy as np
 from msgspec.structs import replace
@@ -16,6 +17,7 @@ from cerise.protocol import control
 from cerise.protocol.codes import (
     INTERVAL_MS,
     INTERVAL_SECONDS,
+    SINK_COUNTER_BASE,
     TIMESTAMP_COUNTER_BITS,
     Flag,
     Status,
@@ -23,6 +25,7 @@ from cerise.protocol.codes import (
 from cerise.protocol.records import SHIFT_DTYPE, Records, view_bytes
 from cerise.reservations.queries.events import read_events
 from cerise.reservations.queries.protection import find_last_protected_event
+from cerise.reservations.queries.redaction import redact_jobs, round_cursor
 from cerise.reservations.queries.scheduler import Job
 from cerise.reservations.queries.settlement import read_totals_page
 from cerise.reservations.queries.sink_settlement import create_settlement_job
@@ -52,10 +55,10 @@ def create_job(machine: StateMachine, call: Query) -> Job:
         read_page = _create_scan_job(machine, call, selection._replace(status_mask=~REFUSED_MASK))
         return create_settlement_job(machine, call, read_page)
     if isinstance(call, control.ScanShifts):
-        return _create_scan_job(machine, call, selection)
+        return _redact_sink_page(_create_scan_job(machine, call, selection), call.filter)
     check_range("cursor", call.cursor, 0, MAX_INTEGER)
     if isinstance(call, control.ReadEvents):
-        return _create_events_job(machine, call, selection)
+        return _redact_sink_page(_create_events_job(machine, call, selection), call.filter)
     first_interval = machine.store.file_set.first_total_interval
     if max(selection.start_interval, 0) < first_interval:
         raise InputError(
@@ -67,6 +70,13 @@ def create_job(machine: StateMachine, call: Query) -> Job:
     remaining = selection._replace(start_interval=max(selection.start_interval, call.cursor or ANY))
     view = machine.store.create_totals_view(remaining)
     return partial(read_totals_page, view, selection.start_interval)
+
+
+def _redact_sink_page(read_page: Callable[[], Any], shift_filter: control.ShiftFilter) -> Job:
+    caller_index = shift_filter.caller_index
+    if caller_index is None or (shift_filter.direction or 0) < SINK_COUNTER_BASE:
+        return read_page
+    return lambda: redact_jobs(read_page(), caller_index)
 
 
 def select_undecided_shifts(machine: StateMachine, shift_filter: control.ShiftFilter) -> Records:
@@ -161,11 +171,12 @@ def _create_scan_job(
     read_page = machine.store.create_page_reader(selection, start_key, max_count)
     directions = machine.list_members(selection.direction) or [selection.direction]
     attested_flag = machine.get_attested_flag(selection.direction)
-    return partial(_read_shift_page, read_page, directions, attested_flag)
+    return partial(_read_shift_page, read_page, call.cursor, directions, attested_flag)
 
 
 def _read_shift_page(
     read_page: Callable[[], tuple[Records, Key | None]],
+    start_cursor: bytes,
     directions: Sequence[int],
     attested_flag: Flag,
 ) -> control.ShiftPage:
@@ -177,7 +188,7 @@ def _read_shift_page(
     shifts = bytes(view_bytes(convert_to_public(rows, SHIFT_DTYPE)))
     return control.ShiftPage(
         shifts,
-        cursor,
+        round_cursor(start_cursor, rows, cursor),
         next_key is not None,
         encode_terms(rows),
         encode_release_times(rows),

@@ -21,6 +21,7 @@ from cerise.protocol.codes import (
 )
 from cerise.protocol.records import SHIFT_DTYPE, Records
 from cerise.protocol.spans import compute_spans_ms
+from cerise.reservations.queries.redaction import round_cursor
 from cerise.reservations.state.line_settings import PRICE_SUBJECT, SinkTerms
 from cerise.reservations.state.sink_offers import get_price
 from cerise.reservations.state.state_machine import StateMachine
@@ -54,19 +55,26 @@ def create_settlement_job(
         if terms.is_open_to(caller_index)
     }
 
+    owned_numbers = [
+        counter - SINK_COUNTER_BASE
+        for counter, sink in sinks.items()
+        if sink.terms.owner_index == caller_index
+    ]
+
     def settle_page() -> control.ShiftPage:
         page, totals = read_page(), []
         rows = np.frombuffer(page.rows, SHIFT_DTYPE)
+        is_own = rows["site_key"] >> SITE_INDEX_BITS == caller_index
+        rows = rows.compress(is_own | np.isin(rows["reserved"], owned_numbers))
+        cursor = round_cursor(call.cursor, rows, page.next_cursor)
         rows = rows.compress(rows["decided_timestamp"] != 0)
         rows = rows.take(np.argsort(rows["reserved"], kind="stable"))
         numbers, firsts = np.unique(rows["reserved"], return_index=True)
         for number, part in zip(numbers.tolist(), np.split(rows, firsts[1:]), strict=False):
             # Overlapping losses can leave a shift whose sink no region knows.
             if (sink := sinks.get(SINK_COUNTER_BASE + number)) is not None:
-                is_own = part["site_key"] >> SITE_INDEX_BITS == caller_index
-                readable = part.compress(is_own | (sink.terms.owner_index == caller_index))
-                totals += _settle_sink(readable, sink, start, end)
-        return control.ShiftPage(b"", page.next_cursor, page.has_more, sink_totals=totals)
+                totals += _settle_sink(part, sink, start, end)
+        return control.ShiftPage(b"", cursor, page.has_more, sink_totals=totals)
 
     return settle_page
 
