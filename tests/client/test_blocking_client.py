@@ -13,7 +13,8 @@ from unittest import mock
 import pytest
 
 from cerise.client import AsyncClient, Client, ShiftRequest, create_shift_id
-from cerise.protocol.shifts import Shift
+from cerise.client.request_log import RequestLog
+from cerise.protocol.shifts import Shift, parse_shift_id
 from tests.support.clusters import create_cluster, issue_test_token, wait_until
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*multi-threaded.*:DeprecationWarning")
@@ -24,7 +25,9 @@ OLD_ID, NEW_ID = create_shift_id(), create_shift_id()
 @pytest.fixture(scope="module")
 def credentials(tmp_path_factory):
     cluster = create_cluster(tmp_path_factory.mktemp("grid"))
-    return cluster.alliance, issue_test_token(cluster)
+    # An earlier run of this program requested the shift.
+    RequestLog(cluster.alliance, has_callback=True).record_requests(1, [parse_shift_id(OLD_ID)])
+    return cluster.alliance, issue_test_token(cluster, site_index=1)
 
 
 @pytest.fixture

@@ -277,7 +277,7 @@ def test_replaced_shift_is_acknowledged_only_once_the_site_knows(
     replaced_id, callback_ids = create_request().id, []
 
     async def use(client: AsyncClient, received: list[bytes]) -> Shift:
-        await client.request_shift(create_request())
+        await client.request_shift(msgspec.structs.replace(create_request(), id=replaced_id))
         client.timeout_seconds = 0.1
         shift = await client.request_shift(
             msgspec.structs.replace(create_request(), replaces=replaced_id)

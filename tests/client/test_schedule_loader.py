@@ -3,7 +3,7 @@
 import asyncio
 
 from cerise.client import line_changes
-from cerise.client.line_changes import ScheduleLoader
+from cerise.client.line_changes import load_limit_file
 from cerise.errors import UnavailableError
 from cerise.protocol.changes import ScheduleChange
 from cerise.protocol.lines import LineChangeResult
@@ -27,7 +27,8 @@ class ScriptedClient:
     def load_schedules(self):
         topology = create_alliance([(0, 1)] * LINE_COUNT).topology
         schedules = {each: ScheduleChange(steps=[]) for each in range(2 * LINE_COUNT)}
-        return asyncio.run(ScheduleLoader(topology, schedules, lambda _: self).load_schedules())
+        load = load_limit_file(lambda _: schedules, lambda: topology, lambda _: self)
+        return asyncio.run(load)[0]
 
 
 def test_unavailable_region_delays_the_others_by_one_timeout_and_gets_no_change():

@@ -81,7 +81,8 @@ def test_shift_is_cancelled_if_its_region_has_lost_the_revocation(credentials, m
         return Shift(SHIFT_ID, "cancelled" if kind == Kind.CANCEL else status, source="north")
 
     async def receive_revocation():
-        async with AsyncClient(*credentials, on_revocation=lambda _shift: None) as client:
+        options = {"on_revocation": lambda _shift: None, "acknowledges_foreign_shifts": True}
+        async with AsyncClient(*credentials, **options) as client:
             await client.get_shift(SHIFT_ID, "north")
             while len(kinds) < 2:
                 await asyncio.sleep(0.01)

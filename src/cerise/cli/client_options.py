@@ -7,6 +7,7 @@ import math
 import sys
 import time
 from collections.abc import Awaitable, Callable
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any, TypeVar
@@ -17,6 +18,7 @@ from cerise.cli.common import cluster_option, format_option
 from cerise.client import AsyncClient
 from cerise.config.alliance import Alliance, load_alliance
 from cerise.config.layout import ClusterDirectory
+from cerise.config.topology import Topology
 from cerise.config.units import format_time, parse_duration_seconds, parse_time_seconds
 from cerise.errors import AuthorizationError, InputError, UnknownNameError
 from cerise.identity.credentials import load_default_token
@@ -38,14 +40,26 @@ class ClusterAccess:
         self, directory: Path, token: str | None, operator: str | None, timeout_seconds: float
     ) -> None:
         self.alliance = load_alliance(directory)
-        self.topology = self.alliance.topology
-        self.has_sent_request = False
+        self._is_refreshed = False
         self._directory = directory
         self._token = token
-        self._operator_index = (
-            None if operator is None else self.topology.get_operator_index(operator)
-        )
         self._timeout_seconds = timeout_seconds
+        self._operator_index: int | None = None
+        if operator is not None:
+            try:
+                self._operator_index = self.alliance.topology.get_operator_index(operator)
+            except UnknownNameError:
+                self._operator_index = self.topology.get_operator_index(operator)
+
+    @property
+    def topology(self) -> Topology:
+        """The first use asks a gateway for a newer manifest, in which a name may mean more."""
+        if not self._is_refreshed:
+            self._is_refreshed = True
+            # The caller may have an event loop.
+            with ThreadPoolExecutor(1) as executor:
+                executor.submit(asyncio.run, self._refresh_manifest()).result()
+        return self.alliance.topology
 
     def find_token(self, *roles: TokenRole, owner_index: int | None = None) -> str:
         """Return the explicit token, or the stored one of the first role that has one."""
@@ -91,14 +105,22 @@ class ClusterAccess:
     def adopt_alliance(self, alliance: Alliance) -> None:
         """Switch to a client's manifest if its revision is higher."""
         if alliance.revision > self.alliance.revision:
-            self.alliance, self.topology = alliance, alliance.topology
+            self.alliance = alliance
 
-    def refresh_manifest(self) -> None:
-        """Adopt a gateway's manifest, if there is a token and a gateway responds."""
-        with contextlib.suppress(AuthorizationError, InputError):
-            client = self.create_client(self.find_token(*_MANIFEST_ROLES))
-            asyncio.run(client.refresh_manifest())
-            self.adopt_alliance(client.alliance)
+    async def _refresh_manifest(self) -> None:
+        """Try each stored token until a gateway accepts one, since any of them may have expired."""
+        tokens: dict[str, None] = {}
+        for role in _MANIFEST_ROLES:
+            with contextlib.suppress(AuthorizationError):
+                tokens[self.find_token(role)] = None
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._timeout_seconds):
+                for token in tokens:
+                    with contextlib.suppress(AuthorizationError, InputError):
+                        client = self.create_client(token)
+                        if await client.refresh_manifest():
+                            self.adopt_alliance(client.alliance)
+                            return
 
     def run_client(
         self,
@@ -108,13 +130,13 @@ class ClusterAccess:
         is_site_daemon: bool = False,
     ) -> _Result:
         """Return `await use(client)` for a new client."""
-        self.has_sent_request = True
         # Not the task's result, whose repr Python 3.11 builds when it restores the SIGINT handler.
         results: list[_Result] = []
 
         async def run() -> None:
             async with self.create_client(token, is_site_daemon=is_site_daemon) as client:
                 results.append(await use(client))
+                self.adopt_alliance(client.alliance)
 
         asyncio.run(run())
         return results[0]
@@ -148,15 +170,7 @@ def access_options(function: Callable[..., None]) -> Callable[..., None]:
         if token is not None and operator is not None:
             raise InputError("--operator selects a stored token; omit it, or omit the token")
         timeout_seconds = parse_duration_seconds(timeout)
-        access = ClusterAccess(cluster_directory, token, operator, timeout_seconds)
-        try:
-            function(access, **options)
-        except UnknownNameError:
-            # A client has looked for a newer manifest itself, and may have changed something.
-            if access.has_sent_request:
-                raise
-            access.refresh_manifest()
-            function(access, **options)
+        function(ClusterAccess(cluster_directory, token, operator, timeout_seconds), **options)
 
     return run_command
 

@@ -96,9 +96,6 @@ def command(
     **selection: Any,
 ) -> None:
     """Show the acceptances, cancellations, revocations and attestations of an operator's shifts."""
-    if follow and since is not None:
-        # The cursor needs a position for every region.
-        access.refresh_manifest()
     start_cursor = format_cursor(get_start_positions(len(access.topology.regions), cursor, since))
     if selection["line"] is None:
         token = access.find_token(TokenRole.OPERATOR)

@@ -373,16 +373,25 @@ async def _preview_acknowledgement(
     return [result for result in results if result.shift_count or result.status == "pending"]
 
 
+async def _preview_regions(
+    client: AsyncClient, change: SiteAcknowledgement
+) -> dict[str, list[LineChangeResult] | BaseException]:
+    """Return each region's previews, on a topology that none of their gateways has superseded."""
+    while True:
+        topology = client.alliance.topology
+        names = [region.name for region in topology.regions]
+        previews = (_preview_acknowledgement(client, index, change) for index in range(len(names)))
+        outcomes = await asyncio.gather(*previews, return_exceptions=True)
+        if client.alliance.topology == topology:
+            return dict(zip(names, outcomes, strict=True))
+
+
 async def _acknowledge_routes(
     client: AsyncClient, change: SiteAcknowledgement
 ) -> tuple[list[LineChangeResult], dict[str, str]]:
     """Apply `change` wherever the site has a revoked shift. Also return the regions' outages."""
-    names = [region.name for region in client.alliance.topology.regions]
-    previews = (_preview_acknowledgement(client, index, change) for index in range(len(names)))
     results, errors = [], {}
-    for name, outcome in zip(
-        names, await asyncio.gather(*previews, return_exceptions=True), strict=True
-    ):
+    for name, outcome in (await _preview_regions(client, change)).items():
         if isinstance(outcome, UnavailableError):
             errors[name] = str(outcome)
         elif isinstance(outcome, BaseException):

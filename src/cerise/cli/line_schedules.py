@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import sys
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Any, get_args
@@ -22,7 +22,8 @@ from cerise.cli.client_options import (
 from cerise.cli.common import format_table, print_result
 from cerise.cli.line_options import READ_ROLES, audit_options, format_result, source_option
 from cerise.client import AsyncClient
-from cerise.client.line_changes import ScheduleLoader, read_schedules
+from cerise.client.line_changes import load_limit_file, read_schedules
+from cerise.config.topology import Topology
 from cerise.config.units import format_power
 from cerise.errors import UnavailableError
 from cerise.identity.principal import TokenRole
@@ -31,25 +32,25 @@ from cerise.protocol.lines import LineSchedule, LoadResult, get_direction_names,
 
 
 async def _load_as_owners(
-    access: ClusterAccess, schedules: dict[int, ScheduleChange]
-) -> LoadResult:
-    def get_owner_index(direction: int) -> int:
-        return access.topology.get_direction(direction).owner_index
+    access: ClusterAccess, read_file: Callable[[Topology], dict[int, ScheduleChange]]
+) -> tuple[LoadResult, dict[int, ScheduleChange]]:
+    clients: dict[str, AsyncClient] = {}
 
-    tokens = {
-        index: access.find_token(TokenRole.CONTROL, owner_index=index)
-        for index in set(map(get_owner_index, schedules))
-    }
-    access.has_sent_request = True
+    def get_client(direction: int) -> AsyncClient:
+        owner_index = access.topology.get_direction(direction).owner_index
+        token = access.find_token(TokenRole.CONTROL, owner_index=owner_index)
+        if token not in clients:
+            clients[token] = access.create_client(token)
+            stack.push_async_callback(clients[token].close)
+        return clients[token]
+
+    def get_topology() -> Topology:
+        for client in clients.values():
+            access.adopt_alliance(client.alliance)
+        return access.topology
+
     async with contextlib.AsyncExitStack() as stack:
-        clients = {
-            token: await stack.enter_async_context(access.create_client(token))
-            for token in set(tokens.values())
-        }
-        loader = ScheduleLoader(
-            access.topology, schedules, lambda each: clients[tokens[get_owner_index(each)]]
-        )
-        return await loader.load_schedules()
+        return await load_limit_file(read_file, get_topology, get_client)
 
 
 def _format_load(result: LoadResult, changes: dict[tuple[str, ...], ScheduleChange]) -> str:
@@ -94,8 +95,8 @@ def load_limits(access: ClusterAccess, path: Path, **options: Any) -> None:
     FILE is a CSV table with the columns line, from, start, end and limit_mw, or an ENTSO-E
     document of type A61.
     """
-    schedules = read_schedules(path, access.topology, **options)
-    result = asyncio.run(_load_as_owners(access, schedules))
+    read_file = partial(read_schedules, path, **options)
+    result, schedules = asyncio.run(_load_as_owners(access, read_file))
     changes: dict[tuple[str, ...], ScheduleChange] = {
         get_direction_names(access.topology, direction)[:2]: change
         for direction, change in schedules.items()

@@ -21,8 +21,9 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 import msgspec
 
 from cerise.client.channel import RegionChannel, refresh_manifest, refresh_manifest_blocking
-from cerise.client.line_changes import ScheduleLoader, read_schedules
+from cerise.client.line_changes import load_limit_file, read_schedules
 from cerise.client.manifest import ManifestTracker
+from cerise.client.request_log import RequestLog
 from cerise.client.revocations import (
     RevocationCallback,
     RevocationFilter,
@@ -36,7 +37,7 @@ from cerise.errors import AuthorizationError, InputError, UnavailableError, Unkn
 from cerise.identity.principal import TokenRole, read_unverified_principal
 from cerise.protocol import capacity, control, events, lines, sinks
 from cerise.protocol.changes import LineChange, OnExcess, convert_to_interval, encode_change
-from cerise.protocol.codes import Kind
+from cerise.protocol.codes import SITE_INDEX_BITS, Kind
 from cerise.protocol.health import RegionHealth
 from cerise.protocol.shifts import (
     RequestFields,
@@ -79,21 +80,21 @@ def _repeat_for_new_names(method: _Method[_Parameters, _Result]) -> _Method[_Par
 
 
 def _repeat_for_new_regions(method: _Method[_Parameters, _Result]) -> _Method[_Parameters, _Result]:
-    """Repeat the idempotent `method` if the client learned of a region while it ran."""
+    """Repeat the idempotent `method` if the client learned of another topology while it ran."""
 
     @functools.wraps(method)
     async def call_method(
         client: "AsyncClient", /, *args: _Parameters.args, **kwargs: _Parameters.kwargs
     ) -> _Result:
         while True:
-            region_count = len(client.alliance.topology.regions)
+            topology = client.alliance.topology
             try:
                 result = await method(client, *args, **kwargs)
             except UnavailableError:
-                if len(client.alliance.topology.regions) == region_count:
+                if client.alliance.topology == topology:
                     raise
             else:
-                if len(client.alliance.topology.regions) == region_count:
+                if client.alliance.topology == topology:
                     return result
 
     return call_method
@@ -130,6 +131,8 @@ class AsyncClient:
     Shift methods report an outage as status `unknown` or `rejected` after `timeout_seconds`; the
     other methods raise UnavailableError. `on_revocation` gets each revoked shift at least once.
     The client acknowledges the revocation, which frees the capacity, when the callback returns.
+    It leaves that to another program that requested the shift. `acknowledges_foreign_shifts` states
+    that the callback stops every load of the site, except those of this machine's open clients.
     A revocation for which `revocation_filter` returns False is left to the site's other clients.
     `on_token_refused` is called when revocations stop because the gateways refuse the token.
     Only the site daemon sets `is_site_daemon`, without which its shifts are not acknowledged,
@@ -150,6 +153,7 @@ class AsyncClient:
         on_token_refused: Callable[[], object] = lambda: None,
         on_manifest: Callable[[bytes], object] | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+        acknowledges_foreign_shifts: bool = False,
         is_site_daemon: bool = False,
         on_shift_change: Callable[[ShiftChange], None] | None = None,
         get_time_seconds: Callable[[], float] | None = None,
@@ -171,7 +175,10 @@ class AsyncClient:
             revocation_filter,
             on_token_refused,
             is_site_daemon,
+            acknowledges_foreign_shifts,
         )
+        self.share_request_log(RequestLog(self.alliance, on_revocation is not None))
+        self._owns_request_log = True
         # For a caller in this package that returns shifts later than it gets them.
         self.endings = self._revocations.endings
 
@@ -179,6 +186,14 @@ class AsyncClient:
     def alliance(self) -> Alliance:
         """The highest revision of the manifest that the client knows."""
         return self._tracker.alliance
+
+    def share_request_log(self, log: RequestLog) -> None:
+        """For a caller in this package, which releases the lock of `log` itself."""
+        self._request_log, self._owns_request_log = log, False
+        self._site_key = (
+            self._principal.operator_index << SITE_INDEX_BITS | self._principal.site_index
+        )
+        self._revocations.requests = log, self._site_key
 
     def _list_subscriptions(self) -> list[str]:
         """Return the source regions whose revocations go to `on_revocation`."""
@@ -193,6 +208,7 @@ class AsyncClient:
             raise InputError(
                 f"the manifest lacks the token's region_index={home_index}; get a new alliance.json"
             )
+        self._request_log.restore_lock()
         self._subscribe_region(home_index)
         return self
 
@@ -200,8 +216,10 @@ class AsyncClient:
         await self.close()
 
     async def close(self) -> None:
-        """Close the connections. Unacknowledged revocations go to the site's next client."""
+        """Close the connections. Unacknowledged revocations go to the program's next client."""
         await self._revocations.close(self.timeout_seconds)
+        if self._owns_request_log:
+            self._request_log.release_lock()
         while self._channels:
             self._channels.popitem()[1].close()
 
@@ -209,9 +227,9 @@ class AsyncClient:
         """Switch to `alliance`, which the caller has verified, if its revision is higher."""
         self._tracker.adopt_alliance(alliance)
 
-    async def refresh_manifest(self) -> None:
-        """Adopt the manifest of the first gateway that responds, if any does and it is newer."""
-        await refresh_manifest(self._tracker, self._token, self.timeout_seconds)
+    async def refresh_manifest(self) -> bool:
+        """Adopt the first responding gateway's manifest if it is newer. Return if one responded."""
+        return await refresh_manifest(self._tracker, self._token, self.timeout_seconds)
 
     def subscribe(self, regions: Iterable[str]) -> None:
         """With `on_revocation`, stay connected to the source `regions`.
@@ -375,13 +393,14 @@ class AsyncClient:
         while True:
             if changed_from is not None:
                 await asyncio.sleep(capacity.REFRESH_SECONDS)
-            channel = self._get_channel(source_index)
+            channel = self._request_manifest(source_index)
             report = await channel.call(call, capacity.CapacityReport, self.timeout_seconds)
             if sink is not None:
                 execute = self._bind_region(destination_index)[0]
                 window = report.start_interval, interval_count
                 sink_report = await sinks.read_sink(execute, sink, *window)
                 report = capacity.limit_to_sink(report, sink_report)
+            topology = self.alliance.topology
             result = capacity.describe_capacity(topology, source_index, destination_index, report)
             if changed_from is None or result != msgspec.structs.replace(
                 changed_from, time=result.time
@@ -398,12 +417,11 @@ class AsyncClient:
         """
         topology = self.alliance.topology
         call = encode_change(topology, lines.find_direction(topology, line, source), change)
-        channel = self._get_channel(self._tracker.codec.get_region_index(source))
+        channel = self._request_manifest(self._tracker.codec.get_region_index(source))
         with _explain_unknown_outcome(call.preview):
             result = await channel.call(call, control.ChangeResult, self.timeout_seconds)
-        return lines.describe_result(topology, call, result)
+        return lines.describe_result(self.alliance.topology, call, result)
 
-    @_repeat_for_new_names
     async def load_limits(
         self,
         path: Path | str,
@@ -421,13 +439,12 @@ class AsyncClient:
 
         The parameters are the options of `cerise line load`.
         """
-        topology = self.alliance.topology
         fields: dict[str, Any] = {"preview": preview, "reason": reason, "actor": actor}
         fields |= {"timezone": timezone, "date_order": date_order, "decimal": decimal, "line": line}
-        schedules = await asyncio.to_thread(
-            read_schedules, Path(path), topology, on_excess=on_excess, **fields
-        )
-        return await ScheduleLoader(topology, schedules, lambda _: self).load_schedules()
+        await self.refresh_manifest()
+        read_file = functools.partial(read_schedules, Path(path), on_excess=on_excess, **fields)
+        result, _ = await load_limit_file(read_file, lambda: self.alliance.topology, lambda _: self)
+        return result
 
     @_repeat_for_new_names
     async def read_schedule(
@@ -511,12 +528,15 @@ class AsyncClient:
             names = await execute_call(control.ListSinkNames(), control.SinkNames)
             self._tracker.codec.sinks.add_names(names.names_by_region)
 
-    async def _name_sink(self, shift: Shift) -> Shift:
-        """Return a shift that may be another program's with the name of its sink."""
+    async def _learn_sink_name(self, shift: Shift) -> None:
+        """The client may not know the sink of another program's shift."""
+        if parse_placeholder(shift.sink) is not None and shift.source is not None:
+            await self._fetch_sink_names(self._tracker.codec.get_region_index(shift.source))
+
+    def _apply_sink_name(self, shift: Shift) -> Shift:
         codec, number = self._tracker.codec, parse_placeholder(shift.sink)
-        if number is None or shift.source is None or shift.destination is None:
+        if number is None or shift.destination is None:
             return shift
-        await self._fetch_sink_names(codec.get_region_index(shift.source))
         name = codec.sinks.get_name(codec.get_region_index(shift.destination), number)
         return msgspec.structs.replace(shift, sink=name)
 
@@ -611,13 +631,19 @@ class AsyncClient:
         return self._tracker.codec.get_region_index(region)
 
     def _select_regions(self, source: str | None) -> Sequence[int]:
-        """Also ask their gateways for the manifest, which then arrives before any response."""
+        """Also ask their gateways for the manifest."""
         indexes: Sequence[int] = range(len(self.alliance.topology.regions))
         if source is not None:
             indexes = [self._tracker.codec.get_region_index(source)]
         for index in indexes:
-            self._get_channel(index).request_manifest()
+            self._request_manifest(index)
         return indexes
+
+    def _request_manifest(self, region_index: int) -> RegionChannel:
+        """Return the region's channel, on which a newer manifest precedes any later response."""
+        channel = self._get_channel(region_index)
+        channel.request_manifest()
+        return channel
 
     def _handle_revision(self) -> None:
         for channel in self._channels.values():
@@ -674,6 +700,8 @@ class AsyncClient:
             raise AuthorizationError(
                 f"a token with role={self._principal.role} has no shifts; use the site's token"
             )
+        if requests and requests[0][1][5] == Kind.RESERVE:
+            self._request_log.record_requests(self._site_key, [each[:2] for _, each in requests])
         shifts: list[Shift] = []
         call_number = self._revocations.endings.start_call()
         try:
@@ -759,11 +787,24 @@ class AsyncClient:
                 # The others' tombstones would read as the cancellation of that region's shift.
                 reason = shift.reason if shift.status == "rejected" else "no_gateway"
                 return Shift(shift.id, "rejected", reason, detail=shift.detail)
+        # The call includes the waits for other regions and for a sink's name.
+        call_number = self._revocations.endings.start_call()
+        shifts: list[Shift] = []
+        try:
+            shifts.append(await self._find_shift(request, source))
+            await self._learn_sink_name(shifts[0])
+        finally:
+            keeps_response = kind in _RELEASE_KINDS
+            self._revocations.endings.finish_call(call_number, shifts, keeps_response)
+        return self._apply_sink_name(shifts[0])
+
+    async def _find_shift(self, request: RequestFields, source: str | None) -> Shift:
+        """Return the response of `source`, or else the most significant one of all regions."""
         if source is not None:
             (shift,) = await self._resolve_requests(
                 [(self._tracker.codec.get_region_index(source), request)]
             )
-            return await self._name_sink(_raise_for_caller_error(shift))
+            return _raise_for_caller_error(shift)
         tasks = [
             asyncio.create_task(self._resolve_requests([(region_index, request)]))
             for region_index in self._select_regions(None)
@@ -773,7 +814,7 @@ class AsyncClient:
             for next_result in asyncio.as_completed(tasks):
                 (shift,) = await next_result
                 if _raise_for_caller_error(shift).power_kw is not None:
-                    return await self._name_sink(shift)
+                    return shift
                 results.append(shift)
         finally:
             await cancel_tasks(tasks)
@@ -786,7 +827,7 @@ class AsyncClient:
         # The region that did not answer may hold the shift.
         detail = f"region {shift.source}: {shift.detail}"
         if (
-            kind is Kind.CANCEL
+            request[5] == Kind.CANCEL
             and shift.status == "rejected"
             and any(each.status != "rejected" for each in results)
         ):

@@ -15,6 +15,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 from cerise.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient
 from cerise.client.forks import ForkSelector, fork_lock, get_fork_depth
 from cerise.client.ownership import OwnershipFile, ShiftOwnership
+from cerise.client.request_log import RequestLog
 from cerise.client.revocations import ResultDelivery, ShiftKey, current_delivery
 from cerise.concurrency import cancel_tasks
 from cerise.config.alliance import Alliance
@@ -203,12 +204,15 @@ class Client:
         *,
         on_revocation: Callable[[Shift], None] | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+        acknowledges_foreign_shifts: bool = False,
     ) -> None:
         self._arguments = alliance, token
         self._options: dict[str, Any] = {
             "on_revocation": on_revocation and functools.partial(_run_callback, on_revocation),
             "timeout_seconds": timeout_seconds,
+            "acknowledges_foreign_shifts": acknowledges_foreign_shifts,
         }
+        self._request_log: RequestLog | None = None
         # A forked child keeps its parent's entry, whose finalizers would disturb shared sockets.
         self._threads_by_process: dict[tuple[int, int], _ClientThread] = {}
         self._ownership_file = None if on_revocation is None else OwnershipFile()
@@ -240,6 +244,8 @@ class Client:
         """Close the connections and stop the thread. Calls in progress raise CancelledError."""
         if thread := self._threads_by_process.get(_get_process_key()):
             thread.stop()
+        if self._request_log is not None:
+            self._request_log.release_lock()
 
     def __enter__(self) -> Self:
         return self
@@ -254,6 +260,11 @@ class Client:
         with fork_lock:
             if _get_process_key() not in self._threads_by_process:
                 client = _ProcessClient(*self._arguments, **self._options)
+                if self._request_log is None:
+                    self._request_log = RequestLog(
+                        client.alliance, has_callback=self._ownership_file is not None
+                    )
+                client.share_request_log(self._request_log)
                 if parent_thread := next(reversed(self._threads_by_process.values()), None):
                     client.inherit_state(parent_thread.client)
                 if self._ownership_file is not None:

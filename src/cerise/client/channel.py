@@ -17,7 +17,7 @@ from cerise.client.link import Link, LinkState
 from cerise.client.manifest import ManifestTracker
 from cerise.client.pool import CONNECT_TIMEOUT_SECONDS, compute_backoff_seconds
 from cerise.client.session import SiteSession
-from cerise.concurrency import ChangeSignal
+from cerise.concurrency import ChangeSignal, cancel_tasks
 from cerise.config.alliance import Node, Role
 from cerise.errors import AuthorizationError, CeriseError, UnavailableError
 from cerise.identity.principal import SITE_SEPARATOR
@@ -29,6 +29,7 @@ from cerise.protocol.wire import ShiftChange, ShiftResponse, SiteFrame, encode_f
 MANIFEST_CHECK_SECONDS = 300.0
 _REFUSAL_RETRY_SECONDS = 5.0
 _SEARCH_ATTEMPT_SECONDS = 1.0
+_STAGGER_SECONDS = 0.25
 # If no gateway of the region has answered for this long, they may have been replaced.
 _OUTAGE_SECONDS = 2.0
 _MAX_CONCURRENT_CALL_COUNT = 4
@@ -355,28 +356,54 @@ class RegionChannel:
         return link.is_open and not link.call_count
 
 
-async def fetch_manifest(
-    tracker: ManifestTracker, token: str, attempt_seconds: float, excluded_name: str | None = None
-) -> None:
-    """Ask the gateways of all regions for a newer manifest, in random order, until one replies."""
+def _order_gateways(tracker: ManifestTracker, excluded_name: str | None) -> list[Node]:
     gateways = list(tracker.alliance.list_nodes(Role.GATEWAY))
     random.shuffle(gateways)
     # If the excluded gateway's region is down, its other gateways cannot prove their keys either.
     regions = {gateway.region_index for gateway in gateways if gateway.name == excluded_name}
     gateways.sort(key=lambda gateway: gateway.region_index in regions)
-    for gateway in gateways:
-        if gateway.name != excluded_name:
-            channel = RegionChannel([gateway], tracker, token, lambda _shift: None)
-            with contextlib.closing(channel):
-                if await channel._check_manifest(attempt_seconds):
-                    return
+    return [gateway for gateway in gateways if gateway.name != excluded_name]
 
 
-async def refresh_manifest(tracker: ManifestTracker, token: str, timeout_seconds: float) -> None:
-    """Run `fetch_manifest` for at most `timeout_seconds`."""
-    with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(timeout_seconds):
-            await fetch_manifest(tracker, token, timeout_seconds / 4)
+async def _ask_gateway(
+    gateway: Node, tracker: ManifestTracker, token: str, timeout_seconds: float
+) -> bool:
+    channel = RegionChannel([gateway], tracker, token, lambda _shift: None)
+    with contextlib.closing(channel):
+        return await channel._check_manifest(timeout_seconds)
+
+
+async def fetch_manifest(
+    tracker: ManifestTracker, token: str, attempt_seconds: float, excluded_name: str | None = None
+) -> None:
+    """Ask the gateways of all regions for a newer manifest, in random order, until one replies."""
+    for gateway in _order_gateways(tracker, excluded_name):
+        if await _ask_gateway(gateway, tracker, token, attempt_seconds):
+            return
+
+
+async def refresh_manifest(tracker: ManifestTracker, token: str, timeout_seconds: float) -> bool:
+    """Like `fetch_manifest`, for a caller that waits. Return whether a gateway replied in time.
+
+    The attempts overlap, so that a silent gateway costs only _STAGGER_SECONDS.
+    """
+    gateways = _order_gateways(tracker, None)
+    tasks: set[asyncio.Task[bool]] = set()
+    try:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                while gateways or tasks:
+                    if gateways:
+                        attempt = _ask_gateway(gateways.pop(), tracker, token, timeout_seconds)
+                        tasks.add(asyncio.create_task(attempt))
+                    finished, tasks = await asyncio.wait(
+                        tasks, timeout=_STAGGER_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                    )
+                    if any(task.result() for task in finished):
+                        return True
+    finally:
+        await cancel_tasks(tasks)
+    return False
 
 
 def refresh_manifest_blocking(tracker: ManifestTracker, token: str, timeout_seconds: float) -> None:

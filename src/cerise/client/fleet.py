@@ -9,6 +9,7 @@ from typing import Self
 
 from cerise.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient
 from cerise.client.manifest import ManifestTracker
+from cerise.client.request_log import RequestLog
 from cerise.client.revocations import ResultDelivery, current_delivery
 from cerise.concurrency import run_all
 from cerise.config.alliance import Alliance
@@ -35,6 +36,7 @@ class AsyncFleetClient:
         on_revocation: FleetCallback | None = None,
         on_token_refused: Callable[[int], object] = lambda _: None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+        acknowledges_foreign_shifts: bool = False,
     ) -> None:
         self._token = token.strip()
         principal = read_unverified_principal(self._token)
@@ -48,6 +50,8 @@ class AsyncFleetClient:
         self._on_revocation = on_revocation
         self._on_token_refused = on_token_refused
         self._timeout_seconds = timeout_seconds
+        self._acknowledges_foreign_shifts = acknowledges_foreign_shifts
+        self._request_log = RequestLog(self._tracker.alliance, on_revocation is not None)
         self._clients: dict[int, AsyncClient] = {}
 
     async def __aenter__(self) -> Self:
@@ -62,6 +66,7 @@ class AsyncFleetClient:
     async def close(self) -> None:
         """Close the connections. Unacknowledged revocations go to the fleet's next client."""
         await asyncio.gather(*(client.close() for client in self._clients.values()))
+        self._request_log.release_lock()
 
     def get_site(self, site_index: int) -> AsyncClient:
         """Return the client that acts as one site, or raise AuthorizationError."""
@@ -74,7 +79,9 @@ class AsyncFleetClient:
                 on_token_refused=functools.partial(self._on_token_refused, site_index),
                 on_manifest=lambda content: self._tracker.adopt_manifest(content, "a gateway"),
                 timeout_seconds=self._timeout_seconds,
+                acknowledges_foreign_shifts=self._acknowledges_foreign_shifts,
             )
+            self._clients[site_index].share_request_log(self._request_log)
         return self._clients[site_index]
 
     async def request_shifts(self, requests: Sequence[tuple[int, ShiftRequest]]) -> list[Shift]:

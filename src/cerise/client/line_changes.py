@@ -69,6 +69,29 @@ def read_schedules(
     }
 
 
+async def load_limit_file(
+    read_file: Callable[[Topology], dict[int, ScheduleChange]],
+    get_topology: Callable[[], Topology],
+    get_client: Callable[[int], LineClient],
+) -> tuple[LoadResult, dict[int, ScheduleChange]]:
+    """Load the schedules of `read_file`, and return them too.
+
+    The topology decides which counter a border names, and a preview may bring a newer one from the
+    region that would apply the change. The file is then read again, before anything has changed.
+    """
+    while True:
+        topology = get_topology()
+        schedules = await asyncio.to_thread(read_file, topology)
+        loader = ScheduleLoader(topology, schedules, get_client)
+        try:
+            await loader.preview_schedules()
+        except (AuthorizationError, InputError):
+            if get_topology() == topology:
+                raise
+        if get_topology() == topology:
+            return await loader.commit_schedules(), schedules
+
+
 class ScheduleLoader:
     """Changes nothing unless every reachable region finds its directions valid and none refused."""
 
@@ -84,8 +107,11 @@ class ScheduleLoader:
         self._results: dict[int, LineChangeResult] = {}
         self._errors: dict[str, str] = {}
 
-    async def load_schedules(self) -> LoadResult:
+    async def preview_schedules(self) -> None:
         await self._run_step(self._schedules, self._preview_direction)
+
+    async def commit_schedules(self) -> LoadResult:
+        """Call this after `preview_schedules`."""
         is_refused = any(result.status == "refused" for result in self._results.values())
         if not (is_refused or any(each.preview for each in self._schedules.values())):
             previewed, self._results = list(self._results), {}

@@ -63,10 +63,10 @@ def _get_eviction_offset(region_index: int, table_index: int) -> int:
 
 
 class OwnershipFile:
-    """The inherited file. It stays open while it is referenced, for later forks."""
+    """An inherited file, by default a new one in memory. It is open while it is referenced."""
 
-    def __init__(self) -> None:
-        self.descriptor = os.memfd_create("cerise-client")
+    def __init__(self, descriptor: int | None = None) -> None:
+        self.descriptor = os.memfd_create("cerise-client") if descriptor is None else descriptor
         self._status = os.fstat(self.descriptor)
         weakref.finalize(self, self._close_descriptor, self.descriptor, self._status).atexit = False
 

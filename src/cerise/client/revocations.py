@@ -5,7 +5,7 @@ import contextlib
 import inspect
 import itertools
 import logging
-from collections import Counter, OrderedDict
+from collections import Counter, OrderedDict, deque
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterator, Sequence
 from contextvars import ContextVar
 from typing import Any
@@ -13,6 +13,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from cerise.client.callbacks import start_callback
+from cerise.client.request_log import RequestLog
 from cerise.concurrency import ChangeSignal, cancel_tasks
 from cerise.errors import AuthorizationError
 from cerise.protocol.shifts import Shift, has_daemon_mark
@@ -97,6 +98,7 @@ class RevocationHandler:
 
     `acknowledge(keys)` sends the acknowledgements and returns their answers. A shift with the site
     daemon's mark is acknowledged only if `is_site_daemon`, since no other program stops its load.
+    Any other shift is left to the program that `requests` names, once it is set.
     """
 
     def __init__(
@@ -106,8 +108,14 @@ class RevocationHandler:
         revocation_filter: RevocationFilter = lambda _: True,
         on_token_refused: Callable[[], object] = lambda: None,
         is_site_daemon: bool = False,
+        acknowledges_foreign_shifts: bool = False,
     ) -> None:
         self.callback = callback
+        self._acknowledges_foreign_shifts = acknowledges_foreign_shifts or is_site_daemon
+        # The log of requests, and the site's key in it.
+        self.requests: tuple[RequestLog, int] | None = None
+        # The latest shifts that are left to each other open client, by its `lock_offset`.
+        self._keys_by_requester: dict[int, deque[ShiftKey]] = {}
         self._is_site_daemon = is_site_daemon
         # While it returns False, a shift's acknowledgement waits after its callback.
         # The second argument is whether this process has replaced the shift.
@@ -343,21 +351,60 @@ class RevocationHandler:
         self._queue_callback(callback, shift)
 
     def _queue_acknowledgement(self, key: ShiftKey) -> None:
+        is_repetition = key in self._known_keys
         self._known_keys[key] = None
         if len(self._known_keys) > _MAX_KNOWN_COUNT:
             self._known_keys.popitem(last=False)
-        if has_daemon_mark(key[1]) and not self._is_site_daemon:
-            if self._successors.pop(key, None):
-                _logger.warning(
-                    "the replaced shift %s holds capacity until the site daemon acknowledges it; "
-                    "if the daemon and its load have stopped, cancel that shift",
-                    key[1],
-                )
+        if self._is_left_to_other_client(key, is_repetition):
+            self._successors.pop(key, None)
             self._signal.notify_waiters()
             return
         keys = self._unacknowledged_by_source.setdefault(key[0], {})
         keys[key] = None
         self.start_task(key[0], lambda: self._send_acknowledgements(keys))
+
+    def _is_left_to_other_client(self, key: ShiftKey, is_repetition: bool) -> bool:
+        """This client's callback says nothing of a load that another one may still run."""
+        has_replaced = key in self._successors
+        if has_daemon_mark(key[1]):
+            if has_replaced and not self._is_site_daemon:
+                _logger.warning(
+                    "the replaced shift %s holds capacity until the site daemon acknowledges it; "
+                    "if the daemon and its load have stopped, cancel that shift",
+                    key[1],
+                )
+            return not self._is_site_daemon
+        if self.requests is None or key in self._unacknowledged_by_source.get(key[0], ()):
+            return False
+        log, site_key = self.requests
+        requester = log.find_requester(site_key, key[1])
+        if requester is not None and requester.lock_offset:
+            keys = self._keys_by_requester.setdefault(
+                requester.lock_offset, deque(maxlen=_MAX_KNOWN_COUNT)
+            )
+            keys.append(key)
+            self.start_task(log, lambda: self._await_requesters(log))
+            return True
+        if has_replaced or self._acknowledges_foreign_shifts:
+            return False
+        if requester is None and not is_repetition:
+            _logger.warning(
+                "the revoked shift %s is left to the program that requested it, since %s has no "
+                "record of it; if on_revocation stops every load of the site, pass "
+                "acknowledges_foreign_shifts=True",
+                key[1],
+                log.directory,
+            )
+        return requester is None or requester.is_other_program
+
+    async def _await_requesters(self, log: RequestLog) -> None:
+        """Take over from each client that ends, since it may not have acknowledged."""
+        while self._keys_by_requester:
+            await asyncio.sleep(_RETRY_SECONDS)
+            for offset in list(itertools.filterfalse(log.is_open, self._keys_by_requester)):
+                for key in self._keys_by_requester.pop(offset):
+                    self._queue_acknowledgement(key)
+                    await asyncio.sleep(0)
 
     async def _send_acknowledgements(self, keys: dict[ShiftKey, None]) -> None:
         while batch := list(itertools.islice(keys, _BATCH_SIZE)):

@@ -18,7 +18,7 @@ from cerise.runtime.copying import has_unfinished_contents
 
 OWNER_FORMAT_VERSION = 1
 # `struct flock` on Linux: type, whence, start, length, pid.
-_FLOCK = struct.Struct("hhqqi4x")
+FLOCK_RECORD = struct.Struct("hhqqi4x")
 
 
 class ListenAddress(msgspec.Struct, frozen=True):
@@ -50,8 +50,8 @@ def read_listen_address(directory: NodeDirectory) -> ListenAddress | None:
 
 def find_lock_holder(descriptor: int, offset: int = 0, length: int = 0) -> int | None:
     """Return the ID of another process with a POSIX lock in the range. Length 0 is unbounded."""
-    query = _FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, offset, length, 0)
-    lock_type, *_, pid = _FLOCK.unpack(fcntl.fcntl(descriptor, fcntl.F_GETLK, query))
+    query = FLOCK_RECORD.pack(fcntl.F_WRLCK, os.SEEK_SET, offset, length, 0)
+    lock_type, *_, pid = FLOCK_RECORD.unpack(fcntl.fcntl(descriptor, fcntl.F_GETLK, query))
     return None if lock_type == fcntl.F_UNLCK else int(pid)
 
 
