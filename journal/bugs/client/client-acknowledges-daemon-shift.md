@@ -5,5 +5,5 @@ Case `connectors5/client_acknowledges_daemon_shift`, found on real processes by 
 - **Cause:** Gateways push a revocation to every client of the site, and each acknowledged after its own callback. Replacing the daemon's shift acknowledged it too.
 - **Fix:** Only the daemon's client acknowledges an ID with the daemon's mark automatically. Other clients still call `on_revocation`, as promised for every revoked shift. `create_shift_id` never returns a marked ID.
 - **Cost:** While the daemon is down, its revoked shifts hold capacity until it returns or someone acknowledges them explicitly.
-- **Limits:** A client cannot tell which program runs an unmarked shift. With `adopt_unmarked_shifts`, or two independent programs, the first callback to return still acknowledges. Clients of 0.3.0 keep the bug.
+- **Limits:** Clients of 0.3.0 keep the bug. Unmarked shifts were [fixed later](second-program-frees-running-shift.md).
 - **Test:** `tests/client/test_daemon_shifts.py`.

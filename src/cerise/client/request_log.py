@@ -9,12 +9,13 @@ import contextlib
 import fcntl
 import hashlib
 import logging
+import mmap
 import os
 import secrets
 import struct
 import sys
 import time
-from collections import defaultdict
+from collections import OrderedDict, defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
@@ -36,6 +37,7 @@ _NO_REQUESTER = bytes(_REQUESTER.size)
 _FILE_NUMBER_SHIFT = 32
 _FILE_SECONDS = 2**16 / 1000
 _CLEANUP_INTERVAL_SECONDS = 3600
+_MAX_RECENT_COUNT = 65_536
 _LOCK_FILE_NAME = "lock"
 _DAEMON_MARK = int(DAEMON_ID_MARK, 16)
 _logger = logging.getLogger("cerise.client")
@@ -74,6 +76,8 @@ class RequestLog:
         self._lock_file: OwnershipFile | None = None
         self._has_requests = False
         self._cleanup_seconds = 0.0
+        # They spare a fleet's burst of revocations a search of a large file for each shift.
+        self._recent_keys: OrderedDict[bytes, None] = OrderedDict()
         # The entries that could not be written, by file number.
         self._unwritten: defaultdict[int, bytearray] = defaultdict(bytearray)
 
@@ -83,8 +87,12 @@ class RequestLog:
         for id_high, id_low in ids:
             # Only a version 7 UUID has a time, and a site daemon's mark already names its program.
             if id_high >> 12 & 0xF == 7 and id_low >> 16 & 0xFFFF_FFFF != _DAEMON_MARK:
-                entry = self._requester + _KEY.pack(id_high, id_low, site_key)
-                entries_by_file[id_high >> _FILE_NUMBER_SHIFT] += entry
+                key = _KEY.pack(id_high, id_low, site_key)
+                entries_by_file[id_high >> _FILE_NUMBER_SHIFT] += self._requester + key
+                if self._requester != _NO_REQUESTER:
+                    self._recent_keys[key] = None
+        while len(self._recent_keys) > _MAX_RECENT_COUNT:
+            self._recent_keys.popitem(last=False)
         for file_number, entries in entries_by_file.items():
             self._has_requests = True
             try:
@@ -103,10 +111,9 @@ class RequestLog:
         """Return who requested the shift, or None if this machine has no record of it."""
         id_high, id_low = parse_shift_id(shift_id)
         file_number, key = id_high >> _FILE_NUMBER_SHIFT, _KEY.pack(id_high, id_low, site_key)
-        content = bytes(self._unwritten.get(file_number, b""))
-        with contextlib.suppress(OSError):
-            content += (self.directory / str(file_number)).read_bytes()
-        requesters = {part[-_REQUESTER.size :] for part in content.split(key)[:-1]}
+        if key in self._recent_keys or key in self._unwritten.get(file_number, b""):
+            return Requester(is_other_program=False)
+        requesters = self._read_requesters(file_number, key)
         if not requesters:
             return None
         requesters.discard(_NO_REQUESTER)
@@ -134,6 +141,20 @@ class RequestLog:
     def release_lock(self) -> None:
         """The lock lasts while a forked process has not released it too."""
         self._lock_file = None
+
+    def _read_requesters(self, file_number: int, key: bytes) -> set[bytes]:
+        requesters = set()
+        # An empty file cannot be mapped, which raises ValueError.
+        with (
+            contextlib.suppress(OSError, ValueError),
+            (self.directory / str(file_number)).open("rb") as file,
+            mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content,
+        ):
+            offset = content.find(key, _REQUESTER.size)
+            while offset >= 0:
+                requesters.add(content[offset - _REQUESTER.size : offset])
+                offset = content.find(key, offset + _KEY.size)
+        return requesters
 
     def _acquire_lock(self) -> None:
         if self._requester != _NO_REQUESTER and not (self._lock_file and self._lock_file.is_open):

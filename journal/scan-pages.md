@@ -1,0 +1,23 @@
+# Pages that depend only on the reader's shifts
+
+## The problem
+
+All operators' shifts share the stored files, in the order of their IDs. A scan's step reads a bounded amount, so where it ends depends on everyone's shifts. Its end
+[was the cursor](bugs/exports/listing-cursor-names-foreign-shifts.md). A cursor must still be valid at any replica, keep its 21 bytes, and advance in a store of any size.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Encrypt the cursor (considered) | It needs a key that all replicas share across a recovery, and the sizes of the pages still show the others' volume |
+| End at the reader's last row (considered) | A step without a row makes no progress |
+| End at fixed times (considered) | Nothing bounds the shifts of a period, since a site chooses the time in its IDs |
+| Round each step's end | It names no shift, and repeats at most a second of IDs, or half a step. Page sizes still vary |
+| **That, and join steps until a page has 65,536 rows or its `limit`** | Equal pages whatever others have booked, unless a page takes over 250 ms |
+
+The time bound keeps the progress of a client with a short timeout. A page also ends if a later step fails, as after a leader change. Such a page shows that
+the region has many shifts, as its duration would.
+
+## Cost
+
+A page drops the rest of its last step, which the next page reads again.
