@@ -36,8 +36,8 @@ def package(tmp_path: Path) -> Path:
     """A package whose one kernel returns a constant that it imports through another module."""
     directory = tmp_path / "cerise"
     (directory / "kernels").mkdir(parents=True)
-    for name in ("__init__.py", "jit.py", "kernel_cache.py", "subroutine_compiler.py", "files.py"):
-        shutil.copy(Path(cerise.__file__).with_name(name), directory)
+    for name in ("__init__", "jit", "kernel_cache", "subroutine_compiler", "files", "paths"):
+        shutil.copy(Path(cerise.__file__).with_name(f"{name}.py"), directory)
     (directory / "kernels" / "limit.py").write_text(KERNEL_SOURCE)
     (directory / "limits.py").write_text("from cerise import values\nLIMIT_KW = values.LIMIT_KW\n")
     (directory / "values.py").write_text("LIMIT_KW = 400\n")
