@@ -13,13 +13,16 @@ from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid, ScriptedRegion
 from tests.reservations.support import (
     CENTRAL,
+    CENTRAL_TO_NORTH,
     CENTRAL_TO_SOUTH,
+    CHAIN,
     NORTH,
     NORTH_TO_CENTRAL,
     NORTH_TO_SOUTH,
     SOUTH,
     SOUTH_TO_CENTRAL,
     TRIANGLE,
+    create_alliance,
     create_change,
     shrink_store,
 )
@@ -307,3 +310,25 @@ def test_new_interface_keeps_the_shifts_above_its_limit_and_admits_no_more():
     assert central.get_status(request) == Status.ACCEPTED
     assert south.machine.lines.list_capped_intervals(COUNTER) == [START_INTERVAL + 2]
     assert grid.decide(central, grid.create_request(SOUTH, 1))["reason"] == Reason.CAPACITY
+
+
+def test_attestation_of_a_line_that_a_region_lacks_leaves_its_interface_booked():
+    imports = Interface("imports", NORTH, (CENTRAL_TO_NORTH,), (1000,), 300_000)
+    grid = ScriptedGrid(lines=CHAIN, interfaces=(imports,))
+    north, central, south = grid.regions
+    alliance = create_alliance(lines=(*CHAIN, (CENTRAL, SOUTH)), interfaces=(imports,), revision=2)
+    for region in (central, south):
+        region.commit(configuration=create_configuration(alliance, region.index))
+    south.commit(changes=[create_change(SetLimit, SOUTH_TO_CENTRAL, limit_kw=0)])
+    request = grid.create_request(NORTH, 100_000)
+    added_direction = grid.decide(south, request)["route"][0].item()
+    assert added_direction >= 2 * len(CHAIN)
+    south.commit(changes=[create_change(SetLimit, added_direction, limit_kw=0, curtail=True)])
+    south.run_bulk_work()
+    grid.exchange_messages()
+
+    south.commit(commands=create_commands(Kind.ATTEST, SOUTH, request))
+    grid.exchange_messages()
+
+    assert south.get_reserved_kw(added_direction) == 0
+    assert north.get_reserved_kw(COUNTER) == 100_000

@@ -4,8 +4,13 @@ from typing import Any
 
 import numpy as np
 
-from cerise.config.version_rules import has_further_counters, records_release_times
+from cerise.config.version_rules import (
+    applies_version_7_rules,
+    has_further_counters,
+    records_release_times,
+)
 from cerise.jit import compile_subroutine
+from cerise.protocol.codes import NO_REGION
 from cerise.reservations.capacity.ledger import take_timestamp
 from cerise.reservations.records import NO_RELEASE_OFFSET
 from cerise.reservations.table.layout import State
@@ -31,6 +36,9 @@ def get_attested_flag(state: State, shift: Record, attested_mask: int) -> Any:
             flags |= ATTESTED_FLAG * (state.ledger.owned_indexes[shift.route[hop]] >= 0)
             if has_further_counters(registers.entry_version):
                 is_import = state.routing.importers[shift.route[hop]] == registers.region
+                if applies_version_7_rules(registers.entry_version):
+                    # `importers` is 0 for a line that this region's log does not have yet.
+                    is_import &= state.routing.owners[shift.route[hop]] != NO_REGION
                 flags |= IMPORT_ATTESTED_FLAG * is_import
     return flags
 
