@@ -74,7 +74,8 @@ def test_model_survives_the_loss_of_every_disk_in_turn() -> None:
             wait_for_progress(alliance, find_problem, REPAIR_SECONDS)
 
         assert alliance.get_leader_state().find_model().round_number == round_number
-        assert count_model_copies(alliance) == MODEL_COPY_COUNT
+        alliance.simulation.run_for(REPAIR_SECONDS)
+        assert count_model_copies(alliance) == 5
 
 
 def test_damaged_copy_is_not_blamed_on_its_operator(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -150,6 +151,17 @@ def test_only_the_operator_without_history_reports_it() -> None:
         # To the aggregators it is a contributor like the others.
         summary = alliance.get_leader_state().active.summary
         assert (summary.contributor_indexes, summary.refusals) == (tuple(range(10)), {})
+
+
+def test_each_aggregator_stores_whole_models_for_its_backup() -> None:
+    with simulate_alliance(0, 5, 10) as alliance:
+        wait_for_model(alliance)
+        for operator in alliance.operators:
+            operator.crash()
+
+        alliance.simulation.run_for(REPAIR_SECONDS)
+
+        assert alliance.get_leader_state().models and count_model_copies(alliance) == 5
 
 
 def record_new_services(monkeypatch: pytest.MonkeyPatch) -> list[ChunkService]:

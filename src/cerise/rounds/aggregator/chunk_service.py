@@ -15,7 +15,7 @@ from cerise.rounds.aggregator.chunk_store import ChunkStore
 from cerise.rounds.aggregator.disk_jobs import DiskJobs
 from cerise.rounds.aggregator.replica import LogReplica
 from cerise.rounds.certificates import ModelStatement
-from cerise.rounds.chunk_client import WINDOW_CHUNK_COUNT, fetch_chunk, get_rotation
+from cerise.rounds.chunk_client import WINDOW_CHUNK_COUNT, fetch_chunk
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.log.state import PublishedModel
 from cerise.rounds.protocol import Bucket
@@ -50,7 +50,7 @@ class ChunkService:
         self._replica = replica
         self._links = links
         self._store = store
-        # Whether, since this start, the disk has had every model chunk that is assigned to it.
+        # Whether, since this start, the disk has had every chunk of the retained models.
         self.is_restored = False
         self._unverified_digests_by_round: dict[int, set[bytes]] = {}
         # Separate, because reads from the page cache still finish while writes are stalled.
@@ -142,7 +142,7 @@ class ChunkService:
             await self._wait_for_finish_after(last_round)
 
     async def _maintain_models(self) -> None:
-        """Fetch what this slot lacks after a lost disk, or after a publication that it missed."""
+        """Fetch what this disk lacks after a loss or a publication."""
         retry_seconds = _RESTORE_POLL_SECONDS
         while not (self._replica.has_caught_up and await self._repair_models()):
             await asyncio.sleep(retry_seconds)
@@ -160,7 +160,7 @@ class ChunkService:
         )
 
     async def _repair_models(self) -> bool:
-        """Store this slot's chunks of the retained models. Return False if work remains."""
+        """Store the retained models whole, as a backup needs. Return False if work remains."""
         models = list(self._replica.state.models)
         model_rounds = {model.round_number for model in models}
         for round_number in self._unverified_digests_by_round.keys() - model_rounds:
@@ -180,8 +180,7 @@ class ChunkService:
         is_complete = True
         for file in (statement.training_file, statement.inference_file):
             for chunk_index, digest in enumerate(file.chunk_digests):
-                offset = self._replica.context.node.index - get_rotation(bucket, chunk_index)
-                if offset % self._links.slot_count < bucket.copy_count and digest not in stored:
+                if digest not in stored:
                     is_complete &= await self._repair_chunk(bucket, chunk_index, digest)
         return is_complete
 
