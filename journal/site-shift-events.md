@@ -21,9 +21,11 @@ are not reported, and the end of a marked shift causes lookups, which are reques
 Events are hints, and no line depends on them. A new connection or leader is a gap, after which the site lists within a random 10 s. The periodic listing stays,
 and so does the poll while no gateway watches.
 
+The leader first derived the changes from its responses, which [missed some](bugs/gateways/watch-misses-change-after-lookup.md). It now records each new status.
+
 ## Cost
 
-A gateway without a watcher does not subscribe, and a replica without a subscriber tests one flag for each frame. Otherwise a leader reports at once, and then at most every 50 ms.
+A gateway without a watcher does not subscribe, and a replica without a subscriber tests one flag for each change of a shift. Otherwise a leader reports at once, and then at most every 50 ms.
 These are single runs on a loaded machine:
 
 | Measurement | Result |

@@ -433,10 +433,9 @@ def test_frame_kind_of_an_enumeration_compiles_nothing(run_test):
     run_test(check)
 
 
-def test_diverted_and_copied_frames_reach_python(run_test):
+def test_diverted_frames_reach_python(run_test):
     async def check(server):
         diverted = []
-        server.engine.set_copied_kinds([KIND])
         server.engine.divert_frames(SOURCE, lambda *frame: diverted.append(frame))
         server.send_frames(b"x", b"", b"y" * 9)
         await wait_until_true(lambda: len(diverted) == 3)
@@ -445,8 +444,6 @@ def test_diverted_and_copied_frames_reach_python(run_test):
 
         assert await server.wait_for_echoes(1) == [b"z"]
         assert diverted == [(KIND, b"x"), (KIND, b""), (KIND, b"y" * 9)]
-        assert server.engine.take_copied_payloads() == [b"x", b"", b"y" * 9, b"z"]
-        assert server.engine.take_copied_payloads() == []
 
     run_test(check)
 

@@ -8,6 +8,7 @@ from bisect import bisect_right
 from collections import OrderedDict, deque
 from collections.abc import Callable
 
+from cerise.gateway.late_revocations import LateRevocations
 from cerise.protocol.codes import Flag
 from cerise.protocol.wire import RESPONSE_RECORD, REVOCATION_KEY
 
@@ -90,6 +91,7 @@ class RevocationRegistry:
         self.is_complete = False
         # True if the set stays incomplete until the region's rebuild ends.
         self.is_rebuilding = False
+        self.late_revocations = LateRevocations()
         self._request_tick = request_tick
         self._records_by_site: dict[int, _SiteRecords] = {}
         self._discarded_sites: list[_SiteRecords] = []
@@ -139,8 +141,9 @@ class RevocationRegistry:
             site = self._records_by_site.get(site_key)
             if site is None:
                 site = self._records_by_site[site_key] = _SiteRecords()
+            record = payload[index * _RECORD_SIZE : (index + 1) * _RECORD_SIZE]
+            self.late_revocations.add_revocation(site_key, record)
             if flags & _UNACKNOWLEDGED:
-                record = payload[index * _RECORD_SIZE : (index + 1) * _RECORD_SIZE]
                 self.revocation_count += site.set_record(shift_id, record)
                 if site_key in self._subscriptions_by_site:
                     new_records_by_site.setdefault(site_key, []).append(record)

@@ -1,6 +1,8 @@
 """The shift endpoints. Requests run without a task, on the dispatcher's callbacks."""
 
 import functools
+import itertools
+import operator
 import time
 from collections.abc import Callable
 from typing import Annotated
@@ -13,6 +15,7 @@ from cerise.gateway.authorization import get_site_key
 from cerise.gateway.http.endpoints import ApiRequest, Endpoint
 from cerise.gateway.senders import Sender
 from cerise.gateway.services import GatewayServices, format_gateway_url
+from cerise.identity.principal import TokenRole
 from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,
     INTERVAL_SECONDS,
@@ -42,6 +45,7 @@ from cerise.transport.http.messages import (
 
 MAX_BATCH_SIZE = 1000
 _MAX_SHIFT_BYTES = 1024
+_get_tag = operator.itemgetter(ShiftResponse.__struct_fields__.index("tag"))
 _ShiftId = Annotated[
     str,
     msgspec.Meta(
@@ -217,11 +221,12 @@ class ShiftEndpoints:
             except InputError as error:
                 raise InputError(f"shifts[{index}]: {error}") from None
         records, size = bytearray(), len(requests) * RESPONSE_RECORD.size
+        revocations = self._services.revocations.late_revocations.get_cursor(site_key)
 
         def create_response() -> Response:
-            responses = [ShiftResponse(*fields) for fields in RESPONSE_RECORD.iter_unpack(records)]
-            responses.sort(key=lambda response: response.tag)
-            shifts = list(map(self._services.codec.decode_response, responses))
+            responses = sorted(RESPONSE_RECORD.iter_unpack(records), key=_get_tag)
+            ordered = b"".join(itertools.starmap(RESPONSE_RECORD.pack, responses))
+            shifts = self._services.codec.decode_responses(revocations.replace_acceptances(ordered))
             return Response(_encode_json(ShiftList(shifts)))
 
         def receive_responses(payload: bytes) -> None:
@@ -248,6 +253,10 @@ class ShiftEndpoints:
         """List the token's unfinished shifts from this region that hold capacity."""
         cursor = bytes.fromhex(request.parse_query(PageQuery).cursor)
         page, rows = ShiftPage(b"", cursor, has_more=True), b""
+        revocations = None
+        if request.principal.role is TokenRole.SITE:
+            site_key = get_site_key(request.principal)
+            revocations = self._services.revocations.late_revocations.get_cursor(site_key)
         max_size = MAX_BATCH_SIZE * ROW_RECORD.size
         while page.has_more and len(rows) < max_size:
             call = ListShifts(cursor=page.next_cursor, limit=MAX_BATCH_SIZE)
@@ -261,7 +270,10 @@ class ShiftEndpoints:
         await self._services.sink_names.learn_names(rows, ROW_RECORD.size)
 
         def create_response() -> Response:
-            shifts = self._services.codec.decode_responses(rows[:max_size], ROW_RECORD)
+            listed = rows[:max_size]
+            if revocations is not None:
+                listed = revocations.replace_acceptances(listed, ROW_RECORD.size)
+            shifts = self._services.codec.decode_responses(listed, ROW_RECORD)
             return Response(_encode_json(ShiftList(shifts, next_cursor)))
 
         return create_response
@@ -299,17 +311,22 @@ class ShiftEndpoints:
         self._submit_request(site_key, fields, request.respond)
 
     def _submit_request(
-        self, site_key: int, fields: RequestFields, respond: Callable[[Response], None]
+        self, site_key: int, fields: RequestFields, respond: Callable[[LazyResponse], None]
     ) -> None:
+        revocations = self._services.revocations.late_revocations.get_cursor(site_key)
+
+        def create_response(record: bytes) -> Response:
+            # A revocation does not show that a cancellation or acknowledgement has arrived.
+            if fields[5] in (Kind.RESERVE, Kind.LOOKUP):
+                record = revocations.replace_acceptances(record)
+            return self._create_response(ShiftResponse(*RESPONSE_RECORD.unpack(record)))
 
         def receive_response(record: bytes) -> None:
-            response = ShiftResponse(*RESPONSE_RECORD.unpack(record))
-            if response.sink_number:
-                self._services.sink_names.call_with_names(
-                    record, lambda: respond(self._create_response(response))
-                )
+            response = functools.partial(create_response, bytes(record))
+            if ShiftResponse(*RESPONSE_RECORD.unpack(record)).sink_number:
+                self._services.sink_names.call_with_names(record, lambda: respond(response))
             else:
-                respond(self._create_response(response))
+                respond(response)
 
         self._submit_requests(Sender(site_key, receive_response), [fields])
 

@@ -97,6 +97,19 @@ def set_paired_shift(state: State, shift: Record, id_high: Any, id_low: Any) -> 
     registers.open_count += is_open(shift)
 
 
+@compile_cold_subroutine
+def _record_status_change(state: State, shift: Record) -> None:
+    outputs, is_own = state.outputs, shift.source == state.registers[0].region
+    is_reported = shift.status != Status.PENDING and shift.status != Status.REFUSED
+    if is_own and is_reported and len(outputs.responses) > 0:
+        index = outputs.status_change_counts[0]
+        outputs.status_change_counts[0] += 1
+        if index < len(outputs.status_changes):
+            change = outputs.status_changes[index]
+            change.id_low, change.site_key = shift.id_low, shift.site_key
+            change.status = shift.status
+
+
 @compile_subroutine
 def set_status(state: State, shift: Record, status: int, flags: int) -> None:
     set_booking(state, shift, np.int64(status), np.int64(flags), np.int64(shift.power_kw))
@@ -120,6 +133,8 @@ def set_booking(state: State, shift: Record, status: Any, flags: Any, power_kw: 
             shift.decided_timestamp = take_timestamp(state)
         else:
             shift.ended_timestamp = take_timestamp(state)
+    if state.outputs.status_change_counts[0] >= 0 and status != old_status:
+        _record_status_change(state, shift)
 
     if may_use_further_counters(state, shift):
         _update_further_usage(state, shift, old_booking)

@@ -108,7 +108,7 @@ class ReplicaServer:
             for name in get_args(JobQueue)
         }
         self._gateways: dict[int, Connection] = {}
-        ChangePublisher(self._router, self._engine, self._gateways)
+        ChangePublisher(self._router, lambda: self._replica.machine, self._gateways)
         serve_endorsements(context, self._router)
         self._member_links: dict[int, Link] = {}
         self.statistics = create_statistics()

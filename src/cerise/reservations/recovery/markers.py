@@ -12,9 +12,11 @@ it sends its own. So an exact rebuild ends only once every peer has applied its 
 import numpy as np
 
 from cerise.config.topology import MAX_REGION_COUNT
-from cerise.config.version_rules import reports_before_finishing
+from cerise.config.version_rules import applies_version_7_rules, reports_before_finishing
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import Kind, Reason
+from cerise.raft.core.clock import MAX_TIME_ERROR_MS
+from cerise.reservations.table.clock import limit_floors
 from cerise.reservations.table.layout import State
 from cerise.reservations.table.memory import Record, clear_record
 from cerise.reservations.transitions.effects import finish_message, start_message
@@ -74,13 +76,18 @@ def apply_marker(state: State, peer: int, marker: Record) -> None:
     registers = state.registers[0]
     if get_restoring_mask(state) >> peer & 1:
         # Only REPORTS_FINISHED has the peer's floors. In the other marker these fields are 0.
+        time_ms, interval = registers.log_time_ms + 0, registers.current_interval + 0
+        floor_ms, floor_interval = np.int64(marker.id_high), np.int64(marker.id_low)
+        is_ahead = floor_ms > time_ms + 2 * MAX_TIME_ERROR_MS or floor_interval > interval
+        if is_ahead and applies_version_7_rules(registers.entry_version):
+            # No retention explains such a floor, and a wrong clock must not delete shifts here.
+            settings = state.routing.settings[0]
+            floor_ms, floor_interval = limit_floors(settings, time_ms, floor_ms, floor_interval)
         registers.reported_refusal_floor_ms = max(
-            registers.reported_refusal_floor_ms,
-            min(np.int64(marker.id_high), registers.log_time_ms),
+            registers.reported_refusal_floor_ms, min(floor_ms, time_ms)
         )
         registers.reported_retention_floor_interval = max(
-            registers.reported_retention_floor_interval,
-            min(np.int64(marker.id_low), registers.current_interval),
+            registers.reported_retention_floor_interval, min(floor_interval, interval)
         )
     is_incomplete = marker.reason == Reason.REBUILDING
     if is_incomplete and registers.rebuilding_mask != 0:

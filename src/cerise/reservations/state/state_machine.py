@@ -104,6 +104,7 @@ from cerise.reservations.table.layout import (
     OUTPUT_COUNTS_DTYPE,
     PAST_INTERVAL_COUNT,
     REGISTERS_DTYPE,
+    STATUS_CHANGE_DTYPE,
     Outputs,
     State,
 )
@@ -115,11 +116,17 @@ _REGISTER_INDEXES = {name: field[1] // 8 for name, field in (REGISTERS_DTYPE.fie
 _MIN_OUTPUT_CAPACITY = OPERATIONS_PER_RECORD * MAX_ENTRY_RECORD_COUNT
 _ENTRY_BUFFER_SIZE = 4 << 20
 _MESSAGE_BUFFER_COUNT = 1025
+# Two seconds of 250,000 requests a second. They are taken every 50 ms.
+_MAX_STATUS_CHANGE_COUNT = 2**19
 _NO_SEQUENCES = np.empty(0, np.int64)
 _NO_PEER = bytes([NO_REGION])
 
 
-def _create_outputs(gateway_count: int, capacity: int = _MIN_OUTPUT_CAPACITY) -> Outputs:
+def _create_outputs(
+    status_changes: tuple[Records, Records],
+    gateway_count: int,
+    capacity: int = _MIN_OUTPUT_CAPACITY,
+) -> Outputs:
     responses = create_sparse_array((gateway_count + 1) * capacity, RESPONSE_DTYPE)
     return Outputs(
         responses[capacity:].reshape(gateway_count, capacity),
@@ -127,6 +134,7 @@ def _create_outputs(gateway_count: int, capacity: int = _MIN_OUTPUT_CAPACITY) ->
         np.empty(capacity, KEY_DTYPE),
         np.zeros(gateway_count, np.int64),
         np.zeros(1, OUTPUT_COUNTS_DTYPE),
+        *status_changes,
     )
 
 
@@ -155,7 +163,11 @@ class StateMachine:
         self._operation_count = 0
         self.store = ShiftStore(np.empty(0, ROW_DTYPE), FileSet())
         self.routing = create_routing(self.configuration, self.line_replication.sink_checks)
-        self.outputs = _create_outputs(0)
+        self._status_changes = (
+            create_sparse_array(_MAX_STATUS_CHANGE_COUNT, STATUS_CHANGE_DTYPE),
+            np.full(1, -1, np.int64),
+        )
+        self.outputs = _create_outputs(self._status_changes, 0)
         self.recovery = Recovery(self)
         self.arrays = create_reference(self._collect_arrays())
         self.table = create_reference(self.store.table)
@@ -241,7 +253,7 @@ class StateMachine:
 
     def set_gateway_count(self, gateway_count: int) -> None:
         """Record answers for this many gateways in `outputs`, which the caller must empty."""
-        self.outputs = _create_outputs(gateway_count)
+        self.outputs = _create_outputs(self._status_changes, gateway_count)
         self.refresh_arrays()
 
     def get_register(self, name: str) -> int:
@@ -298,6 +310,15 @@ class StateMachine:
         """Return a copy of the region's own undecided shifts."""
         return self.select_own_shifts(1 << Status.PENDING)
 
+    def take_status_changes(self, is_recording: bool) -> Records | None:
+        """Return a leader's status changes since the last call, or None if it has lost some.
+
+        Later ones are recorded only if `is_recording`.
+        """
+        records, counts = self._status_changes
+        count, counts[0] = max(counts.item(), 0), 0 if is_recording else -1
+        return records[:count].copy() if count <= len(records) else None
+
     def select_own_shifts(self, status_mask: int) -> Records:
         """Return a copy of the region's own live rows with a status in `status_mask`."""
         selection = Selection(source=self.region, status_mask=status_mask)
@@ -314,7 +335,9 @@ class StateMachine:
     def serve_reads(self, requests: Records, rows: Records) -> Records:
         """Return the answers to `requests`, which change nothing, from their current `rows`."""
         table = create_table(len(rows) + 1)
-        outputs = _create_outputs(len(self.outputs.responses), len(requests) + 1)
+        outputs = _create_outputs(
+            self._status_changes, len(self.outputs.responses), len(requests) + 1
+        )
         arrays = create_reference(self._collect_arrays()._replace(table=table, outputs=outputs))
         load_rows(arrays, copy_to_array(view_bytes(rows)), 0)
         apply_requests(arrays, copy_to_array(view_bytes(requests)))
@@ -475,7 +498,9 @@ class StateMachine:
         if shortages & Shortage.SITE_ROWS:
             self.lines.reserve_site_rows(operation_count)
         if shortages & Shortage.OUTPUTS:
-            self.outputs = _create_outputs(len(self.outputs.responses), 2 * operation_count)
+            self.outputs = _create_outputs(
+                self._status_changes, len(self.outputs.responses), 2 * operation_count
+            )
         if shortages:
             self.refresh_arrays()
 

@@ -5,11 +5,18 @@ a booking by time alone, a deletion or the expiry of a revocation, counts only t
 passed between entries on the monotonic clock.
 """
 
-from cerise.config.version_rules import bounds_time_error, defers_deletion_after_steps
-from cerise.jit import compile_loop_kernel
+from typing import Any
+
+from cerise.config.version_rules import (
+    applies_version_7_rules,
+    bounds_time_error,
+    defers_deletion_after_steps,
+)
+from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, TIMESTAMP_COUNTER_BITS
 from cerise.protocol.records import Records
 from cerise.raft.core.clock import AGREEMENT_MS, MAX_TIME_ERROR_MS
+from cerise.reservations.table.memory import Record
 
 # Every shift that was booked before a step has ended after this much monotonic time.
 _STEP_LAG_MS = (HORIZON_INTERVAL_COUNT + 2) * INTERVAL_MS
@@ -54,15 +61,24 @@ def advance_log_time(register_array: Records, settings_array: Records, time_ms: 
     )
     if registers.rebuilding_mask == 0:
         # A backup's age counts as a step, but no report has corrected what a peer has forgotten.
-        registers.refusal_floor_ms = max(
-            registers.refusal_floor_ms,
-            min(registers.reported_refusal_floor_ms, time_ms - 1000 * refusal_retention_seconds),
-        )
-        floor_interval = (time_ms - 1000 * retention_seconds) // INTERVAL_MS
-        registers.retention_floor_interval = max(
-            registers.retention_floor_interval,
-            min(registers.reported_retention_floor_interval, floor_interval),
-        )
+        floor_ms = registers.reported_refusal_floor_ms + 0
+        floor_interval = registers.reported_retention_floor_interval + 0
+        # From version 7, the peers may also have forgotten it under a shorter retention.
+        if not applies_version_7_rules(registers.entry_version):
+            floor_ms, floor_interval = limit_floors(settings, time_ms, floor_ms, floor_interval)
+        registers.refusal_floor_ms = max(registers.refusal_floor_ms, floor_ms)
+        registers.retention_floor_interval = max(registers.retention_floor_interval, floor_interval)
+
+
+@compile_subroutine
+def limit_floors(
+    settings: Record, time_ms: Any, floor_ms: Any, floor_interval: Any
+) -> tuple[Any, Any]:
+    """Lower a refusal floor and a retention floor to what `settings` give at `time_ms`."""
+    return (
+        min(floor_ms, time_ms - 1000 * settings.refusal_retention_seconds),
+        min(floor_interval, (time_ms - 1000 * settings.retention_seconds) // INTERVAL_MS),
+    )
 
 
 @compile_loop_kernel

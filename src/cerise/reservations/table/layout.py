@@ -253,6 +253,7 @@ QUOTA_REFUSAL_DTYPE = np.dtype(
 QUOTA_REFUSALS_SHAPE = (512, 8)
 
 BACKOFF_DTYPE = np.dtype([("level", "<i8"), ("collision_time_ms", "<i8")])
+STATUS_CHANGE_DTYPE = np.dtype([("id_low", "<u8"), ("site_key", "<u4"), ("status", "<u4")])
 OUTPUT_COUNTS_DTYPE = np.dtype([("revocation_count", "<i8"), ("hold_count", "<i8")])
 
 
@@ -375,6 +376,10 @@ class Outputs(NamedTuple):
     new_holds: Records
     response_counts: NDArray[np.int64]  # [gateway index]
     counts: Records
+    # The new statuses of the region's own shifts, which outlast an entry until they are reported.
+    status_changes: Records
+    # One element, which is -1 while none are recorded. It also counts those that found no room.
+    status_change_counts: NDArray[np.int64]
 
 
 class State(NamedTuple):

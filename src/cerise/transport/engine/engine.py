@@ -162,14 +162,6 @@ class Engine:
             raise ValueError(f"frame payload_size={len(data)} exceeds the frame queue")
         self.request_pass()
 
-    def set_copied_kinds(self, kinds: Iterable[int]) -> None:
-        """Keep a copy of each queued frame of `kinds`, until `take_copied_payloads`."""
-        self.state.is_copied[:] = False
-        self.state.is_copied[list(kinds)] = True
-
-    def take_copied_payloads(self) -> list[bytes]:
-        return [payload for _, _, payload in _take_frames(self.state.copied_frames)]
-
     def bind_frame_stage(self, kinds: Iterable[int], stage: Stage | None) -> None:
         """Call `stage(payload, source, kind, now_ns)` for the frames that `set_source` permits."""
         for kind in kinds:

@@ -145,7 +145,6 @@ def add_event_source(state: EngineState, descriptor: int, mask: int, data: int) 
 @compile_loop_kernel
 def free_frame_buffers(state: EngineState) -> None:
     free_buffer(state.diverted_frames)
-    free_buffer(state.copied_frames)
 
 
 def load_kernels(state: EngineState) -> None:

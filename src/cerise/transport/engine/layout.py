@@ -168,9 +168,6 @@ class EngineState(NamedTuple):
     routes: Any
     is_diverted: Any
     diverted_frames: ByteBuffer
-    # By kind: whether sent frames are also added to `copied_frames`.
-    is_copied: Any
-    copied_frames: ByteBuffer
 
     sender: Sender
     # Two `sem_t`, each in a cache line of its own.

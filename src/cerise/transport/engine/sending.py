@@ -77,8 +77,6 @@ def route_frames(state: EngineState) -> None:
         header = view_record(queue.data, offset, QUEUED_HEADER_DTYPE)
         frame = queue.data[offset : offset + get_queued_size(header.size)]
         index = state.routes[header.destination]
-        if state.is_copied[header.kind]:
-            append_bytes(state.copied_frames, frame)
         if state.is_diverted[header.destination]:
             append_bytes(state.diverted_frames, frame)
         elif index != NO_ENDPOINT:

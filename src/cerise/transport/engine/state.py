@@ -39,8 +39,6 @@ def create_state(destination_count: int) -> tuple[EngineState, EngineState]:
         routes=np.full(destination_count, layout.NO_ENDPOINT, np.int64),
         is_diverted=np.zeros(destination_count, np.bool_),
         diverted_frames=ByteBuffer(),
-        is_copied=np.zeros(layout.KIND_COUNT, np.bool_),
-        copied_frames=ByteBuffer(),
         sender=layout.Sender(),
         semaphores=np.zeros((2, 8), np.int64),
         statistics=layout.Statistics(),
