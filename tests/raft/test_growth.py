@@ -226,6 +226,24 @@ def test_recovery_from_a_copy_that_precedes_the_growth_has_five_members(founder_
     assert scenario.is_committed(b"before the growth")
 
 
+@pytest.mark.parametrize("founder_slot", range(3))
+def test_recovery_from_an_empty_log_waits_for_all_five_members(founder_slot):
+    scenario = Scenario()
+    prepare_growth(scenario)
+    begin_growth(scenario.group)
+    finish_growth(scenario)
+    for node in scenario.nodes:
+        node.wipe_disk()
+    scenario.nodes[founder_slot].force_recover()
+    scenario.group.checker.discard_entries_after(0)
+    for node in scenario.nodes[:3]:
+        node.start()
+    scenario.run_for(3)
+
+    assert scenario.group.get_leader() is None
+    finish_growth(scenario)
+
+
 def test_only_a_restart_of_all_five_is_a_cold_start():
     scenario = Scenario()
     prepare_growth(scenario)

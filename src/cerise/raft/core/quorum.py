@@ -51,8 +51,10 @@ def tally_votes(
             if granted_by_slot[slot].incarnation_id in state.attested_incarnation_ids
         ]
     elif any(vote.disk_state is DiskState.FORCED for vote in votes):
-        # A forced recovery has given up the entries that only the lost disks held.
-        return ElectionResult(incarnation_ids)
+        # A forced recovery has given up the entries that only the lost disks held. Those may
+        # include a growth, which only the founder's first entry records again.
+        has_all_members = member_count >= state.target_member_count
+        return ElectionResult(incarnation_ids) if has_all_members else None
     elif log.last_index == 0:
         # Every member has granted its vote to an empty log, so every log is empty.
         established_slots += [vote.slot for vote in votes if vote.disk_state is DiskState.NEW]
