@@ -9,7 +9,11 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any
 
-from benchmarks.fault_campaign.probe_checks import CLOCK_TOLERANCE_SECONDS, Findings
+from benchmarks.fault_campaign.probe_checks import (
+    CLOCK_TOLERANCE_SECONDS,
+    Findings,
+    list_forgetful_losses,
+)
 from cerise.bench.load.counters import get_sink_price
 from cerise.bench.load.record import REGION_LOSS_KINDS, LineUpdate, Record, Rows
 from cerise.protocol.codes import Kind, Reason, Status
@@ -50,6 +54,7 @@ class LoadChecker:
         self._observations = observations = record.observations
         self._topology = topology = observations.topology
         self._losses = [each for each in observations.faults if each.kind in REGION_LOSS_KINDS]
+        self._forgetful_losses = list_forgetful_losses(observations)
         self._first_sink = 2 * len(topology.lines) + len(topology.interfaces)
         self._traces = traces = defaultdict[int, ShiftTrace](ShiftTrace)
         replaced_numbers = {}
@@ -92,8 +97,8 @@ class LoadChecker:
         return next((each for each in losses if start < each.end and each.start < end), None)
 
     def _is_unprotected(self, cancellation: Any) -> bool:
-        """Before the activation, only its source stores a cancellation that found no shift."""
-        is_early = cancellation.time < self._observations.details.get("activation_time", 0)
+        """Before cluster version 6, only its source stores a cancellation that found no shift."""
+        is_early = cancellation.time < self._observations.details.get("protection_time", 0)
         is_lost = self._find_loss(cancellation.source, cancellation.time)
         return bool(is_early and is_lost and not cancellation.power_kw)
 
@@ -108,8 +113,11 @@ class LoadChecker:
             if refusal := trace.find_answer(Status.REFUSED):
                 yield "_refusals", None
                 if grant or (stored and stored.status != Status.REFUSED and stored.power_kw):
-                    # Only a repetition after the loss of its source decides an ID again.
-                    is_lost = self._find_loss(refusal.source, refusal.time)
+                    # Only a repetition after such a loss of its source decides an ID again.
+                    is_lost = any(
+                        each.regions == (refusal.source,) and refusal.time < each.end
+                        for each in self._forgetful_losses
+                    )
                     is_repeated = len(trace.request_times) > 1 or len(trace.answers) > 1
                     is_excused = is_lost and is_repeated and refusal.reason != Reason.TIMEOUT
                     yield "_decided_again" if is_excused else "two_decisions", evidence
@@ -142,6 +150,7 @@ class LoadChecker:
                 is_notice = trace.answers[-1].status == Status.ACCEPTED
                 time = revocation.time
                 is_lost = self._find_loss(grant.source, time, time + _REPLICATION_SECONDS)
+                is_notice &= is_lost in self._forgetful_losses or math.isinf(trace.stop_time)
                 yield "_lost_notices" if is_notice and is_lost else "revocation_lost", evidence
 
     def _get_free_time(self, trace: ShiftTrace, directions: list[int]) -> float:

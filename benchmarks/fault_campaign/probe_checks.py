@@ -13,8 +13,9 @@ from benchmarks.fault_campaign.probe_record import (
     ShiftCall,
 )
 from benchmarks.region_loss.record import Row, get_interval
-from cerise.bench.load.record import REGION_LOSS_KINDS, Observations
+from cerise.bench.load.record import REGION_LOSS_KINDS, Fault, Observations
 from cerise.client import Shift
+from cerise.config.version_rules import applies_version_7_rules
 
 # The name of a check, and the evidence. A name that starts with `_` only counts a case.
 Findings = Iterator[tuple[str, object]]
@@ -64,6 +65,13 @@ def _list_periods(row: Row) -> dict[str, tuple[float, float]]:
     }
 
 
+def list_forgetful_losses(observations: Observations) -> list[Fault]:
+    """Return the losses before cluster version 7, whose recoveries can undo a final answer."""
+    end = observations.details.get("activation_time", 0)
+    end = end if applies_version_7_rules(observations.active_version) else math.inf
+    return [x for x in observations.faults if x.kind in REGION_LOSS_KINDS and x.start < end]
+
+
 class ProbeModel:
     def __init__(self, probe: ProbeRecord, observations: Observations) -> None:
         self._probe, self._observations = probe, observations
@@ -109,6 +117,13 @@ class ProbeModel:
     def _was_lost(self, region: str, start: float, end: float) -> bool:
         return self._has_fault(REGION_LOSS_KINDS, region, start, end)
 
+    def _may_decide_again(self, region: str, start: float, end: float) -> bool:
+        """Return whether a recovery before cluster version 7 lies between the two times."""
+        losses = list_forgetful_losses(self._observations)
+        last_end = max((x.end for x in losses), default=-math.inf)
+        last_end += self._observations.unix_offset_seconds
+        return start < last_end and self._was_lost(region, start, min(end, last_end))
+
     def _fits(self, shift: Shift, replaced_id: str | None) -> bool:
         """A replacement reuses the old shift's power, except where the limit is exceeded."""
         others = [each for each in self._live_shifts.values() if each.id != replaced_id]
@@ -134,7 +149,10 @@ class ProbeModel:
             is_lost = self._was_lost(call.request.source, refusal.sent, call.received)
             yield "_forgotten_refusals" if is_unstored or is_lost else "refusal_changed"
             if shift.status != "rejected":
-                if call.kind == "lookup" and shift.status != "refused":
+                may_be_new = call.kind != "lookup" and self._may_decide_again(
+                    call.request.source, refusal.sent, call.received
+                )
+                if not (may_be_new or shift.status == "refused"):
                     yield "refusal_booked"
                 yield from self._check_decision(call)
 
@@ -223,7 +241,9 @@ class ProbeModel:
         is_new = earlier is None
         if earlier is not None and (earlier.status == "refused") != is_refused:
             is_new = not is_refused
-            is_lost = is_new and self._was_lost(self._probe.region, earlier.sent, change.received)
+            is_lost = is_new and self._may_decide_again(
+                self._probe.region, earlier.sent, change.received
+            )
             yield "_forgotten_refused_changes" if is_lost else "repeated_change_differs"
         victims: set[str] = set()
         if is_new:

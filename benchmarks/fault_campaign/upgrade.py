@@ -13,6 +13,7 @@ from cerise.bench.faults.run import LocalRun
 from cerise.bench.load.record import STORED_DTYPE, Record, get_row_bytes
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.rolling_restart import restart_nodes
+from cerise.config.version_rules import protects_outcomes
 
 
 def select_releases(cluster: LocalCluster, checkout: Path, names: list[str]) -> None:
@@ -58,12 +59,14 @@ def activate_release(run: LocalRun, checkout: Path, seed: int) -> None:
     observations = run.session.observations
     observations.active_version = run.cluster.alliance.active_version
     observations.details["activation_time"] = time.monotonic()
+    if not protects_outcomes(version):
+        observations.details["protection_time"] = time.monotonic()
 
 
 def drop_unprotected_exports(record: Record) -> None:
-    """Before the activation, no other region stores a cancellation that found no shift."""
+    """Before cluster version 6, no other region stores a cancellation that found no shift."""
     observations = record.observations
-    is_early = record.responses["time"] < observations.details.get("activation_time", 0)
+    is_early = record.responses["time"] < observations.details.get("protection_time", 0)
     for index, data in enumerate(observations.exports):
         rows = np.frombuffer(data, STORED_DTYPE)
         is_kept = (rows["power_kw"] > 0) | ~np.isin(

@@ -50,16 +50,24 @@ def _name_change(
         if first.sent < loss.end and loss.start < second.received
     }
     is_released = first.kind in ("cancel", "acknowledge")
-    if index.is_from_replaced_group(second):
+    is_denial = second.shift.status == "refused" or second.shift.reason == "not_found"
+    if index.is_from_replaced_group(second) and not (is_denial and status in BOOKED_STATUSES):
         return "_stale_answer"
+    if reason == "expired" and is_denial:
+        return "_unrecorded_refusal"
     if first.sent < index.record.activated and source in lost_regions and not first.shift.route:
         return "_lost_answer_of_version_5"
     # A peer stores a timeout.
     is_stored = reason == "timeout" and source in lost_regions
     may_be_lost = source in lost_regions or index.is_from_replaced_group(first)
-    if status == "refused" and may_be_lost and not is_stored:
+    if status == "refused" and may_be_lost and not is_stored and is_denial:
         return "_lost_refusal"
-    if status == "revoked" and reason == "curtailed" and not is_released:
+    if (
+        status == "revoked"
+        and reason == "curtailed"
+        and not is_released
+        and second.kind != "acknowledge"
+    ):
         return "_lost_revocation" if index.is_lost_later(source, first.sent) else "revocation_lost"
     return f"{status}_became_{second.shift.status}"
 
@@ -84,8 +92,12 @@ def _check_answers(index: RecordIndex, history: ShiftHistory) -> Violations:
                 name = _name_change(index, history, first, second)
                 changes.setdefault(name, f"{_describe(first)} {_describe(second)}")
     yield from changes.items()
+    # The acknowledgement of a lost curtailment restores it as `region_recovered`.
+    was_curtailed = any(each.shift.reason == "curtailed" for each in answers)
     for each in answers:
-        is_unexpected = each.shift.reason in ("region_recovered", "line_unconfirmed")
+        is_unexpected = each.shift.reason == "line_unconfirmed" or (
+            each.shift.reason == "region_recovered" and not was_curtailed
+        )
         if is_unexpected and not index.is_in_overlap(history.exchanges[0].sent, each.received):
             yield each.shift.reason, _describe(each)
         if each.shift.status == "forgotten":
@@ -103,9 +115,7 @@ def _check_row(index: RecordIndex, history: ShiftHistory) -> Violations:
     if all(each.shift.status == "rejected" for each in attempts):
         yield "rejection_had_effect", row
     if refusals := [each for each in exchanges if each.shift.status == "refused"]:
-        # Only another attempt can decide a lost refusal again.
-        is_repeated = len(attempts) > 1 and all(map(index.is_from_replaced_group, refusals))
-        yield "_lost_refusal" if is_repeated else "refusal_settled", _describe(refusals[0])
+        yield "refusal_settled", _describe(refusals[0])
     if row.status != exchanges[-1].shift.status and exchanges[-1].kind == "lookup":
         yield "final_status", f"{row.status} {_describe(exchanges[-1])}"
     if not (request.min_power_kw or request.power_kw) <= row.power_kw <= request.power_kw or not (

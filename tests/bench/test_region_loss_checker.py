@@ -95,8 +95,36 @@ def test_source_may_forget_a_refusal_of_its_own(fields, fault, is_excused):
     assert check_loss(create_forgotten_refusal(**fields), fault) == expected
 
 
-def test_forgotten_refusal_is_decided_again_if_its_site_repeats_it():
-    assert check_loss(create_record(create_refusal(), create_request(AFTER_MS, **RETRY))) == {}
+@pytest.mark.parametrize(("direction", "max_delay"), [(NORTH_TO_CENTRAL, 0), (CENTRAL_TO_SOUTH, 1)])
+def test_forgotten_refusal_is_decided_again_only_before_version_7(direction, max_delay):
+    record = create_record(
+        create_refusal(direction=direction, max_delay=max_delay),
+        create_request(AFTER_MS, max_delay=max_delay, **RETRY),
+    )
+    assert check_loss(record) == {}
+    assert "one_decision" in check_loss(record, active_version=7)
+
+    record.observations.details["activation_time"] = 15
+    assert check_loss(record, active_version=7) == {}
+
+
+def test_lost_revocation_is_missing_at_its_acknowledgement_only_before_version_7():
+    record = create_record(
+        create_request(0),
+        create_request(START_MS, Status.REVOKED, reason=Reason.CURTAILED, **LOOKUP),
+        create_request(AFTER_MS, **ACKNOWLEDGE),
+    )
+    store_last_responses(record, 1)
+
+    assert check_loss(record) == {}
+    assert check_loss(record, active_version=7) == {"stale_answer": 1}
+
+
+def test_isolated_region_rejects_only_from_version_7():
+    record = create_record(create_request(0, Status.REJECTED, reason=Reason.REGION_UNREACHABLE))
+
+    assert check_loss(record) == {"answer_status": 1}
+    assert check_loss(record, active_version=7) == {}
 
 
 @pytest.mark.parametrize(

@@ -99,6 +99,29 @@ def test_isolated_source_answers_unknown_only_where_a_peer_must_store_the_outcom
     assert sorted(list_failed_checks(create_isolated_source(exchange))) == expected_checks
 
 
+@pytest.mark.parametrize(
+    ("active_version", "latency_ms", "reason", "source", "is_excused"),
+    [
+        (7, 1, Reason.REGION_UNREACHABLE, 0, True),
+        (6, 1, Reason.REGION_UNREACHABLE, 0, False),
+        (7, 210, Reason.REGION_UNREACHABLE, 0, False),
+        (7, 1, Reason.NO_LEADER, 0, False),
+        (7, 1, Reason.REGION_UNREACHABLE, 1, False),
+    ],
+)
+def test_only_the_isolated_source_may_reject_instead_of_refusing(
+    active_version, latency_ms, reason, source, is_excused
+):
+    record = create_isolated_source(
+        histories.create_request(
+            10_300, Status.REJECTED, latency_ms=latency_ms, reason=reason, source=source
+        )
+    )
+    record.observations.active_version = active_version
+
+    assert list_failed_checks(record) == ([] if is_excused else ["no_refusal_in_time"])
+
+
 def test_isolated_source_of_version_5_must_refuse_its_holds_in_time():
     record = create_isolated_source(histories.create_request(10_100, Status.UNKNOWN))
     record.observations.active_version = 5

@@ -16,7 +16,11 @@ from cerise.bench.load.record import (
     select_rows,
 )
 from cerise.config.topology import FULL_WEIGHT
-from cerise.config.version_rules import protects_outcomes, takes_epochs_from_manifest
+from cerise.config.version_rules import (
+    applies_version_7_rules,
+    protects_outcomes,
+    takes_epochs_from_manifest,
+)
 from cerise.protocol.codes import Kind, Reason, Status
 
 ENDED_STATUSES = (Status.CANCELLING, Status.REVOKED, Status.CANCELLED)
@@ -56,6 +60,11 @@ class ShiftHistory:
         self.recoveries = [x for x in self.observations.faults if x.kind in REGION_LOSS_KINDS]
         # Any other recovery may lose only what no peer could store.
         self.lossy_recoveries = [each for each in self.recoveries if self._is_lossy(each)]
+        activation_time = self.observations.details.get("activation_time", 0)
+        # Whether every recovery keeps refused IDs refused, and restores acknowledged revocations.
+        self.keeps_final_answers = applies_version_7_rules(
+            self.observations.active_version
+        ) and all(each.start >= activation_time for each in self.recoveries)
         # These can start from an empty log.
         is_in_manifest = takes_epochs_from_manifest(self.observations.active_version)
         self._manifest_recoveries = self.recoveries if is_in_manifest else []
@@ -82,12 +91,12 @@ class ShiftHistory:
         is_expired = (self._statuses == Status.REFUSED) & (responses["reason"] == Reason.EXPIRED)
         self.was_expired = np.isfinite(self._get_first_times(responses, is_expired))
         self._statuses[is_expired] = 0
-        # The same holds for a lost refusal, unless its site sent the request again.
+        # The same holds for a lost refusal. A recovery before version 7 decides a repetition again.
         copy_counts = np.bincount(
             requests["number"][is_reservation], requests["copy_count"][is_reservation], self.size
         )
         was_refused = np.isfinite(self._get_first_times(responses, is_lost_refusal))
-        self.was_expired |= was_refused & (copy_counts <= 1)
+        self.was_expired |= was_refused & ((copy_counts <= 1) | self.keeps_final_answers)
         self.reserve_time, self.cancel_time, self.acknowledge_time = (
             self._get_first_times(requests, requests["kind"] == kind)
             for kind in (Kind.RESERVE, Kind.CANCEL, Kind.ACKNOWLEDGE_REVOCATION)

@@ -16,7 +16,7 @@ from cerise.bench.checker.history import (
 )
 from cerise.bench.checker.violations import Violation, report_shifts
 from cerise.bench.load.record import NO_GATEWAY, ROUTE_PADDING, Origin, Rows, select_rows
-from cerise.config.version_rules import confirms_cold_start
+from cerise.config.version_rules import applies_version_7_rules, confirms_cold_start
 from cerise.protocol.codes import InvalidField, Kind, Reason, Status
 
 _TEMPORARY_REASONS = (
@@ -50,6 +50,9 @@ def check_responses(history: ShiftHistory) -> Iterator[Violation]:
         (responses["status"] == Status.REJECTED)
         & (is_invalid | is_any(responses["reason"], *_TEMPORARY_REASONS))
     )
+    if applies_version_7_rules(history.observations.active_version):
+        # Like that refusal, it needs a fault (`Timeline.check_response_times`).
+        is_expected |= responses["reason"] == Reason.REGION_UNREACHABLE
     for fault in history.recoveries:
         is_expected |= (
             (responses["reason"] == Reason.REBUILDING)
@@ -169,10 +172,14 @@ def check_decisions(history: ShiftHistory) -> Iterator[Violation]:
     # A source that has lost a cancellation asks the other regions to release the shift again.
     final_times = history.get_response_times(Status.CANCELLED, is_included=~history.may_be_lost)
     is_stale |= (status == Status.CANCELLING) & (final_times[numbers] < sent_time)
+    kinds = history.record.requests["kind"].take(responses["request"], mode="clip")
+    if history.keeps_final_answers:
+        is_acknowledgement = (kinds == Kind.ACKNOWLEDGE_REVOCATION) & (
+            end_time[numbers] < sent_time
+        )
+        is_stale |= is_acknowledgement & (status == Status.ACCEPTED)
     yield from report_shifts("stale_answer", numbers[is_stale])
-    is_cancellation = (
-        history.record.requests["kind"].take(responses["request"], mode="clip") == Kind.CANCEL
-    )
+    is_cancellation = kinds == Kind.CANCEL
     is_ignored = (
         is_cancellation & (status == Status.ACCEPTED) & (responses["reason"] != Reason.EXPIRED)
     )

@@ -9,7 +9,7 @@ from cerise.bench.checker.history import ShiftHistory, is_any
 from cerise.bench.checker.statistics import Outcomes, compute_percentile_ms
 from cerise.bench.checker.violations import Violation, report_shifts
 from cerise.bench.load.record import Fault, Rows, select_rows
-from cerise.config.version_rules import protects_outcomes
+from cerise.config.version_rules import applies_version_7_rules, protects_outcomes
 from cerise.protocol.codes import Reason, Status
 
 # The gateway's deadline starts when it reads a request. This covers the way there and back.
@@ -184,6 +184,8 @@ class Timeline(Outcomes):
         if protects_outcomes(self.history.observations.active_version):
             is_late &= ~self._find_holds_in_flight(fault)[period]
             yield from self._check_protection(fault)
+        if applies_version_7_rules(self.history.observations.active_version):
+            is_late &= ~self._find_timely_rejections(fault)[period]
         yield from report_shifts("no_refusal_in_time", self.number[period][is_late])
         before_ms, during_ms = self._compare_bystanders(fault)[0]
         if before_ms and during_ms and during_ms > _MAX_SLOWDOWN * before_ms:
@@ -199,6 +201,13 @@ class Timeline(Outcomes):
         is_unknown &= self.first_latency <= self.deadline_seconds + _TRANSIT_SECONDS
         is_isolated = np.isin(self.source, fault.regions)
         return np.asarray(is_isolated & is_in_flight & (is_unknown | self.is_library))
+
+    def _find_timely_rejections(self, fault: Fault) -> Rows:
+        """Return which requests a source that reaches no region has rejected in time."""
+        has_two_regions = len(self.history.observations.topology.regions) == 2
+        is_isolated = np.isin(self.source, fault.regions) | has_two_regions
+        is_rejected = (self.status == Status.REJECTED) & self._is_unreachable
+        return np.asarray(is_isolated & is_rejected & (self.latency <= self.deadline_seconds))
 
     def _check_protection(self, fault: Fault) -> Iterator[Violation]:
         """An isolated source reports no new timeout or cancellation, since it could lose them."""
