@@ -77,3 +77,4 @@ The test is `tests/reservations/test_derived_decisions.py::test_shift_that_every
 A review found an exception, in the simulator. If one of the two is not recovered but rolled back to a copy, and no third region has a later message from it, it looks like
 a region that lost power. The other's recovery is then exact, and every line reopens. Letting a restarted region report only after a confirmation without the recovered
 one was considered. With three regions, every recovery after a common power loss would then need `cerise node resume` in both others. The manual says to recover both.
+That cost was [accepted later](bugs/recovery/rollback-beside-loss-overloads-line.md).

@@ -49,6 +49,8 @@ No single loss overloaded a line, or lost an acceptance, an answered release or 
 | Cancellations that overtook their requests under version 5 were forgotten in a loss after activation | Activation does not protect earlier tombstones | As documented |
 
 ### The replaced group's refusal
+Fixed in cluster version 7: see [final answers across a recovery](final-answers.md).
+
 The old group has the same inputs as a region that is only cut off, and receives a new ID. That region must refuse in time, so the old group does too. Answering `unknown` whenever no peer
 responds (only considered) would narrow the case, at the cost of every refusal of an isolated region, and with two regions of every refusal in a partition.
 

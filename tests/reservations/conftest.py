@@ -3,7 +3,7 @@
 import pytest
 
 
-@pytest.fixture(params=[5, 6], ids=["version_5", "version_6"])
+@pytest.fixture(params=[5, 6, 7], ids="version_{}".format)
 def cluster_version(request, monkeypatch):
     """Have scripted regions write, and recover under, each cluster version that nodes run."""
     monkeypatch.setattr("tests.reservations.scripted.FORMAT_VERSION", request.param)

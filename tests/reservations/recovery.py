@@ -46,6 +46,9 @@ def resend_records(grid, excluded=()):
     for region in grid.regions:
         region.run_bulk_work()
     grid.exchange_messages(excluded)
+    # A rebuilt region admits no earlier ID.
+    floors_ms = (region.machine.get_register("admission_floor_ms") for region in grid.regions)
+    grid.time_ms = max(grid.time_ms, *floors_ms)
 
 
 def confirm_direction(region, direction):

@@ -322,12 +322,13 @@ def test_revocation_of_a_shift_in_doubt_follows_its_acceptance(is_commit_deliver
     central.commit(changes=[create_change(SetLimit, limit_kw=0, curtail=True)])
     resend_records(grid, excluded=[south])
     assert north.revocations == []
+    ended_ms = grid.time_ms
     resend_records(grid)
 
     assert get_outcome(north, request) == (Status.REVOKED, Reason.CURTAILED)
     assert north.revocations[-1]["limiting_direction"] == CENTRAL_TO_SOUTH
     for region in grid.regions:
-        assert get_export_row(region, request)[3:5] == (decided_ms, grid.time_ms)
+        assert get_export_row(region, request)[3:5] == (decided_ms, ended_ms)
 
 
 @pytest.mark.parametrize("was_halted", [False, True])

@@ -279,17 +279,18 @@ def test_region_that_voted_no_stores_the_cancellation_that_it_protects():
     assert grid.decide(north, request)["status"] == Status.CANCELLED
 
 
-def test_acknowledgement_after_a_recovery_revokes_no_accepted_shift():
+def test_acknowledgement_revokes_no_shift_that_was_accepted_after_the_recovery():
     grid = ScriptedGrid()
     north, central, _ = grid.regions
-    request = grid.book_shift(north, central, 1000)
     force_recovery(north, north.take_snapshot())
     finish_rebuild(grid)
+    request = grid.book_shift(north, central, 1000)
 
     assert north.submit(request, Kind.ACKNOWLEDGE_REVOCATION)["status"] == Status.ACCEPTED
 
 
-def test_revocation_that_reached_only_its_site_is_booked_until_the_site_cancels():
+@pytest.mark.parametrize("cluster_version", [6, 7], indirect=True)
+def test_revocation_that_reached_only_its_site_ends_with_its_acknowledgement(cluster_version):
     grid = ScriptedGrid()
     north, central, south = grid.regions
     request = grid.book_shift(north, south, 300_000)
@@ -298,8 +299,13 @@ def test_revocation_that_reached_only_its_site_is_booked_until_the_site_cancels(
     force_recovery(north, backup)
     finish_rebuild(grid)
 
-    assert get_answer(north, request, Kind.ACKNOWLEDGE_REVOCATION) == (Status.ACCEPTED, 0)
-    assert grid.decide(north, request, Kind.CANCEL)["status"] == Status.CANCELLED
+    if cluster_version == 6:
+        assert get_answer(north, request, Kind.ACKNOWLEDGE_REVOCATION) == (Status.ACCEPTED, 0)
+        assert grid.decide(north, request, Kind.CANCEL)["status"] == Status.CANCELLED
+    else:
+        assert get_answer(north, request, Kind.ACKNOWLEDGE_REVOCATION) is None
+        grid.exchange_messages()
+        assert get_answer(north, request) == (Status.REVOKED, Reason.REGION_RECOVERED)
     assert north.get_reserved_kw(NORTH_TO_CENTRAL) == central.get_reserved_kw(CENTRAL_TO_SOUTH) == 0
 
 

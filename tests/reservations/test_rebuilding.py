@@ -85,6 +85,7 @@ def test_lines_stay_closed_until_every_peer_has_resent(grid):
     )
     resend_records(grid)
     confirm_direction(central, CENTRAL_TO_SOUTH)
+    request = grid.create_request(SOUTH, 1000)
     assert central.submit(request)[["status", "reason"]].item() == (Status.REFUSED, Reason.CAPACITY)
 
 

@@ -106,7 +106,7 @@ def test_second_decision_outranks_a_reported_refusal(
     resend_records(grid)
 
     # A hold that replaces a reported refusal shows two attempts, so nothing is derived from it.
-    is_accepted = is_commit_delivered or (cluster_version == 6 and late_index == SOUTH)
+    is_accepted = is_commit_delivered or (cluster_version >= 6 and late_index == SOUTH)
     assert north.get_status(request) == (Status.ACCEPTED if is_accepted else Status.REVOKED)
     assert north.get_reserved_kw(NORTH_TO_CENTRAL) == 300_000
     check_totals(north.machine)

@@ -111,7 +111,7 @@ def test_cancelled_shift_is_cancelled_when_the_rebuild_ends(cluster_version):
     for participant in (central, south):
         participant.run_bulk_work()
         participant.send_to(north)
-    for participant in (central, south) if cluster_version == 6 else ():
+    for participant in (central, south) if cluster_version >= 6 else ():
         north.send_to(participant)
         participant.send_to(north)
 
@@ -152,12 +152,12 @@ def test_shifts_of_a_region_added_after_the_backup_are_restored(
 
     force_recovery(north, backup)
     resend_records(grid, excluded=[east])
-    assert is_rebuilding(north) == (is_known_to_peers or cluster_version == 6)
+    assert is_rebuilding(north) == (is_known_to_peers or cluster_version >= 6)
     configure_regions(grid, [north, central, south])
     resend_records(grid)
 
     assert not is_rebuilding(north)
-    is_accepted = is_commit_delivered or cluster_version == 6
+    is_accepted = is_commit_delivered or cluster_version >= 6
     assert north.get_status(request) == (Status.ACCEPTED if is_accepted else Status.REVOKED)
     assert north.get_reserved_kw(NORTH_TO_EAST) == 300_000
     assert read_export(north.machine) == read_export(east.machine) != {}

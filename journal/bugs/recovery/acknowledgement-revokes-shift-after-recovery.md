@@ -6,4 +6,4 @@ KR11, `operations/known_rollback_and_recovery --disown`, reproduced by an indepe
 - **What the region does.** It takes the site's word that the load has stopped, and responds `revoked` with `region_recovered`.
 - **Test.** `tests/reservations/test_known_recovery_issues.py::test_acknowledgement_after_a_recovery_revokes_no_accepted_shift`, an expected failure.
 
-Superseded by [protected outcomes](../../protected-outcomes.md) under cluster version 6, where an acknowledgement never revokes.
+Superseded by [protected outcomes](../../protected-outcomes.md) under cluster version 6, where an acknowledgement never revokes. That [billed stopped loads](recovery-undoes-revocation.md), so version 7 has this rule again.

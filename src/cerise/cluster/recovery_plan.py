@@ -100,7 +100,9 @@ def _choose_copy(
     if _has_working_leader(alliance, region_index, statuses):
         return RecoveryPlan("none")
     leader = find_leader(alliance, region_index, statuses)
-    is_rolled_back = leader is not None and statuses[leader]["rejection_cause"] == "rolled_back"
+    # An administrator recovers a region in its cold start only if its disks are old copies.
+    cause = "" if leader is None else statuses[leader]["rejection_cause"]
+    is_rolled_back = cause in ("rolled_back", "cold_start")
     standby_plan = RecoveryPlan("recover")
     if standby is not None and standby.key_fingerprint and not discard_log:
         is_chosen = source_name == standby.name

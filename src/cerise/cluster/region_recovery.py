@@ -6,7 +6,7 @@ have it, so the command can be interrupted at any point.
 
 import contextlib
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -163,6 +163,8 @@ def wait_until_serving(
                 "the standby has restarted since its promotion; repeat the command"
             )
         obstacle = _describe_obstacle(alliance, region_index, statuses, leader)
+        if leader is not None and (names := statuses[leader]["awaited_regions"]):
+            obstacle = "; ".join([str(obstacle), *_list_cold_start_actions(access, names)])
         if obstacle is None and leader is not None:
             try:
                 shifts = access.call_replica(leader, ListAcceptedShifts(), list[AcceptedShift])
@@ -181,6 +183,22 @@ def wait_until_serving(
         elif time.monotonic() >= report_time:
             report_progress(f"Waiting for {obstacle}.")
         time.sleep(_POLL_SECONDS)
+
+
+def _list_cold_start_actions(access: ReplicaAccess, region_names: Sequence[str]) -> list[str]:
+    """Return the actions of those regions that resend nothing until an administrator acts."""
+    alliance = access.alliance
+    statuses = access.fetch_statuses(
+        node
+        for index, region in enumerate(alliance.topology.regions)
+        if region.name in region_names
+        for node in alliance.list_possible_leaders(index)
+    )
+    return [
+        f"{node.name}: {status['action']}"
+        for node, status in statuses.items()
+        if status.get("rejection_cause") == "cold_start" and status["needs_recovery"]
+    ]
 
 
 def _has_standby_restarted(
@@ -216,7 +234,7 @@ def _describe_obstacle(
         actions = {status["action"] for status in statuses.values() if status.get("action")}
         return "; ".join(["a leader", *sorted(actions)])
     status = statuses[leader]
-    if status["awaited_regions"]:
+    if status["awaited_regions"] and status["rejection_cause"] != "cold_start":
         return f"the records of {', '.join(status['awaited_regions'])}"
     if not status["ready"] or status["rejection_cause"] not in ("", "overloaded"):
         return f"{leader.name}: {status.get('action') or status['rejection_cause'] or 'not ready'}"

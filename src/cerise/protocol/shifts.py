@@ -104,8 +104,8 @@ _REASON_DETAILS = {
     Reason.REGION_UNREACHABLE: "a region on every route is unreachable; try later with a new id",
     Reason.TIMEOUT: "a region on the route did not vote in time; try again with a new id",
     Reason.EXPIRED: (
-        "the id's timestamp is too old, or the start has passed in a transit region; check the "
-        "clock and use a new id"
+        "the id's timestamp is too old or precedes a recovery of the region, or the start has "
+        "passed in a transit region; check the clock and use a new id"
     ),
     Reason.REPLACEMENT_PENDING: (
         "the shift to replace is undecided, or part of another replacement; acknowledge the shift "

@@ -24,6 +24,10 @@ _DECISIONS = {Status.ACCEPTED, Status.REFUSED}
 _TERMINATIONS = {Status.CANCELLING, Status.CANCELLED, Status.REVOKED}
 
 
+def _is_expired(response):
+    return response["reason"] == Reason.EXPIRED and response["route"][0] == NO_DIRECTION
+
+
 @dataclass
 class SiteShift:
     source: int
@@ -36,6 +40,7 @@ class SiteShift:
     response_time_ms: int = 0
     # From the last answer to an outstanding request. Any other answer may be an old, delayed one.
     last_status: Status | None = None
+    last_reason: Reason | None = None
     route: tuple = ()
     # The accepted (power_kw, start_interval, destination).
     grant: tuple = ()
@@ -162,7 +167,10 @@ class History:
                 assert shift.last_status in (Status.ACCEPTED, Status.REVOKED), (
                     "an accepted shift is lost"
                 )
-            if shift.statuses & (_TERMINATIONS | {Status.REFUSED}):
+            if shift.statuses == {Status.REFUSED} and _is_expired(shift.first_response):
+                # That refusal has no record, so a lookup finds nothing.
+                assert shift.last_status == Status.REJECTED, "an expired ID has a record"
+            elif shift.statuses & (_TERMINATIONS | {Status.REFUSED}):
                 assert shift.last_status in shift.statuses - {Status.ACCEPTED}, (
                     "an ended shift is booked"
                 )
@@ -285,7 +293,7 @@ class Gateway:
         )
         if shift.statuses & _TERMINATIONS and int(response["tag"]) in self._tags_after_termination:
             assert status != Status.ACCEPTED, "accepted after its termination"
-        shift.last_status = status
+        shift.last_status, shift.last_reason = status, Reason(response["reason"])
         is_retryable = response["reason"] in (
             Reason.OVERLOADED,
             Reason.REBUILDING,

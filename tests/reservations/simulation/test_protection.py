@@ -91,10 +91,11 @@ def test_isolated_source_answers_no_timeout_until_any_region_is_reachable(change
         grid.groups[NORTH].get_leader().restart()
         grid.simulation.run_for(1)
     later = grid.request_shift(NORTH, CENTRAL, 1)
-    grid.simulation.run_for(0.2)
+    grid.simulation.run_for(0.01)
+    assert later.last_status is not None
+    grid.simulation.run_for(0.19)
     assert (in_flight.statuses, get_held_kw(grid)) == (set(), 300_000)
-    assert get_outcome(later) == (Status.REFUSED, Reason.REGION_UNREACHABLE)
-    assert later.answer_seconds < 0.01
+    assert (later.last_status, later.last_reason) == (Status.REJECTED, Reason.REGION_UNREACHABLE)
 
     grid.simulation.network.heal()
     isolate_region(grid, CENTRAL)
@@ -135,7 +136,7 @@ def test_isolated_source_bounds_its_unprotected_releases(monkeypatch):
     grid.simulation.run_for(0.05)
 
     assert (get_held_kw(grid), shifts[-1].last_status) == (2, Status.REJECTED)
-    assert get_outcome(later) == (Status.REFUSED, Reason.REGION_UNREACHABLE)
+    assert (later.last_status, later.last_reason) == (Status.REJECTED, Reason.REGION_UNREACHABLE)
     grid.simulation.network.heal()
     grid.check_final_state()
     assert {shift.last_status for shift in shifts} == {Status.CANCELLED}

@@ -3,7 +3,7 @@
 import pytest
 
 from cerise.errors import UnavailableError
-from cerise.protocol.codes import Status
+from cerise.protocol.codes import Reason, Status
 from cerise.protocol.control import ListLines, ReadTotals, ScanShifts, SetLimit
 from cerise.protocol.replica_wire import FrameKind
 from cerise.reservations.node.control_service import handle_call
@@ -87,12 +87,19 @@ def check_lost_limit_is_not_exceeded(grid):
     # The lost log may have admitted this ID, but none beyond its admission window.
     assert shift.last_status == Status.REJECTED
     assert shift.statuses <= {Status.REJECTED}
-    assert request_shift_with_id_ahead(grid, 59_500).statuses == {Status.REFUSED}
+    later = request_shift_with_id_ahead(grid, 59_500)
+    status = Status.REJECTED if grid.alliance.active_version >= 7 else Status.REFUSED
+    assert (later.last_status, later.last_reason) == (status, Reason.REGION_UNREACHABLE)
 
     survivor = grid.groups[NORTH].get_leader()
     grid.force_recovery(NORTH, survivor, survivor.copy_disk())
+    grid.simulation.run_for(1)
+    south = grid.groups[SOUTH].get_leader()
+    if south.application.machine.recovery.unverifiable_mask:
+        # It has restarted, and north can no longer confirm its log.
+        south.call_later(0, south.application.leader.cold_start.confirm_log)
     grid.control_room.confirm_lines(NORTH)
-    grid.simulation.run_for(5)
+    grid.simulation.run_for(4)
     shift = grid.request_shift(NORTH, SOUTH, 1)
     grid.simulation.run_for(1)
     assert shift.statuses == {Status.ACCEPTED}

@@ -5,6 +5,7 @@ from typing import Any
 import numpy as np
 
 from cerise.config.version_rules import (
+    applies_version_7_rules,
     checks_cancellation_time,
     keeps_forgotten_outcomes,
     protects_outcomes,
@@ -27,7 +28,8 @@ from cerise.protocol.records import REQUEST_DTYPE
 from cerise.reservations.capacity.choices import choose_grant, choose_route
 from cerise.reservations.capacity.ledger import set_status
 from cerise.reservations.legacy.unverified_terminations import has_unverified_termination
-from cerise.reservations.table.index import insert_row, load_row
+from cerise.reservations.recovery.leases import NO_LEASE_BIT
+from cerise.reservations.table.index import clear_row, insert_row, load_row
 from cerise.reservations.table.layout import State
 from cerise.reservations.table.memory import Record
 from cerise.reservations.table.packing import Bytes
@@ -146,7 +148,8 @@ def _find_format_validation_error(state: State, request: Record) -> int:
 
 @compile_subroutine
 def _may_have_lost_revocation(state: State, shift: Record) -> bool:
-    if protects_outcomes(state.registers[0].entry_version):
+    version = state.registers[0].entry_version
+    if protects_outcomes(version) and not applies_version_7_rules(version):
         return False
     losses = state.registers[0].losses
     for index in range(len(losses)):
@@ -261,15 +264,55 @@ def _replace_waiter(state: State, request: Record, shift: Record, had_waiter: bo
 
 
 @compile_subroutine
+def _has_lease(state: State) -> Any:
+    return state.registers[0].unreachable_mask & NO_LEASE_BIT == 0
+
+
+@compile_cold_subroutine
+def _respond_without_lease(state: State, request: Record) -> None:
+    """Reject `request` if the region is isolated. Otherwise have its gateway repeat it."""
+    registers, outputs = state.registers[0], state.outputs
+    region_mask = (1 << len(state.outboxes.epochs)) - 1
+    if region_mask & ~(registers.unreachable_mask | 1 << registers.region) == 0:
+        _reject_request(state, request, Reason.REGION_UNREACHABLE.value)
+    elif request.gateway_index < len(outputs.responses):
+        respond_without_shift(
+            state, request, Status.PENDING.value, Reason.NONE.value, InvalidField.NONE.value
+        )
+        last_index = outputs.response_counts[request.gateway_index] - 1
+        outputs.responses[request.gateway_index, last_index].flags |= REPEAT_FLAG
+
+
+@compile_subroutine
+def _respond_to_unseen_id(
+    state: State, request: Record, status: int, reason: int, validation_error: int
+) -> None:
+    """Give an answer that is wrong if a group that has replaced this one knows the ID."""
+    if _has_lease(state):
+        respond_without_shift(state, request, status, reason, validation_error)
+    else:
+        _respond_without_lease(state, request)
+
+
+@compile_subroutine
+def _reject_new_shift(state: State, request: Record, validation_error: int) -> None:
+    status, reason = Status.REJECTED.value, Reason.INVALID.value
+    _respond_to_unseen_id(state, request, status, reason, validation_error)
+
+
+@compile_subroutine
 def _apply_to_unseen_id(state: State, request: Record) -> None:
     registers = state.registers[0]
     id_time_ms = get_id_time_ms(request)
     is_late = id_time_ms < registers.admission_floor_ms
     status, reason = Status.REJECTED.value, Reason.NONE.value
-    if registers.rebuilding_mask != 0:
+    awaits_old_lease = registers.log_time_ms < registers.admission_floor_ms
+    awaits_old_lease &= applies_version_7_rules(registers.entry_version)
+    if registers.rebuilding_mask != 0 or awaits_old_lease:
         # The ID may have been decided in the part of the log that was lost.
-        reason = Reason.REBUILDING.value
-    elif id_time_ms < registers.refusal_floor_ms:
+        _reject_request(state, request, Reason.REBUILDING.value)
+        return
+    if id_time_ms < registers.refusal_floor_ms:
         status = Status.FORGOTTEN.value
     elif request.kind == Kind.RESERVE and is_late:
         status, reason = Status.REFUSED.value, Reason.EXPIRED.value
@@ -283,7 +326,7 @@ def _apply_to_unseen_id(state: State, request: Record) -> None:
     else:
         _decide_new_shift(state, request)
         return
-    respond_without_shift(state, request, status, reason, InvalidField.NONE.value)
+    _respond_to_unseen_id(state, request, status, reason, InvalidField.NONE.value)
 
 
 @compile_subroutine
@@ -304,14 +347,14 @@ def _decide_new_shift(state: State, request: Record) -> None:
     """Hold the first line of a route and send the prepares, or refuse."""
     registers = state.registers[0]
     if request.start_interval < registers.current_interval:
-        _reject_invalid(state, request, InvalidField.PAST_WINDOW.value)
+        _reject_new_shift(state, request, InvalidField.PAST_WINDOW.value)
         return
     latest_end = get_end_interval(request) + request.max_delay_intervals
     if latest_end > registers.current_interval + 1 + HORIZON_INTERVAL_COUNT:
-        _reject_invalid(state, request, InvalidField.DISTANT_WINDOW.value)
+        _reject_new_shift(state, request, InvalidField.DISTANT_WINDOW.value)
         return
     if has_invalid_sink(state, request):
-        _reject_invalid(state, request, InvalidField.SINK.value)
+        _reject_new_shift(state, request, InvalidField.SINK.value)
         return
     replaced_index = load_replaced_shift(state, request, registers.region)
     validation_error = find_replacement_error(state, request, replaced_index)
@@ -319,7 +362,7 @@ def _decide_new_shift(state: State, request: Record) -> None:
         # The replaced shift counts as undecided, since an error would show its refusal.
         validation_error = InvalidField.NONE.value
     if is_replacement(request) and validation_error != InvalidField.NONE:
-        _reject_invalid(state, request, validation_error)
+        _reject_new_shift(state, request, validation_error)
         return
     if replaced_index >= 0 and is_inherited(state.table.rows[replaced_index]):
         # The site may know that the replaced shift is accepted, so it must not be refused as
@@ -338,7 +381,11 @@ def _decide_new_shift(state: State, request: Record) -> None:
     else:
         reason, flags = choose_route(state, shift, request.route_mask), 0
     if reason != Reason.NONE:
-        refuse_shift(state, shift, reason)
+        if _has_lease(state):
+            refuse_shift(state, shift, reason)
+        else:
+            clear_row(shift, request, registers.region)
+            _respond_without_lease(state, request)
         return
     set_status(state, shift, Status.PENDING.value, flags)
     record_hold_time(state, shift)

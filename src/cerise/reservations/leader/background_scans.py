@@ -203,6 +203,8 @@ class BackgroundScans:
     def _start_resend(self) -> bool:
         """Scan the next page for a peer that awaits this region's records, if one does."""
         machine = self._machine
+        if machine.recovery.unverifiable_mask:
+            return False
         resending_mask = machine.get_register("resending_mask")
         for peer in range(resending_mask.bit_length()):
             epochs = machine.streams.get_epochs(peer)

@@ -2,7 +2,8 @@
 
 Those disks may all be old copies. So the leader appends a marker to each stream. A peer that
 acknowledges it with the same running hash has received nothing that this log lacks. Every peer
-is needed, because a hold or a vote may have reached only one.
+is needed, because a hold or a vote may have reached only one. A peer that is being recovered
+confirms nothing (`Recovery.unverifiable_mask`).
 """
 
 from collections.abc import Callable
@@ -40,7 +41,7 @@ class ColdStart:
 
     def handle_tick(self, region_count: int) -> None:
         """Call while the log is unconfirmed, with the manifest's `region_count`."""
-        if self._is_probing or self._is_confirming:
+        if self._is_probing or self._is_confirming or self._machine.recovery.unverifiable_mask:
             return
         if self._probed_epochs != self._machine.streams.epochs:
             self._is_probing = True

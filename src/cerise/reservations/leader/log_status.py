@@ -59,6 +59,10 @@ class LogStatus:
         """Until its first batch, a recovered region's state does not show the recovery."""
         return self._machine.streams.get_own_epoch() < self._raft.epoch
 
+    def awaits_old_lease(self) -> bool:
+        """Return whether new IDs are rejected, because a replaced group may still answer them."""
+        return self.get_time_ms() < self._machine.get_register("admission_floor_ms")
+
     def detect_rollback(self) -> bool:
         """Return whether the region's log has lost entries, or else this leader is deposed."""
         return self._is_halted() or self._peers.detect_rollback()

@@ -54,7 +54,7 @@ def list_awaited_regions(replica: Replica) -> list[str]:
     if machine.streams.get_own_epoch() < replica.raft.epoch:
         awaited_mask = ~(1 << machine.region)
     elif leader is not None and leader.status.is_unconfirmed():
-        awaited_mask = leader.cold_start.get_awaited_mask()
+        awaited_mask = machine.recovery.unverifiable_mask or leader.cold_start.get_awaited_mask()
     else:
         awaited_mask = machine.recovery.awaited_mask
     regions = replica.alliance.topology.regions
@@ -64,6 +64,13 @@ def list_awaited_regions(replica: Replica) -> list[str]:
 def describe_cold_start(replica: Replica) -> str:
     """Return the action for a leader whose log is unconfirmed."""
     names = ", ".join(list_awaited_regions(replica)) or "every other region"
+    if replica.machine.recovery.unverifiable_mask:
+        command = format_recovery_command(replica.alliance, replica.machine.region)
+        return (
+            f"the region has restarted, and {names} cannot confirm its log after a recovery; if no "
+            "replica's disk was rolled back to a copy, run `cerise node resume NODE` on one of "
+            f"them, and otherwise `{command}`"
+        )
     return (
         f"the region has restarted, and waits for {names} to confirm its log; start or reconnect "
         "them or, if no replica's disk was rolled back to a copy, run `cerise node resume NODE`"
@@ -120,6 +127,8 @@ def _find_rejection_cause(replica: Replica) -> str:
         return "cold_start"
     if replica.leader is not None and replica.leader.is_overloaded():
         return "overloaded"
+    if replica.leader is not None and replica.leader.status.awaits_old_lease():
+        return "rebuilding"
     return "rebuilding" if replica.machine.get_register("rebuilding_mask") != 0 else ""
 
 

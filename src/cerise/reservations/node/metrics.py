@@ -57,6 +57,7 @@ def describe_replica(replica: Replica) -> dict[str, object]:
         "awaited_regions": list_awaited_regions(replica),
         # Whether a recovery may help although the group has a leader.
         "needs_recovery": bool(machine.streams.halted_regions or replica.host.files.corrupt_names)
+        or machine.recovery.unverifiable_mask != 0
         or replica.raft.get_clock_state() == "ahead",
         **fields,
     }

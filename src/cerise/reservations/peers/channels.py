@@ -7,6 +7,7 @@ from cerise.config.topology import MAX_REGION_COUNT
 from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.reservations.peers.inbox import is_current_stream
 from cerise.reservations.peers.layout import HEARTBEAT_SECONDS, Peers
+from cerise.reservations.recovery.leases import LEASE_SECONDS
 from cerise.reservations.statistics import PEER_STAGE, record_latency
 from cerise.reservations.table.deferral import get_applied_sequence
 from cerise.reservations.table.memory import Record
@@ -104,12 +105,30 @@ def get_reply_seconds(peers: Peers, peer: int) -> Any:
 
 
 @compile_subroutine
-def get_echoed_seconds(peers: Peers, peer: int) -> Any:
-    """Return the time of this leader that the peer's latest frame echoes, or NaN."""
+def _knows_this_leader(peers: Peers, peer: int) -> Any:
     header, control = peers.headers[peer], peers.control
     is_own = header.known_epoch == control.epoch and header.known_term == control.term
-    is_valid = header.has_echo and is_own and is_channel_frame(peers, peer, header)
+    return is_own and is_channel_frame(peers, peer, header)
+
+
+@compile_subroutine
+def get_echoed_seconds(peers: Peers, peer: int) -> Any:
+    """Return the time of this leader that the peer's latest frame echoes, or NaN."""
+    header = peers.headers[peer]
+    is_valid = header.has_echo and _knows_this_leader(peers, peer)
     return header.echoed_ms / 1000 if is_valid else math.nan
+
+
+@compile_subroutine
+def has_lease(peers: Peers, now: float) -> bool:
+    """Return whether a reachable peer has granted the lease of `recovery/leases.py`."""
+    reachable_mask = peers.control.channel_mask & ~peers.control.unreachable_mask
+    for peer in range(len(peers.state.outboxes.epochs)):
+        if reachable_mask >> peer & 1 and _knows_this_leader(peers, peer):
+            echoed_ms = peers.headers[peer].echoed_ms
+            if echoed_ms != 0 and now - echoed_ms / 1000 < LEASE_SECONDS:
+                return True
+    return False
 
 
 @compile_subroutine

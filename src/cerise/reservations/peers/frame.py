@@ -55,7 +55,8 @@ HEADER_DTYPE = np.dtype(
         # The end of the sender's committed messages, at its monotonic time `sent_ms`.
         ("next_sequence", "<i8"),
         ("sent_ms", "<i8"),
-        # The latest `sent_ms` from the leader of `known_epoch` and `known_term`.
+        # The latest `sent_ms` from the leader of `known_epoch` and `known_term`, or 0. From cluster
+        # version 7 it is also set without `has_echo`, for that leader's lease.
         ("echoed_ms", "<i8"),
     ]
 )

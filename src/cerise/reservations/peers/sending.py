@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.config.topology import MAX_REGION_COUNT
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.native.buffers import copy_bytes, view_bytes
 from cerise.native.frames import append_frame
@@ -80,8 +81,10 @@ def _start_frame(peers: Peers, peer: int, first_sequence: int, now: float) -> No
         or peers.control.is_cold_start
         or outboxes.halted_mask[0] >> registers.region & 1 != 0
     )
-    if peers.inboxes[peer].leader_slot != NO_SLOT and not may_lack_messages:
-        header.has_echo, header.echoed_ms = 1, latest.sent_ms
+    if peers.inboxes[peer].leader_slot != NO_SLOT:
+        header.has_echo = not may_lack_messages
+        if header.has_echo or applies_version_7_rules(registers.entry_version):
+            header.echoed_ms = latest.sent_ms
 
 
 @compile_cold_subroutine

@@ -2,4 +2,5 @@
 
 `phases.py` is the state machine, and describes it. `markers.py` ends each stream's resend,
 `rebuilding.py` sends and merges the records, and `decisions.py` decides the shifts that remain.
+`leases.py` keeps the answers that no peer stores from being contradicted.
 """

@@ -26,6 +26,7 @@ import numpy as np
 
 from cerise.config.version_rules import (
     answers_after_commit,
+    applies_version_7_rules,
     confirms_cold_start,
     detects_rollbacks,
     reports_before_finishing,
@@ -37,6 +38,7 @@ from cerise.protocol.records import Records, copy_prefixes
 from cerise.reservations.legacy.unverified_terminations import send_unverified_terminations
 from cerise.reservations.records import BOOKING_DTYPE
 from cerise.reservations.recovery.decisions import decide_shifts_in_doubt, sort_latest_holds_first
+from cerise.reservations.recovery.leases import ADMISSION_DELAY_MS
 from cerise.reservations.recovery.losses import close_loss, open_loss
 from cerise.reservations.recovery.markers import send_final_markers
 from cerise.reservations.recovery.rebuilding import put_holds_in_doubt
@@ -148,6 +150,17 @@ class Recovery:
         """The peers whose reports, or else whose end markers, the rebuild awaits."""
         rebuilding_mask = self._machine.get_register("rebuilding_mask")
         return rebuilding_mask & self._machine.get_register("unreported_mask") or rebuilding_mask
+
+    @property
+    def unverifiable_mask(self) -> int:
+        """In a cold start, the peers that have lost the records by which they would confirm it.
+
+        A resend would tell them that this log is complete, so only an administrator ends that cold
+        start. A peer that the region's own rebuild awaits is exempt: both then learn of an overlap.
+        """
+        get_register = self._machine.get_register
+        mask = get_register("resending_mask") & ~get_register("rebuilding_mask")
+        return mask if mask and self.phase == Phase.COLD_START else 0
 
     def begin_cold_start(self) -> None:
         """Apply an entry with `is_cold_start`. An empty log has no regions, so it is exempt."""
@@ -338,4 +351,8 @@ class Recovery:
             machine.registers["unverified_timestamp"] = 0
         # Shifts in doubt and the entry's requests need the floors that the peers have reported.
         machine.advance_time(time_ms)
+        if applies_version_7_rules(machine.entry_version):
+            machine.registers["admission_floor_ms"] = max(
+                machine.get_register("admission_floor_ms"), time_ms + ADMISSION_DELAY_MS
+            )
         self._finish_reports()

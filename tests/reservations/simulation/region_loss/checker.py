@@ -3,12 +3,16 @@
 Besides that record it knows only the faults and the no votes. A loss may undo:
 
 - an operation without an answer, and a line change that was not `applied`;
-- a refusal that no peer stores, which may be decided again if its site repeats the request;
-- a revocation that was neither acknowledged nor exported.
+- the record of a refusal that no peer stores, but that ID is never accepted;
+- a revocation that was not exported, until its site acknowledges it.
+
+Only an old copy that no peer has contradicted may decide a refused ID again, or lack a revocation
+at its acknowledgement.
 
 A rebuild may push the curtailment of a shift that its site had cancelled at a lost group.
 
-Reads of a group that is already lost may be outdated, but what they show must hold.
+Reads of a group that is already lost may be outdated, but what they show must hold, and
+they deny no shift that another group has accepted.
 """
 
 import itertools
@@ -25,6 +29,7 @@ from cerise.protocol.codes import (
     SINK_COUNTER,
     SITE_INDEX_BITS,
     TIMESTAMP_COUNTER_BITS,
+    Kind,
     Reason,
     Status,
 )
@@ -35,6 +40,7 @@ from tests.simulation.node import START_WALL_TIME_MS
 
 # The deadline, and one slow read of a sealed row.
 _MAX_LATENCY_SECONDS = 0.33
+_GRANTS = Status.ACCEPTED, Status.REVOKED
 
 
 class Row(NamedTuple):
@@ -106,18 +112,31 @@ class Checker:
             answers = [x for x in shift.answers if x.status != Status.REJECTED or _is_missing(x)]
             for earlier, later in itertools.combinations(answers, 2):
                 is_ordered = earlier.received_seconds <= later.sent_seconds
+                problem = self._find_second_decision(shift, earlier, later, is_ordered)
                 if is_ordered and not self._faults.is_lost(later.group, later.received_seconds):
-                    problem = self._compare_answers(shift, earlier, later)
-                    assert not problem, f"{problem}: shift {shift.id_low}, {earlier}, then {later}"
+                    problem = self._compare_answers(shift, earlier, later) or problem
+                assert not problem, f"{problem}: shift {shift.id_low}, {earlier}, then {later}"
             for answer in answers:
                 problem = self._find_unfounded_answer(shift, answer)
                 assert not problem, f"{problem}: shift {shift.id_low}, {answer}"
             self._count_losses(shift, answers)
 
+    def _find_second_decision(self, shift, earlier, later, is_ordered):
+        """Return how two answers contradict each other, whichever groups gave them, or None."""
+        if earlier.status == Status.REFUSED and later.status in _GRANTS:
+            copies = shift.reserving_groups & self._faults.rolled_back_groups - {earlier.group}
+            return None if copies else "a refusal is reversed"
+        is_denial = later.status == Status.REFUSED or (is_ordered and _is_missing(later))
+        return "an acceptance is lost" if earlier.status in _GRANTS and is_denial else None
+
     def _compare_answers(self, shift, earlier, later):
         """Return how `later` contradicts `earlier`, or None."""
         may_be_lost = self._faults.is_lost(earlier.group) and earlier.group is not later.group
-        if earlier.status == Status.REFUSED:
+        if _is_expired(earlier):
+            # That refusal has no record.
+            if not (_is_expired(later) or _is_missing(later) or may_be_lost):
+                return "an expired ID is decided"
+        elif earlier.status == Status.REFUSED:
             # A participant stores no timeout if it has voted no, or a loss took the prepare.
             is_stored = earlier.reason == Reason.TIMEOUT
             is_stored = is_stored and shift.id_low not in self._faults.opposed_ids
@@ -129,9 +148,6 @@ class Checker:
                 earlier.reason,
             ):
                 return "a refusal is lost"
-            is_repeated = bool(shift.reserving_groups - {earlier.group})
-            if later.status in (Status.ACCEPTED, Status.REVOKED) and not is_repeated:
-                return "a refusal is reversed"
         elif earlier.is_release:
             is_same_kind = (earlier.status in CANCELLATIONS) == (later.status in CANCELLATIONS)
             if not (later.is_release and is_same_kind and earlier.reason == later.reason):
@@ -163,8 +179,23 @@ class Checker:
         """Return why no request or line change explains `answer`, or None."""
         if answer.status in CANCELLATIONS and answer.received_seconds < shift.cancellation_seconds:
             return "cancelled without a request"
-        if answer.reason in (Reason.REGION_RECOVERED, Reason.LINE_UNCONFIRMED):
+        if _is_expired(answer) and not self._faults.has_outage(shift.source, shift.start_seconds):
+            return "expired although no recovery followed the ID"
+        first = shift.find_answer(Status.REVOKED)
+        if answer.reason == Reason.LINE_UNCONFIRMED or (
+            # The acknowledgement of a lost revocation has this reason too.
+            answer.reason == Reason.REGION_RECOVERED
+            and not (
+                answer.is_release
+                and self._faults.is_lost(first.group)
+                and first.reason == Reason.CURTAILED
+            )
+        ):
             return "the recovery was not exact"
+        if answer.kind == Kind.ACKNOWLEDGE_REVOCATION and answer.status == Status.ACCEPTED:
+            is_outdated = self._faults.is_lost(answer.group, answer.received_seconds)
+            if not (is_outdated or answer.group in self._faults.rolled_back_groups):
+                return "a revocation is lost at its acknowledgement"
         period = shift.start_seconds, answer.received_seconds
         charges = self._record.list_charges(answer.route, shift.sink)
         if answer.reason == Reason.CURTAILED and not any(
@@ -187,6 +218,10 @@ class Checker:
         statuses, last = {answer.status for answer in answers}, answers[-1]
         self._counts["lost_refusals"] += Status.REFUSED in statuses - {last.status}
         self._counts["lost_revocations"] += Status.REVOKED in statuses - {last.status}
+        self._counts["restored_revocations"] += last.reason == Reason.REGION_RECOVERED
+        self._counts["expired_repetitions"] += any(
+            _is_expired(x) and x.group is not answers[0].group for x in answers[1:]
+        )
         if (first := shift.find_answer(Status.ACCEPTED)) is not None:
             self._counts["acceptances"] += 1
             self._counts["acceptances_in_sinks"] += shift.sink is not None
@@ -355,6 +390,10 @@ class Checker:
                 f"booked and {report.held_kw} held, expected {expected}"
             )
             assert all(np.less_equal(expected, report.limit_kw)), "a line stays overbooked"
+
+
+def _is_expired(answer):
+    return (answer.status, answer.reason, answer.route) == (Status.REFUSED, Reason.EXPIRED, ())
 
 
 def _is_missing(answer):

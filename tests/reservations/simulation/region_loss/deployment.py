@@ -23,6 +23,7 @@ from cerise.raft.storage.snapshots import SnapshotStore
 from cerise.raft.storage.startup import load_state
 from cerise.reservations.node.control_service import get_status
 from cerise.reservations.node.log_copies import LogCopy
+from cerise.reservations.node.metrics import describe_replica
 from cerise.reservations.peers import frame
 from cerise.reservations.records import REPLY_MESSAGE_DTYPE
 from cerise.reservations.state.entry_codec import decode_commit_record
@@ -50,6 +51,8 @@ class FaultLog:
         # By region or by (sender, receiver), the [start, end] of each outage or partition.
         self.outages = defaultdict(list)
         self.rolled_back_regions = set()
+        # The groups that started from old copies.
+        self.rolled_back_groups = set()
         # The `id_low` of each shift against which a region has voted.
         self.opposed_ids = set()
 
@@ -203,7 +206,8 @@ class Deployment:
         alliance, source = self.manifest.alliance, copy.log_copy
         time_seconds = self.simulation.get_true_time_ms() / 1000
         epoch = choose_next_epoch(alliance.get_region_epoch(region), time_seconds)
-        source_index = 0 if self.get_cause(region) == "rolled_back" else source.log_index
+        is_rolled_back = self.get_cause(region) in ("rolled_back", "cold_start")
+        source_index = 0 if is_rolled_back else source.log_index
         recovery = RegionRecovery(region, epoch, "", source.epoch, source_index)
         alliance = replace(
             alliance, revision=alliance.revision + 1, recoveries=(*alliance.recoveries, recovery)
@@ -219,7 +223,7 @@ class Deployment:
                 install = partial(self._install_manifest, node, self.manifest)
                 self.simulation.call_later(delay_seconds * self.generator.uniform(0.5, 1), install)
         for gateway in self.gateways[region]:
-            delay_seconds = self.generator.choice([0.05, 0.5, 1.2]) * self.generator.random()
+            delay_seconds = self.generator.choice([0.05, 0.5, 2.0]) * self.generator.random()
             self.simulation.call_later(delay_seconds, gateway.follow_group, self.groups[region])
 
     def roll_back_region(self, region, copies):
@@ -229,6 +233,7 @@ class Deployment:
         entries = copies[0].committed_entries[: max(copy.snapshot_index for copy in copies)]
         images = [copy.image.copy() for copy in copies]
         group = self._replace_group(region, self.manifest.alliance, images, entries)
+        self.fault_log.rolled_back_groups.add(group)
         for machine in self.machines.values():
             machine.groups[:] = [group if each is previous else each for each in machine.groups]
         for gateway in self.gateways[region]:
@@ -239,6 +244,18 @@ class Deployment:
         if manifest.alliance.revision > machine.alliance.revision and node.group in self.groups:
             machine.alliance, machine.groups = manifest.alliance, manifest.groups
             node.call_later(0, lambda: node.application.update_alliance(machine.alliance))
+
+    def needs_administrator(self, region):
+        """Return whether the status asks whether the region's disks are old copies."""
+        leader = self.groups[region].get_leader()
+        return self.get_cause(region) == "cold_start" and bool(
+            describe_replica(leader.application)["needs_recovery"]
+        )
+
+    def resume_region(self, region):
+        """Do what `cerise node resume` does in a cold start."""
+        node = self.groups[region].get_leader()
+        node.call_later(0, lambda: (x := node.application.leader) and x.cold_start.confirm_log())
 
     def get_cause(self, region):
         """Return why the region does not serve, as its status shows, or "" if it serves."""

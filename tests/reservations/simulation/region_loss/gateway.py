@@ -114,14 +114,15 @@ class Gateway:
         tag, id_low = response[["tag", "id_low"]].item()
         if kind == FrameKind.REVOCATIONS:
             # The frame may have been long under way, so it follows no other answer.
-            if (answer := self._create_answer(response, 0.0)).is_unacknowledged:
+            if (answer := self._create_answer(response, 0.0, None)).is_unacknowledged:
                 self._handle_revocation(id_low, answer)
         elif tag in self._requests and response["status"] != Status.PENDING:
-            shift, _, sent_seconds, _ = self._requests[tag]
+            shift, request, sent_seconds, _ = self._requests[tag]
             if shift.id_low == id_low:
-                self._finish_request(tag, self._create_answer(response, sent_seconds))
+                answer = self._create_answer(response, sent_seconds, Kind(request["kind"].item()))
+                self._finish_request(tag, answer)
 
-    def _create_answer(self, response, sent_seconds):
+    def _create_answer(self, response, sent_seconds, kind):
         return Answer(
             sent_seconds,
             self._simulation.now,
@@ -132,4 +133,5 @@ class Gateway:
             response[["power_kw", "start_interval", "destination"]].item(),
             tuple(each for each in response["route"].tolist() if each != NO_DIRECTION),
             response["validation_error"].item(),
+            kind,
         )

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from fractions import Fraction
 from typing import NamedTuple
 
-from cerise.protocol.codes import Reason, Status
+from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.sink_names import compute_counter
 from tests.reservations.simulation.clients import History, SiteShift
 
@@ -27,6 +27,8 @@ class Answer(NamedTuple):
     route: tuple
     # The interface or sink that a refusal or revocation names, or 0.
     limiting_counter: int
+    # That of the request. A pushed revocation has none.
+    kind: Kind | None
 
     @property
     def is_release(self):

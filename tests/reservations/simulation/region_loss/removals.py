@@ -10,6 +10,7 @@ from cerise.reservations.node import protected_replies
 from cerise.reservations.peers.peer_streams import PeerStreams
 from cerise.reservations.records import MESSAGE_DTYPE
 from cerise.reservations.recovery import phases
+from cerise.reservations.recovery.leases import NO_LEASE_BIT
 from cerise.reservations.state import state_machine
 from cerise.reservations.state.line_replication import LineReplication
 from cerise.reservations.state.state_machine import StateMachine
@@ -103,6 +104,29 @@ def remove_overlap_detection(monkeypatch):
 
 def remove_cold_start(monkeypatch):
     monkeypatch.setattr(phases.Recovery, "begin_cold_start", lambda _: None)
+
+
+def remove_unverifiable_cold_starts(monkeypatch):
+    monkeypatch.setattr(phases.Recovery, "unverifiable_mask", 0)
+
+
+def remove_admission_floor(monkeypatch):
+    monkeypatch.setattr(phases, "ADMISSION_DELAY_MS", -60_000)
+
+
+def remove_record_of_losses(monkeypatch):
+    monkeypatch.setattr(phases, "open_loss", lambda *_: None)
+
+
+def remove_leases(monkeypatch):
+    """Every entry is applied as if its leader had a lease."""
+    set_peers = state_machine.set_peers
+
+    def set_peers_with_lease(state, unreachable_mask, responsive_peers):
+        set_peers(state, unreachable_mask & ~NO_LEASE_BIT, responsive_peers)
+
+    disable_apply_stage(monkeypatch)
+    monkeypatch.setattr(state_machine, "set_peers", set_peers_with_lease)
 
 
 def remove_guard_of_rebuilding_destinations(monkeypatch):

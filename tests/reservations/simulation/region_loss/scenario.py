@@ -49,6 +49,8 @@ _POLL_SECONDS = 0.02
 # Longer than a frame takes from one region to another.
 FLIGHT_SECONDS = 0.02
 PROGRESS_TIMEOUT_SECONDS = 30
+# A replaced group, and load for both, lasts until the new one has admitted IDs for a while.
+_HANDOVER_SECONDS = 1.8
 
 
 class _NodeFaults(RandomFaults):
@@ -91,6 +93,8 @@ class RegionLossScenario:
         self.faults = _NodeFaults(simulation)
         self.node_faults_per_second = 0
         self.backups = defaultdict(list)
+        # The administrator resumes any other region whose status asks for that.
+        self.regions_with_old_disks = set()
 
     def offer_sinks(self, regions):
         """Give each of `regions` a sink with the limit of a line."""
@@ -122,7 +126,7 @@ class RegionLossScenario:
                 self._lose_region(region)
             self.wait_until_serving()
         if has_overlap:
-            self._lose_two_regions()
+            generator.choice([self._lose_two_regions] * 2 + [self._roll_back_beside_loss])()
         self._run_load(0.2)
         return self.check_run()
 
@@ -145,6 +149,10 @@ class RegionLossScenario:
             assert self.simulation.now < deadline_seconds, (
                 f"no progress: {subject}, {list(map(self.deployment.get_cause, self.regions))}"
             )
+            for region in filter(self.deployment.needs_administrator, self.regions):
+                if region not in self.regions_with_old_disks:
+                    self.counts["resumptions"] += 1
+                    self.deployment.resume_region(region)
             self.simulation.run_for(_POLL_SECONDS)
 
     def wait_until_serving(self):
@@ -215,7 +223,7 @@ class RegionLossScenario:
             if peer != region and generator.random() < 0.7:
                 self.deployment.cut_link(region, peer, FLIGHT_SECONDS)
 
-    def _prepare_loss(self, region, hidden_peers=()):
+    def _prepare_loss(self, region, hidden_peers=(), fills_lines=False):
         """Return copies of the region's disks. No later frame of it reaches `hidden_peers`."""
         self.workload.target = region
         if self.generator.random() < 0.25:
@@ -226,6 +234,8 @@ class RegionLossScenario:
         links = [(region, peer) for peer in hidden_peers]
         for link in links:
             self.deployment.cut_link(*link, PROGRESS_TIMEOUT_SECONDS)
+        if fills_lines:
+            self.workload.fill_lines(SPARE_INTERVAL)
         self._run_load(self.generator.choice([0, 0.05, 0.2]))
         self._run_until_loss(region)
         self.deployment.heal_links(links, FLIGHT_SECONDS)
@@ -300,6 +310,8 @@ class RegionLossScenario:
         group = deployment.groups[region]
         survivor = DiskCopy(generator.choice(group.nodes))
         is_rolled_back = deployment.get_cause(region) == "rolled_back"
+        is_rolled_back |= region in self.regions_with_old_disks
+        self.regions_with_old_disks.discard(region)
         deployment.lose_group(group, keeps_running or is_rolled_back)
         if not keeps_running:
             self._run_load(generator.choice([0, 0, 0.1, 0.3]))
@@ -315,10 +327,10 @@ class RegionLossScenario:
         self.counts["replaced_groups_running"] += keeps_running
         deployment.listeners[region] = group if keeps_running and generator.random() < 0.5 else None
         deployment.recover_region(region, copy)
-        self.simulation.call_later(1.2 if keeps_running else 0, deployment.lose_group, group)
+        self.simulation.call_later(_HANDOVER_SECONDS * keeps_running, deployment.lose_group, group)
         self._cut_links(region, [0.05, 0.3])
         self._run_load(generator.choice([0.1, 0.25, 0.4]))
-        self._start_load(0.6, _OPERATIONS_PER_SECOND / 3)
+        self._start_load(_HANDOVER_SECONDS, _OPERATIONS_PER_SECOND / 4)
 
     def _count_derived_acceptances(self, region):
         self.wait_until_serving()
@@ -369,6 +381,36 @@ class RegionLossScenario:
         for region in first, second:
             self._recover_region(region, keeps_running=self.generator.random() < 0.2)
         self.wait_until_serving()
+
+    def _roll_back_beside_loss(self):
+        """Roll a region back, and lose the only peer that has its later entries."""
+        region = self.generator.choice(self.regions)
+        lost_peer = self.generator.choice(self.workload.list_neighbors(region))
+        hidden_peers = [peer for peer in self.regions if peer not in (region, lost_peer)]
+        self._copy_disks(lost_peer)
+        copies = self._prepare_loss(region, hidden_peers, fills_lines=True)
+        self.record_overlap(region, lost_peer)
+        self.deployment.lose_group(self.deployment.groups[lost_peer])
+        self.deployment.roll_back_region(region, copies)
+        self.regions_with_old_disks.add(region)
+        self._recover_region(lost_peer)
+        self.counts["rollbacks_beside_losses"] += 1
+        if self.wait_for_recovery_request(region):
+            self._recover_region(region)
+        self.wait_until_serving()
+
+    def wait_for_recovery_request(self, region):
+        """Return whether the status of the rolled-back `region` comes to name a recovery."""
+        deployment = self.deployment
+        self.wait_until(
+            lambda: (
+                deployment.get_cause(region) in ("", "rolled_back")
+                or deployment.needs_administrator(region)
+            ),
+            "cold start",
+        )
+        self.counts["unverifiable_cold_starts"] += deployment.needs_administrator(region)
+        return deployment.get_cause(region) != ""
 
     def record_overlap(self, *regions):
         """Call before the losses of `regions` overlap."""

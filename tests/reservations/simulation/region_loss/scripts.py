@@ -5,12 +5,13 @@ scripts in `_INTERFACES`, a star around region 1.
 """
 
 import itertools
+import math
 
 from cerise.config.topology import Interface
 from cerise.protocol import control
 from cerise.protocol.codes import Kind, Status
 from tests.reservations.simulation.region_loss.deployment import DiskCopy
-from tests.reservations.simulation.region_loss.record import LIMIT
+from tests.reservations.simulation.region_loss.record import CLOSURE, LIMIT
 from tests.reservations.simulation.region_loss.scenario import (
     FLIGHT_SECONDS,
     PROGRESS_TIMEOUT_SECONDS,
@@ -82,6 +83,11 @@ def _lose_regions(run, *regions):
     for region in regions:
         deployment.recover_region(region, DiskCopy())
     run.wait_until_serving()
+
+
+def _redirect_gateways(run, region):
+    for gateway in run.deployment.gateways[region]:
+        gateway.follow_group(run.deployment.groups[region])
 
 
 def lose_applied_limit(run):
@@ -171,6 +177,94 @@ def roll_back_transit_region(run):
     deployment.lose_group(deployment.groups[1], keeps_running=True)
     deployment.recover_region(1, DiskCopy())
     run.wait_until_serving()
+
+
+def _restart_beside_loss(run, copies):
+    """Lose region 0, and start region 1 from `copies` of its disks."""
+    deployment = run.deployment
+    deployment.lose_group(deployment.groups[0])
+    deployment.roll_back_region(1, copies)
+    deployment.heal_links([(1, 2)], FLIGHT_SECONDS)
+    deployment.recover_region(0, DiskCopy())
+
+
+def roll_back_beside_loss(run):
+    """Only the lost region had a shift that the other one's old copy lacks."""
+    _book_line(run, 1, 2, SPARE_INTERVAL - 1)
+    _drop_frames(run, 1, 2)
+    copies = [DiskCopy(node) for node in run.deployment.groups[1].nodes]
+    _book_line(run, 0, 1)
+    _book_line(run, 1, 0)
+    run.record_overlap(0, 1)
+    run.regions_with_old_disks.add(1)
+    _restart_beside_loss(run, copies)
+    if run.wait_for_recovery_request(1):
+        run.deployment.lose_group(run.deployment.groups[1], keeps_running=True)
+        run.deployment.recover_region(1, copies[0])
+    run.wait_until_serving()
+
+
+def restart_beside_loss(run):
+    """After the resumption, the recovery is exact."""
+    _book_line(run, 0, 1)
+    _restart_beside_loss(run, [DiskCopy(node) for node in run.deployment.groups[1].nodes])
+    run.wait_until_serving()
+    assert run.counts["resumptions"] > 0
+
+
+def lose_refusal(run):
+    blocker = _book_line(run, 0, 1)
+    _wait_for_answer(run, shift := _request_line(run, 0, 1), Status.REFUSED)
+    run.sites.submit(blocker, Kind.CANCEL, repeat_probability=1)
+    run.wait_for_clients()
+    _lose_regions(run, 0)
+    _redirect_gateways(run, 0)
+    run.sites.submit(shift, repeat_probability=1)
+    run.wait_for_clients()
+
+
+def lose_revocation(run):
+    """The site acknowledges only after the recovery."""
+    shift = _book_line(run, 0, 1)
+    _drop_frames(run, 0, 1, 2)
+    for gateway in run.deployment.gateways[0]:
+        gateway._handle_revocation = lambda _id_low, answer: shift.answers.append(answer)
+    run.control_room.change_setting(0, LIMIT, 0, repeat_probability=0)
+    run.wait_until(lambda: shift.find_answer(Status.REVOKED), "the revocation")
+    _lose_regions(run, 0)
+    _redirect_gateways(run, 0)
+    run.sites.submit(shift, Kind.ACKNOWLEDGE_REVOCATION, repeat_probability=1)
+    run.wait_for_clients()
+
+
+def _repeat_at_replaced_group(run, kind):
+    """The old group keeps running with one gateway, and gets each ID that the new one accepts."""
+    deployment = run.deployment
+    old_gateway, new_gateway = deployment.gateways[0]
+    # The old group refuses by its own line, even while it takes the peers for reachable.
+    run.control_room.change_setting(0, CLOSURE, 0, repeat_probability=1)
+    run.wait_for_clients()
+    deployment.gateways[0] = [new_gateway]
+    deployment.lose_group(deployment.groups[0], keeps_running=True)
+    deployment.recover_region(0, DiskCopy())
+    run.wait_until_serving()
+    _redirect_gateways(run, 0)
+    run.control_room.change_setting(0, CLOSURE, math.inf, repeat_probability=1)
+    run.wait_for_clients()
+    shift = _book_line(run, 0, 1)
+    deployment.gateways[0] = [old_gateway]
+    run.sites.submit(shift, kind, repeat_probability=0)
+    run.simulation.run_for(0.02)
+    assert shift.answers[-1].group is old_gateway.group, "the isolated group has not answered"
+    deployment.gateways[0] = [old_gateway, new_gateway]
+
+
+def request_at_replaced_group(run):
+    _repeat_at_replaced_group(run, Kind.RESERVE)
+
+
+def look_up_at_replaced_group(run):
+    _repeat_at_replaced_group(run, Kind.LOOKUP)
 
 
 def lose_importing_region(run):

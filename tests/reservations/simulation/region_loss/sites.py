@@ -6,7 +6,12 @@ from tests.reservations.support import create_request
 
 OPERATOR_COUNT = 2
 _RETRY_SECONDS = 0.15
-_RETRYABLE_REASONS = Reason.OVERLOADED, Reason.REBUILDING, Reason.NO_LEADER
+_RETRYABLE_REASONS = (
+    Reason.OVERLOADED,
+    Reason.REBUILDING,
+    Reason.NO_LEADER,
+    Reason.REGION_UNREACHABLE,
+)
 
 
 class Sites:
@@ -69,7 +74,9 @@ class Sites:
             self._record.counts["unknown_answers"] += 1
         else:
             self._record_answer(shift, answer)
-        is_unanswered = answer is None or answer.reason in _RETRYABLE_REASONS
+        is_unanswered = answer is None or (
+            answer.status == Status.REJECTED and answer.reason in _RETRYABLE_REASONS
+        )
         if is_unanswered and self._generator.random() < repeat_probability:
             arguments = shift, kind, repeat_probability
             self._simulation.call_later(_RETRY_SECONDS, self._send_operation, *arguments)

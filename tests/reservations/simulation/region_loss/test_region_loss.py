@@ -27,6 +27,7 @@ _EXPECTED_EVENTS = """
     refusals_capacity refusals_line_closed refusals_quota exported_rows settled_totals
     applied_SetLimit applied_SetClosed applied_SetQuota applied_AttestStopped
     applied_AcknowledgeSite applied_ConfirmLimits checked_declarations incremental_resends
+    rollbacks_beside_losses unverifiable_cold_starts expired_repetitions
 """
 
 
@@ -79,6 +80,11 @@ _RULES = [
         "without a lower limit",
     ),
     (removals.remove_line_copies, scripts.lose_import_limit, _LOST_CHANGE),
+    (removals.remove_unverifiable_cold_starts, scripts.roll_back_beside_loss, "overloaded line"),
+    (removals.remove_admission_floor, scripts.lose_refusal, "a refusal is reversed"),
+    (removals.remove_record_of_losses, scripts.lose_revocation, "lost at its acknowledgement"),
+    (removals.remove_leases, scripts.request_at_replaced_group, "an acceptance is lost"),
+    (removals.remove_leases, scripts.look_up_at_replaced_group, "an acceptance is lost"),
 ]
 
 
@@ -86,6 +92,11 @@ _RULES = [
 def test_script_keeps_every_answer(script):
     for seed in range(_SCRIPT_SEED_COUNT):
         scripts.run_script(script, seed)
+
+
+def test_recovery_beside_a_restarted_region_is_exact_after_its_resumption():
+    for seed in range(_SCRIPT_SEED_COUNT):
+        scripts.run_script(scripts.restart_beside_loss, seed)
 
 
 @pytest.mark.parametrize(("remove_rule", "script", "pattern"), _RULES)

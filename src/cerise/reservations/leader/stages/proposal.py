@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from cerise.config.version_rules import has_fixed_entry_header
+from cerise.config.version_rules import applies_version_7_rules, has_fixed_entry_header
 from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.native.buffers import copy_bytes, view_bytes
 from cerise.native.stages import NEEDS_PYTHON
@@ -33,7 +33,7 @@ from cerise.reservations.leader.stages.request_queue import record_proposal, tak
 from cerise.reservations.leader.stages.responses import reject_queued_request
 from cerise.reservations.leader.stages.searches import limit_searches
 from cerise.reservations.leader.stages.state import MAX_RECORD_COUNT, LeaderState
-from cerise.reservations.peers.channels import detect_rollback, has_channel
+from cerise.reservations.peers.channels import detect_rollback, has_channel, has_lease
 from cerise.reservations.peers.chunks import (
     NO_CHUNK,
     add_unlogged_hints,
@@ -41,6 +41,7 @@ from cerise.reservations.peers.chunks import (
     take_chunk,
 )
 from cerise.reservations.peers.layout import Peers
+from cerise.reservations.recovery.leases import NO_LEASE_BIT
 from cerise.reservations.table.layout import Hints
 from cerise.reservations.table.packing import Bytes
 from cerise.reservations.transitions.options import has_options
@@ -96,6 +97,8 @@ def begin_proposal(sources: Sources, entry: Bytes, now: float) -> None:
     leader, peers = sources.leader, sources.peers
     registers, region = leader.registers, leader.machine.registers[0].region
     unreachable_mask = peers.control.unreachable_mask | registers.is_closed << region
+    if applies_version_7_rules(registers.entry_version) and not has_lease(peers, now):
+        unreachable_mask |= NO_LEASE_BIT
     commit_index = leader.raft.status.commit_index
     writer.start_entry(
         entry, registers.entry_version, peers.control.epoch, unreachable_mask, commit_index

@@ -27,8 +27,9 @@ from cerise.reservations.leader.stages.slow_requests import record_slow_response
 from cerise.reservations.leader.stages.state import LeaderState
 from cerise.reservations.leader.stages.timeouts import expire_holds
 from cerise.reservations.peers import timers as peer_timers
-from cerise.reservations.peers.channels import detect_rollback
+from cerise.reservations.peers.channels import detect_rollback, has_lease
 from cerise.reservations.peers.layout import Peers
+from cerise.reservations.recovery.leases import NO_LEASE_BIT
 from cerise.reservations.transitions.protection import find_stalled_releases
 
 register_functions(shared)
@@ -51,8 +52,11 @@ def _announce_leadership(leader: LeaderState, now: float) -> None:
 
 
 @compile_subroutine
-def _request_due_entry(leader: LeaderState, now: float) -> None:
+def _request_due_entry(leader: LeaderState, peers: Peers, now: float) -> None:
     registers = leader.registers
+    if leader.machine.registers[0].unreachable_mask & NO_LEASE_BIT:
+        # A read that enters no entry is served under the last entry's lease.
+        registers.is_periodic_entry_due |= has_lease(peers, now)
     registers.is_periodic_entry_due |= now >= registers.commit_record_deadline_seconds
     if now >= registers.periodic_entry_seconds:
         registers.periodic_entry_seconds = now + _PERIODIC_ENTRY_SECONDS
@@ -100,7 +104,7 @@ def run_timers(sources: Sources, _data: Any, now_ns: int) -> int:
     reject_expired_searches(leader, now)
     _expire_cold_requests(leader, sources.cold, now)
     finish_frame(leader)
-    _request_due_entry(leader, now)
+    _request_due_entry(leader, peers, now)
     leader.raft.status.is_proposal_requested |= has_commands(leader, sources.scan)
     registers.tick_count += 1
     if registers.tick_count % _TICKS_PER_ANNOUNCEMENT == 0:
