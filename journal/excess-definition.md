@@ -41,3 +41,6 @@ Three checks had been loosened around these bugs, and are strict again from vers
 | `revoked_under_cap` | Any earlier limit explained a revocation. A lossy recovery disabled it | Only a limit below the highest possible load. For the owner's own shifts, only until the load fitted, by the order of its log. A lossy recovery excuses only the shifts that it can affect |
 | The probes' repetitions | Any could be `pending` | `applied_change_pending`, by the definition above |
 | The probes' refused changes | A recovery could apply them | `repeated_change_differs` |
+
+`tests/bench/test_cap_checks.py` and `test_probe_model.py` plant these violations, and the earlier checks missed them. One campaign with 16 faults, 5 of them
+region losses, had no violation in 1,578 changes of the load's limits, 294 of them caps, and 1,038 of the probes', 44 of them repetitions beside an exceeded cap.

@@ -82,9 +82,24 @@ def _plant_in_probes(run: ProbeRun) -> Iterator[str]:
         call = find_call(kind, "rejected")
         call.shift = replace(call.shift, status="accepted", reason=None)
         yield name
+    for status, new_status, name in (
+        ("applied", "pending", "applied_change_pending"),
+        ("refused", "applied", "repeated_change_differs"),
+    ):
+        other, change = next(
+            (each, step)
+            for each in run.probes
+            for step in each.steps
+            if isinstance(step, Change) and (step.on_excess, step.status) == ("refuse", status)
+        )
+        last_time = other.steps[-1].received
+        other.steps.append(replace(change, status=new_status, sent=last_time, received=last_time))
+        yield name
     find_step(Change, lambda x: x.revoked_ids).revoked_ids.pop()
     yield "wrong_revocations"
-    find_step(Change, lambda x: x.on_excess == "curtail" and x.price is None).status = "refused"
+    # The first one is no repetition, and precedes the faults, after which a hold may excuse it.
+    changes = (x for x in probe.steps if isinstance(x, Change) and x.on_excess == "curtail")
+    next(each for each in changes if each.price is None).status = "refused"
     yield "wrong_change_status"
     for kind, status, new_status, name in (
         ("lookup", "revoked", "accepted", "ending_lost"),

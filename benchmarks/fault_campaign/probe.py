@@ -42,7 +42,6 @@ class Probe:
         self._granted_requests: list[api.ShiftRequest] = []
         self._live_shifts: dict[str, api.Shift] = {}
         self._changes: list[api.LimitChange | api.SinkOffer] = []
-        self._finished_change_ids: set[str] = set()
         self._cursor: str | None = None
         self._window = dict(zip(("start", "end"), map(get_start, record.intervals), strict=True))
         alliance = api.load_alliance(cluster_directory)
@@ -240,11 +239,12 @@ class Probe:
         record = self.record
         method = self._owner.change_sink if record.kind == "sink" else self._owner.change_line
         deadline = time.time() + _RELEASE_TIMEOUT_SECONDS
-        # A finished change reads `pending` again while the load exceeds both it and a later cap.
-        is_finished = change.change_id in self._finished_change_ids
+        # Only a new curtailment can end an excess. The checks judge any other one.
+        is_curtailing = change.on_excess == "curtail" and change not in self._changes
         while True:
             result = await repeat_call(partial(method, record.name, record.region, change))
-            if result.status != "pending" or result.stored or is_finished or time.time() > deadline:
+            is_final = bool(result.excess) and not is_curtailing and result.stored is not False
+            if result.status != "pending" or is_final or time.time() > deadline:
                 return result.status
             await asyncio.sleep(_POLL_SECONDS)
 
@@ -257,8 +257,6 @@ class Probe:
         )
         if change not in self._changes:
             self._changes.append(change)
-        if status != "refused":
-            self._finished_change_ids.add(change.change_id)
         self.record.steps.append(step)
         for request in self._list_live_requests():
             if (await self._look_up(request)).status != "accepted":

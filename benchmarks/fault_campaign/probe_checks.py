@@ -13,9 +13,9 @@ from benchmarks.fault_campaign.probe_record import (
     ShiftCall,
 )
 from benchmarks.region_loss.record import Row, get_interval
+from cerise.bench.checker.cap_checks import get_version_7_time
 from cerise.bench.load.record import REGION_LOSS_KINDS, Fault, Observations
 from cerise.client import Shift
-from cerise.config.version_rules import applies_version_7_rules
 
 # The name of a check, and the evidence. A name that starts with `_` only counts a case.
 Findings = Iterator[tuple[str, object]]
@@ -67,8 +67,7 @@ def _list_periods(row: Row) -> dict[str, tuple[float, float]]:
 
 def list_forgetful_losses(observations: Observations) -> list[Fault]:
     """Return the losses before cluster version 7, whose recoveries can undo a final answer."""
-    end = observations.details.get("activation_time", 0)
-    end = end if applies_version_7_rules(observations.active_version) else math.inf
+    end = get_version_7_time(observations)
     return [x for x in observations.faults if x.kind in REGION_LOSS_KINDS and x.start < end]
 
 
@@ -83,6 +82,11 @@ class ProbeModel:
         # The step that ended each shift, and its status and reason.
         self._endings: dict[str, tuple[ShiftCall | Change, tuple[str, str | None]]] = {}
         self._changes: dict[str, Change] = {}
+        # By `change_id`, the indexes of the intervals in which the load has fitted no limit since.
+        self._pending_indexes: dict[str, set[int]] = {}
+        self._version_7_time = get_version_7_time(observations) + observations.unix_offset_seconds
+        # When the present excess began, if there is one.
+        self._excess_time = math.inf
         # The prepare of a shift that timed out may still arrive, and hold the counter briefly.
         self._may_have_hold = False
 
@@ -124,12 +128,16 @@ class ProbeModel:
         last_end += self._observations.unix_offset_seconds
         return start < last_end and self._was_lost(region, start, min(end, last_end))
 
-    def _fits(self, shift: Shift, replaced_id: str | None) -> bool:
-        """A replacement reuses the old shift's power, except where the limit is exceeded."""
+    def _fits(self, shift: Shift, replaced_id: str | None, has_credit: bool = True) -> bool:
+        """A replacement reuses the old shift's power, and with `has_credit` even above a cap."""
         others = [each for each in self._live_shifts.values() if each.id != replaced_id]
         groups = [shift], self._live_shifts.values(), [*others, shift]
         loads_kw = zip(*(compute_loads_kw(self._probe, each) for each in groups), strict=True)
-        return all(max(old, new) <= self._limit_kw for own, old, new in loads_kw if own)
+        return all(
+            max(old, new) <= self._limit_kw or (has_credit and new <= old)
+            for own, old, new in loads_kw
+            if own
+        )
 
     def _check_call(self, call: ShiftCall) -> Iterator[str]:
         shift, shift_id = call.shift, call.request.id
@@ -164,7 +172,7 @@ class ProbeModel:
             # A running probe's sink may offer nothing in its first interval.
             is_full &= not self._probe.is_running
             if is_full and call.kind == "request" and not self._may_have_hold:
-                fits = self._fits(shift, request.replaces)
+                fits = self._fits(shift, request.replaces, call.sent > self._version_7_time)
                 yield "unfounded_refusal" if fits else "_exact_refusals"
             self._may_have_hold |= shift.reason in ("timeout", "region_unreachable")
         elif shift.status == "accepted":
@@ -235,7 +243,29 @@ class ProbeModel:
                 kept.append(shift)
         return self._live_shifts.keys() - {each.id for each in kept}
 
+    def _update_pending_changes(self) -> None:
+        """Call before and after each change, since a load above its limit cannot rise."""
+        loads_kw = compute_loads_kw(self._probe, self._live_shifts.values())
+        for change_id, indexes in self._pending_indexes.items():
+            limit_kw = max(self._changes[change_id].limit_kw, self._limit_kw)
+            indexes -= {index for index in indexes if loads_kw[index] <= limit_kw}
+        if max(loads_kw) <= self._limit_kw:
+            self._excess_time = math.inf
+
+    def _check_repetition(self, change: Change) -> Iterator[str]:
+        is_pending = bool(self._pending_indexes[change.change_id])
+        if is_pending and change.status == "applied":
+            yield "cap_applied_early"
+        elif not is_pending and change.status == "pending":
+            # Before version 7, a cap kept every earlier limit pending that the load exceeded.
+            is_early = self._excess_time < self._version_7_time
+            is_excused = is_early or (self._may_have_hold and change.on_excess == "cap")
+            yield "_unchecked_repetitions" if is_excused else "applied_change_pending"
+        elif self._excess_time < math.inf:
+            yield "_repetitions_beside_caps"
+
     def _check_change(self, change: Change) -> Iterator[str]:
+        self._update_pending_changes()
         earlier = self._changes.get(change.change_id)
         is_refused = change.status == "refused"
         is_new = earlier is None
@@ -245,6 +275,8 @@ class ProbeModel:
                 self._probe.region, earlier.sent, change.received
             )
             yield "_forgotten_refused_changes" if is_lost else "repeated_change_differs"
+        elif earlier is not None and not is_refused:
+            yield from self._check_repetition(change)
         victims: set[str] = set()
         if is_new:
             self._changes[change.change_id] = change
@@ -261,6 +293,9 @@ class ProbeModel:
                 yield "change_left_pending"
             if not is_refused:
                 self._limit_kw = change.limit_kw
+                first, end = self._probe.intervals
+                self._pending_indexes[change.change_id] = set(range(end - first))
+                self._excess_time = min(self._excess_time, change.sent)
                 self._price = self._price if change.price is None else change.price
                 if change.on_excess == "curtail":
                     victims = self._select_victims(change.limit_kw)
@@ -271,6 +306,7 @@ class ProbeModel:
         for shift_id in change.revoked_ids:
             self._live_shifts.pop(shift_id, None)
             self._endings.setdefault(shift_id, (change, ("revoked", "curtailed")))
+        self._update_pending_changes()
         yield from self._check_stops(change)
 
     def _check_stops(self, change: Change) -> Iterator[str]:
