@@ -16,6 +16,7 @@ from cerise.errors import InputError, UnavailableError
 from cerise.identity.tls import NodeTls
 from cerise.protocol import wire
 from cerise.protocol.codes import Flag, InvalidField, Kind, Reason, Status
+from cerise.protocol.control import ShiftFilter, ShiftPage
 from cerise.protocol.frames import SiteFrameParser
 from cerise.protocol.records import RESPONSE_DTYPE
 from cerise.protocol.wire import SiteFrame, encode_frame
@@ -46,7 +47,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> LocalCluster:
 class ScriptedConnection:
     def __init__(self, stream: AcceptedStream, steps: list[Step], received: list[bytes]) -> None:
         self._stream, self._steps, self._received = stream, steps, received
-        self._is_used = False
+        self._is_used = self._is_in_frame = False
         self._parser = SiteFrameParser()
 
     def handle_data(self, data: bytes) -> None:
@@ -54,6 +55,8 @@ class ScriptedConnection:
             self._handle_frame(kind, payload)
 
     def _handle_frame(self, kind: int, request: bytes) -> None:
+        if self._is_in_frame:
+            return
         if kind == SiteFrame.PING:
             self._stream.write(encode_frame(SiteFrame.PING))
             return
@@ -78,6 +81,13 @@ class ScriptedConnection:
             failure = msgspec.json.encode(wire.Failure(wire.FailureCode.UNAVAILABLE, "rebuilding"))
             header = request[: wire.CALL_HEADER.size]
             self._stream.write(encode_frame(SiteFrame.CALL_ERROR, header + failure))
+        elif step in ("send a result slowly", "stall in a result"):
+            self._is_in_frame = True
+            result = msgspec.msgpack.encode(ShiftPage(bytes(800), b"", has_more=False))
+            frame = encode_frame(SiteFrame.RESULT, request[: wire.CALL_HEADER.size] + result)
+            for start in range(0, len(frame) if "slowly" in step else 300, 100):
+                part = frame[start : start + 100]
+                asyncio.get_running_loop().call_later(start / 100, self._stream.write, part)
         elif step == "accept late":
             response = encode_frame(SiteFrame.ANSWERS, self._create_response(request, ACCEPTED))
             asyncio.get_running_loop().call_later(0.3, self._stream.write, response)
@@ -338,3 +348,12 @@ def test_last_attempt_of_a_call_does_not_hide_the_gateways_error(cluster, fault)
             lambda client, _: client.read_events(source="north"),
             timeout_seconds=1,
         )
+
+
+def test_call_outlasts_its_timeout_only_while_its_result_arrives(cluster: LocalCluster) -> None:
+    async def use(client: AsyncClient, received: list[bytes]) -> tuple[list[bytes], int]:
+        return [rows async for rows in client.scan_shifts("north", ShiftFilter())], len(received)
+
+    assert run_script(cluster, ["send a result slowly"], use) == ([bytes(800)], 1)
+    with pytest.raises(UnavailableError):
+        run_script(cluster, ["stall in a result"], use)

@@ -10,6 +10,7 @@ from cerise.errors import AuthorizationError, UnavailableError
 from cerise.protocol import control
 from cerise.protocol.codes import INTERVAL_MS, SINK_COUNTER_BASE, Kind, Reason
 from cerise.protocol.records import SHIFT_DTYPE
+from cerise.reservations.node.control_service import _identify_caller
 from cerise.reservations.node.sink_service import restrict_sink_query
 from cerise.reservations.queries import paging
 from cerise.reservations.queries.jobs import create_job
@@ -172,3 +173,12 @@ def test_settlement_cannot_select_another_operators_shifts(fields):
 
     with pytest.raises(AuthorizationError):
         restrict_sink_query(ScriptedGrid().regions[SOUTH].machine, call)
+
+
+@pytest.mark.parametrize("direction", [1, COUNTER])
+def test_owner_waits_in_its_own_queue_whichever_site_it_selects(direction):
+    own_filter = control.ShiftFilter(direction=direction, caller_index=OWNER)
+    foreign_filter = replace(own_filter, operator_index=BUYER, site_key=BUYER << 24 | 1)
+
+    assert _identify_caller(foreign_filter) == _identify_caller(own_filter)
+    assert _identify_caller(replace(foreign_filter, caller_index=BUYER)).tenant == (BUYER, None)

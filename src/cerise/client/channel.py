@@ -287,9 +287,12 @@ class RegionChannel:
         link.call_count += 1
         link.transport.write(encode_frame(SiteFrame.CALL, wire.CALL_HEADER.pack(number) + request))
         try:
-            await self._signal.wait_until(
+            while not await self._signal.wait_until(
                 lambda: self._call_results[number] is not None or not link.is_open, seconds
-            )
+            ):
+                # On a slow link, a page takes longer than the timeout to arrive.
+                if not link.parser.partial_frame or time.monotonic() - link.receive_time >= seconds:
+                    break
         finally:
             link.call_count -= 1
             result = self._call_results.pop(number)

@@ -8,7 +8,13 @@ from collections.abc import Callable, Iterable
 from cerise.gateway.services import GatewayServices, identify_caller
 from cerise.identity.principal import MAX_FLEET_SITE_COUNT, Principal
 from cerise.protocol.frames import FrameError
-from cerise.protocol.wire import STREAM_HEADER, FailureCode, SiteFrame, encode_frame
+from cerise.protocol.wire import (
+    MAX_STREAM_BYTES,
+    STREAM_HEADER,
+    FailureCode,
+    SiteFrame,
+    encode_frame,
+)
 from cerise.transport.batch.segments import NO_DESCRIPTOR
 from cerise.transport.batch.server import BatchStream
 from cerise.transport.streams import StreamHandler
@@ -100,7 +106,10 @@ class FleetStreams:
         self._schedule_step()
 
     def send_bytes(self, number: int, data: bytes) -> None:
-        self.connection.write(encode_frame(SiteFrame.STREAM, STREAM_HEADER.pack(number) + data))
+        """Empty `data` closes the stream."""
+        for start in range(0, len(data) or 1, MAX_STREAM_BYTES):
+            payload = STREAM_HEADER.pack(number) + data[start : start + MAX_STREAM_BYTES]
+            self.connection.write(encode_frame(SiteFrame.STREAM, payload))
 
     def resume_stream(self, stream: FleetStream) -> None:
         """Deliver the held input before the stream's later frames, but not during this call."""

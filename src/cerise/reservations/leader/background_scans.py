@@ -16,7 +16,7 @@ from cerise.protocol.records import (
     view_bytes,
 )
 from cerise.reservations.host import ReplicaHost
-from cerise.reservations.leader.changed_rows import create_page_reader, create_totals_check
+from cerise.reservations.leader.changed_rows import create_page_reader, create_totals_search
 from cerise.reservations.leader.curtailment import create_victim_scan
 from cerise.reservations.leader.declarations import create_attestation_scans
 from cerise.reservations.leader.stages.commands import MAX_SCAN_KEY_COUNT
@@ -267,7 +267,7 @@ class BackgroundScans:
         self, peer: int, epochs: tuple[int, int], start_interval: int, timestamp: int
     ) -> None:
         machine = self._machine
-        needs_totals = create_totals_check(machine, timestamp if start_interval == 0 else 0)
+        find_first_interval = create_totals_search(machine, timestamp if start_interval == 0 else 0)
         final_commands = create_commands(Kind.FINISH_RESEND, peer, np.zeros(1, KEY_DTYPE), epochs)
         # Only a region that has had a forced recovery can lack totals.
         lost_end_interval = machine.get_register("current_interval") if epochs[0] > 0 else 0
@@ -283,9 +283,9 @@ class BackgroundScans:
         ]
 
         def scan() -> list[LeaderCommand]:
-            if not needs_totals():
-                self._resend_positions[peer] = (epochs, None)
-                return final_commands
+            if (first_interval := find_first_interval()) != 0:
+                self._resend_positions[peer] = (epochs, first_interval)
+                return final_commands if first_interval is None else []
             totals, next_interval = next(view.iterate_ranges())
             self._resend_positions[peer] = (epochs, next_interval)
             is_sent = (totals["interval"] < lost_end_interval) | (totals["source"] == region)

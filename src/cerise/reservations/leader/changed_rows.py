@@ -4,7 +4,8 @@
 """
 
 import bisect
-from collections.abc import Callable
+import dataclasses
+from collections.abc import Callable, Iterator
 
 from cerise.protocol.codes import INTERVAL_MS, TIMESTAMP_COUNTER_BITS
 from cerise.protocol.records import Records
@@ -37,17 +38,30 @@ def create_page_reader(machine: StateMachine, selection: Selection, timestamp: i
     return read_page
 
 
-def create_totals_check(machine: StateMachine, timestamp: int) -> Callable[[], bool]:
-    """Return a job that tells whether either end may forget a shift changed after `timestamp`.
+def create_totals_search(machine: StateMachine, timestamp: int) -> Callable[[], int | None]:
+    """Return a job that finds the first interval whose totals the peer may need, if there is one.
 
-    Only then does the peer need the totals. Half the retention allows for its different floors.
+    It needs those of each shift that changed after `timestamp`, and that either end may forget.
+    The peer's retention is not known, and may change, so that is any shift that has started.
     """
-    margin_ms = 1000 * machine.configuration.retention_seconds // 2
-    end_interval = (machine.get_register("log_time_ms") - margin_ms) // INTERVAL_MS + 1
-    if timestamp >> TIMESTAMP_COUNTER_BITS < end_interval * INTERVAL_MS:
-        return lambda: True
+    changed_interval = (timestamp >> TIMESTAMP_COUNTER_BITS) // INTERVAL_MS
+    if changed_interval <= machine.get_register("retention_floor_interval"):
+        return lambda: 0
+    end_interval = machine.get_register("current_interval") + 1
     view = machine.store.create_view(
         Selection(after_timestamp=timestamp, end_interval=end_interval, status_mask=~REFUSED_MASK)
     )
-    # A cancellation that overtook its request has no window and no power.
-    return lambda: any(rows["power_kw"].any() for rows in view.iterate_pages())
+
+    def list_starts(end_interval: int) -> Iterator[int]:
+        selection = view.selection._replace(end_interval=end_interval)
+        for rows in dataclasses.replace(view, selection=selection).iterate_pages():
+            # A cancellation that overtook its request has no window and no power.
+            if len(starts := rows["start_interval"][rows["power_kw"] != 0]) > 0:
+                yield int(starts.min())
+
+    def find_first_interval() -> int | None:
+        if next(list_starts(end_interval), None) is None:
+            return None
+        return min(list_starts(changed_interval), default=changed_interval)
+
+    return find_first_interval

@@ -35,6 +35,7 @@ from cerise.reservations.node.sink_service import (
 )
 from cerise.reservations.node.stopped_loads import report_invalid_change
 from cerise.reservations.queries.jobs import Query, create_job
+from cerise.reservations.queries.paging import PageReader
 from cerise.reservations.queries.scheduler import Caller, Job, Reply, Result
 from cerise.reservations.state.audit_trail import get_interval
 from cerise.reservations.state.state_machine import StateMachine
@@ -87,8 +88,14 @@ def handle_call(replica: Replica, call: LeaderCall, reply: Reply) -> None:
     """Call `reply` once, with the result of `call` or an error."""
     if isinstance(call, control.GetStatus):
         reply(get_status(replica))
-        return
+    elif isinstance(call, control.ScanShifts):
+        run_step = partial(_serve_as_leader, replica)
+        PageReader(call, run_step, replica.host.get_monotonic_seconds, reply).read_page()
+    else:
+        _serve_as_leader(replica, call, reply)
 
+
+def _serve_as_leader(replica: Replica, call: LeaderCall, reply: Reply) -> None:
     def serve_call(is_current: bool) -> None:
         try:
             if not is_current or replica.leader is None:
@@ -294,6 +301,13 @@ def _check_rebuilt(machine: StateMachine, action: str) -> None:
 
 
 def _identify_caller(shift_filter: control.ShiftFilter) -> Caller:
-    """The gateway has narrowed the filter to the caller's own shifts, or checked its line."""
-    direction = shift_filter.direction if shift_filter.operator_index is None else None
-    return Caller((shift_filter.operator_index, direction), shift_filter.site_key)
+    """The owner of a line or sink chooses the filter's operator and site, so they may be anyone.
+
+    A gateway of release 0.5.0 sets `caller_index` only for a sink.
+    """
+    operator_index, caller_index = shift_filter.operator_index, shift_filter.caller_index
+    if operator_index is not None and caller_index in (None, operator_index):
+        return Caller((operator_index, None), shift_filter.site_key)
+    if (shift_filter.direction or 0) >= SINK_COUNTER_BASE:
+        return Caller((caller_index, None))
+    return Caller((None, shift_filter.direction))

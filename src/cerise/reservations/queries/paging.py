@@ -16,7 +16,7 @@ from cerise.protocol.records import OVERLAP_DTYPE, SHIFT_DTYPE, TERMS_DTYPE
 from cerise.reservations.queries.redaction import encode_key
 from cerise.reservations.queries.scheduler import Reply, Result
 
-_PAGE_ROW_COUNT = 65_536
+_PAGE_ROW_COUNT = control.MAX_PAGE_ROW_COUNT
 _PAGE_TOTAL_COUNT = 4096
 # No step starts later, so that a page also reaches a client with a short timeout.
 _MAX_PAGE_SECONDS = 0.25
