@@ -9,8 +9,13 @@ from unittest import mock
 import pytest
 
 from cerise.cluster.backup import create_backup, restore_backup, verify_backup
+from cerise.config.alliance import load_alliance
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError, StorageError
+from cerise.identity.inventory import load_tokens, record_tokens
+from cerise.identity.keys import load_signing_key
+from cerise.identity.principal import TokenRole, read_unverified_principal
+from cerise.identity.tokens import issue_token
 from cerise.runtime.context import NodeContext
 from cerise.runtime.lock import claim_data_directory
 from tests.cluster.shifts import TWO_REGIONS
@@ -156,3 +161,47 @@ def test_node_refuses_a_half_restored_mount_point(
         claim_data_directory(operator)
     restore_backup(tmp_path / "backup", operator)
     claim_data_directory(operator)
+
+
+def test_repetition_of_an_interrupted_restore_is_refused(operator, tmp_path, monkeypatch):
+    create_backup(operator, tmp_path / "backup")
+    (restored := NodeDirectory(tmp_path / "restored")).path.mkdir()
+    with monkeypatch.context() as patch, pytest.raises(StorageError):
+        patch.setattr(Path, "rename", mock.Mock(side_effect=OSError(errno.EIO, "failed")))
+        restore_backup(tmp_path / "backup", restored)
+    next(restored.path.glob(".*.tmp/node.json")).rename(restored.settings_path)
+
+    with pytest.raises(InputError, match="was interrupted"):
+        restore_backup(tmp_path / "backup", restored)
+
+
+def test_corrupt_database_gives_no_backup(operator, tmp_path):
+    path = operator.data_directory / "history.sqlite3"
+    with closing(sqlite3.connect(path)) as connection:
+        connection.executescript("CREATE TABLE t AS SELECT 42")
+    with path.open("r+b") as file:
+        file.seek(4096)
+        file.write(bytes(4096))
+
+    with pytest.raises(StorageError, match=r"history\.sqlite3 is corrupt"):
+        create_backup(operator, tmp_path / "backup")
+
+    assert not operator.backup_marker_path.exists()
+
+
+def test_restore_into_a_replacement_adds_the_issued_tokens(operator, tmp_path):
+    def issue_site_token(site_index):
+        options = {"operator_index": 3, "role": TokenRole.SITE, "site_index": site_index}
+        token = issue_token(load_alliance(operator.path), key, **options)
+        record_tokens(operator.path, [read_unverified_principal(token)])
+
+    key = load_signing_key(operator.signing_key_path)
+    issue_site_token(1)
+    create_backup(operator, tmp_path / "backup")
+    (operator.path / "tokens.sqlite3").unlink()
+    issue_site_token(2)
+
+    restore_backup(tmp_path / "backup", operator)
+
+    assert sorted(each.site_index for each in load_tokens(operator.path)) == [1, 2]
+    verify_backup(tmp_path / "backup")

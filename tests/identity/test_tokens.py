@@ -184,3 +184,13 @@ def test_commands_issue_inspect_and_revoke(stopped_cluster: LocalCluster, tmp_pa
     assert (issued["operator"], issued["site_index"], issued["region"]) == ("op1", 7, "central")
     run_cerise("token", "revoke", *options, "--operator", "op1", "--id", issued["id"])
     assert "revoked" in run_cerise("token", "inspect", *options, path, exit_code=5).stderr
+
+
+def test_inspection_checks_the_site_that_a_fleet_token_names(stopped_cluster, tmp_path):
+    options = "--cluster", stopped_cluster.path
+    issue_options = "--operator", "op0", "--role", "fleet", "--sites", "0-9", "--region", "north"
+    token = run_cerise("token", "issue", *options, *issue_options).stdout.strip()
+    run_cerise("token", "revoke", *options, "--operator", "op0", "--site", "7")
+    for site_index, exit_code in ((6, 0), (7, 5), (10, 5)):
+        (path := tmp_path / "token").write_text(f"{token}~{site_index}")
+        run_cerise("token", "inspect", *options, path, exit_code=exit_code)

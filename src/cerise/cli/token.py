@@ -24,7 +24,12 @@ from cerise.files import write_file_atomically
 from cerise.identity.credentials import find_signing_key_path
 from cerise.identity.inventory import load_tokens, record_tokens
 from cerise.identity.keys import load_signing_key
-from cerise.identity.principal import MAX_SITE_INDEX, MAX_TOKEN_LENGTH, read_unverified_principal
+from cerise.identity.principal import (
+    MAX_SITE_INDEX,
+    MAX_TOKEN_LENGTH,
+    SITE_SEPARATOR,
+    read_unverified_principal,
+)
 from cerise.identity.renewal import (
     RENEWAL_GRACE_SECONDS,
     compute_revocation_expiry,
@@ -384,7 +389,8 @@ def list_tokens(cluster_directory: Path, operator_name: str | None, site_index: 
 def inspect_token(cluster_directory: Path, token_file: BinaryIO) -> None:
     """Verify the token in TOKEN_FILE (- for standard input) and show its claims."""
     alliance = _load_current_alliance(cluster_directory)
-    principal = TokenVerifier(alliance).verify_claims(_read_token(token_file))
+    verifier, token = TokenVerifier(alliance), _read_token(token_file)
+    principal = verifier.verify(token) if SITE_SEPARATOR in token else verifier.verify_claims(token)
     claims = _describe_principal(alliance, principal)
     lines = [f"{name}: {value}" for name, value in claims.items() if value is not None]
     print_result(claims, lambda: "\n".join(lines))

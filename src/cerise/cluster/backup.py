@@ -16,6 +16,7 @@ from cerise.config.alliance import Role
 from cerise.config.layout import FOUNDER_PREFIX, REPLACED_LOG_PREFIX, NodeDirectory
 from cerise.errors import InputError, StorageError
 from cerise.files import write_file_atomically
+from cerise.identity.inventory import restore_tokens
 from cerise.paths import is_directory, is_regular_file, list_paths, path_exists
 from cerise.raft.storage import backup as raft_backup
 from cerise.runtime.copying import (
@@ -24,7 +25,7 @@ from cerise.runtime.copying import (
     create_directory_atomically,
     list_contents,
 )
-from cerise.runtime.lock import check_data_owner, lock_node_directory
+from cerise.runtime.lock import check_data_owner, check_restore_finished, lock_node_directory
 from cerise.versioning import decode_versioned_json
 
 FORMAT_VERSION = 1
@@ -133,7 +134,7 @@ def verify_backup(path: Path) -> BackupIndex:
 
 
 def restore_backup(backup_path: Path, directory: NodeDirectory) -> BackupIndex:
-    """Verify a backup, then recreate a whole node directory, or only the data of an existing one.
+    """Verify a backup, then recreate a node directory, or the data and tokens of an existing one.
 
     Existing data is never overwritten.
     """
@@ -141,6 +142,7 @@ def restore_backup(backup_path: Path, directory: NodeDirectory) -> BackupIndex:
     if not path_exists(directory.settings_path):
         _restore_subdirectory(backup_path, index, "", directory.path)
         return index
+    check_restore_finished(directory.path)
     settings = directory.load_settings()
     if (settings.cluster_id, settings.name) != (index.cluster_id, index.node_name):
         raise InputError(
@@ -148,6 +150,7 @@ def restore_backup(backup_path: Path, directory: NodeDirectory) -> BackupIndex:
             f"{directory.path} is {settings.name} in {settings.cluster_id}; use that node's backup"
         )
     with lock_node_directory(directory):
+        restore_tokens(backup_path, directory.path)
         if list_contents(directory.data_directory) == [directory.data_owner_path]:
             directory.data_owner_path.unlink()
         _restore_subdirectory(backup_path, index, "data/", directory.data_directory)
@@ -202,8 +205,12 @@ def _copy_live_file(source: Path, target: Path) -> None:
     try:
         with closing(sqlite3.connect(source)) as old, closing(sqlite3.connect(target)) as new:
             old.backup(new)
+            # The copy takes pages as they are.
+            (result,) = new.execute("PRAGMA quick_check(1)").fetchone()
     except sqlite3.Error as error:
         raise StorageError(f"cannot copy {source}: {error}") from None
+    if result != "ok":
+        raise StorageError(f"{source} is corrupt ({result}); restore it from an earlier backup")
 
 
 def _format_group(cluster_id: str, node_name: str) -> str:

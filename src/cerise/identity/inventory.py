@@ -3,7 +3,9 @@
 It holds claims, and no token or secret. Neither renewal nor revocation depends on it.
 """
 
+import shutil
 import sqlite3
+import tempfile
 from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
@@ -45,6 +47,14 @@ def record_tokens(directory: Path, principals: Iterable[Principal]) -> None:
     rows = [(each.token_id, each.expiry_seconds, msgspec.json.encode(each)) for each in principals]
     with _open_database(directory / _FILE_NAME) as connection:
         connection.executemany(_UPSERT, rows)
+
+
+def restore_tokens(backup_directory: Path, directory: Path) -> None:
+    """Add the claims in `backup_directory`, which stays unchanged, to those of `directory`."""
+    if path_exists(backup_directory / _FILE_NAME):
+        with tempfile.TemporaryDirectory() as name:
+            shutil.copyfile(backup_directory / _FILE_NAME, Path(name, _FILE_NAME))
+            record_tokens(directory, load_tokens(Path(name)))
 
 
 def load_tokens(directory: Path) -> list[Principal]:

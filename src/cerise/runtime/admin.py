@@ -38,6 +38,8 @@ def encode_status(context: NodeContext) -> bytes:
             f"refusing {', '.join(names)}, which do not speak cluster version "
             f"{context.alliance.active_version}; upgrade them to release {__version__}"
         )
+    if context.has_outdated_address:
+        actions.append("the manifest gives this node another address; restart it")
     if context.is_certificate_expired:
         actions.append(
             "the certificate has expired by this machine's clock; if that is right, run "

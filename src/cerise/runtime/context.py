@@ -3,6 +3,7 @@
 import array
 import asyncio
 import math
+import operator
 import os
 import sys
 import time
@@ -100,6 +101,16 @@ class NodeContext:
         if not is_ip_address(self.node.host):
             return ALL_ADDRESSES
         return "::" if ":" in self.node.host else "0.0.0.0"
+
+    @property
+    def has_outdated_address(self) -> bool:
+        """Whether the manifest gives this node another host or port than it had at its start."""
+        get_address = operator.attrgetter("host", "port", "http_port", "manifest_port")
+        return any(
+            each.key_fingerprint == self.key_fingerprint
+            and get_address(each) != get_address(self.node)
+            for each in self.alliance.list_processes()
+        )
 
     @property
     def is_learner(self) -> bool:

@@ -6,6 +6,7 @@ import re
 import struct
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
@@ -115,14 +116,19 @@ def check_data_owner(directory: NodeDirectory) -> bool:
     return False
 
 
+def check_restore_finished(path: Path) -> None:
+    """Raise InputError if `path` has only a part of a backup."""
+    if has_unfinished_contents(path):
+        raise InputError(
+            f"a restore into {path} was interrupted; empty that directory, and run "
+            "`cerise node restore` again"
+        )
+
+
 def claim_data_directory(directory: NodeDirectory) -> None:
     """Create the data directory for this node, unless it belongs to another node or cluster."""
     for parent in (directory.path, directory.data_directory):
-        if has_unfinished_contents(parent):
-            raise InputError(
-                f"a restore into {parent} was interrupted; empty that directory, and run "
-                "`cerise node restore` again"
-            )
+        check_restore_finished(parent)
     if not check_data_owner(directory):
         directory.data_directory.mkdir(mode=0o700, exist_ok=True)
         write_file_atomically(directory.data_owner_path, _format_owner(directory).encode())

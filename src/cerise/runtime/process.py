@@ -14,7 +14,7 @@ from pathlib import Path
 
 import uvloop
 
-from cerise.config.alliance import Role
+from cerise.config.alliance import Role, read_manifest
 from cerise.config.layout import NodeDirectory
 from cerise.errors import CeriseError
 from cerise.runtime.admin import start_admin_server
@@ -128,6 +128,9 @@ async def _serve(
     admin_server = await start_admin_server(context)
     gossip = GossipService(context, monitor.check_files)
     await gossip.pull_before_serving()
+    # A revision that a full disk has refused would be missing again after the restart.
+    if context.has_outdated_address and read_manifest(context.directory.path) == context.manifest:
+        context.restart_process()
     lease = create_lease(context, gossip.pull_revocations)
     # Without this, each full collection traverses every imported module and pauses the loop.
     gc.collect()
