@@ -32,6 +32,7 @@ from tests.support.recovery import (
     destroy_disks,
     recover_region,
     restore_north_from_backup,
+    resume_restarted_region,
 )
 
 
@@ -74,7 +75,10 @@ def test_backups_that_predate_a_region_keep_the_shifts_to_it(tmp_path):
                 shutil.rmtree(directory.path)
                 run_cerise("node", "restore", tmp_path / name, directory.path)
             start_recovery(cluster, 1, None, False, print)
-            cluster.start()
+            for node in cluster.alliance.nodes:
+                if node.role in (Role.REPLICA, Role.GATEWAY) and not cluster.get_pid(node.name):
+                    cluster.start_node(node.name, wait=False)
+            resume_restarted_region(cluster, "west-replica-0")
 
             assert recover_region(cluster.path)["unconfirmed_lines"] == []
             assert client.get_shift(shift.id, "north") == shift
@@ -199,10 +203,11 @@ def test_rolled_back_region_names_the_command_and_gets_its_changes_back(tmp_path
         assert (result["step"], result["unconfirmed_lines"]) == ("recover", [])
         assert cluster.alliance.recoveries[-1].source_index == 0
         assert request_shift(client, power_kw=100_000).free_kw == 99_000
-        # Nobody has revoked the shift, so an acknowledgement must not end it.
+        assert client.get_shift(shift.id, "north") == shift
+        # The lost log may have revoked the shift, so an acknowledgement ends it.
         token = load_default_token(cluster.path, cluster.alliance, TokenRole.SITE)
         call_api(cluster, token, "POST", f"/v1/shifts/{shift.id}/acknowledgement")
-        assert client.get_shift(shift.id, "north") == shift
+        assert client.get_shift(shift.id, "north").reason == "region_recovered"
 
 
 def test_manifest_records_the_forced_recoveries_of_cluster_version_5(tmp_path):

@@ -24,6 +24,7 @@ from tests.support.recovery import (
     destroy_disks,
     recover_region,
     restore_north_from_backup,
+    resume_restarted_region,
 )
 
 SOUTH_REPLICAS = [f"south-replica-{index}" for index in range(3)]
@@ -182,6 +183,7 @@ def test_command_names_an_absent_region_and_continues_when_repeated(cluster, cli
     )
     for name in SOUTH_REPLICAS:
         cluster.start_node(name, wait=False)
+    resume_restarted_region(cluster, SOUTH_REPLICAS[0])
     recover_region(cluster.path)
 
     assert cluster.alliance.revision == revision
