@@ -324,10 +324,42 @@ def test_recovered_source_knows_the_sink_and_its_shifts(grid):
     assert request_sink(grid, 301)["reason"] == Reason.SINK_CAPACITY
 
 
+@pytest.mark.parametrize("has_earlier_offer", [False, True])
+@pytest.mark.parametrize("lost_indexes", [(0, SOUTH), (SOUTH, 0)])
+def test_price_survives_with_a_shift_whose_transit_region_never_heard_its_destination(
+    has_earlier_offer, lost_indexes
+):
+    grid = ScriptedGrid()
+    north, central, south = grid.regions
+    if has_earlier_offer:
+        send_offer(grid, 1000, price=90_000)
+    fields = {"name": NAME, "owner_index": OWNER, "limit_kw": 1000, "price": 10_000}
+    offer = create_change(control.OfferSink, COUNTER, start_interval=START, **fields)
+    assert south.commit(changes=[offer])[0].status == "applied"
+    south.send_to(north)
+    north.submit(request := grid.create_request(SOUTH, 700, sink=NAME))
+    for participant in (central, south):
+        north.send_to(participant)
+        participant.send_to(north)
+    north.send_to(central)
+    assert north.get_status(request) == Status.ACCEPTED
+
+    for index in lost_indexes:
+        force_recovery(grid.regions[index], None)
+    for _ in range(3):
+        resend_records(grid)
+
+    assert send_offer(grid, 1000, price=500_000).status == "refused"
+    assert {price: x for (*_, price), x in settle_sinks(south, OWNER).items()} == {
+        10_000: 700 * INTERVAL_MS
+    }
+    assert north.get_status(request) == Status.ACCEPTED
+
+
 def test_sink_that_overlapping_losses_forgot_counts_its_shifts_once_it_is_offered_again(grid):
     north, central, south = grid.regions
     request = book_sink(grid, 700)
-    # Only the transit region survives, and the offer had not reached it.
+    # Only the transit region survives, and lacks the offer, as it can under cluster version 6.
     central.machine.line_replication.copies.pop(SOUTH)
     for region in (north, south):
         force_recovery(region, None)

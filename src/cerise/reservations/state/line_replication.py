@@ -2,6 +2,9 @@
 
 An owner sends all its settings once in each stream, and then every change. The peer returns a
 receipt, and reports its copy as the first message after the owner's recovery.
+
+From cluster version 7, a peer also forwards each new offer of a sink to the others. The offer
+precedes its owner's votes, so any region that a source tells of an acceptance has that price.
 """
 
 import math
@@ -13,6 +16,7 @@ import numpy as np
 from msgspec.structs import astuple
 
 from cerise.config.topology import MAX_REGION_COUNT
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.native.buffers import create_sparse_array
 from cerise.protocol.codes import MAX_SINK_NUMBER, SINK_COUNTER_BASE
 from cerise.protocol.records import Records
@@ -36,6 +40,8 @@ class _Payload(msgspec.Struct, frozen=True, array_like=True):
     report: LineUpdate | None = None
     # The version of the latest update that the sender has stored.
     receipt: Version | None = None
+    # A third region, and offers of its sinks.
+    offers: tuple[int, LineUpdate] | None = None
 
 
 class LineImage(msgspec.Struct, frozen=True, array_like=True):
@@ -54,12 +60,12 @@ _decode_payload = msgspec.msgpack.Decoder(_Payload).decode
 
 
 def _encode_payload(payload: _Payload) -> bytes:
-    """Replicas hash these bytes, so an update without tombstones has those of cluster version 6."""
+    """Replicas hash these bytes, so they have no empty field that cluster version 6 lacks."""
     fields = [
         astuple(each)[:-1] if isinstance(each, LineUpdate) and not each.tombstones else each
         for each in astuple(payload)
     ]
-    return msgspec.msgpack.encode(fields)
+    return msgspec.msgpack.encode(fields if payload.offers else fields[:-1])
 
 
 class LineReplication:
@@ -93,6 +99,27 @@ class LineReplication:
         for counter in update.sinks:
             name = self.copies[owner].sinks[counter].name
             self.sink_checks[owner, counter - SINK_COUNTER_BASE] = compute_check(name)
+
+    def _forward_offers(self, owner: int, update: LineUpdate, region_count: int) -> None:
+        """Call before merging `update`. Send the sinks that it changes to every third region."""
+        known_sinks = self.copies[owner].sinks
+        sinks = {
+            counter: terms
+            for counter, terms in update.sinks.items()
+            if counter not in known_sinks or terms.version > known_sinks[counter].version
+        }
+        if not (sinks and applies_version_7_rules(self._lines.entry_version)):
+            return
+        # No later shift can use a past interval.
+        first_interval = self._lines.current_interval
+        functions = [
+            (counter, subject, [step for step in steps if step.end > first_interval])
+            for counter, subject, steps in update.functions
+            if counter in sinks
+        ]
+        offers = owner, LineUpdate(NO_VERSION, functions, sinks=sinks)
+        peers = [peer for peer in range(region_count) if peer not in (owner, self._region)]
+        self._send_payload(peers, _Payload(offers=offers))
 
     def is_stored(self, version: Version) -> bool:
         """Return whether enough peers have the change of `version`, and its interval has begun."""
@@ -128,7 +155,13 @@ class LineReplication:
                 payload = _decode_payload(data)
             except (msgspec.DecodeError, UnicodeDecodeError):
                 return False
+            if payload.offers is not None:
+                owner, update = payload.offers
+                if owner != self._region and 0 <= owner < region_count:
+                    self._forward_offers(owner, update, region_count)
+                    self._merge_copy(owner, update)
             if payload.update is not None:
+                self._forward_offers(peer, payload.update, region_count)
                 self._merge_copy(peer, payload.update)
                 self.copies[peer].trim_trail(MAX_COPIED_RECORD_COUNT, self._lines.entry_version)
                 self._due_receipts[peer] = payload.update.version
