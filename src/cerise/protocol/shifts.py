@@ -434,7 +434,9 @@ class ShiftCodec:
         if not response.power_kw:
             return Shift(shift_id, status, reason, source=source, detail=detail)
         line = interval = free_kw = None
-        if response.limiting_direction != NO_DIRECTION and status in ("refused", "revoked"):
+        # A region that votes no for its own state names no interval.
+        has_limit = response.limiting_direction != NO_DIRECTION and response.limiting_interval != 0
+        if has_limit and status in ("refused", "revoked"):
             line = self.get_line_name(response.limiting_direction)
             interval = get_interval_start(response.limiting_interval)
             free_kw = response.free_kw if status == "refused" else None
@@ -480,6 +482,12 @@ class ShiftCodec:
         if response.reason == Reason.INVALID:
             return _DETAIL_BY_FIELD.get(cast(InvalidField, response.validation_error))
         interface = self._get_interface_name(response.validation_error)
+        # Only the source stores which limit it was, so its recovery loses that.
+        is_limit_known = response.limiting_direction != NO_DIRECTION
+        if response.reason in _LINE_REASONS and not is_limit_known:
+            return "a line, interface or sink of the route did not admit the shift"
+        if response.reason == Reason.CURTAILED and response.sink_number and not is_limit_known:
+            return "a line's limit or the sink's offer was lowered; stop the shift and acknowledge"
         if response.reason in _LINE_REASONS:
             subject = f"line {self.get_line_name(response.limiting_direction)}"
             if interface is not None:
