@@ -14,12 +14,12 @@ from cerise.reservations.queries.jobs import (
     Query,
     create_holder_check,
     create_job,
+    create_missed_event_check,
+    create_selection,
     select_undecided_shifts,
 )
 from cerise.reservations.queries.scheduler import Job, Reply
 from cerise.reservations.state.state_machine import StateMachine
-from cerise.reservations.store.totals import has_missed_termination
-from cerise.reservations.table.scanning import ANY, MAX_INTEGER, Selection
 
 _TICKS_PER_OUTCOME_SCAN = 5
 _MAX_TICK_COUNT = 100
@@ -82,21 +82,9 @@ def _get_period_end_ms(call: Query) -> float:
 
 def _create_termination_check(machine: StateMachine, call: Query) -> Callable[[], bool]:
     """Return a background check for a termination that this region has only in imported totals."""
-    shift_filter = call.filter
-    # An outage delays this region's floor, but not the source's.
-    floor_interval = machine.get_register("retention_floor_interval")
-    floor_interval += machine.get_register("deletion_lag_ms") // INTERVAL_MS
-    selection = Selection(
-        operator_index=ANY if shift_filter.operator_index is None else shift_filter.operator_index,
-        direction=ANY if shift_filter.direction is None else shift_filter.direction,
-        start_interval=shift_filter.start_interval or 0,
-        end_interval=min(shift_filter.end_interval or MAX_INTEGER, floor_interval),
-    )
-    is_first_page = type(call) is control.ScanShifts and not call.cursor
-    if not is_first_page or selection.start_interval >= selection.end_interval:
+    if not isinstance(call, control.ScanShifts) or call.cursor:
         return lambda: False
-    view = machine.store.create_totals_view(selection)
-    return lambda: any(has_missed_termination(totals) for totals, _ in view.iterate_ranges())
+    return create_missed_event_check(machine, create_selection(machine, call.filter))
 
 
 def _create_checked_job(

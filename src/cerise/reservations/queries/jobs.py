@@ -39,6 +39,7 @@ from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.validation import check_range
 from cerise.reservations.store.kernels.zones import Zone
 from cerise.reservations.store.sealed_file import MIN_KEY, Key
+from cerise.reservations.store.totals import has_missed_termination
 from cerise.reservations.store.view import select_rows
 from cerise.reservations.table.overlaps import encode_overlaps
 from cerise.reservations.table.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
@@ -112,6 +113,22 @@ def create_holder_check(
         return any(map(len, page_view.iterate_pages()))
 
     return has_holder
+
+
+def create_missed_event_check(machine: StateMachine, selection: Selection) -> Callable[[], bool]:
+    """Return a background check for an event that this region has only in imported totals."""
+    # An outage delays this region's floor, but not the source's.
+    floor_interval = machine.get_register("retention_floor_interval")
+    floor_interval += machine.get_register("deletion_lag_ms") // INTERVAL_MS
+    selection = machine.select_counter(selection.direction)._replace(
+        operator_index=selection.operator_index,
+        start_interval=max(selection.start_interval, 0),
+        end_interval=min(selection.end_interval, floor_interval),
+    )
+    if selection.start_interval >= selection.end_interval:
+        return lambda: False
+    view = machine.store.create_totals_view(selection)
+    return lambda: any(has_missed_termination(totals) for totals, _ in view.iterate_ranges())
 
 
 def _get_cursor_time_ms(cursor: bytes) -> int:
@@ -242,6 +259,12 @@ def _create_events_job(
         if call.deletion_mark is None:
             returns_mark = False
             selection = selection._replace(after_timestamp=zone.max_timestamp)
+    import_timestamp = machine.get_register("forgotten_total_timestamp")
+    may_lack_events = selection.direction != ANY and selection.after_timestamp < import_timestamp
+    if may_lack_events and call.cursor == 0 and machine.get_register("deletion_lag_ms") == 0:
+        mark = _add_forgotten_shifts(machine, mark, import_timestamp)
+    may_lack_events &= mark.shift_timestamp < import_timestamp
+    lacks_event = create_missed_event_check(machine, selection) if may_lack_events else None
     selection = _exclude_deleted_shifts(machine, selection, mark)
     timestamp = find_last_protected_event(machine, selection)
     old_timestamp = machine.store.file_set.max_unfiltered_timestamp
@@ -250,8 +273,27 @@ def _create_events_job(
         selection = selection._replace(last_timestamp=old_timestamp)
     limit = min(call.limit, control.MAX_PAGE_ROW_COUNT)
     view = machine.store.create_view(selection)
-    read_page = partial(read_events, view, timestamp, limit, mark.shift_timestamp)
-    return lambda: replace(read_page(), deletion_mark=mark if returns_mark else None)
+
+    def read_page() -> control.EventPage:
+        if lacks_event is not None and lacks_event():
+            raise InputError(
+                "the line's region has missed an event after this cursor, whose shift is past "
+                f"retention_seconds; there is data from {_format_time_after(import_timestamp)}, so "
+                "pass that or a later time as since, or read from the start"
+            )
+        page = read_events(view, timestamp, limit, mark.shift_timestamp)
+        return replace(page, deletion_mark=mark if returns_mark else None)
+
+    return read_page
+
+
+def _add_forgotten_shifts(
+    machine: StateMachine, mark: control.DeletionMark, timestamp: int
+) -> control.DeletionMark:
+    """Extend `mark` over the shifts past retention that have no event after `timestamp`."""
+    retained = machine.select_retained()
+    bounds = timestamp, retained.refusal_floor_ms - 1, retained.retention_floor_interval - 1
+    return control.DeletionMark(*map(max, mark, control.DeletionMark(*bounds)))
 
 
 def _find_all_deletions(machine: StateMachine, selection: Selection, mask: int) -> Zone | None:

@@ -10,6 +10,7 @@ import numpy as np
 
 from cerise.config.version_rules import (
     accepts_at_hold_time,
+    applies_version_7_rules,
     broadcasts_lost_replacements,
     counts_reported_releases,
     keeps_forgotten_outcomes,
@@ -22,9 +23,9 @@ from cerise.config.version_rules import (
     verifies_peer_messages,
 )
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
-from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
+from cerise.protocol.codes import INTERVAL_MS, TIMESTAMP_COUNTER_BITS, Kind, Reason, Status
 from cerise.protocol.records import Records
-from cerise.reservations.capacity.ledger import set_booking, set_status
+from cerise.reservations.capacity.ledger import set_booking, set_status, take_timestamp
 from cerise.reservations.legacy.inheritance import set_missing_votes
 from cerise.reservations.legacy.unverified_terminations import (
     has_unverified_termination,
@@ -581,3 +582,8 @@ def import_total(state: State, peer: int, message: Record) -> None:
         call_store(state.table, StoreCall.IMPORT_TOTAL.value, get_address(message))
     elif is_needed:
         call_store(state.table, StoreCall.IMPORT_TOTAL_WITHOUT_LOSS.value, get_address(message))
+        # This region has every event of `peer` up to its watermark.
+        complete_interval = (registers.watermarks[peer, 1] >> TIMESTAMP_COUNTER_BITS) // INTERVAL_MS
+        may_lack_event = _view_as_total(message).interval >= complete_interval
+        if may_lack_event and applies_version_7_rules(registers.entry_version):
+            registers.forgotten_total_timestamp = take_timestamp(state)

@@ -100,9 +100,13 @@ REGISTERS_DTYPE = np.dtype(
         ("watermarked_sequences", "<i8", (MAX_REGION_COUNT,)),
         # It is resent the rows with a later timestamp, and the open ones.
         ("resend_timestamps", "<i8", (MAX_REGION_COUNT,)),
+        # The registers from here on are 0 before version 7.
+        # The last import of a total that may count an event which this region has missed.
+        ("forgotten_total_timestamp", "<i8"),
     ]
 )
 VERSION_5_REGISTER_COUNT = REGISTERS_DTYPE.fields["max_vote_delay_ms"][1] // 8  # type: ignore[index]
+VERSION_6_REGISTER_COUNT = REGISTERS_DTYPE.fields["forgotten_total_timestamp"][1] // 8  # type: ignore[index]
 
 CELL_DTYPE = np.dtype(
     [

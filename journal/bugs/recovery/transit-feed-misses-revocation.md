@@ -1,0 +1,12 @@
+# A transit line's event feed silently lacked a revocation
+
+Case `transit_feed_misses_revocation`, found by an independent tester (a model).
+
+- **How it showed.** The transit region was cut off for longer than retention, and the source was then recovered. A cursor of the line's feed got neither the revocation nor an error.
+- **Cause.** The recovery drops the source's unsent messages, and only its totals correct a forgotten shift. Exports compared those totals with the region's own, and the feed did not.
+- **Fix.** From cluster version 7, a register has the timestamp of the last imported total that follows the source's watermark. A read from an earlier cursor compares the totals, and fails if they differ.
+  A read from the start omits the shifts that are past retention.
+- **The same mistake elsewhere.** The exports' comparison matched no total of an interface or a sink, and the settlement of sinks lacked it. Both now have it.
+- **Not built.** Recording a deleted zone at the import would fail cursors and exports also where the totals are equal, and comparing them there would read files while an entry is applied.
+- **Cost.** One register, and one scan of the line's totals for each cursor that precedes such an import.
+- **Test.** `test_line_feed_*` and `test_sink_export_fails_after_a_missed_termination` in `tests/reservations/test_forgotten_endings.py`.
