@@ -290,6 +290,7 @@ class Campaign:
         for path in sorted(self._directory.glob(f"{region}/sites/*/data/state.json")):
             if is_unreliable(int(path.parents[1].name)) and generator.random() < 0.3:
                 path.unlink()
+                self._write_note("state_loss", site=int(path.parents[1].name))
         self._start_fleet(region)
 
     def _signal_nodes(

@@ -1,6 +1,5 @@
 """The guarantees of docs/sites.md, checked on a record."""
 
-import signal
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
@@ -18,8 +17,12 @@ from benchmarks.fleet_check.record import Fields, Record, parse_time
 
 Violations = Iterator[tuple[str, str]]
 _POWER_TOLERANCE_KW = 0.01
-# A fault lasts up to 15 s, and then the processes start.
-_MAX_RELEASE_SECONDS = 120
+# After a fault, the processes start and reconnect within this time.
+_RECOVERY_SECONDS = 20
+# A revocation is acknowledged within this time outside faults, despite a few failed calls.
+_MAX_RELEASE_SECONDS = 15
+# A decision prints `missed_kwh` with one decimal.
+_ENERGY_TOLERANCE_KWH = 0.06
 # A decision is made up to this long before its interval.
 _MAX_LEAD_SECONDS = 76
 
@@ -29,6 +32,50 @@ def _get_release_time(shift: Fields) -> float:
     is_cancelled = shift["status"] in ("cancelled", "cancelling")
     has_release = shift["released_at"] < float("inf") or not is_cancelled
     return min(shift["end"], shift["released_at" if has_release else "ended_at"])
+
+
+def _list_outages(record: Record, site: int | None = None) -> list[tuple[float, float]]:
+    """Return the times of all faults, or of those of the fleet of `site`, with their recovery."""
+    return [
+        (fault["start"], fault["time"] + _RECOVERY_SECONDS)
+        for fault in record.list_notes("fault")
+        if site is None
+        or (
+            fault["kind"] == "fleet"
+            and 0 <= site - FIRST_SITE_BY_REGION[fault["region"]] < SITE_COUNT
+        )
+    ]
+
+
+def _list_gaps(
+    start: float, end: float, spans: list[tuple[float, float]]
+) -> list[tuple[float, float]]:
+    """Return the parts of [start, end) outside `spans`."""
+    gaps = []
+    for first, last in [*sorted(spans), (end, end)]:
+        if start < min(first, end):
+            gaps.append((start, min(first, end)))
+        start = max(start, last)
+    return gaps
+
+
+def _sum_gaps(start: float, end: float, spans: list[tuple[float, float]]) -> float:
+    return sum(last - first for first, last in _list_gaps(start, end, spans))
+
+
+def _list_setpoint_spans(record: Record, site: int) -> list[tuple[float, float]]:
+    return [(each["start"], each["end"]) for each in record.segments if each["site"] == site]
+
+
+def _check_setpoint_gaps(record: Record) -> Violations:
+    """From its first setpoint on, a site has one whenever its fleet runs."""
+    end_time = record.list_notes("end")[0]["time"]
+    for first_site in FIRST_SITE_BY_REGION.values():
+        for site in range(first_site, first_site + SITE_COUNT):
+            spans = _list_setpoint_spans(record, site)
+            start_time = min(spans)[0] if spans else 0
+            for gap in _list_gaps(start_time, end_time, spans + _list_outages(record, site)):
+                yield "setpoint_missing", f"site {site} from {gap[0]} to {gap[1]}"
 
 
 def _check_remote_loads(record: Record) -> Violations:
@@ -73,11 +120,17 @@ def _check_limits(record: Record) -> Violations:
 
 def _check_site_limits(record: Record) -> Violations:
     for limit in record.list_notes("site_limit"):
+        # A site that loses its state loses its limits.
+        loss_times = [
+            note["time"]
+            for note in record.list_notes("state_loss")
+            if note["site"] == limit["site"] and note["time"] > limit["time"]
+        ]
+        end = min([limit["end"], *loss_times])
         for segment in record.segments:
             if (
                 segment["site"] == limit["site"]
-                and not is_unreliable(limit["site"])
-                and max(segment["start"], limit["start"]) < min(segment["end"], limit["end"])
+                and max(segment["start"], limit["start"]) < min(segment["end"], end)
                 and sum(segment["job_power_kw"].values()) > limit["power_kw"] + _POWER_TOLERANCE_KW
             ):
                 yield "site_limit_exceeded", f"{segment}: {limit}"
@@ -103,7 +156,8 @@ def _list_release_delays(record: Record) -> list[tuple[float, Fields]]:
 def _check_held_capacity(record: Record) -> Violations:
     end_time = record.list_notes("end")[0]["time"]
     for seconds, shift in _list_release_delays(record):
-        if seconds > _MAX_RELEASE_SECONDS:
+        start = shift["ended_at"]
+        if _sum_gaps(start, start + seconds, _list_outages(record)) > _MAX_RELEASE_SECONDS:
             yield "late_acknowledgement", repr(shift)
     # Every job has ended, so at most the present interval is still booked.
     for shift in record.shifts.values():
@@ -119,42 +173,57 @@ def _find_admissions(record: Record) -> dict[tuple[int, str], list[bool]]:
     return admissions
 
 
+def _compute_rounding_seconds(record: Record, note: Fields) -> float:
+    """A site credits whole seconds, which can misplace each change of a job's power by one."""
+    job = note["job"]
+    segments = [each for each in record.segments if each["site"] == note["site"]]
+    powers_kw = [0, *(each["job_power_kw"].get(job["name"], 0) for each in segments), 0]
+    return sum(abs(after - before) for before, after in pairwise(powers_kw)) / job["max_power_kw"]
+
+
 def _compute_excused_seconds(record: Record, note: Fields) -> float:
     """Return the energy, in seconds at full power, that the job of `note` may lack.
 
-    That is the time without a setpoint, or with one whose call ended after its daemon. A site also
-    credits whole seconds, which can misplace each change of power by one.
+    That is the rounding, and the time without a setpoint during a fault of its fleet.
     """
-    job, start, end = note["job"], note["time"], parse_time(note["job"]["deadline"])
-    segments = [each for each in record.segments if each["site"] == note["site"]]
-    segments = [each for each in segments if each["start"] < end and start < each["end"]]
-    kills = [
-        (fault["start"], fault["time"])
-        for fault in record.list_notes("fault")
-        if fault["kind"] == "fleet"
-        and fault["signal"] != signal.SIGSTOP
-        and 0 <= note["site"] - FIRST_SITE_BY_REGION[fault["region"]] < SITE_COUNT
-    ]
-    confirmed_seconds = sum(
-        min(end, each["end"]) - max(start, each["start"])
-        for each in segments
-        if not any(first < each["applied_time"] < last + 1 for first, last in kills)
-    )
-    powers_kw = [0, *(each["job_power_kw"].get(job["name"], 0) for each in segments), 0]
-    changes_kw = sum(abs(after - before) for before, after in pairwise(powers_kw))
-    return end - start - confirmed_seconds + changes_kw / job["max_power_kw"]
+    window = note["time"], parse_time(note["job"]["deadline"])
+    spans, outages = _list_setpoint_spans(record, note["site"]), _list_outages(record, note["site"])
+    downtime_seconds = _sum_gaps(*window, spans) - _sum_gaps(*window, spans + outages)
+    return downtime_seconds + _compute_rounding_seconds(record, note)
 
 
-def list_shortfalls(record: Record) -> Iterator[tuple[float, Fields]]:
-    """Yield each job that stayed admitted, with its lacking energy in seconds at full power."""
+def list_all_shortfalls(record: Record) -> Iterator[tuple[float, Fields]]:
+    """Yield each job that a site has listed, with its lacking energy in seconds at full power."""
     admissions, energy_by_job = _find_admissions(record), Counter()
     for segment in record.segments:
         for name, power_kw in segment["job_power_kw"].items():
             energy_by_job[segment["site"], name] += power_kw * (segment["end"] - segment["start"])
     for note in record.list_notes("job"):
         job, key = note["job"], (note["site"], note["job"]["name"])
-        if admissions[key] and all(admissions[key]) and not is_unreliable(note["site"]):
+        if admissions[key]:
             yield (3600 * job["energy_kwh"] - energy_by_job[key]) / job["max_power_kw"], note
+
+
+def list_shortfalls(record: Record) -> Iterator[tuple[float, Fields]]:
+    """Yield those of the jobs that stayed admitted at a site whose equipment never fails."""
+    admissions = _find_admissions(record)
+    for seconds, note in list_all_shortfalls(record):
+        if all(admissions[note["site"], note["job"]["name"]]) and not is_unreliable(note["site"]):
+            yield seconds, note
+
+
+def _check_reported_shortfalls(record: Record) -> Violations:
+    """Whatever has failed, the decision that ends a job states all that the job lacks."""
+    for seconds, note in list_all_shortfalls(record):
+        job, deadline = note["job"], parse_time(note["job"]["deadline"])
+        decisions = [each for each in record.decisions if each["site"] == note["site"]]
+        later = [each for each in decisions if each["start"] >= deadline]
+        # A fleet that is down at that decision makes it up without printing it.
+        if later and (last := min(later, key=lambda each: each["start"]))["start"] < deadline + 300:
+            lacking_seconds = seconds - _compute_rounding_seconds(record, note)
+            reported_kwh = last["missed_kwh"].get(job["name"], 0) + _ENERGY_TOLERANCE_KWH
+            if lacking_seconds * job["max_power_kw"] / 3600 > reported_kwh:
+                yield "shortfall_unreported", f"{seconds:.1f} s at full power: {note}, {last}"
 
 
 def _check_jobs(record: Record) -> Violations:
@@ -194,6 +263,7 @@ def find_violations(record: Record) -> dict[str, list[str]]:
     for check in (
         *(_check_remote_loads, _check_limits, _check_site_limits),
         *(_check_held_capacity, _check_jobs, _check_models),
+        *(_check_setpoint_gaps, _check_reported_shortfalls),
     ):
         for name, description in check(record):
             violations[name].append(description)

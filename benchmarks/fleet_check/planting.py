@@ -27,8 +27,16 @@ def _plant_violation(record: Record, name: str) -> None:
             window = {"start": 0, "end": float("inf"), "power_kw": 0}
             record.notes.append({"type": "site_limit", "site": 0, **window})
         case "late_acknowledgement":
-            shift |= {"reason": "curtailed", "ended_at": segment["start"] - 121}
-            shift |= {"released_at": segment["end"]}
+            first_time = min(note.get("start", note["time"]) for note in record.notes)
+            shift |= {"reason": "curtailed", "ended_at": first_time - 16}
+            shift |= {"released_at": first_time}
+        case "setpoint_missing":
+            # Every decision is 2 s late.
+            for each in record.segments:
+                each["start"] = min(each["start"] + 2 * (each["start"] % 300 == 0), each["end"])
+        case "shortfall_unreported":
+            for note in record.list_notes("job"):
+                note["job"]["energy_kwh"] += 5
         case "idle_capacity":
             shift |= {"status": "accepted", "end": 1e10, "released_at": float("inf")}
         case "job_constraint":
@@ -49,6 +57,7 @@ def plant_violations(directory: Path) -> bool:
         *("load_without_shift", "load_after_release", "load_outside_shift", "site_power"),
         *("limit_exceeded", "late_acknowledgement", "idle_capacity", "job_constraint"),
         *("job_late", "model_age", "model_order", "site_limit_exceeded"),
+        *("setpoint_missing", "shortfall_unreported"),
     ):
         record = load_record(directory)
         _plant_violation(record, name)

@@ -22,7 +22,7 @@ class Record:
     segments: list[Fields]
     shifts: dict[str, Fields]
     notes: list[Fields]
-    # Of each decision, its `site`, `start`, and `version` and `age` unless it had no model.
+    # Of each decision, its `site`, `start`, `missed_kwh`, and with a model `version` and `age`.
     decisions: list[Fields]
     start_time_seconds: float
 
@@ -69,7 +69,8 @@ def _parse_decision(line: str) -> Fields:
     _, site, start, *_ = line.split()
     match = re.search(r"model (\d+) \(age (\d+)", line)
     model = {"version": int(match[1]), "age": int(match[2])} if match else {}
-    return {"site": int(site), "start": parse_time(start), **model}
+    missed_kwh = {name: float(kwh) for name, kwh in re.findall(r"job '(.+?)' misses (\S+)", line)}
+    return {"site": int(site), "start": parse_time(start), "missed_kwh": missed_kwh, **model}
 
 
 def load_record(directory: Path) -> Record:

@@ -10,6 +10,12 @@ from tests.site.support import PERIOD_SECONDS
 from tests.support.clusters import create_cluster, format_topology
 
 
+@pytest.fixture(autouse=True)
+def wait_for_optimizer(monkeypatch):
+    """These tests check optimized plans, so a busy machine must not replace one by a faster one."""
+    monkeypatch.setattr("cerise.site.solver_thread._MIN_WAIT_SECONDS", 60)
+
+
 @pytest.fixture
 def idle_cluster(tmp_path_factory: pytest.TempPathFactory) -> LocalCluster:
     """Round 100 has just begun."""

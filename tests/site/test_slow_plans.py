@@ -13,6 +13,7 @@ from cerise.learning.sites import Outlook
 from cerise.site import solver_thread
 from cerise.site.directory import DaemonSettings, SiteDirectory
 from cerise.site.settings import Limit
+from cerise.site.solver_thread import Optimizer
 from tests.site.test_bookings import convert_time, harness
 from tests.site.test_confirmation import create_flexible_job, disconnect_client
 from tests.site.test_workload import START, HourlyWorkload, create_job, decide_hour
@@ -26,15 +27,21 @@ async def delay_next_plan(trigger, is_delayed=lambda: True):
     """Call `trigger`, and keep the first solve for which `is_delayed()` waiting in the block."""
     waiting_event, release_event = asyncio.Event(), asyncio.Event()
 
-    async def run_after_release(action):
-        if is_delayed():
-            waiting_event.set()
-            await release_event.wait()
-        await solver_thread.run_in_solver_thread(action)
+    run_admission, solve_request = solver_thread.run_admission, Optimizer.solve_request
+
+    def delay_calls(function):
+        async def call_after_release(*arguments):
+            if is_delayed():
+                waiting_event.set()
+                await release_event.wait()
+            return await function(*arguments)
+
+        return call_after_release
 
     with (
         mock.patch("cerise.site.workload.is_slow_to_solve", return_value=True),
-        mock.patch("cerise.site.workload.run_in_solver_thread", run_after_release),
+        mock.patch("cerise.site.workload.run_admission", delay_calls(run_admission)),
+        mock.patch.object(Optimizer, "solve_request", delay_calls(solve_request)),
     ):
         trigger()
         await asyncio.wait_for(waiting_event.wait(), 30)

@@ -4,23 +4,26 @@ import asyncio
 import threading
 import time
 from datetime import UTC, datetime
-from unittest import mock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from cerise.learning.planning import switching
-from cerise.learning.sites import Outlook
-from cerise.site.daemon import FleetMembership, SiteDaemon
+from cerise.site.daemon import SiteDaemon
 from cerise.site.directory import DaemonSettings, SiteDirectory
-from cerise.site.view import AllianceView
+from cerise.site.settings import Limit, SiteSettings
+from cerise.site.workload import Workload
+from tests.site import test_accounts
 from tests.site.support import AdjustableClocks
+from tests.site.test_accounts import Harness, stopped_cluster
+from tests.site.test_bookings import convert_time
 from tests.site.test_equipment import create_limit, create_van
-from tests.site.test_workload import START, HourlyWorkload
+from tests.site.test_workload import START
 from tests.support.clusters import issue_test_token
 from tests.support.event_loop import run_in_loop
 
-PRICES = np.arange(24.0)
+__all__ = ["stopped_cluster"]
 
 
 @pytest.fixture
@@ -64,52 +67,30 @@ async def test_daemon_solves_admissions_plans_and_limits_off_the_event_loop(
     assert threading.current_thread() not in solver_threads
 
 
-@pytest.mark.parametrize("change_count", [0, 1, 3])
+@pytest.mark.parametrize("is_limited", [False, True])
 @run_in_loop
-async def test_plan_obeys_the_limits_that_arrive_during_its_solve(solver_threads, change_count):
-    workload, reference = HourlyWorkload(power_cap_kw=20), HourlyWorkload(power_cap_kw=20)
-    limits = [create_limit(hour, hour + 1, import_kw=0) for hour in range(change_count)]
-    pending_limits, loop = limits.copy(), asyncio.get_running_loop()
-    arguments = START, Outlook(3600, PRICES, PRICES), workload.tariff
-    for each in (workload, reference):
-        each.replace_jobs([create_van(name, 22, 0, 12, 11, 60) for name in ("a", "b")], START)
-
-    def plan_on_copy(draft, _state):
-        if pending_limits:
-            loop.call_soon_threadsafe(workload.set_limits, [pending_limits.pop(0)], START)
-        draft.create_schedule(*arguments)
-
-    async with workload.precompute_change(plan_on_copy):
-        schedule = workload.create_schedule(*arguments)
-
-    assert solver_threads.count(threading.current_thread()) == (change_count == 3)
-    assert schedule.plan.power_kw.nonzero()[0].tolist() == [change_count + x for x in range(4)]
-    for limit in limits:
-        reference.set_limits([limit], START)
-    assert schedule.list_commitments(np.inf) == (
-        reference.create_schedule(*arguments).list_commitments(np.inf)
+async def test_plan_obeys_a_limit_that_arrives_during_its_solve(
+    stopped_cluster, solver_threads, monkeypatch, is_limited
+):
+    settings = SiteSettings(
+        kind="charging_depot", power_cap_kw=20, interval_minutes=60, efficiency=1
     )
-    assert workload.state == reference.state
+    harness, loop = Harness(stopped_cluster, settings, np.arange(48.0)), asyncio.get_running_loop()
+    site, start = harness.site, test_accounts.START
+    vans = [test_accounts.create_job(22, 11, 0, 12 * 3600, name) for name in ("a", "b")]
+    site.replace_jobs([replace(each, min_power_kw=11, min_run_minutes=60) for each in vans], start)
+    limit = Limit(start=convert_time(start), end=convert_time(start + 3600), import_kw=0)
+    create_schedule = Workload.create_schedule
 
+    def create_after_limit(*arguments):
+        if is_limited:
+            asyncio.run_coroutine_threadsafe(site.set_limits([limit]), loop).result()
+        return create_schedule(*arguments)
 
-@run_in_loop
-async def test_fleet_gives_each_slow_site_its_own_time_to_decide(idle_cluster, tmp_path):
-    token, view = issue_test_token(idle_cluster), AllianceView(idle_cluster.alliance)
-    membership, daemons = FleetMembership(view, token, mock.Mock(), 0, []), []
-    for index, min_power_kw in enumerate([4.1, 0, 4.1, 4.1]):
-        directory = SiteDirectory(tmp_path / str(index))
-        directory.data_directory.mkdir(parents=True)
-        directory.save_site_settings(DaemonSettings(kind="charging_depot", power_cap_kw=15))
-        directory.save_posted_jobs([create_van("van", 14, 0, 2, min_power_kw, 0)])
-        clocks = AdjustableClocks(START - 600 - time.time()).create_clocks()
-        daemons.append(SiteDaemon(directory, clocks, membership))
+    monkeypatch.setattr(Workload, "create_schedule", create_after_limit)
+    decision = await site.decide_interval(start)
 
-    async def list_leads():
-        for daemon in daemons:
-            await daemon._update_inputs(START)
-        leads = np.arange(0, 30, 0.5)
-        return [max(x for x in leads if each._is_decision_due(x, START)) for each in daemons]
-
-    assert await list_leads() == [15, 15, 17.5, 20]
-    daemons[0].replace_posted_jobs({"van"}, [])
-    assert await list_leads() == [15, 15, 15, 17.5]
+    powers_kw = [each.home_kw for each in (decision.setpoint, *site.get_plan().intervals)]
+    assert np.flatnonzero(powers_kw).tolist() == [is_limited + hour for hour in range(4)]
+    assert not decision.missed_kwh
+    assert solver_threads and threading.current_thread() not in solver_threads

@@ -8,9 +8,10 @@ import pytest
 
 from cerise.learning.sites import Outlook
 from cerise.site.job_list import MAX_JOB_COUNT
+from cerise.site.schedule import sum_by_name
 from cerise.site.settings import Job, SiteSettings
 from cerise.site.state import load_state
-from cerise.site.workload import Workload, sum_by_name
+from cerise.site.workload import Workload
 
 START = 1_800_000_000
 # Tomorrow always looks cheaper, so every job is delayed as long as possible.

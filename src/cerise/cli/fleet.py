@@ -84,6 +84,7 @@ def run_fleet(directory: Path, once: bool) -> None:
     fleet_directory = FleetDirectory(directory)
     fleet_directory.load_fleet_settings()
     raise_file_limit()
+    site_options.redirect_native_output()
     configure_logging(directory.resolve().name)
 
     def report_decision(site_index: int, decision: Decision) -> None:

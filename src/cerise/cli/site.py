@@ -22,6 +22,7 @@ from cerise.cli.site_options import (
     format_decision,
     parse_settings,
     read_renewal_secret,
+    redirect_native_output,
     settings_options,
     token_option,
     warn_unless_renewable,
@@ -100,6 +101,7 @@ def run_site(directory: Path, once: bool) -> None:
     site_directory = SiteDirectory(directory)
     site_directory.load_site_settings()
     configure_logging(directory.resolve().name)
+    redirect_native_output()
     last_decision = None
 
     def report_decision(decision: Decision) -> None:

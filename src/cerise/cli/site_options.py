@@ -1,6 +1,8 @@
 """What `cerise site` and `cerise fleet` share."""
 
+import os
 import shlex
+import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -82,6 +84,16 @@ def format_decision(decision: Decision) -> str:
         parts.append(f"model {decision.model_version} (age {decision.model_age_rounds}{suffix})")
     parts += [f"job {name!r} misses {kwh:.1f} kWh" for name, kwh in decision.missed_kwh.items()]
     return ", ".join(parts)
+
+
+def redirect_native_output() -> None:
+    """Send to standard error what C libraries print, such as HiGHS. `sys.stdout` keeps its file."""
+    if sys.stdout is not None and sys.stdout is sys.__stdout__:
+        sys.stdout.flush()
+        sys.stdout = os.fdopen(
+            os.dup(1), "w", encoding=sys.stdout.encoding, errors=sys.stdout.errors
+        )
+        os.dup2(2, 1)
 
 
 def read_renewal_secret(token_path: Path, token: str) -> str | None:

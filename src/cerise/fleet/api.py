@@ -13,6 +13,7 @@ from prometheus_client.core import GaugeMetricFamily, Metric
 from cerise.concurrency import cancel_tasks
 from cerise.errors import UnavailableError
 from cerise.fleet.host import FleetHost
+from cerise.identity.principal import MAX_FLEET_SITE_COUNT
 from cerise.site.api import SiteEndpoints, bind_endpoints, serve_endpoints
 from cerise.site.daemon import SiteDaemon
 from cerise.site.metrics import collect_site_metrics, collect_token_metrics
@@ -110,4 +111,6 @@ def serve_api(host: FleetHost) -> contextlib.AbstractAsyncContextManager[str]:
     """Serve the host's sites on a free port, and yield the URL."""
     handlers = FleetEndpoints(host)
     endpoints = bind_endpoints(handlers.list_endpoints(), handlers)
-    return serve_endpoints(host.directory, 0, endpoints, handlers.collect_metrics)
+    return serve_endpoints(
+        host.directory, 0, endpoints, handlers.collect_metrics, MAX_FLEET_SITE_COUNT
+    )

@@ -14,13 +14,16 @@ from cerise.config.alliance import load_alliance
 from cerise.errors import CeriseError, InputError
 from cerise.fleet.directory import FleetDirectory, get_fleet_region
 from cerise.identity.principal import format_site_token
+from cerise.paths import path_exists
 from cerise.site.daemon import FleetMembership, SiteDaemon
+from cerise.site.directory import SiteDirectory
 from cerise.site.setpoints import Decision
 from cerise.site.token_renewer import TokenRenewer
 from cerise.site.view import AllianceView
 
-# How often it looks for new sites and changed settings, and restarts a site that has failed.
+# How often it looks for new sites, and restarts a site that has failed.
 _POLL_SECONDS = 5.0
+_SETTINGS_POLL_SECONDS = 1.0
 # A shard's sites start and decide this far apart, which is about the time of one decision
 # (journal/fleets.md). All at once, they would delay each other's requests beyond their timeouts.
 _SPACING_SECONDS = 0.04
@@ -62,7 +65,7 @@ class FleetHost:
         # By site index: the running daemons, and why each other site does not run.
         self.daemons: dict[int, SiteDaemon] = {}
         self.errors: dict[int, str] = {}
-        self._slow_sites: list[SiteDaemon] = []
+        self._restart_lock = asyncio.Lock()
         self._tasks: dict[int, asyncio.Task[None]] = {}
 
     async def run(self) -> None:
@@ -105,24 +108,12 @@ class FleetHost:
         structlog.contextvars.bind_contextvars(site=site_index)
         try:
             self.renewer.principal.select_site(str(site_index))
-            membership = FleetMembership(
-                self._view,
-                format_site_token(self._token, site_index),
-                self.renewer,
-                self._get_offset_seconds(site_index),
-                self._slow_sites,
-            )
-            daemon = SiteDaemon(self.directory.get_site_directory(site_index), None, membership)
-            self.daemons[site_index] = daemon
-            self.errors.pop(site_index, None)
-            on_decision = functools.partial(self._on_decision, site_index)
-            await run_until_first(
-                daemon.run(on_decision, is_single=is_single),
-                self._follow_token(daemon, site_index, self._token),
-                *(() if is_single else [_wait_for_new_settings(daemon)]),
-            )
+            directory = self.directory.get_site_directory(site_index)
+            await self._run_daemon(site_index, directory, is_single)
+            while not is_single and path_exists(directory.settings_path):
+                await self._run_daemon(site_index, directory, is_single)
             if not is_single:
-                self.errors[site_index] = "its site.toml has changed"
+                self.errors[site_index] = "its site.toml is missing"
         except Exception as error:
             reason = str(error) or type(error).__name__
             if reason != self.errors.get(site_index):
@@ -131,6 +122,28 @@ class FleetHost:
             self.errors[site_index] = reason
         finally:
             self.daemons.pop(site_index, None)
+
+    async def _run_daemon(self, site_index: int, directory: SiteDirectory, is_single: bool) -> None:
+        """Run the site for one decision with `is_single`, or else until its settings change."""
+        membership = FleetMembership(
+            self._view,
+            format_site_token(self._token, site_index),
+            self.renewer,
+            self._get_offset_seconds(site_index),
+        )
+        daemon = self.daemons[site_index] = SiteDaemon(directory, None, membership)
+        self.errors.pop(site_index, None)
+        await run_until_first(
+            daemon.run(functools.partial(self._on_decision, site_index), is_single=is_single),
+            self._follow_token(daemon, site_index, self._token),
+            *(() if is_single else [self._wait_for_restart(daemon)]),
+        )
+
+    async def _wait_for_restart(self, daemon: SiteDaemon) -> None:
+        """Let one changed site stop in each event loop iteration. The others keep running."""
+        await _wait_for_new_settings(daemon)
+        async with self._restart_lock:
+            await asyncio.sleep(0)
 
     def _get_time_seconds(self) -> float:
         """Return the time by one site, which also knows the operator's clock."""
@@ -170,4 +183,4 @@ async def _wait_for_new_settings(daemon: SiteDaemon) -> None:
                 except InputError as error:
                     _logger.error("settings_not_updated", reason=str(error))
             previous_time_ns = time_ns
-            await asyncio.sleep(_POLL_SECONDS)
+            await asyncio.sleep(_SETTINGS_POLL_SECONDS)

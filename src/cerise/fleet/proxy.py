@@ -17,6 +17,7 @@ from cerise.errors import UnavailableError
 from cerise.fleet.api import FleetEndpoints, SiteList, parse_site_index
 from cerise.fleet.directory import FleetDirectory
 from cerise.fleet.host import get_shard_index
+from cerise.identity.principal import MAX_FLEET_SITE_COUNT
 from cerise.site.api import publish_url, serve_endpoints
 from cerise.transport.http.messages import (
     EVENT_STREAM_CONTENT_TYPE,
@@ -113,6 +114,8 @@ async def serve_proxy(directory: FleetDirectory, urls: list[str]) -> AsyncGenera
 
     endpoints = list(map(forward_endpoint, FleetEndpoints.list_endpoints()))
     port = directory.load_fleet_settings().api_port
-    async with serve_endpoints(directory, port, endpoints, collect_metrics) as url:
+    async with serve_endpoints(
+        directory, port, endpoints, collect_metrics, MAX_FLEET_SITE_COUNT
+    ) as url:
         with publish_url(directory, url):
             yield

@@ -20,7 +20,7 @@ from cerise.learning.planning.costs import (
     bound_values,
     create_supply,
 )
-from cerise.learning.planning.flow import COMPLETION_TOLERANCE, Flow, compute_flow
+from cerise.learning.planning.flow import COMPLETION_TOLERANCE, Flow, compute_flow, continue_flow
 from cerise.learning.planning.periods import Periods, create_outlook_periods, create_periods
 from cerise.learning.planning.solver import (
     Placements,
@@ -67,7 +67,7 @@ class Plan:
     period_bounds: Values
     period_job_power_kw: Values
     shifts: tuple[Shift, ...] = ()
-    # Whether the plan ignores costs, because the linear program has no plan that fits.
+    # Whether the plan ignores costs, because it is not from the linear program.
     is_fallback: bool = False
 
 
@@ -91,9 +91,7 @@ def plan_site(
         supply = create_supply(
             site.tariff, outlook.prices, loads_kw - cap_kw, hours, 2 * cap_kw, shares
         )
-        power_kw = solve_battery(site, supply)
-        no_jobs = np.empty((0, count))
-        return Plan(power_kw, power_kw, no_jobs, np.arange(count + 1.0), no_jobs)
+        return _create_bank_plan(solve_battery(site, supply))
 
     jobs = _list_grid_jobs(site)
     for job in jobs:
@@ -115,6 +113,53 @@ def plan_site(
     if not flow.is_complete.all():
         raise InputError(format_overload_message(cap_kw))
     return _convert_flow(jobs, flow, count, accepted)
+
+
+def continue_job_plan(
+    site: ChargingDepot,
+    interval_hours: float,
+    interval_count: int,
+    preferred: Flow,
+    fixed_count: int,
+    priority_count: int,
+) -> tuple[Plan, Values]:
+    """Return a plan close to `preferred`, and the share of each job's energy. It needs no solver.
+
+    The first `fixed_count` jobs run at full power, and have no row in `preferred`. The next
+    `priority_count` get their energy before the others.
+    """
+    jobs, count = _list_grid_jobs(site), len(site.cap_reductions)
+    fixed, others = [*site.cap_reductions, *jobs[:fixed_count]], jobs[fixed_count:]
+    flow = continue_flow(
+        others, interval_hours, site.power_cap_kw, fixed, priority_count, preferred
+    )
+    flow = Flow(flow.bounds, flow.power_kw[count:], flow.shares[count:])
+    return _convert_flow(jobs, flow, interval_count, ()), flow.shares
+
+
+def continue_bank_plan(bank: BatteryBank, interval_hours: float, preferred_kw: Values) -> Plan:
+    """Return `preferred_kw`, cut to the bank's limits and bounds. It needs no solver."""
+    import_kw, export_kw = (
+        np.minimum(np.full(len(preferred_kw), bank.power_cap_kw), limits_kw).tolist()
+        for limits_kw in (bank.import_limits_kw, bank.export_limits_kw)
+    )
+    stored_kwh, powers_kw = bank.stored_kwh, []
+    for index, power_kw in enumerate(preferred_kw.tolist()):
+        hours = interval_hours * (1 if index else 1 - bank.elapsed_share)
+        lowest_kw, highest_kw = (
+            change_kwh / hours * (1 / bank.efficiency if change_kwh > 0 else bank.efficiency)
+            for bound_kwh in (bank.min_kwh, min(bank.max_kwh, bank.capacity_kwh))
+            for change_kwh in [bound_kwh - stored_kwh]
+        )
+        bounded_kw = min(max(power_kw, lowest_kw), highest_kw)
+        powers_kw.append(min(max(bounded_kw, -export_kw[index]), import_kw[index]) + 0.0)
+        stored_kwh += bank.compute_stored_change(powers_kw[-1], hours)
+    return replace(_create_bank_plan(np.array(powers_kw)), is_fallback=True)
+
+
+def _create_bank_plan(power_kw: Values) -> Plan:
+    no_jobs = np.empty((0, len(power_kw)))
+    return Plan(power_kw, power_kw, no_jobs, np.arange(len(power_kw) + 1.0), no_jobs)
 
 
 def compute_home_flow(

@@ -6,10 +6,15 @@ from dataclasses import dataclass
 
 from cerise.site.apply_command import APPLY_TIMEOUT_SECONDS, FAST_APPLY_SECONDS
 from cerise.site.clock import SchedulingClock
+from cerise.site.schedule import Schedule
 from cerise.site.setpoints import Equipment
 from cerise.site.settings import Job
+from cerise.site.solver_thread import SolverWait
 from cerise.site.state import Commitment, SiteState
-from cerise.site.workload import Schedule, Workload
+from cerise.site.workload import Workload
+
+# Energy is credited in whole seconds. After a longer delay, an admission is repeated.
+_MAX_DELAY_SECONDS = 1.0
 
 
 def _list_job_ids(commitments: Iterable[Commitment]) -> set[int]:
@@ -46,7 +51,7 @@ class Admissions:
         self.catch_up_start = 0
 
     async def update_jobs(
-        self, jobs: Sequence[Job], start: int, delay_seconds: float
+        self, jobs: Sequence[Job], start: int, delay_seconds: float, wait: SolverWait
     ) -> dict[str, str]:
         """See `Site.update_jobs`."""
         arguments = jobs, start, delay_seconds, self._get_time()
@@ -58,7 +63,8 @@ class Admissions:
         def replace_on_copy(workload: Workload, state: SiteState) -> None:
             Admissions(state, workload, self._equipment, self._clock).replace_jobs(*arguments)
 
-        async with self._workload.precompute_change(replace_on_copy, jobs):
+        deadline = wait.compute_deadline()
+        async with self._workload.precompute_change(replace_on_copy, wait, deadline, jobs):
             return self.replace_jobs(*arguments)
 
     def replace_jobs(
@@ -114,7 +120,7 @@ class Admissions:
         for job_id, admission in list(self.provisional.items()):
             if admission.earlier_attempt_count is None:
                 admission.earlier_attempt_count = self._equipment.attempt_count
-                admission.is_plan_late = now - admission.time_seconds > FAST_APPLY_SECONDS
+                admission.is_plan_late = now - admission.time_seconds > _MAX_DELAY_SECONDS
             if not (admission.is_plan_late or job_id in job_ids):
                 del self.provisional[job_id]
 
@@ -130,7 +136,7 @@ class Admissions:
                 continue
             del self.provisional[job_id]
             delay_seconds = now - admission.time_seconds
-            if admission.is_plan_late or (admission.is_late and delay_seconds > FAST_APPLY_SECONDS):
+            if admission.is_plan_late or (admission.is_late and delay_seconds > _MAX_DELAY_SECONDS):
                 delays_seconds[job_id] = delay_seconds
         if delays_seconds:
             # The call that makes up for the delay may take as long, or slightly longer. The present

@@ -42,7 +42,7 @@ from cerise.transport.http.messages import (
     create_event_stream,
 )
 from cerise.transport.http.openapi import Endpoint, create_routes
-from cerise.transport.http.plain import start_plain_server
+from cerise.transport.http.plain import DEFAULT_MAX_CONNECTION_COUNT, start_plain_server
 from cerise.transport.http.server import HttpApplication
 
 API_VERSION = 1
@@ -225,7 +225,7 @@ class SiteEndpoints:
     async def set_limits(self, request: Request[None]) -> Response:
         """Cap the flexible load's import and export for a time, and return the new plan."""
         body = request.parse_body(msgspec.json.Decoder(Limits))
-        await self._daemon.wait_for_plan()
+        await self._daemon.wait_for_first_plan()
         await self._daemon.site.set_limits(body.limits)
         self._daemon.request_plan()
         return await self.get_plan(request)
@@ -272,6 +272,7 @@ async def serve_endpoints(
     port: int,
     endpoints: list[Endpoint[None]],
     collect_metrics: Callable[[], Awaitable[Iterable[Metric]]],
+    max_site_count: int = 1,
 ) -> AsyncGenerator[str, None]:
     """Listen on loopback, and yield the URL."""
     expected_token = directory.load_api_token().encode()
@@ -287,8 +288,11 @@ async def serve_endpoints(
     info = {"title": "Cerise Grid site", "version": str(API_VERSION)}
     routes = create_routes(endpoints, info)
     routes.append(Route("GET", "/metrics", get_metrics, is_public=True))
+    # Each site's controller may follow its events, and make requests on a second connection.
+    max_count = DEFAULT_MAX_CONNECTION_COUNT + 2 * max_site_count
     try:
-        server = await start_plain_server(HttpApplication(routes, check_token), LOOPBACK_HOST, port)
+        application = HttpApplication(routes, check_token)
+        server = await start_plain_server(application, LOOPBACK_HOST, port, max_count)
     except OSError as error:
         raise UnavailableError(
             f"cannot listen on api_port={port} ({error.strerror}); change it in "

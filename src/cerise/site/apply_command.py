@@ -14,7 +14,9 @@ import signal
 import subprocess
 import sys
 from collections.abc import Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
 from cerise.errors import CeriseError
 from cerise.paths import list_paths
@@ -30,6 +32,42 @@ _CALL_ID_VARIABLE = "CERISE_APPLY_ID"
 _CALL_ID_BYTES = 16
 _FIRST_POLL_SECONDS = 0.002
 _POLL_SECONDS = 0.05
+
+
+class _ProcessTable(NamedTuple):
+    process_ids_by_session_id: dict[int, list[int]]
+    session_ids_by_call_id: dict[bytes, set[int]]
+
+
+def _read_process_table() -> _ProcessTable:
+    table, prefix = _ProcessTable({}, {}), f"{_CALL_ID_VARIABLE}=".encode()
+    for path in list_paths(Path("/proc"), "[0-9]*"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
+            state, _, _, session = (path / "stat").read_bytes().rpartition(b")")[2].split()[:4]
+            if state != b"Z":
+                table.process_ids_by_session_id.setdefault(int(session), []).append(int(path.name))
+                for entry in (path / "environ").read_bytes().split(b"\0"):
+                    if entry.startswith(prefix):
+                        call_id = entry.removeprefix(prefix)
+                        table.session_ids_by_call_id.setdefault(call_id, set()).add(int(session))
+    return table
+
+
+class _ProcessScanner:
+    """Reads /proc in a thread. The sites of a fleet that ask during one scan share the next."""
+
+    def __init__(self) -> None:
+        self._executor = ThreadPoolExecutor(1, "process-scanner")
+        self._scan: Future[_ProcessTable] | None = None
+
+    async def scan_processes(self) -> _ProcessTable:
+        """Return the result of a scan that starts after this call."""
+        if self._scan is None or self._scan.running() or self._scan.done():
+            self._scan = self._executor.submit(_read_process_table)
+        return await asyncio.shield(asyncio.wrap_future(self._scan))
+
+
+_process_scanner = _ProcessScanner()
 
 
 class ApplyCommand:
@@ -58,7 +96,9 @@ class ApplyCommand:
         call_id = os.pread(descriptor, 2 * _CALL_ID_BYTES, 0)
         try:
             async with asyncio.timeout(APPLY_TIMEOUT_SECONDS):
-                while (call_id and self._kill_processes(call_id)) or not _try_lock(descriptor):
+                while (call_id and await self._kill_processes(call_id)) or not _try_lock(
+                    descriptor
+                ):
                     await asyncio.sleep(_POLL_SECONDS)
         except TimeoutError:
             raise CeriseError(
@@ -86,7 +126,10 @@ class ApplyCommand:
         finally:
             if process.returncode != 0:
                 self._session_ids.add(process.pid)
-                self._kill_processes(call_id.encode())
+                if process.returncode is None:
+                    with contextlib.suppress(PermissionError):
+                        os.killpg(process.pid, signal.SIGKILL)
+                await self._kill_processes(call_id.encode())
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(_wait_for_exit(process), 1)
         if exit_code:
@@ -95,25 +138,22 @@ class ApplyCommand:
             )
             raise error_type(f"apply_command exited with code {exit_code}")
 
-    def _kill_processes(self, call_id: bytes) -> bool:
+    async def _kill_processes(self, call_id: bytes) -> bool:
         """Send SIGKILL to the processes of the call. Return whether there were any."""
-        entry = b"%b=%b" % (_CALL_ID_VARIABLE.encode(), call_id)
-        session_ids = {}
-        for path in list_paths(Path("/proc"), "[0-9]*"):
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
-                state, _, _, session_id = (
-                    (path / "stat").read_bytes().rpartition(b")")[2].split()[:4]
-                )
-                if state != b"Z":
-                    session_ids[int(path.name)] = int(session_id)
-                    if entry in (path / "environ").read_bytes().split(b"\0"):
-                        self._session_ids.add(int(session_id))
+        table = await _process_scanner.scan_processes()
+        self._session_ids |= table.session_ids_by_call_id.get(call_id, set())
         # A call may have started this daemon.
-        self._session_ids &= set(session_ids.values()) - {os.getsid(0)}
-        for process_id, session in session_ids.items():
-            if session in self._session_ids:
+        self._session_ids = {
+            each
+            for each in self._session_ids - {os.getsid(0)}
+            if each in table.process_ids_by_session_id
+        }
+        for session_id in self._session_ids:
+            for process_id in table.process_ids_by_session_id[session_id]:
                 with contextlib.suppress(ProcessLookupError, PermissionError):
-                    os.kill(process_id, signal.SIGKILL)
+                    # The ID may have been reused since the scan.
+                    if os.getsid(process_id) == session_id:
+                        os.kill(process_id, signal.SIGKILL)
         return bool(self._session_ids)
 
 

@@ -21,7 +21,8 @@ from cerise.site.forecasts import ForecastSource
 from cerise.site.freshness import Selection
 from cerise.site.limits import list_limits
 from cerise.site.log_time import LogTimeReader
-from cerise.site.negotiation import Negotiator
+from cerise.site.negotiation import Negotiator, Solution
+from cerise.site.schedule import Schedule, sum_by_name
 from cerise.site.setpoints import (
     ApplySetpoints,
     Decision,
@@ -32,12 +33,13 @@ from cerise.site.setpoints import (
 from cerise.site.settings import Job, Limit, SiteSettings
 from cerise.site.shift_requests import ShiftRequester
 from cerise.site.shift_watch import ShiftWatch
+from cerise.site.solver_thread import Optimizer, SolverWait
 from cerise.site.state import STATE_FILE_NAME, Booking, Commitment, Progress, load_state, save_state
 from cerise.site.synchronizer import Synchronizer
 from cerise.site.tasks import BackgroundTasks
 from cerise.site.timeline import Timeline
 from cerise.site.view import AllianceView
-from cerise.site.workload import Schedule, Workload, sum_by_name
+from cerise.site.workload import Workload
 
 SHIFT_TIMEOUT_SECONDS = 2.0
 DECISION_LEAD_SECONDS = 15.0
@@ -105,6 +107,7 @@ class Site:
         self._log_time = LogTimeReader(self.clock, self._fetch_log_time, self._record_skew)
         self._get_time = self.clock.get_time_seconds
         self._workload = Workload(settings, state)
+        self._workload.may_search = False
         self._accounts = self._workload.accounts
         self._bookings = Bookings(settings, state, self.region)
         # A former process whose state is lost may have had any interval.
@@ -112,6 +115,9 @@ class Site:
         state.extend_unknown_until((int(self._get_time()) // step + 2) * step)
         self._timeline = Timeline(settings, state, self._bookings, self.clock)
         self._tasks = BackgroundTasks()
+        # After this wait, a decision or revision continues the last plan.
+        self.solver_wait = SolverWait()
+        self._optimizer = Optimizer[Solution](self._tasks, self.solver_wait)
         client = self._create_client(token)
         self._synchronizer = synchronizer = Synchronizer(
             interval_seconds=settings.interval_seconds,
@@ -146,6 +152,8 @@ class Site:
             workload=self._workload,
             bookings=self._bookings,
             requester=self._requester,
+            optimizer=self._optimizer,
+            wait=self.solver_wait,
         )
         # Notified when the plan or the setpoints may have changed.
         self.changes = synchronizer.changes
@@ -191,6 +199,16 @@ class Site:
         return self._synchronizer.is_behind_plan
 
     @property
+    def has_improved_plan(self) -> bool:
+        """Whether the optimizer has finished after its wait, so a revision is due."""
+        return self._optimizer.has_result
+
+    @property
+    def exceeds_limits(self) -> bool:
+        """Whether a setpoint that can still change exceeds the power cap or a limit."""
+        return self._workload.exceeds_limits(self.get_revision_start())
+
+    @property
     def decided_until(self) -> int:
         """The time at which the last decided interval ends, or 0."""
         return self._state.decided_until
@@ -232,9 +250,12 @@ class Site:
 
     @property
     def has_provisional_admissions(self) -> bool:
-        """Whether a job's admission depends on the duration of a running `apply_setpoints`."""
-        is_applying = not (self.is_equipment_failing or self.is_equipment_current)
-        return is_applying and bool(self._admissions.provisional)
+        """Whether a job's admission depends on the duration of a running plan or call."""
+        admissions = self._admissions.provisional.values()
+        if not admissions or self.is_equipment_failing:
+            return False
+        is_planned = all(each.earlier_attempt_count is not None for each in admissions)
+        return not (is_planned and self.is_equipment_current)
 
     @property
     def is_gateway_connected(self) -> bool:
@@ -263,14 +284,18 @@ class Site:
         `delay_seconds` to follow, and the next revision tries to keep the setpoints until then.
         """
         self._check_regions(jobs)
-        return self._admissions.replace_jobs(jobs, start, delay_seconds, self._get_time())
+        self._workload.may_search = True
+        try:
+            return self._admissions.replace_jobs(jobs, start, delay_seconds, self._get_time())
+        finally:
+            self._workload.may_search = False
 
     async def update_jobs(
         self, jobs: Sequence[Job], start: int, delay_seconds: float = 0
     ) -> dict[str, str]:
         """Like `replace_jobs`, but a slow admission does not block the event loop."""
         self._check_regions(jobs)
-        return await self._admissions.update_jobs(jobs, start, delay_seconds)
+        return await self._admissions.update_jobs(jobs, start, delay_seconds, self.solver_wait)
 
     def check_jobs(self, jobs: Sequence[Job], start: int) -> None:
         """Raise the InputError that `replace_jobs` would. Only new and changed jobs cause one."""
@@ -288,7 +313,9 @@ class Site:
         """
         start = self.get_revision_start()
         self._accounts.settle_energy(start)
-        async with self._workload.precompute_change(lambda x, _: x.set_limits(limits, start)):
+        async with self._workload.precompute_change(
+            lambda draft, _: draft.set_limits(limits, start), self.solver_wait, deadline=0
+        ):
             reasons = self._workload.set_limits(limits, start)
         self._admissions.record_limit_change(start)
         save_state(self._state_path, self._state)
@@ -417,10 +444,11 @@ class Site:
         """Return the time from which the setpoints can still change: normally the present."""
         return max(int(self._get_time()), self.decided_until - 2 * self.settings.interval_seconds)
 
-    async def revise_setpoints(self, start: int) -> None:
+    async def revise_setpoints(self, start: int, *, has_new_inputs: bool = True) -> None:
         """Decide again from `start`, a result of `get_revision_start`, after an input has changed.
 
-        This covers the rest of the running interval, even if that was never decided.
+        This covers the rest of the running interval, even if that was never decided. Without
+        `has_new_inputs`, it takes a running or finished optimization instead of starting one.
         """
         step = self.settings.interval_seconds
         self._tasks.raise_errors()
@@ -429,9 +457,8 @@ class Site:
             self._accounts.settle_energy(start)
             plan_start = self._admissions.take_plan_start(start)
             end = max(self.decided_until, start - start % step + step)
-            await self._commit_plan(
-                plan_start, end, self._workload.slice_active_commitments(start, plan_start)
-            )
+            retained = self._workload.slice_active_commitments(start, plan_start)
+            await self._commit_plan(plan_start, end, retained, has_new_inputs=has_new_inputs)
 
     async def reconcile_shifts(self) -> None:
         """Compare the site's shifts with the servers', which spares the next decision that call."""
@@ -537,7 +564,12 @@ class Site:
             self.start_synchronization()
 
     async def _commit_plan(
-        self, start: int, end: int, retained: Sequence[Commitment] = ()
+        self,
+        start: int,
+        end: int,
+        retained: Sequence[Commitment] = (),
+        *,
+        has_new_inputs: bool = True,
     ) -> tuple[Selection, Schedule, asyncio.Task[None]]:
         """Plan from `start`, and make `retained` and then that plan the setpoints until `end`."""
         is_listing_due = self._is_listing_due or self.watch.has_other_shifts_changed
@@ -546,7 +578,9 @@ class Site:
         else:
             await self._requester.confirm_bookings()
         confirmation_time = self._get_time()
-        selection, schedule = await self._negotiator.negotiate_plan(start, [])
+        selection, schedule = await self._negotiator.negotiate_plan(
+            start, [], self._synchronizer.schedule, has_new_inputs=has_new_inputs
+        )
         is_outdated = self._get_time() > confirmation_time + SHIFT_TIMEOUT_SECONDS
         if is_outdated and self._bookings.has_accepted_shifts:
             # The plan may have waited for the solver thread, and its load may start at once.
@@ -606,7 +640,7 @@ class Site:
                 start = self.decided_until
                 refused = [self._bookings.convert_booking(revoked, start)]
                 _, self._synchronizer.schedule = await self._negotiator.negotiate_plan(
-                    start, refused
+                    start, refused, self._synchronizer.schedule
                 )
         self.start_synchronization()
 

@@ -33,7 +33,6 @@ from cerise.site.forwarding import ReadingForwarder
 from cerise.site.job_list import HORIZON_SECONDS
 from cerise.site.setpoints import Decision, Setpoint, SitePlan
 from cerise.site.settings import Job
-from cerise.site.solver_thread import is_slow_to_solve
 from cerise.site.state import STATE_FILE_NAME, Progress
 from cerise.site.token_renewer import TokenRenewer
 from cerise.site.view import AllianceView
@@ -59,8 +58,8 @@ _WRITER_TIMEOUT_SECONDS = 30.0
 _MAX_OPERATOR_LEAD_SECONDS = 300.0
 # The successful calls whose durations count. Their number covers about a day.
 _APPLY_DURATION_COUNT = 500
-# The timeout of a mixed-integer program, and the rest of its plan.
-_SLOW_PLAN_SECONDS = 2.5
+# The wait for an admission, and for a plan. It covers the timeout of a mixed-integer program.
+_SOLVER_TIMEOUT_SECONDS = 3.0
 _logger = structlog.get_logger(__name__)
 
 
@@ -80,16 +79,6 @@ class FleetMembership:
     renewer: TokenRenewer
     # The site decides this much earlier, so that the fleet's sites do not all plan at once.
     lead_seconds: float
-    # The process's sites whose plans take turns in its solver thread. Each keeps its own entry.
-    slow_sites: list["SiteDaemon"]
-
-    def set_slow(self, daemon: "SiteDaemon", is_slow: bool) -> None:
-        if is_slow != (daemon in self.slow_sites):
-            (self.slow_sites.append if is_slow else self.slow_sites.remove)(daemon)
-
-    def compute_lead_seconds(self, daemon: "SiteDaemon") -> float:
-        rank = self.slow_sites.index(daemon) if daemon in self.slow_sites else 0
-        return self.lead_seconds + rank * _SLOW_PLAN_SECONDS
 
 
 class SiteDaemon:
@@ -174,6 +163,8 @@ class SiteDaemon:
             await self.renewer.renew_if_due()
         tasks = [self._decide_intervals(on_decision, is_single)]
         if not is_single:
+            self.site.solver_wait.timeout_seconds = _SOLVER_TIMEOUT_SECONDS
+            self.site.solver_wait.is_urgent = self._is_plan_urgent
             tasks += [
                 self._watch_inputs(),
                 self._maintain_shifts(),
@@ -189,8 +180,6 @@ class SiteDaemon:
             await run_until_first(*tasks)
         finally:
             self.stopped.set()
-            if self._membership is not None:
-                self._membership.set_slow(self, False)
 
     def get_datetime(self) -> datetime:
         """Return the time by which the setpoints go."""
@@ -218,6 +207,10 @@ class SiteDaemon:
         change_count = self._change_count
         await self.site.changes.wait_until(lambda: self._planned_change_count >= change_count)
         return self.site.get_plan()
+
+    async def wait_for_first_plan(self) -> None:
+        """Return once the site has started and has setpoints."""
+        await self.site.changes.wait_until(lambda: self._planned_change_count)
 
     async def wait_for_admissions(self) -> list[Progress]:
         """Return the jobs once no admission depends on the duration of `apply_command`."""
@@ -259,6 +252,12 @@ class SiteDaemon:
         duration_seconds = max(self._apply_durations, default=0)
         return 2 * duration_seconds if duration_seconds > FAST_APPLY_SECONDS else 0
 
+    def _is_plan_urgent(self) -> bool:
+        """Return whether the setpoints exceed a limit, or end before a fast call could."""
+        site = self.site
+        remaining_seconds = site.decided_until - site.clock.get_time_seconds()
+        return site.exceeds_limits or remaining_seconds < 2 * FAST_APPLY_SECONDS
+
     def _is_decision_due(self, remaining_seconds: float, start: int) -> bool:
         """An interval whose jobs have no spare time gets the whole timeout of `apply_command`.
 
@@ -270,7 +269,7 @@ class SiteDaemon:
         lead_seconds = self.site.clock.get_lead_seconds("operator")
         if not 0 < lead_seconds <= _MAX_OPERATOR_LEAD_SECONDS:
             lead_seconds = 0
-        lead_seconds += self._membership.compute_lead_seconds(self) if self._membership else 0
+        lead_seconds += self._membership.lead_seconds if self._membership else 0
         spare_seconds = remaining_seconds - lead_seconds - DECISION_LEAD_SECONDS
         return spare_seconds <= self._get_apply_delay() or (
             bool(self.settings.apply_command)
@@ -312,16 +311,16 @@ class SiteDaemon:
                         await self._finish_single_run()
                         return
                     continue
-                if not has_setpoint or change_count > self._planned_change_count:
+                if has_new_inputs := not has_setpoint or change_count > self._planned_change_count:
                     catch_up_count = 0
                 elif site.is_behind_plan and catch_up_count < _MAX_CATCH_UP_COUNT:
                     catch_up_count += 1
-                else:
+                elif not site.has_improved_plan:
                     await asyncio.sleep(_POLL_SECONDS)
                     continue
                 start = site.get_revision_start()
                 await self._update_inputs(start)
-                await site.revise_setpoints(start)
+                await site.revise_setpoints(start, has_new_inputs=has_new_inputs)
                 self._planned_change_count = change_count
                 site.changes.notify_waiters()
 
@@ -506,9 +505,6 @@ class SiteDaemon:
         self._read_job_file(start)
         try:
             jobs = self._file_jobs + self._posted_jobs
-            if self._membership is not None:
-                open_jobs = [job for job in jobs if job.deadline.timestamp() > start]
-                self._membership.set_slow(self, is_slow_to_solve(open_jobs))
             reasons = await self.site.update_jobs(jobs, start, self._get_apply_delay())
             for name, reason in reasons.items():
                 _logger.error("job_not_admitted", job=name, reason=reason)

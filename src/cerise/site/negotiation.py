@@ -1,6 +1,7 @@
 """Plans a site's load from its forecasts, and requests the shifts that the plan needs."""
 
 import math
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -19,11 +20,13 @@ from cerise.site.forecasts import ForecastSource
 from cerise.site.freshness import FreshnessGuard, Selection
 from cerise.site.job_list import HORIZON_SECONDS
 from cerise.site.offers import fetch_sink_prices
+from cerise.site.schedule import Schedule
 from cerise.site.settings import SiteSettings
 from cerise.site.shift_requests import ShiftRequester
+from cerise.site.solver_thread import Optimizer, SolverWait
 from cerise.site.state import SiteState
 from cerise.site.view import AllianceView
-from cerise.site.workload import Schedule, Workload
+from cerise.site.workload import Workload
 
 # Later shifts are planned but not yet requested, because their forecasts will still change.
 BOOKING_WINDOW_SECONDS = 3600
@@ -32,9 +35,25 @@ MAX_REQUEST_ROUND_COUNT = 3
 _logger = structlog.get_logger(__name__)
 
 
+def _move_shifts(shifts: Iterable[sites.Shift], offset: int) -> list[sites.Shift]:
+    return [replace(each, start_index=each.start_index + offset) for each in shifts]
+
+
+@dataclass(frozen=True)
+class Solution:
+    """The optimizer's plan for `draft`, and the state of the negotiation that asked for it."""
+
+    schedule: Schedule
+    draft: Workload
+    # The result of `Workload.encode_inputs` before the plan.
+    inputs: object
+    refused: list[sites.Shift]
+    remaining_count: int
+
+
 @dataclass(frozen=True, kw_only=True)
 class Negotiator:
-    """Alternates between the planner and the servers."""
+    """Alternates between the optimizer and the servers."""
 
     view: AllianceView
     settings: SiteSettings
@@ -46,37 +65,65 @@ class Negotiator:
     workload: Workload
     bookings: Bookings
     requester: ShiftRequester
+    optimizer: Optimizer[Solution]
+    wait: SolverWait
 
     async def negotiate_plan(
-        self, start: int, refused: list[sites.Shift]
+        self,
+        start: int,
+        refused: list[sites.Shift],
+        previous: Schedule | None,
+        *,
+        has_new_inputs: bool = True,
     ) -> tuple[Selection, Schedule]:
-        """Request the plan's next shifts and plan again, until it needs no more or none is left."""
+        """Request the plan's next shifts and plan again, until it needs no more or none is left.
+
+        If the optimizer is late or fails, the result continues its last plan, or else `previous`.
+        A later call without `has_new_inputs` then resumes the negotiation.
+        """
         step = self.settings.interval_seconds
         origin = start - start % step
         window_end = max(start, self.state.decided_until) + BOOKING_WINDOW_SECONDS
-        window_count = math.ceil((window_end - origin) / step)
         may_request = self.bookings.is_reconciled and not self.bookings.is_suspended
         remaining_count = MAX_REQUEST_ROUND_COUNT if may_request else 0
-        tariff = self.settings.create_tariff()
-        if tariff.demand_price:
-            meters = self.meter.read_history(origin).values()
-            tariff = compute_current_tariff(self.settings, self.state, meters, origin)
         sink_prices = None
         if self.settings.sinks:
             # A site that cannot request shifts does not wait for other regions.
             sinks = self.settings.sinks if may_request else {}
             sink_prices = await fetch_sink_prices(self.requester.client, sinks, origin, step)
+        deadline = self.wait.compute_deadline()
+        is_resumed = not has_new_inputs and (self.optimizer.is_busy or self.optimizer.has_result)
+        if not is_resumed:
+            previous = self._adopt_solution(start, self.optimizer.take_result())[0] or previous
         while True:
             # The model is selected for each plan, because a request may outlast its validity.
             selection = self.guard.select_model()
-            outlook = self._create_outlook(
-                selection, origin, 0 if remaining_count else window_count, sink_prices
-            )
-            schedule = await self._create_schedule(start, outlook, tariff, refused)
-            if schedule.plan.is_fallback:
-                _logger.warning("plan_ignores_costs", job_count=len(schedule.jobs))
-            shifts = [shift for shift in schedule.plan.shifts if shift.start_index < window_count]
-            if not shifts:
+            if not is_resumed:
+                home_count = 0 if remaining_count else math.ceil((window_end - origin) / step)
+                arguments = start, refused, remaining_count, selection, home_count, sink_prices
+                try:
+                    request = self._create_request(*arguments)
+                except Exception:
+                    # A forecast can fail on stored history, which must not stop the site.
+                    _logger.exception("plan_not_optimized")
+                    return selection, self.workload.continue_schedule(start, previous)
+                await self.optimizer.solve_request(request, deadline)
+            is_resumed, solution = False, self.optimizer.take_result()
+            schedule, is_current = self._adopt_solution(start, solution)
+            previous, shifts = schedule or previous, []
+            if solution is not None and not self.optimizer.is_busy:
+                # The indexes of a late solution may count from another interval.
+                offset = solution.schedule.start // step - start // step
+                refused = _move_shifts(solution.refused, offset)
+                remaining_count = min(remaining_count, solution.remaining_count)
+                shifts = [
+                    shift
+                    for shift in _move_shifts(solution.schedule.plan.shifts, offset)
+                    if origin <= origin + step * shift.start_index < window_end
+                ]
+            if not (shifts and remaining_count):
+                if schedule is None or not is_current:
+                    schedule = self.workload.continue_schedule(start, previous)
                 return selection, schedule
             if self.settings.sinks:
                 shifts = [replace(shift, alternative_regions=()) for shift in shifts]
@@ -87,14 +134,47 @@ class Negotiator:
                 if response.status in ("unknown", "rejected"):
                     remaining_count = 0
 
-    async def _create_schedule(
-        self, start: int, outlook: sites.Outlook, tariff: sites.Tariff, refused: list[sites.Shift]
-    ) -> Schedule:
+    def _adopt_solution(
+        self, start: int, solution: Solution | None
+    ) -> tuple[Schedule | None, bool]:
+        """Return the schedule of `solution`, and whether it is the one for the present state."""
+        if solution is None:
+            return None, False
+        schedule = solution.schedule
+        if schedule.plan.is_fallback:
+            _logger.warning("plan_ignores_costs", job_count=len(schedule.jobs))
+        is_current = schedule.start == start and solution.inputs == self.workload.encode_inputs()
+        self.workload.adopt_runs(solution.draft, start, is_current=is_current)
+        return schedule, is_current
+
+    def _create_request(
+        self,
+        start: int,
+        refused: list[sites.Shift],
+        remaining_count: int,
+        selection: Selection,
+        home_count: int,
+        sink_prices: dict[str, Values] | None,
+    ) -> Callable[[], Solution]:
         """A shift may be revoked meanwhile. The plan also fits at home, and another one follows."""
+        origin = start - start % self.settings.interval_seconds
+        tariff = self.settings.create_tariff()
+        if tariff.demand_price:
+            meters = self.meter.read_history(origin).values()
+            tariff = compute_current_tariff(self.settings, self.state, meters, origin)
+        outlook = self._create_outlook(selection, origin, home_count, sink_prices)
         accepted, unusable = self.bookings.list_accepted(start), self.bookings.list_unusable(start)
-        arguments = start, outlook, tariff, accepted, refused, unusable
-        async with self.workload.precompute_change(lambda x, _: x.create_schedule(*arguments)):
-            return self.workload.create_schedule(*arguments)
+        inputs, draft, refused = (
+            self.workload.encode_inputs(),
+            self.workload.create_draft(),
+            [*refused],
+        )
+
+        def solve_plan() -> Solution:
+            schedule = draft.create_schedule(start, outlook, tariff, accepted, refused, unusable)
+            return Solution(schedule, draft, inputs, refused, remaining_count)
+
+        return solve_plan
 
     def _list_exhausted(
         self, origin: int, shift: sites.Shift, response: Shift

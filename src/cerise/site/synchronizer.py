@@ -9,12 +9,13 @@ from cerise.site.admissions import Admissions
 from cerise.site.apply_command import APPLY_TIMEOUT_SECONDS, FAST_APPLY_SECONDS
 from cerise.site.bookings import Bookings
 from cerise.site.clock import SchedulingClock
+from cerise.site.schedule import Schedule
 from cerise.site.setpoints import ApplySetpoints, Equipment, Update, record_remote_power
 from cerise.site.shift_requests import ShiftRequester
 from cerise.site.state import Commitment, SiteState
 from cerise.site.tasks import BackgroundTasks
 from cerise.site.timeline import Timeline
-from cerise.site.workload import Schedule, Workload
+from cerise.site.workload import Workload
 
 # Equipment that has failed for this long suspends the site's shifts.
 MAX_FAILURE_SECONDS = 60

@@ -3,23 +3,21 @@
 import contextlib
 import copy
 import functools
-import itertools
 import math
-from collections import defaultdict
-from collections.abc import AsyncGenerator, Callable, Collection, Iterable, Sequence
-from dataclasses import dataclass, replace
-from typing import TypeVar
+from collections.abc import AsyncGenerator, Callable, Collection, Sequence
+from dataclasses import replace
 
 import numpy as np
 
 from cerise.errors import InputError
 from cerise.learning import sites
-from cerise.learning.history.series import Values
 from cerise.learning.planner import (
     Plan,
     compute_feasible_shares,
     compute_home_flow,
     compute_region_costs,
+    continue_bank_plan,
+    continue_job_plan,
     plan_site,
     scale_jobs,
 )
@@ -36,96 +34,29 @@ from cerise.site.limits import (
 )
 from cerise.site.placement import compute_movable_kw
 from cerise.site.run_planner import RunPlanner
+from cerise.site.schedule import Schedule, create_preferred_flow, sum_by_name
 from cerise.site.settings import Job, Limit, SiteSettings
 from cerise.site.solver_thread import (
     SolverResults,
+    SolverWait,
     encode_solver_inputs,
     is_slow_to_solve,
-    run_in_solver_thread,
+    run_admission,
 )
 from cerise.site.state import Commitment, Progress, SiteState
 
 # Without slack, rounding could make a plan with no spare time infeasible one step later.
 _SLACK = ENERGY_TOLERANCE / 1000
-# A lower power is the solver's rounding.
-_MIN_POWER_KW = 1e-9
-# If the state has changed during each of these solves, the next one blocks the event loop.
-_MAX_PRECOMPUTATION_COUNT = 3
-
-_Result = TypeVar("_Result")
 
 
-@dataclass(frozen=True)
-class Schedule:
-    """A plan from `start`, whose first interval contains that time.
-
-    `jobs` and `job_ids` have one item for each row of `plan`. `shortfalls` has the energy that each
-    job lacks at its deadline.
-    """
-
-    start: int
-    settings: SiteSettings
-    plan: Plan
-    jobs: list[Job]
-    job_ids: list[int]
-    shortfalls: list[tuple[Job, float]]
-
-    def list_commitments(self, end: float) -> list[Commitment]:
-        """Return the periods of constant power that start before `end`."""
-        plan, step, cap_kw = self.plan, self.settings.interval_seconds, self.settings.power_cap_kw
-        bounds, job_powers_kw = plan.period_bounds, plan.period_job_power_kw
-        is_bank = self.settings.kind == "battery_bank"
-        powers_kw = plan.power_kw if is_bank else job_powers_kw.sum(axis=0)
-        times = (self.start - self.start % step + np.round(step * bounds)).astype(int).tolist()
-        commitments = []
-        for index, (first, last) in enumerate(itertools.pairwise(times)):
-            if first >= end:
-                break
-            if last > self.start:
-                column_kw = job_powers_kw[:, index]
-                powers = {i: float(column_kw[i]) for i in np.flatnonzero(column_kw > _MIN_POWER_KW)}
-                commitments.append(
-                    Commitment(
-                        max(first, self.start),
-                        last,
-                        min(max(float(powers_kw[index]), -cap_kw), cap_kw),
-                        sum_by_name((self.jobs[i], kw) for i, kw in powers.items()),
-                        {self.job_ids[i]: kw for i, kw in powers.items()},
-                    )
-                )
-        return commitments
-
-    def can_absorb_delay(self, start: int, delay_seconds: float) -> bool:
-        """Return whether later intervals can make up for a late start of the one at `start`."""
-        step, powers_kw = self.settings.interval_seconds, self.plan.period_job_power_kw
-        times = self.start - self.start % step + step * self.plan.period_bounds
-
-        def compute_overlaps(first: float, end: float) -> Values:
-            return np.asarray(np.diff(times.clip(first, max(first, end))))
-
-        losses = powers_kw @ compute_overlaps(start, start + delay_seconds)
-        free_kw = self.settings.power_cap_kw - powers_kw.sum(axis=0)
-        for index in np.flatnonzero(losses > _MIN_POWER_KW):
-            job = self.jobs[index]
-            seconds = compute_overlaps(start + step, job.deadline.timestamp())
-            spare_kw = np.minimum(job.max_power_kw - powers_kw[index], free_kw)
-            if spare_kw @ seconds < losses[index] or free_kw @ seconds < losses.sum():
-                return False
-        return True
-
-    def list_shortfalls(self) -> list[tuple[Job, float]]:
-        return [
-            (job, kwh) for job, kwh in self.shortfalls if kwh > ENERGY_TOLERANCE * job.energy_kwh
-        ]
+# A job, and the work that one row of a plan has for it.
+_Row = tuple[Progress, sites.Job]
 
 
-def sum_by_name(amounts: Iterable[tuple[Job, float]]) -> dict[str, float]:
-    """Return the total of the positive `amounts` for each job name."""
-    totals: dict[str, float] = defaultdict(float)
-    for job, amount in amounts:
-        if amount > 0:
-            totals[job.name] += amount
-    return dict(totals)
+def _count_rows(rows: Sequence[_Row]) -> tuple[int, int]:
+    """Return the number of rows with a fixed power, and of the other admitted ones."""
+    flexible = [each for each, _ in rows if not each.job.min_power_kw]
+    return len(rows) - len(flexible), sum(each.is_admitted for each in flexible)
 
 
 def _is_expired(progress: Progress, start: int) -> bool:
@@ -163,21 +94,46 @@ class Workload:
         self._inherited_jobs = {each.job_id: each.job for each in state.jobs if each.is_admitted}
         self._has_wrong_admissions = False
         self._results: SolverResults | None = None
+        # Whether an admission may run a mixed-integer program, which takes seconds.
+        self.may_search = True
+
+    def create_draft(self) -> "Workload":
+        """Return a copy for another thread. It shares only what is never changed in place."""
+        state = self._state
+        shared: list[object] = [
+            self._settings,
+            self.job_list.accepted_jobs,
+            self.job_list.deferred_jobs,
+        ]
+        shared += [state.commitments, state.applied, state.unconfirmed]
+        shared += [state.import_limits, state.export_limits, *(each.job for each in state.jobs)]
+        draft = copy.deepcopy(self, {id(each): each for each in shared})
+        draft.may_search = True
+        return draft
+
+    def encode_inputs(self) -> object:
+        """Return a value that is equal for two workloads only if their plans are."""
+        errors_kwh = self.accounts.compute_stored_errors(self._state.decided_until)
+        return encode_solver_inputs(self._state), errors_kwh, self.accounts.is_bank_suspended
 
     @contextlib.asynccontextmanager
     async def precompute_change(
-        self, change: Callable[["Workload", SiteState], object], new_jobs: Sequence[Job] = ()
+        self,
+        change: Callable[["Workload", SiteState], object],
+        wait: SolverWait,
+        deadline: float,
+        new_jobs: Sequence[Job] = (),
     ) -> AsyncGenerator[None, None]:
-        """Run a slow `change` on copies in a thread. The body repeats it, and must not await."""
+        """Run a slow admission `change` on copies in a thread, until the monotonic `deadline`.
+
+        The body repeats it and must not await. It reuses each result whose inputs are the same.
+        """
         jobs = list({*new_jobs, *(each.job for each in self._state.jobs if each.is_active)})
-        results = None
-        for _ in range(_MAX_PRECOMPUTATION_COUNT if is_slow_to_solve(jobs) else 0):
-            inputs, draft = encode_solver_inputs(self._state), copy.deepcopy(self)
-            results = draft._results = SolverResults()
-            await run_in_solver_thread(functools.partial(change, draft, draft._state))
-            if inputs == encode_solver_inputs(self._state):
-                break
-        self._results = results
+        if is_slow_to_solve(jobs):
+            draft = self.create_draft()
+            draft._results = SolverResults()
+            if await run_admission(functools.partial(change, draft, draft._state), wait, deadline):
+                self._results = draft._results
         try:
             yield
         finally:
@@ -245,9 +201,10 @@ class Workload:
 
     def remove_expired_jobs(self, start: int) -> list[tuple[Job, float]]:
         """End the jobs that are due by `start`. Returns the energy that unfinished ones lack."""
+        # No later decision reports these jobs, so the setpoints count only as far as confirmed.
         shortfalls = [
             (progress.job, progress.job.energy_kwh - progress.delivered_kwh)
-            for progress in self._state.jobs
+            for progress in self.accounts.list_applied_progress(start)
             if progress.is_active
             and _is_expired(progress, start)
             and not _is_complete(progress.job, progress.delivered_kwh)
@@ -272,39 +229,15 @@ class Workload:
         unusable: Sequence[sites.Shift] = (),
     ) -> Schedule:
         """Return the cheapest plan among those that deliver the most, to admitted jobs first."""
-        return self._reuse_result(
-            (start, id(outlook), tariff, [*accepted], [*refused], [*unusable]),
-            lambda: self._solve_schedule(start, outlook, tariff, accepted, refused, unusable),
-        )
-
-    def _solve_schedule(
-        self,
-        start: int,
-        outlook: sites.Outlook,
-        tariff: sites.Tariff,
-        accepted: Sequence[sites.Shift],
-        refused: Sequence[sites.Shift],
-        unusable: Sequence[sites.Shift],
-    ) -> Schedule:
-        remaining = self._convert_unfinished_jobs(start, {})
-        records = [progress for progress in self._state.jobs if progress.job_id in remaining]
-        records.sort(key=lambda progress: (not progress.is_admitted, progress.job.deadline))
-        run_planner = RunPlanner(self._settings, self._state, start, remaining)
+        records, remaining, run_planner = self._prepare_plan(start)
         if any(progress.job.min_power_kw for progress in records):
             run_planner.plan_runs(records, self._create_costs(records, outlook, tariff, refused))
-        # Each segment of a job with a minimum power is one row of the plan, before all other jobs.
-        rows = [
-            (each, self._restrict_regions(each.job, part))
-            for each in records
-            if each.job.min_power_kw
-            for part in run_planner.list_fixed_jobs(each)
-        ]
-        fixed_count, others = len(rows), [each for each in records if not each.job.min_power_kw]
-        rows += [(each, remaining[each.job_id]) for each in others]
+        rows = self._list_rows(records, remaining, run_planner)
         jobs, reductions = [job for _, job in rows], run_planner.list_reductions()
-
-        exact_count = fixed_count + sum(progress.is_admitted for progress in others)
-        shares = compute_feasible_shares(self._create_home_site(jobs, start), outlook, exact_count)
+        fixed_count, priority_count = _count_rows(rows)
+        shares = compute_feasible_shares(
+            self._create_home_site(jobs, start), outlook, fixed_count + priority_count
+        )
         is_reduced = (shares < 1 - _SLACK / 2).any()
         planned = scale_jobs(jobs, shares * (1 - _SLACK)) if is_reduced else jobs
         stored_kwh = self.accounts.compute_stored_kwh(start)
@@ -316,9 +249,91 @@ class Workload:
         if isinstance(site, sites.DataCenterPark):
             site = replace(site, unusable_shifts=unusable)
         plan = plan_site(site, outlook, accepted, refused)
-        for powers_kw, job in zip(plan.period_job_power_kw, jobs[:fixed_count], strict=False):
-            # The solver's rounding must not leave a job below its minimum power.
-            powers_kw[:] = job.max_power_kw * (powers_kw > job.max_power_kw / 2)
+        return self._convert_plan(start, plan, records, remaining, rows, planned)
+
+    def continue_schedule(self, start: int, previous: Schedule | None) -> Schedule:
+        """Return a plan that delivers as much as `create_schedule`'s, without any solver.
+
+        It follows `previous`, or else the commitments, as far as the jobs and limits now allow.
+        """
+        settings, hours = self._settings, self._interval_hours
+        count = HORIZON_SECONDS // settings.interval_seconds
+        records, remaining, run_planner = self._prepare_plan(start)
+        run_planner.continue_runs(records)
+        rows = self._list_rows(records, remaining, run_planner)
+        jobs, (fixed_count, priority_count) = [job for _, job in rows], _count_rows(rows)
+        job_ids = [each.job_id for each, _ in rows[fixed_count:]]
+        decided = self._state.commitments
+        preferred = create_preferred_flow(settings, start, decided, previous, job_ids)
+        site = settings.create_planner_site([], self.accounts.compute_stored_kwh(start))
+        if isinstance(site, sites.BatteryBank):
+            indexes = np.maximum(np.arange(count), preferred.bounds[0])
+            bank = self._create_bank(site, start, count)
+            plan = continue_bank_plan(bank, hours, preferred.sample_power(indexes)[0])
+        else:
+            home = self._create_home_site(jobs, start)
+            plan, shares = continue_job_plan(
+                home, hours, count, preferred, fixed_count, priority_count
+            )
+            jobs = scale_jobs(jobs, shares)
+        return self._convert_plan(start, plan, records, remaining, rows, jobs)
+
+    def adopt_runs(self, draft: "Workload", start: int, *, is_current: bool) -> None:
+        """Take the runs that `draft` has planned. Unless it `is_current`, they are tested first."""
+        jobs = {each.job_id: each.job for each in self._state.jobs if each.job.min_power_kw}
+        planned = {x.job_id: x.segments for x in draft._state.jobs if x.job == jobs.get(x.job_id)}
+        if is_current:
+            for progress in self._state.jobs:
+                progress.segments = planned.get(progress.job_id, progress.segments)
+        elif planned:
+            records, _, run_planner = self._prepare_plan(start)
+            run_planner.adopt_runs(records, planned)
+
+    def exceeds_limits(self, start: int) -> bool:
+        """Return whether a commitment after `start` exceeds the power cap or a limit."""
+        parts = self.accounts.slice_commitments(start, self._state.decided_until)
+        return not all(map(self._is_within_limits, parts))
+
+    def _is_within_limits(self, part: Commitment) -> bool:
+        import_kw, export_kw = (
+            find_lowest_limit(limits, part, self._settings.power_cap_kw)
+            for limits in (self._state.import_limits, self._state.export_limits)
+        )
+        return -export_kw <= part.power_kw / (1 + ENERGY_TOLERANCE) <= import_kw
+
+    def _prepare_plan(self, start: int) -> tuple[list[Progress], dict[int, sites.Job], RunPlanner]:
+        """Return the unfinished jobs by priority, their remaining work, and its run planner."""
+        remaining = self._convert_unfinished_jobs(start, {})
+        records = [progress for progress in self._state.jobs if progress.job_id in remaining]
+        records.sort(key=lambda progress: (not progress.is_admitted, progress.job.deadline))
+        return records, remaining, RunPlanner(self._settings, self._state, start, remaining)
+
+    def _list_rows(
+        self, records: list[Progress], remaining: dict[int, sites.Job], run_planner: RunPlanner
+    ) -> list[_Row]:
+        """Each segment of a job with a minimum power is one row of the plan, before all others."""
+        rows = [
+            (each, self._restrict_regions(each.job, part))
+            for each in records
+            if each.job.min_power_kw
+            for part in run_planner.list_fixed_jobs(each)
+        ]
+        return rows + [(x, remaining[x.job_id]) for x in records if not x.job.min_power_kw]
+
+    def _convert_plan(
+        self,
+        start: int,
+        plan: Plan,
+        records: list[Progress],
+        remaining: dict[int, sites.Job],
+        rows: list[_Row],
+        planned: Sequence[sites.Job],
+    ) -> Schedule:
+        """Return the schedule of `plan`, in which each of `rows` gets the energy of `planned`."""
+        for powers_kw, (progress, job) in zip(plan.period_job_power_kw, rows, strict=True):
+            if progress.job.min_power_kw:
+                # The solver's rounding must not leave a job below its minimum power.
+                powers_kw[:] = job.max_power_kw * (powers_kw > job.max_power_kw / 2)
         lacking_kwh = {each.job_id: remaining[each.job_id].energy_kwh for each in records}
         for (progress, _), part in zip(rows, planned, strict=True):
             lacking_kwh[progress.job_id] -= part.energy_kwh
@@ -328,8 +343,9 @@ class Workload:
             for each in self.list_deferred_jobs()
             if is_urgent(each.job, start)
         ]
-        listed_jobs, job_ids = [each.job for each, _ in rows], [each.job_id for each, _ in rows]
-        return Schedule(start, self._settings, plan, listed_jobs, job_ids, shortfalls)
+        jobs, job_ids = [each.job for each, _ in rows], [each.job_id for each, _ in rows]
+        limits = self._state.import_limits
+        return Schedule(start, self._settings, plan, jobs, job_ids, shortfalls, limits)
 
     def set_limits(self, limits: Sequence[Limit], start: int) -> dict[str, str]:
         """Apply `limits` from `start`. Returns why any job has lost its admission."""
@@ -392,9 +408,7 @@ class Workload:
         records = {each.job_id: each for each in self._state.jobs}
         pending_kwh = self.accounts.compute_pending_kwh(end)
         for part in self.slice_active_commitments(start, end):
-            cap_kw = find_lowest_limit(self._state.import_limits, part, self._settings.power_cap_kw)
-            export_kw = find_lowest_limit(self._state.export_limits, part, math.inf)
-            if not -export_kw <= part.power_kw / (1 + ENERGY_TOLERANCE) <= cap_kw:
+            if not self._is_within_limits(part):
                 return False
             for job_id, power_kw in part.power_kw_by_job_id.items():
                 job = records[job_id].job
@@ -462,14 +476,10 @@ class Workload:
         self, candidates: Sequence[Progress], start: int, earliest_starts: dict[int, float]
     ) -> dict[str, str]:
         """Admit, in order, the `candidates` that fit. Returns why the others do not."""
-        return self._reuse_result(
-            ([each.job_id for each in candidates], start, earliest_starts),
-            lambda: self._solve_admissions(candidates, start, earliest_starts),
-        )
-
-    def _reuse_result(self, arguments: object, compute: Callable[[], _Result]) -> _Result:
+        compute = functools.partial(self._solve_admissions, candidates, start, earliest_starts)
         if self._results is None:
             return compute()
+        arguments = [each.job_id for each in candidates], start, earliest_starts
         return self._results.get_or_compute(self._state, arguments, compute)
 
     def _solve_admissions(
@@ -492,7 +502,8 @@ class Workload:
             each for each in self._state.jobs if each.is_admitted and each.job_id in unfinished
         ]
         if tested and any(each.job.min_power_kw for each in admitted + tested):
-            RunPlanner(settings, self._state, start, unfinished).admit_jobs(admitted, tested)
+            run_planner = RunPlanner(settings, self._state, start, unfinished)
+            run_planner.admit_jobs(admitted, tested, may_search=self.may_search)
         elif tested:
             jobs = [unfinished[each.job_id] for each in admitted + tested]
             site = self._create_home_site(jobs, start)

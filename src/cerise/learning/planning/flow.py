@@ -20,6 +20,8 @@ from cerise.learning.sites import Job
 COMPLETION_TOLERANCE = 1e-9
 # No path is searched for a smaller share of a job's energy, which is floating-point rounding.
 _ROUNDING_SHARE = 1e-13
+# A plan of the linear program may lack this share, which is not worth a change of power.
+_SOLVER_ROUNDING_SHARE = 1e-8
 
 
 @dataclass(frozen=True)
@@ -34,6 +36,11 @@ class Flow:
     @property
     def is_complete(self) -> NDArray[np.bool_]:
         return self.shares >= 1 - COMPLETION_TOLERANCE
+
+    def sample_power(self, indexes: Values) -> Values:
+        """Return the power by (job, index). It is 0 outside `bounds`."""
+        columns = np.searchsorted(self.bounds, indexes, "right") - 1
+        return np.pad(self.power_kw, ((0, 0), (0, 1)))[:, columns]
 
 
 def compute_flow(
@@ -56,8 +63,62 @@ def compute_flow(
         hours,
         np.searchsorted(bounds, windows),
         partial_count,
+        0,
     )
-    shares = np.ones(len(jobs))
+    return _create_flow(bounds, hours, flow_kwh, energies_kwh)
+
+
+def continue_flow(
+    jobs: Sequence[Job],
+    interval_hours: float,
+    power_cap_kw: float,
+    fixed: Sequence[Job],
+    priority_count: int,
+    preferred: Flow,
+) -> Flow:
+    """Return `preferred`, changed only as far as `jobs` need. The rows are `fixed`, then `jobs`.
+
+    `fixed` run at full power in their windows. The first `priority_count` of `jobs` get the most
+    energy beside those, and then the others. `preferred` has one row for each of `jobs`.
+    """
+    all_jobs = [*fixed, *jobs]
+    windows = list_windows(all_jobs)
+    bounds = np.union1d(np.append(0.0, windows), preferred.bounds)
+    starts, hours = bounds[:-1], interval_hours * np.diff(bounds)
+    max_powers_kw = np.array([job.max_power_kw for job in all_jobs], np.float64)
+    energies_kwh = np.array([job.energy_kwh for job in all_jobs], np.float64)
+    is_inside = (windows[:, :1] <= starts) & (starts < windows[:, 1:])
+    all_flow_kwh = max_powers_kw[:, None] * is_inside * hours
+    free_kwh = np.maximum(power_cap_kw * hours - all_flow_kwh[: len(fixed)].sum(axis=0), 0)
+
+    rows = slice(len(fixed), None)
+    flow_kwh, needed_kwh = all_flow_kwh[rows], energies_kwh[rows]
+    np.minimum(flow_kwh, preferred.sample_power(starts) * hours, out=flow_kwh)
+    remaining_kwh = needed_kwh[:, None] - (flow_kwh.cumsum(axis=1) - flow_kwh)
+    np.minimum(flow_kwh, np.maximum(remaining_kwh, 0), out=flow_kwh)
+    period_ranges = np.searchsorted(bounds, windows[rows])
+    # `preferred` has left the rest of a job for the time after its end, so that is filled first.
+    is_later = starts >= preferred.bounds[-1]
+    passes = (is_later, windows[rows, 1] > preferred.bounds[-1]), (True, True)
+    for first, end in ((0, priority_count), (priority_count, len(jobs))):
+        used_kwh = flow_kwh[first:end].sum(axis=0)
+        flow_kwh[first:end] *= np.divide(
+            free_kwh, used_kwh, out=np.ones(len(hours)), where=used_kwh > free_kwh
+        )
+        free_kwh = np.maximum(free_kwh - used_kwh, 0)
+        for is_usable, is_selected in passes:
+            missing_kwh = (needed_kwh - flow_kwh.sum(axis=1)) * is_selected
+            missing_kwh[:first] = 0
+            missing_kwh[missing_kwh < _SOLVER_ROUNDING_SHARE * needed_kwh] = 0
+            usable_kwh = free_kwh * is_usable
+            network = usable_kwh, max_powers_kw[rows], hours, period_ranges
+            _add_jobs(flow_kwh[:end], missing_kwh, *network, end, end)
+            free_kwh = np.where(is_usable, usable_kwh, free_kwh)
+    return _create_flow(bounds, hours, all_flow_kwh, energies_kwh)
+
+
+def _create_flow(bounds: Values, hours: Values, flow_kwh: Values, energies_kwh: Values) -> Flow:
+    shares = np.ones(len(energies_kwh))
     np.divide(flow_kwh.sum(axis=1), energies_kwh, out=shares, where=energies_kwh > 0)
     return Flow(bounds, flow_kwh / hours, shares.clip(0, 1))
 
@@ -76,13 +137,15 @@ def _add_jobs(
     hours: Values,
     windows: Indexes,
     partial_count: int,
+    initial_count: int,
 ) -> None:
-    """Fill `flow_kwh` by (job, period), and subtract it from the periods' `free_kwh`.
+    """Add `energies_kwh` to `flow_kwh` by (job, period), and subtract them from `free_kwh`.
 
     The nodes are the jobs, followed by the periods. `windows` has each job's range of periods.
+    Only the first `initial_count` jobs may already have flow.
     """
     job_count, period_count = flow_kwh.shape
-    network = (flow_kwh, free_kwh, max_powers_kw, hours, windows)
+    network = (flow_kwh, free_kwh, max_powers_kw, hours, windows, initial_count)
     levels = np.empty(job_count + period_count, np.int64)
     nodes, cursors = np.empty_like(levels), np.empty_like(levels)
     for job in range(job_count):
@@ -97,22 +160,22 @@ def _add_jobs(
                 flow_kwh[job, period] = 0.0
 
 
-_Network = tuple[Values, Values, Values, Values, Indexes]
+_Network = tuple[Values, Values, Values, Values, Indexes, int]
 
 
 @compile_cold_subroutine
 def _get_successors(network: _Network, source: int, node: int) -> tuple[int, int]:
-    """Return the range of nodes that `node` can have an edge to. No job after `source` has flow."""
+    """Return the range of nodes that `node` can have an edge to. Later jobs have no flow."""
     job_count, windows = len(network[0]), network[4]
     if node < job_count:
         return job_count + windows[node, 0], job_count + windows[node, 1]
-    return 0, source
+    return 0, max(source, network[5])
 
 
 @compile_cold_subroutine
 def _get_residual_kwh(network: _Network, tail: int, head: int) -> float:
     """Return how much more a job can use of a period, or how much it can give back."""
-    flow_kwh, _, max_powers_kw, hours, _ = network
+    flow_kwh, _, max_powers_kw, hours, _, _ = network
     job_count = len(flow_kwh)
     if tail < job_count:
         period = head - job_count

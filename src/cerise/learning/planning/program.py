@@ -11,6 +11,9 @@ from cerise.learning.history.series import Values
 Indexes = NDArray[np.int64]
 # An integer solution may cost this share more than the optimum.
 _INTEGER_GAP = 0.005
+# The program of 1,000 jobs under an import limit takes about 20 s.
+_TIMEOUT_SECONDS = 60.0
+_TIMEOUT_STATUS = 1
 
 
 class _Table:
@@ -52,11 +55,13 @@ class LinearProgram:
     def add_terms(self, constraints: Indexes, variables: Indexes, factors: ArrayLike = 1) -> None:
         self._terms.append_rows(constraints, variables, factors)
 
-    def find_optimum(self, infeasible_message: str, timeout_seconds: float = np.inf) -> Values:
+    def find_optimum(self, infeasible_message: str, timeout_seconds: float | None = None) -> Values:
         """Return every variable's value. Raises InputError if the constraints cannot be met.
 
         With integer variables, the result is the best one found within `timeout_seconds`.
+        Without any, a timeout raises TimeoutError.
         """
+        timeout_seconds = timeout_seconds or _TIMEOUT_SECONDS
         costs, lower, upper = self._variables.get_columns()
         rows, columns, factors = self._terms.get_columns()
         matrix = sparse.csc_array(
@@ -72,10 +77,12 @@ class LinearProgram:
         result = milp(
             costs[is_used],
             integrality=integrality[is_used],
-            options=options if self._integer_indexes else None,
+            options=options,
             constraints=LinearConstraint(matrix[:, is_used], *self._constraints.get_columns()[1:]),
             bounds=Bounds(lower[is_used], upper[is_used]),
         )
+        if result.status == _TIMEOUT_STATUS and not self._integer_indexes:
+            raise TimeoutError(f"no optimum within timeout_seconds={timeout_seconds:g}")
         if result.x is None:
             raise InputError(infeasible_message)
         solution = np.zeros(len(costs))

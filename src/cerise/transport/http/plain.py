@@ -5,7 +5,7 @@ from typing import Any, cast
 
 from cerise.transport.http.server import HttpApplication
 
-_MAX_CONNECTION_COUNT = 128
+DEFAULT_MAX_CONNECTION_COUNT = 128
 _AUTHENTICATION_TIMEOUT_SECONDS = 10.0
 
 
@@ -14,9 +14,12 @@ class _PlainStream(asyncio.Protocol):
 
     _transport: asyncio.Transport
 
-    def __init__(self, application: HttpApplication[Any], streams: set["_PlainStream"]) -> None:
+    def __init__(
+        self, application: HttpApplication[Any], streams: set["_PlainStream"], max_count: int
+    ) -> None:
         self._handler = application.create_connection(self)
         self._streams = streams
+        self._max_count = max_count
         self._writable = asyncio.Event()
         self._writable.set()
         self._timer = asyncio.get_running_loop().call_later(
@@ -26,7 +29,7 @@ class _PlainStream(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._streams.add(self)
-        if len(self._streams) > _MAX_CONNECTION_COUNT:
+        if len(self._streams) > self._max_count:
             self.abort()
 
     def connection_lost(self, exc: Exception | None) -> None:
@@ -67,9 +70,14 @@ class _PlainStream(asyncio.Protocol):
 
 
 async def start_plain_server(
-    application: HttpApplication[Any], host: str, port: int
+    application: HttpApplication[Any],
+    host: str,
+    port: int,
+    max_connection_count: int = DEFAULT_MAX_CONNECTION_COUNT,
 ) -> asyncio.Server:
     """Listen on `host`. A connection that presents no valid token is closed after 10 s."""
     streams: set[_PlainStream] = set()
     loop = asyncio.get_running_loop()
-    return await loop.create_server(lambda: _PlainStream(application, streams), host, port)
+    return await loop.create_server(
+        lambda: _PlainStream(application, streams, max_connection_count), host, port
+    )
