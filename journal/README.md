@@ -171,6 +171,8 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A revocation rewrote past setpoints](site-past-setpoints.md)
 - [Telling a site that another program changed its shifts](site-shift-events.md)
 - [A site's time from two of three clocks](site-time.md)
+- [A call of `apply_command` without a confirmation](site-unknown-outcomes.md)
+- [No setpoint waits for the optimizer](site-optimizer.md)
 - [Setpoints that equipment can follow](equipment-constraints.md)
 - [Fleets](fleets.md)
 

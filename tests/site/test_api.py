@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import json
 import shutil
 import subprocess
@@ -152,14 +153,20 @@ def test_bank_sells_only_the_energy_that_it_holds(cluster):
         call_api("/v1/stored-energy", {"stored_kwh": 441}, status=400)
         call_api("/v1/stored-energy", {"stored_kwh": -41}, status=400)
 
-        for stored_kwh in (400, 0):
-            plan = call_api("/v1/stored-energy", {"stored_kwh": stored_kwh})
+        def is_sold(stored_kwh):
+            plan = call_api("/v1/plan")
             sold_kwh = -sum(min(each["home_kw"], 0) for each in plan["intervals"]) / 12
             # The plan omits the decided intervals: the running one, and shortly before its end the
             # next. Each can sell 100 kW for 5 minutes.
             decided_count = 288 - len(plan["intervals"])
             assert decided_count <= 2
-            assert 0 <= round(0.95 * stored_kwh - sold_kwh, 2) <= decided_count * 8.34
+            assert round(0.95 * stored_kwh - sold_kwh, 2) >= 0
+            return round(0.95 * stored_kwh - sold_kwh, 2) <= decided_count * 8.34
+
+        for stored_kwh in (400, 0):
+            assert call_api("/v1/stored-energy", {"stored_kwh": stored_kwh})["intervals"]
+            # On a busy machine, the optimum may follow the response.
+            wait_until(functools.partial(is_sold, stored_kwh))
 
 
 def test_readings_reach_an_operator_that_was_down_and_one_that_lost_them(cluster):

@@ -3,12 +3,15 @@
 import asyncio
 import contextlib
 import sys
+import threading
 from pathlib import Path
 
 import pytest
 
 from cerise.concurrency import cancel_tasks
 from cerise.errors import CeriseError
+from cerise.site import apply_command
+from cerise.site.apply_command import ApplyCommand
 from cerise.site.daemon import SiteDaemon
 from cerise.site.directory import DaemonSettings, SiteDirectory
 from tests.support.clusters import issue_test_token
@@ -78,3 +81,23 @@ async def test_background_process_of_a_successful_call_keeps_running(idle_cluste
     await daemon._apply_setpoints([])
 
     assert is_tool_running(tmp_path)
+
+
+@run_in_loop
+async def test_failed_calls_share_scans_off_the_event_loop(tmp_path, monkeypatch):
+    threads, release_event = [], threading.Event()
+    commands = [ApplyCommand(["false"], tmp_path / str(index)) for index in range(20)]
+    read_process_table = apply_command._read_process_table
+
+    def read_after_release():
+        threads.append(threading.current_thread())
+        release_event.wait(60)
+        return read_process_table()
+
+    monkeypatch.setattr(apply_command, "_read_process_table", read_after_release)
+    calls = asyncio.gather(*(x.run_command(tmp_path) for x in commands), return_exceptions=True)
+    await wait_until_true(lambda: all(each._session_ids for each in commands))
+    release_event.set()
+
+    assert all("code 1" in str(each) for each in await calls)
+    assert 1 <= len(threads) <= 2 and threading.current_thread() not in threads

@@ -423,7 +423,7 @@ async def test_replacement_keeps_the_running_interval_of_both_clocks(harness):
         await harness.daemon.site.start_synchronization()
 
         assert harness.read_load_kw(200) == (0, 2000)
-        assert await harness.list_bookings() == [(2000, 0, 900)]
+        await harness.wait_for_bookings((2000, 0, 900))
 
 
 @run_in_loop
@@ -436,7 +436,7 @@ async def test_operator_lead_above_300_seconds_keeps_the_running_interval_booked
         await harness.daemon.site.start_synchronization()
 
         assert harness.read_load_kw(30) == (0, 2000)
-        assert [each[:2] for each in await harness.list_bookings()] == [(2000, 0)]
+        await harness.wait_for_bookings((2000, 0, 900))
         harness.set_time(580)
         await harness.post_jobs()
         harness.set_time(901)

@@ -319,6 +319,7 @@ def test_failing_site_or_equipment_stops_no_other_site(cluster, tmp_path):
                 call_api(f"/v1/sites/{site_index}/prices", prices)
             assert call_api(f"/v1/sites/{site_index}/jobs", {"jobs": [job]})["jobs"]
         wait_until(lambda: list_shifts(700) and list_shifts(701))
+        wait_until(lambda: "shift_id" in (path / "sites/700/setpoints.json").read_text())
 
         (failure_path := path / "sites/700/setpoints.json.failure").touch()
         asyncio.run(set_limit(cluster, 0, end=hour + timedelta(hours=4)))

@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from cerise.client import AsyncClient, SinkOffer
 from cerise.errors import InputError
@@ -43,6 +44,18 @@ async def test_site_with_sinks_books_only_their_cheap_offers(harness):
         await harness.wait_for_load(0, 0, 1000)
         await offer_sink(0, 1200, 0, curtail=True)
         assert harness.read_load_kw(0) == (1000, 0)
+
+
+@run_in_loop
+async def test_shift_outside_new_sinks_carries_no_load_and_is_cancelled(harness):
+    async with harness.run_daemon():
+        await harness.start_remote_load(900)
+    directory = harness.daemon.directory
+    directory.save_site_settings(replace(directory.load_site_settings(), sinks={"south": "other"}))
+
+    async with harness.run_daemon():
+        await harness.wait_for_load(30, 2000, 0)
+        await harness.wait_for_bookings()
 
 
 @pytest.mark.parametrize(

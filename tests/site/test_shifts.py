@@ -176,8 +176,10 @@ async def test_load_goes_to_the_alternative_of_a_closed_region(harness: Harness)
 
 @run_in_loop
 async def test_shift_is_shortened_without_interruption_when_its_job_shrinks(
-    harness: Harness,
+    harness: Harness, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    # The first shift must cover all three hours.
+    monkeypatch.setattr("cerise.site.negotiation.BOOKING_WINDOW_SECONDS", 7200)
     async with harness.create_site() as site:
         for hour, energy_kwh in enumerate([30_000, 16_000]):
             site.replace_jobs([harness.create_job(energy_kwh, 3)], harness.start + 3600 * hour)

@@ -163,6 +163,7 @@ async def test_limit_ends_an_admission_that_its_solves_invalidate(
     ("window", "wait_seconds", "expected_names"),
     [
         pytest.param((-300, 0, 200), 50, ["first"], id="runs at once"),
+        pytest.param((-300, 0, 238), 4, ["first"], id="has less spare time than a short delay"),
         pytest.param((300, 600, 300), 50, ["first"], id="displaces the first job"),
         pytest.param((-300, 600, 240), 110, ["first"], id="can absorb a shorter delay"),
         pytest.param((300, 600, 150), 50, ["first", "second"], id="still fits"),

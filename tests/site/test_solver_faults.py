@@ -110,16 +110,14 @@ async def test_late_optimum_revises_the_setpoints(depot, solver, min_power_kw):
     async with depot.run_daemon() as site:
         for job in jobs:
             await depot.post_job(replace(job, min_power_kw=min_power_kw))
-        await depot.wait_until(lambda: site._optimizer.is_busy)
+        assert depot.get_power_kw(40) > 0
         depot.seconds = 40
 
         solver.release_event.set()
 
-        await depot.wait_until(lambda: not (site._optimizer.is_busy or site.has_improved_plan))
-        plan = await depot.daemon.wait_for_plan()
         await depot.wait_for_power(40, 0)
         await depot.wait_until(lambda: site.get_plan().intervals[0].home_kw == 0)
-        assert not plan.missed_kwh
+        assert not site.get_plan().missed_kwh
 
 
 @pytest.mark.parametrize("seed", range(6))

@@ -18,7 +18,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from cerise.client import Client
 from cerise.identity.principal import read_unverified_principal
 from cerise.site.daemon import SiteDaemon
-from cerise.site.directory import SiteDirectory
+from cerise.site.directory import DaemonSettings, SiteDirectory
 from cerise.site.metrics import collect_site_metrics, collect_token_metrics
 from tests.site.support import AdjustableClocks, get_current_round, publish_model, serve_models
 from tests.support.clusters import (
@@ -234,3 +234,19 @@ async def test_renewal_survives_a_failed_write_and_metrics_match_the_alerts(
     assert (metrics["cerise_site_model_usable"], metrics["cerise_site_model_age_rounds"]) == (0, 4)
     assert not metrics[CONNECTED]
     assert set(re.findall(r"cerise_site_\w+", ALERTS_PATH.read_text())) <= metrics.keys()
+
+
+@run_in_loop
+async def test_operator_and_region_outvote_a_wrong_clock_without_training(
+    cluster, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("cerise.site.controller.SHIFT_TIMEOUT_SECONDS", 10.0)
+    directory = SiteDirectory(tmp_path / "site")
+    settings = DaemonSettings(kind="charging_depot", power_cap_kw=10)
+    directory.create_files(cluster.path, issue_test_token(cluster, site_index=900), settings)
+    site = SiteDaemon(directory, AdjustableClocks(wall_error_seconds=7200).create_clocks()).site
+
+    await site.start(60)
+    await site.close()
+
+    assert site.clock.get_time_seconds() == pytest.approx(time.time(), abs=60)

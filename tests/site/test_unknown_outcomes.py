@@ -133,6 +133,20 @@ async def test_bank_stays_within_its_bounds_for_every_outcome(stopped_cluster, t
 
 
 @run_in_loop
+async def test_last_report_of_a_job_counts_no_unconfirmed_setpoint(stopped_cluster, monkeypatch):
+    monkeypatch.setattr("cerise.site.controller.DECISION_LEAD_SECONDS", 0.01)
+    harness = Harness(stopped_cluster, DEPOT)
+    harness.site.replace_jobs([create_job(5, 60, 0, 300)], START)
+    harness.is_failing = True
+    await harness.decide_intervals(1)
+    harness.now = START + 285
+
+    decision = await harness.site.decide_interval(START + 300)
+
+    assert decision.missed_kwh == {"van": pytest.approx(5)}
+
+
+@run_in_loop
 async def test_second_restart_revokes_the_credit_of_a_wrong_clock(depot):
     depot.create_files()
     depot.write_job(create_job(500, 600, 0, 7200))

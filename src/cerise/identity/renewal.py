@@ -22,6 +22,8 @@ from cerise.identity.tokens import (
 )
 
 RENEWAL_PATH = "/v1/token"
+# The same server states its time, by which it issues tokens.
+TIME_PATH = "/v1/time"
 MAX_RENEWAL_BYTES = 4096
 # An expired token can be renewed for this long, so that an outage of either side needs no visit.
 RENEWAL_GRACE_SECONDS = 90 * 86_400
@@ -36,6 +38,12 @@ class RenewalRequest(msgspec.Struct, frozen=True):
 
 class RenewalResponse(msgspec.Struct, frozen=True):
     token: str
+
+
+class TimeResponse(msgspec.Struct, frozen=True):
+    """The operator node's Unix time."""
+
+    time_ms: int
 
 
 def get_secret_path(token_path: Path) -> Path:

@@ -5,10 +5,12 @@ depend on them, so they hold whatever a model says.
 """
 
 import contextlib
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cerise.errors import InputError
 from cerise.learning.history.series import Values
@@ -46,6 +48,9 @@ _ROUNDING_SHARE = 1e-7  # A caller's slack must not turn the last 2,000 kW into 
 # An alternative region may lose this share of a shift's saving.
 _ALTERNATIVE_LOSS_SHARE = 0.1
 _MAX_ALTERNATIVE_COUNT = 3
+# A shift starts and ends at multiples of this time, also inside a longer interval.
+_SHIFT_STEP_SECONDS = 300
+_ROUNDING_INDEX = 1e-9
 
 
 @dataclass(frozen=True)
@@ -260,7 +265,7 @@ def _create_plan(
 ) -> Plan:
     """Return the plan of the power by (job, period), without new shifts."""
     periods, job_power_kw = periods.split_at_windows(jobs, job_power_kw)
-    accepted_kw = _sum_shifts(accepted, int(periods.outlook_bounds[-1]))[periods.sources]
+    accepted_kw = _sum_shifts(accepted, periods)
     power_kw, durations = job_power_kw.sum(axis=0), np.diff(periods.outlook_bounds)
     return Plan(
         periods.reduce_by_interval(np.add, durations * power_kw),
@@ -271,10 +276,15 @@ def _create_plan(
     )
 
 
-def _sum_shifts(shifts: Sequence[Shift], interval_count: int) -> Values:
-    power_kw = np.zeros(interval_count)
+def _sum_shifts(shifts: Sequence[Shift], periods: Periods) -> Values:
+    """Return for each of the outlook's periods the power of the shifts that cover all of it."""
+    bounds, power_kw = periods.outlook_bounds, np.zeros(periods.outlook_period_count)
     for shift in shifts:
-        power_kw[shift.intervals] += shift.power_kw
+        first, end = shift.window
+        is_covered = (first - _ROUNDING_INDEX <= bounds[:-1]) & (
+            bounds[1:] <= end + _ROUNDING_INDEX
+        )
+        power_kw += shift.power_kw * is_covered
     return power_kw
 
 
@@ -289,8 +299,8 @@ def _plan_with_shifts(
 ) -> Plan:
     count, interval_count = periods.outlook_period_count, len(outlook.prices)
     sources = periods.sources[:count]
-    accepted_kw = _sum_shifts(accepted, interval_count)[sources]
-    booked_kw = accepted_kw + _sum_shifts(site.unusable_shifts, interval_count)[sources]
+    accepted_kw = _sum_shifts(accepted, periods)
+    booked_kw = accepted_kw + _sum_shifts(site.unusable_shifts, periods)
     free_kw = np.maximum(site.movable_kw - booked_kw, 0)
     names, region_costs = compute_region_costs(site, outlook, refused)
 
@@ -301,7 +311,7 @@ def _plan_with_shifts(
         rows = np.repeat(np.arange(len(names))[:, None], interval_count, axis=1)
         held = ["", *sorted({shift.region for shift in accepted})]
         groups = [[shift for shift in accepted if shift.region == name] for name in held]
-        held_kw = np.array([_sum_shifts(group, interval_count)[sources] for group in groups])
+        held_kw = np.array([_sum_shifts(group, periods) for group in groups])
         is_allowed = [
             [x in (job.regions or ()) or job.regions is None for x in names + held]
             for job in site.jobs
@@ -329,6 +339,7 @@ def _plan_with_shifts(
             [names[each] for each in row],
             periods.reduce_by_interval(np.maximum, shift_kw),
             periods.reduce_by_interval(np.add, savings),
+            _list_used_steps(periods, shift_kw, outlook.interval_seconds),
         )
     if placements is None:
         costs_per_kw = region_costs * outlook.interval_hours / 1000
@@ -360,19 +371,34 @@ def _add_alternatives(shift: Shift, names: list[str], costs_per_kw: Values) -> S
     return replace(shift, alternative_regions=tuple(regions[:_MAX_ALTERNATIVE_COUNT]))
 
 
-def _merge_shifts(regions: list[str], shift_kw: Values, savings: Values) -> list[Shift]:
+def _list_used_steps(
+    periods: Periods, shift_kw: Values, interval_seconds: int
+) -> NDArray[np.bool_]:
+    """Return by (interval, step of a shift) whether a period with `shift_kw` overlaps it."""
+    step_count = max(interval_seconds // _SHIFT_STEP_SECONDS, 1)
+    bounds = periods.outlook_bounds * step_count
+    is_used = np.zeros(round(bounds[-1]), np.bool_)
+    for index in np.flatnonzero(shift_kw):
+        first, end = bounds[index] + _ROUNDING_INDEX, bounds[index + 1] - _ROUNDING_INDEX
+        is_used[math.floor(first) : math.ceil(end)] = True
+    return is_used.reshape(-1, step_count)
+
+
+def _merge_shifts(
+    regions: list[str], shift_kw: Values, savings: Values, is_used: NDArray[np.bool_]
+) -> list[Shift]:
+    """Return one shift for each sequence of used steps with the same region and power."""
     shifts: list[Shift] = []
-    for index in map(int, np.flatnonzero(shift_kw)):
-        shift = Shift(regions[index], index, 1, int(shift_kw[index]), float(savings[index]))
-        last = shifts[-1] if shifts else shift
-        if (last.region, last.power_kw, last.intervals.stop) == (
-            shift.region,
-            shift.power_kw,
-            index,
-        ):
-            shifts[-1] = replace(
-                last, interval_count=last.interval_count + 1, saving=last.saving + shift.saving
-            )
-        else:
-            shifts.append(shift)
+    step_count, previous = is_used.shape[1], None
+    for index, step in np.argwhere(is_used).tolist():
+        region, power_kw, position = regions[index], int(shift_kw[index]), index * step_count + step
+        if previous != (region, power_kw, position - 1):
+            shifts.append(Shift(region, index, 1, power_kw, margins=(step / step_count, 0)))
+        last, previous = shifts[-1], (region, power_kw, position)
+        shifts[-1] = replace(
+            last,
+            interval_count=index + 1 - last.start_index,
+            saving=last.saving + float(savings[index] / is_used[index].sum()),
+            margins=(last.margins[0], 1 - (step + 1) / step_count),
+        )
     return shifts

@@ -179,7 +179,8 @@ Site = DataCenterPark | ChargingDepot | BatteryBank
 class Shift:
     """`power_kw` of planned load that runs in `region`, and the saving expected from it.
 
-    `alternative_regions` would save nearly as much, the best first.
+    `alternative_regions` would save nearly as much, the best first. The shift starts after the
+    first of `margins`, and ends before the second. Both are shares of an interval.
     """
 
     region: str
@@ -188,6 +189,13 @@ class Shift:
     power_kw: int
     saving: float = 0.0
     alternative_regions: tuple[str, ...] = ()
+    margins: tuple[float, float] = (0.0, 0.0)
+
+    @property
+    def window(self) -> tuple[float, float]:
+        """The fractional indexes of its start and end."""
+        end_index = self.start_index + self.interval_count
+        return self.start_index + self.margins[0], end_index - self.margins[1]
 
     @property
     def intervals(self) -> slice:

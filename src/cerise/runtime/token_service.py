@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Sequence
 
 import msgspec
@@ -79,6 +80,11 @@ class TokenService:
         return Response(content, headers=(("cache-control", "no-store"),))
 
 
+def _get_time(_request: Request[Principal]) -> Response:
+    content = msgspec.json.encode(renewal.TimeResponse(int(1000 * time.time())))
+    return Response(content, headers=(("cache-control", "no-store"),))
+
+
 async def serve_sites(context: NodeContext, routes: Sequence[Route[Principal]] = ()) -> None:
     """Run the operator's HTTPS server, with token renewal and `routes`, until cancelled."""
     verifier = TokenVerifier(context.alliance)
@@ -94,7 +100,8 @@ async def serve_sites(context: NodeContext, routes: Sequence[Route[Principal]] =
         return principal
 
     service = TokenService(context, verifier)
-    application = HttpApplication([service.route, *routes], authenticate_token)
+    time_route = Route("GET", renewal.TIME_PATH, _get_time, is_public=True, accepts_query=False)
+    application = HttpApplication([service.route, time_route, *routes], authenticate_token)
     server = TlsServer(
         context.listen_host,
         context.node.http_port,

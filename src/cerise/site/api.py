@@ -146,6 +146,7 @@ class SiteEndpoints:
     async def add_readings(self, request: Request[None]) -> Response:
         """Store readings of the load that the site cannot move. A repeated one is stored once."""
         body = request.parse_body(msgspec.json.Decoder(Readings))
+        now = self._daemon.site.clock.get_time_seconds()
 
         def write_readings() -> AppendResult:
             names = [summary.name for summary in self._store.list_series(SeriesKind.LOAD)]
@@ -153,7 +154,7 @@ class SiteEndpoints:
                 raise InputError(f"meter is missing; the site has {', '.join(names)}")
             meter = body.meter or (names[0] if names else "main")
             validate_name(meter)
-            return store_readings(self._store, meter, body.readings, body.replace)
+            return store_readings(self._store, meter, body.readings, body.replace, now)
 
         async with self._store_lock:
             result = await asyncio.to_thread(write_readings)

@@ -79,6 +79,8 @@ class Bookings:
         self.has_listing_failed = False
         for shift in shifts:
             listed, stored = _create_booking(shift, self.sink_by_region), self.by_id.get(shift.id)
+            if stored is not None and parse_placeholder(shift.sink):
+                listed.sink = stored.sink or listed.sink
             if not self.controls_shift(shift):
                 if shift.status not in ("cancelling", "cancelled"):
                     self._unmarked.append(listed)
@@ -97,7 +99,7 @@ class Bookings:
             del self.by_id[shift_id]
 
     def list_accepted(self, start: int) -> list[sites.Shift]:
-        """Return the shifts that may carry load, each shrunk to whole intervals."""
+        """Return the shifts that may carry load."""
         shifts = (self.convert_booking(each, start) for each in self._select_usable().values())
         return [shift for shift in shifts if shift.interval_count > 0]
 
@@ -115,11 +117,13 @@ class Bookings:
         return shifts
 
     def convert_booking(self, booking: Booking, start: int) -> sites.Shift:
-        """Return the intervals that `booking` covers from `start` on."""
+        """Return the time that `booking` covers from the interval around `start` on."""
         step = self._settings.interval_seconds
-        first = start // step if booking.start <= start else math.ceil(booking.start / step)
-        count = booking.end // step - first
-        return sites.Shift(booking.region, first - start // step, count, booking.power_kw)
+        origin = start - start % step
+        first, end = max(booking.start, origin) - origin, booking.end - origin
+        count = math.ceil(end / step) - first // step
+        margins = first % step / step, -end % step / step
+        return sites.Shift(booking.region, first // step, count, booking.power_kw, margins=margins)
 
     def list_remote_loads(self, commitment: Commitment, now: float) -> list[RemoteLoad]:
         """Return the parts of `commitment` that run in other regions."""
@@ -178,8 +182,12 @@ class Bookings:
         return kept_end, kept_kw
 
     def _select_usable(self) -> dict[str, Booking]:
+        """With `sinks`, a shift that goes anywhere else carries no load, and so is released."""
+        sinks = self.sink_by_region
         return {
             shift_id: booking
             for shift_id, booking in self.by_id.items()
-            if booking.status == "accepted" and not (self.is_token_refused or self.has_clock_skew)
+            if booking.status == "accepted"
+            and not (self.is_token_refused or self.has_clock_skew)
+            and (not sinks or (booking.region, booking.sink) in sinks.items())
         }

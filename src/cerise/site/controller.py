@@ -22,6 +22,7 @@ from cerise.site.freshness import Selection
 from cerise.site.limits import list_limits
 from cerise.site.log_time import LogTimeReader
 from cerise.site.negotiation import Negotiator, Solution
+from cerise.site.operator_link import fetch_operator_time
 from cerise.site.schedule import Schedule, sum_by_name
 from cerise.site.setpoints import (
     ApplySetpoints,
@@ -104,7 +105,9 @@ class Site:
             view, token, model_path=data_directory and data_directory / "model", clocks=clocks
         )
         self.clock = self.follower.guard.clock
-        self._log_time = LogTimeReader(self.clock, self._fetch_log_time, self._record_skew)
+        self._log_time = LogTimeReader(
+            self.clock, self._fetch_log_time, self._fetch_operator_time, self._record_skew
+        )
         self._get_time = self.clock.get_time_seconds
         self._workload = Workload(settings, state)
         self._workload.may_search = False
@@ -556,6 +559,13 @@ class Site:
             return await client.read_log_time_seconds(self.region)
         finally:
             await client.close()
+
+    async def _fetch_operator_time(self) -> float | None:
+        if self.follower.has_model_source():
+            # Each announcement has the time.
+            return None
+        operator_index = read_unverified_principal(self._token).operator_index
+        return await fetch_operator_time(self._view, operator_index, SHIFT_TIMEOUT_SECONDS)
 
     def _record_skew(self, has_skew: bool) -> None:
         self._bookings.has_clock_skew = has_skew

@@ -27,17 +27,21 @@ class LogTimeReader:
     """Gives `clock` the results of `fetch_log_time`, which is None while the region has no time.
 
     `on_skew` gets whether the site's clocks are too far from it for shifts, whenever that changes.
+    `fetch_operator_time` is the third clock if the region's disagrees. Its result is None if
+    the site has another source of that time.
     """
 
     def __init__(
         self,
         clock: SchedulingClock,
         fetch_log_time: Callable[[], Awaitable[float | None]],
+        fetch_operator_time: Callable[[], Awaitable[float | None]],
         on_skew: Callable[[bool], None],
     ) -> None:
         self._clock = clock
         self._get_boot_seconds = clock.clocks.get_boot_seconds
         self._fetch_log_time = fetch_log_time
+        self._fetch_operator_time = fetch_operator_time
         self._on_skew = on_skew
         self._has_skew = False
         self._lock = asyncio.Lock()
@@ -92,3 +96,16 @@ class LogTimeReader:
         if has_skew != self._has_skew:
             self._has_skew = has_skew
             self._on_skew(has_skew)
+        if self._clock.has_disagreement:
+            await self._read_operator_time()
+
+    async def _read_operator_time(self) -> None:
+        sent_seconds = self._get_boot_seconds()
+        try:
+            operator_seconds = await self._fetch_operator_time()
+        except CeriseError as error:
+            _logger.warning("operator_time_not_read", reason=str(error))
+            return
+        transit_seconds = self._get_boot_seconds() - sent_seconds
+        if operator_seconds is not None and 0 <= transit_seconds <= CLOCK_TOLERANCE_SECONDS:
+            self._clock.record_reading("operator", operator_seconds - sent_seconds, transit_seconds)

@@ -39,6 +39,13 @@ def _move_shifts(shifts: Iterable[sites.Shift], offset: int) -> list[sites.Shift
     return [replace(each, start_index=each.start_index + offset) for each in shifts]
 
 
+def _cut_shift(shift: sites.Shift, end_index: int) -> sites.Shift:
+    if shift.intervals.stop <= end_index:
+        return shift
+    count = end_index - shift.start_index
+    return replace(shift, interval_count=count, margins=(shift.margins[0], 0.0))
+
+
 @dataclass(frozen=True)
 class Solution:
     """The optimizer's plan for `draft`, and the state of the negotiation that asked for it."""
@@ -84,6 +91,9 @@ class Negotiator:
         step = self.settings.interval_seconds
         origin = start - start % step
         window_end = max(start, self.state.decided_until) + BOOKING_WINDOW_SECONDS
+        window_count = math.ceil((window_end - origin) / step)
+        # A shift may start before `window_end`, and ends an hour after the setpoints at the latest.
+        booking_end = max(origin + step, self.state.decided_until) + BOOKING_WINDOW_SECONDS
         may_request = self.bookings.is_reconciled and not self.bookings.is_suspended
         remaining_count = MAX_REQUEST_ROUND_COUNT if may_request else 0
         sink_prices = None
@@ -99,7 +109,7 @@ class Negotiator:
             # The model is selected for each plan, because a request may outlast its validity.
             selection = self.guard.select_model()
             if not is_resumed:
-                home_count = 0 if remaining_count else math.ceil((window_end - origin) / step)
+                home_count = 0 if remaining_count else window_count
                 arguments = start, refused, remaining_count, selection, home_count, sink_prices
                 try:
                     request = self._create_request(*arguments)
@@ -117,9 +127,9 @@ class Negotiator:
                 refused = _move_shifts(solution.refused, offset)
                 remaining_count = min(remaining_count, solution.remaining_count)
                 shifts = [
-                    shift
+                    _cut_shift(shift, math.ceil((booking_end - origin) / step))
                     for shift in _move_shifts(solution.schedule.plan.shifts, offset)
-                    if origin <= origin + step * shift.start_index < window_end
+                    if 0 <= shift.start_index < window_count
                 ]
             if not (shifts and remaining_count):
                 if schedule is None or not is_current:

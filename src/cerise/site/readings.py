@@ -98,10 +98,17 @@ def _compute_means(rows: Values, edges: Values) -> Values:
 
 
 def store_readings(
-    store: HistoryStore, meter: str, readings: Sequence[Reading], replace_values: bool
+    store: HistoryStore,
+    meter: str,
+    readings: Sequence[Reading],
+    replace_values: bool,
+    now: float | None = None,
 ) -> AppendResult:
-    """Durably store all `readings` or none, and update the intervals that they affect."""
-    now = time.time()
+    """Durably store all `readings` or none, and update the intervals that they affect.
+
+    `now` is the site's time, and defaults to the machine's.
+    """
+    now = time.time() if now is None else now
     rows = [_convert_reading(reading, now) for reading in readings]
     create_private_directory(store.path.parent)
     with open_posted_readings(store.path.parent) as connection:

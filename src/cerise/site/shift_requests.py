@@ -122,8 +122,7 @@ class ShiftRequester:
         """Request as much of each of `shifts` as fits. Their indexes count from time `origin`."""
         requests = []
         for shift in shifts:
-            start = origin + shift.start_index * interval_seconds
-            end = start + shift.interval_count * interval_seconds
+            start, end = (origin + round(index * interval_seconds) for index in shift.window)
             sink = self._bookings.sink_by_region.get(shift.region)
             request = ShiftRequest(
                 id=create_marked_id(),

@@ -1,0 +1,118 @@
+"""A daemon's and a fleet's API and output, at their limits. No server runs."""
+
+import asyncio
+import contextlib
+import subprocess
+import sys
+from unittest import mock
+from urllib.parse import urlsplit
+
+import msgspec
+
+from cerise.concurrency import cancel_tasks
+from cerise.fleet import host
+from cerise.fleet.api import serve_api
+from cerise.fleet.directory import FleetDirectory
+from cerise.fleet.proxy import serve_proxy
+from cerise.identity.principal import TokenRole
+from cerise.site.api import SiteEndpoints
+from cerise.site.daemon import SiteDaemon
+from cerise.site.directory import DaemonSettings
+from tests.site.test_accounts import START, stopped_cluster
+from tests.site.test_bookings import convert_time
+from tests.site.test_daemon_faults import depot
+from tests.support.clusters import issue_test_token
+from tests.support.event_loop import run_in_loop, wait_until_true
+
+__all__ = ["depot", "stopped_cluster"]
+
+SETTINGS = DaemonSettings(kind="charging_depot", power_cap_kw=400)
+PRINTING_SCRIPT = """
+import ctypes, sys
+from cerise.cli.site import command
+from cerise.site.daemon import SiteDaemon
+
+async def print_natively(*_arguments, **_options):
+    ctypes.CDLL(None).puts(b"solver output")
+
+SiteDaemon.run = print_natively
+command(["run", sys.argv[1], "--once", "--format", "json"])
+"""
+
+
+@contextlib.asynccontextmanager
+async def run_host(cluster, path, monkeypatch):
+    """Run a fleet with the site 0."""
+    monkeypatch.setattr("cerise.site.daemon._WARM_UP_SECONDS", 0)
+    directory = FleetDirectory(path / "fleet")
+    token = issue_test_token(cluster, TokenRole.FLEET, site_index=0, fleet_size=1)
+    directory.create_credentials(cluster.path, token, None)
+    directory.settings_path.write_text("format_version = 1\n")
+    directory.get_site_directory(0).path.mkdir(parents=True)
+    directory.get_site_directory(0).save_site_settings(SETTINGS)
+    fleet = host.FleetHost(directory, lambda *_: None, host.Shard(0, 1))
+    task = asyncio.create_task(fleet.run())
+    try:
+        await wait_until_true(lambda: fleet.daemons)
+        yield fleet
+    finally:
+        await cancel_tasks([task])
+
+
+@run_in_loop
+async def test_changed_site_restarts_without_a_turn_of_the_host(
+    stopped_cluster, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(host, "_POLL_SECONDS", 3600)
+    monkeypatch.setattr(host, "_SETTINGS_POLL_SECONDS", 0.01)
+    async with run_host(stopped_cluster, tmp_path, monkeypatch) as fleet:
+        settings = msgspec.structs.replace(SETTINGS, power_cap_kw=100)
+
+        fleet.daemons[0].directory.save_site_settings(settings)
+
+        await wait_until_true(lambda: fleet.daemons[0].settings == settings)
+        assert not fleet.errors
+
+
+@run_in_loop
+async def test_fleet_serves_more_event_streams_than_an_admin_port(
+    stopped_cluster, tmp_path, monkeypatch
+):
+    async with (
+        run_host(stopped_cluster, tmp_path, monkeypatch) as fleet,
+        serve_api(fleet) as worker_url,
+        serve_proxy(fleet.directory, [worker_url]),
+        contextlib.AsyncExitStack() as stack,
+    ):
+        url, token = (
+            urlsplit(fleet.directory.api_url_path.read_text()),
+            fleet.directory.load_api_token(),
+        )
+        request = f"GET /v1/sites/0/events HTTP/1.0\r\nauthorization: Bearer {token}\r\n\r\n"
+        for _ in range(140):
+            reader, writer = await asyncio.open_connection(url.hostname, url.port)
+            stack.callback(writer.close)
+            writer.write(request.encode())
+
+            assert b" 200 " in await reader.readline()
+
+
+@run_in_loop
+async def test_reading_is_dated_by_the_time_of_the_site(depot):
+    depot.create_files()
+    depot.seconds = 86_400
+    body = {"readings": [{"time": convert_time(START + 80_000), "power_kw": 5}]}
+    request = mock.Mock(parse_body=lambda decoder: decoder.decode(msgspec.json.encode(body)))
+
+    response = await SiteEndpoints(SiteDaemon(depot.directory, depot.clocks)).add_readings(request)
+
+    assert response.status == 200
+
+
+def test_native_output_stays_out_of_the_json_result(depot):
+    depot.create_files()
+
+    arguments = [sys.executable, "-c", PRINTING_SCRIPT, depot.directory.path]
+    result = subprocess.run(arguments, capture_output=True, text=True, check=True)
+
+    assert (result.stdout, "solver output" in result.stderr) == ("null\n", True)
