@@ -25,8 +25,21 @@ A late optimum also resumes its negotiation of shifts, with the refusals so far.
 Each site has one entry in a solver's queue, which a newer request takes over. Sites whose last plan took over 0.1 s share one thread, and the others another.
 Admissions of 100 jobs or minimum powers have a third. If one is late, the event loop computes it from flows alone.
 
+## The event loop of a fleet
+
+A first version stopped there, and 274 of 300 depots with 90 vehicles were still up to 26 s late. Without any solve, a decision reads its files, forecasts, and writes four files, while the solver's thread shares its core.
+In a profile that took 48 ms of processor time with 90 vehicles, and 310 ms with 1,000. The sites were 40 ms apart.
+
+So `site/pacing.py` measures how long each site's plans occupy the event loop, and the sites decide twice that time apart, up to 180 s in all. Revisions that are not urgent get half of the loop.
+No solve starts while the loop lags, because the loop got only 28% of its core beside two of them.
+A lower priority for the solver's thread (considered) would let it starve while it holds the GIL.
+
+At an overbooked depot with 1,000 vehicles the flows alone took 17 s, and its decision was 7.6 s late. Each refused job searched the whole saturated network.
+The flow now skips nodes that can no longer reach free capacity, and refuses a job that exceeds the last cut without a search. That decision was then 9.6 s early (one run each).
+
 ## Costs
 
+- A site in a busy fleet decides up to 180 s earlier, and its revisions wait for their turn.
 - While the optimizer is late, a new job runs as early as it can, and no new shift is requested.
 - The flows still run on the event loop when they must. They take up to 1.5 s for 1,000 jobs ([measured earlier](job-admission.md)).
 - `--once` and the library wait up to 60 s for each plan, since nothing revises it for them.

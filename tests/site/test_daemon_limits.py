@@ -8,6 +8,7 @@ from unittest import mock
 from urllib.parse import urlsplit
 
 import msgspec
+import pytest
 
 from cerise.concurrency import cancel_tasks
 from cerise.fleet import host
@@ -72,6 +73,20 @@ async def test_changed_site_restarts_without_a_turn_of_the_host(
 
         await wait_until_true(lambda: fleet.daemons[0].settings == settings)
         assert not fleet.errors
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each changed site restarts")
+@run_in_loop
+async def test_lower_cap_needs_no_restart(stopped_cluster, tmp_path, monkeypatch):
+    """In `fleet_settings_apply_late`, the restarts of 1,000 sites take over 15 s."""
+    monkeypatch.setattr(host, "_SETTINGS_POLL_SECONDS", 0.01)
+    async with run_host(stopped_cluster, tmp_path, monkeypatch) as fleet:
+        daemon, settings = fleet.daemons[0], msgspec.structs.replace(SETTINGS, power_cap_kw=100)
+
+        daemon.directory.save_site_settings(settings)
+        await wait_until_true(lambda: fleet.daemons[0].settings == settings)
+
+        assert not daemon.stopped.is_set()
 
 
 @run_in_loop

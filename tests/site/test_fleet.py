@@ -107,6 +107,31 @@ async def test_batch_mixes_sites_on_one_connection_for_each_gateway(cluster, win
 
 
 @run_in_loop
+async def test_large_batch_connects_and_requests_in_groups(cluster, monkeypatch):
+    monkeypatch.setattr("cerise.client.fleet._GROUP_SIZE", 5)
+    monkeypatch.setattr("cerise.client.fleet._GROUP_TIMEOUT_SECONDS", 60)
+    running, running_counts, request_shifts = set(), [], AsyncClient.request_shifts
+
+    async def count_requests(client, requests):
+        running.add(client)
+        running_counts.append(len(running))
+        shifts = await request_shifts(client, requests)
+        running.remove(client)
+        return shifts
+
+    monkeypatch.setattr(AsyncClient, "request_shifts", count_requests)
+    start = datetime.fromtimestamp((time.time() // 3600 + 19) * 3600, UTC)
+    request = create_request({"start": start, "end": start + timedelta(minutes=5)}, 1)
+    options = {"on_revocation": lambda *_: None, "timeout_seconds": 30}
+    token = issue_fleet_token(cluster, 2000, 12)
+    async with AsyncFleetClient(cluster.alliance, token, **options) as fleet:
+        assert fleet.get_site(2009).is_connected("north")
+        shifts = await fleet.request_shifts([(each, request) for each in fleet.site_indexes])
+
+    assert ([each.status for each in shifts], max(running_counts)) == (["accepted"] * 12, 5)
+
+
+@run_in_loop
 async def test_revocation_waits_only_for_its_own_site_and_survives_a_gateway(cluster, window):
     revoked_sites, release = set(), asyncio.Event()
 

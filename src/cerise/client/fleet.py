@@ -11,13 +11,19 @@ from cerise.client.async_client import DEFAULT_TIMEOUT_SECONDS, AsyncClient
 from cerise.client.manifest import ManifestTracker
 from cerise.client.request_log import RequestLog
 from cerise.client.revocations import ResultDelivery, current_delivery
-from cerise.concurrency import run_all
+from cerise.concurrency import cancel_tasks
 from cerise.config.alliance import Alliance
 from cerise.errors import AuthorizationError, UnknownNameError
 from cerise.identity.principal import TokenRole, format_site_token, read_unverified_principal
 from cerise.protocol.shifts import Shift, ShiftRequest
 
 FleetCallback = Callable[[int, Shift], Awaitable[None] | None]
+# Sites connect and request in groups. All at once, one iteration of the event loop would take
+# seconds, which each site would take for a silent gateway.
+_GROUP_SIZE = 200
+# The next group starts once the previous one has finished, or after this time.
+_GROUP_TIMEOUT_SECONDS = 0.2
+_POLL_SECONDS = 0.005
 
 
 class AsyncFleetClient:
@@ -46,6 +52,7 @@ class AsyncFleetClient:
                 "fleet`"
             )
         self.site_indexes = principal.site_indexes
+        self._region_index = principal.region_index
         self._tracker = ManifestTracker(alliance, self._share_alliance, None)
         self._on_revocation = on_revocation
         self._on_token_refused = on_token_refused
@@ -56,7 +63,9 @@ class AsyncFleetClient:
 
     async def __aenter__(self) -> Self:
         if self._on_revocation is not None:
-            for site_index in self.site_indexes:
+            for count, site_index in enumerate(self.site_indexes):
+                if count and not count % _GROUP_SIZE:
+                    await _wait_for_connection(self.get_site(site_index - 1), self._region_index)
                 await self.get_site(site_index).__aenter__()
         return self
 
@@ -116,6 +125,14 @@ class AsyncFleetClient:
             client.adopt_alliance(self._tracker.alliance)
 
 
+async def _wait_for_connection(client: AsyncClient, region_index: int) -> None:
+    region = client.alliance.topology.regions[region_index].name
+    for _ in range(round(_GROUP_TIMEOUT_SECONDS / _POLL_SECONDS)):
+        if client.is_connected(region):
+            return
+        await asyncio.sleep(_POLL_SECONDS)
+
+
 async def _request_batches(
     batches: dict[AsyncClient, list[ShiftRequest]],
 ) -> dict[AsyncClient, list[Shift]]:
@@ -130,9 +147,16 @@ async def _request_batches(
         current_delivery.set(calls[client][1])
         return await client.request_shifts(batches[client])
 
+    tasks: list[asyncio.Task[list[Shift]]] = []
     try:
-        decisions = dict(zip(batches, await run_all(*map(request_batch, batches)), strict=True))
+        for client in batches:
+            if tasks and not len(tasks) % _GROUP_SIZE:
+                await asyncio.wait(tasks[-_GROUP_SIZE:], timeout=_GROUP_TIMEOUT_SECONDS)
+            tasks.append(asyncio.create_task(request_batch(client)))
+        decisions = dict(zip(batches, await asyncio.gather(*tasks), strict=True))
     finally:
+        if not decisions:
+            await cancel_tasks(tasks)
         for client, (number, delivery) in calls.items():
             shifts = list(decisions.get(client, ()))
             client.endings.finish_call(number, decisions.get(client, []))

@@ -17,6 +17,7 @@ from cerise.identity.principal import format_site_token
 from cerise.paths import path_exists
 from cerise.site.daemon import FleetMembership, SiteDaemon
 from cerise.site.directory import SiteDirectory
+from cerise.site.pacing import SPACING_SECONDS, Pacer
 from cerise.site.setpoints import Decision
 from cerise.site.token_renewer import TokenRenewer
 from cerise.site.view import AllianceView
@@ -24,9 +25,6 @@ from cerise.site.view import AllianceView
 # How often it looks for new sites, and restarts a site that has failed.
 _POLL_SECONDS = 5.0
 _SETTINGS_POLL_SECONDS = 1.0
-# A shard's sites start and decide this far apart, which is about the time of one decision
-# (journal/fleets.md). All at once, they would delay each other's requests beyond their timeouts.
-_SPACING_SECONDS = 0.04
 _MAX_OFFSET_SECONDS = 60.0
 _MAX_CONCURRENT_DECISION_COUNT = 32
 _logger = structlog.get_logger(__name__)
@@ -65,7 +63,8 @@ class FleetHost:
         # By site index: the running daemons, and why each other site does not run.
         self.daemons: dict[int, SiteDaemon] = {}
         self.errors: dict[int, str] = {}
-        self._restart_lock = asyncio.Lock()
+        self._pacer = Pacer()
+        self._restart_slots = asyncio.Semaphore(_MAX_CONCURRENT_DECISION_COUNT)
         self._tasks: dict[int, asyncio.Task[None]] = {}
 
     async def run(self) -> None:
@@ -101,7 +100,7 @@ class FleetHost:
             for index in site_indexes:
                 if index not in self._tasks or self._tasks[index].done():
                     self._tasks[index] = asyncio.create_task(self._run_site(index, is_single=False))
-                    await asyncio.sleep(_SPACING_SECONDS)
+                    await asyncio.sleep(SPACING_SECONDS)
             await asyncio.sleep(_POLL_SECONDS)
 
     async def _run_site(self, site_index: int, is_single: bool) -> None:
@@ -122,6 +121,7 @@ class FleetHost:
             self.errors[site_index] = reason
         finally:
             self.daemons.pop(site_index, None)
+            self._pacer.remove_site(site_index)
 
     async def _run_daemon(self, site_index: int, directory: SiteDirectory, is_single: bool) -> None:
         """Run the site for one decision with `is_single`, or else until its settings change."""
@@ -130,6 +130,8 @@ class FleetHost:
             format_site_token(self._token, site_index),
             self.renewer,
             self._get_offset_seconds(site_index),
+            self._pacer,
+            site_index,
         )
         daemon = self.daemons[site_index] = SiteDaemon(directory, None, membership)
         self.errors.pop(site_index, None)
@@ -140,9 +142,9 @@ class FleetHost:
         )
 
     async def _wait_for_restart(self, daemon: SiteDaemon) -> None:
-        """Let one changed site stop in each event loop iteration. The others keep running."""
+        """Let a few changed sites stop in each event loop iteration. The others keep running."""
         await _wait_for_new_settings(daemon)
-        async with self._restart_lock:
+        async with self._restart_slots:
             await asyncio.sleep(0)
 
     def _get_time_seconds(self) -> float:
@@ -165,7 +167,7 @@ class FleetHost:
 
     def _get_offset_seconds(self, site_index: int) -> float:
         rank = site_index - self.renewer.principal.site_index
-        return rank * _SPACING_SECONDS / self._shard.total_count % _MAX_OFFSET_SECONDS
+        return rank * SPACING_SECONDS / self._shard.total_count % _MAX_OFFSET_SECONDS
 
 
 async def _wait_for_new_settings(daemon: SiteDaemon) -> None:

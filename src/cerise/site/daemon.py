@@ -31,6 +31,7 @@ from cerise.site.directory import Inputs, SiteDirectory
 from cerise.site.forecasts import ForecastSource
 from cerise.site.forwarding import ReadingForwarder
 from cerise.site.job_list import HORIZON_SECONDS
+from cerise.site.pacing import Pacer, measure_loop_time
 from cerise.site.setpoints import Decision, Setpoint, SitePlan
 from cerise.site.settings import Job
 from cerise.site.state import STATE_FILE_NAME, Progress
@@ -79,6 +80,8 @@ class FleetMembership:
     renewer: TokenRenewer
     # The site decides this much earlier, so that the fleet's sites do not all plan at once.
     lead_seconds: float
+    pacer: Pacer
+    site_index: int
 
 
 class SiteDaemon:
@@ -98,7 +101,7 @@ class SiteDaemon:
         self.history_lock = asyncio.Lock()
         self.settings = directory.load_site_settings()
         self._file_jobs = directory.load_file_jobs()
-        self._saved_file_jobs: list[Job] | None = None
+        self._saved_file_jobs = self._file_jobs if path_exists(directory.file_jobs_path) else None
         # The monotonic time until which the present writer of `jobs.toml` defers its reading.
         self._writer_deadline: float | None = None
         self._is_read_deferred = False
@@ -139,8 +142,7 @@ class SiteDaemon:
             data_directory=directory.data_directory,
             clocks=clocks,
         )
-        is_file_accepted = path_exists(directory.file_jobs_path)
-        self.site.restore_jobs(self._posted_jobs + self._file_jobs * is_file_accepted)
+        self.site.restore_jobs(self._posted_jobs + (self._saved_file_jobs or []))
         self.forwarder = ReadingForwarder(view, token, directory.history)
         get_time_seconds = self.site.follower.guard.get_time_seconds
         self.renewer = (
@@ -269,7 +271,8 @@ class SiteDaemon:
         lead_seconds = self.site.clock.get_lead_seconds("operator")
         if not 0 < lead_seconds <= _MAX_OPERATOR_LEAD_SECONDS:
             lead_seconds = 0
-        lead_seconds += self._membership.lead_seconds if self._membership else 0
+        if member := self._membership:
+            lead_seconds += member.lead_seconds + member.pacer.get_lead_seconds(member.site_index)
         spare_seconds = remaining_seconds - lead_seconds - DECISION_LEAD_SECONDS
         return spare_seconds <= self._get_apply_delay() or (
             bool(self.settings.apply_command)
@@ -304,25 +307,43 @@ class SiteDaemon:
                 has_setpoint = is_single or int(now) < site.decided_until
                 if has_setpoint and (is_single or self._is_decision_due(start - now, start)):
                     catch_up_count = 0
-                    await self._update_inputs(start)
-                    on_decision(await site.decide_interval(start))
+                    decision = self._make_decision(start)
+                    on_decision(await measure_loop_time(decision, self._record_loop_time))
                     if is_single:
                         await self._revise_after_writer()
                         await self._finish_single_run()
                         return
                     continue
-                if has_new_inputs := not has_setpoint or change_count > self._planned_change_count:
-                    catch_up_count = 0
-                elif site.is_behind_plan and catch_up_count < _MAX_CATCH_UP_COUNT:
-                    catch_up_count += 1
-                elif not site.has_improved_plan:
+                has_new_inputs = not has_setpoint or change_count > self._planned_change_count
+                is_catch_up = site.is_behind_plan and catch_up_count < _MAX_CATCH_UP_COUNT
+                is_due = has_new_inputs or is_catch_up or site.has_improved_plan
+                if not (is_due and self._may_start_revision()):
                     await asyncio.sleep(_POLL_SECONDS)
                     continue
-                start = site.get_revision_start()
-                await self._update_inputs(start)
-                await site.revise_setpoints(start, has_new_inputs=has_new_inputs)
+                catch_up_count = 0 if has_new_inputs else catch_up_count + is_catch_up
+                revision = self._make_revision(has_new_inputs)
+                await measure_loop_time(revision, self._record_loop_time)
                 self._planned_change_count = change_count
                 site.changes.notify_waiters()
+
+    async def _make_decision(self, start: int) -> Decision:
+        await self._update_inputs(start)
+        return await self.site.decide_interval(start)
+
+    async def _make_revision(self, has_new_inputs: bool) -> None:
+        start = self.site.get_revision_start()
+        await self._update_inputs(start)
+        await self.site.revise_setpoints(start, has_new_inputs=has_new_inputs)
+
+    def _may_start_revision(self) -> bool:
+        """In a fleet, only an urgent revision or the first may delay other sites' decisions."""
+        if (member := self._membership) is None or not self._planned_change_count:
+            return True
+        return self._is_plan_urgent() or member.pacer.try_start_revision(member.site_index)
+
+    def _record_loop_time(self, seconds: float) -> None:
+        if member := self._membership:
+            member.pacer.record_plan(member.site_index, seconds)
 
     async def _finish_single_run(self) -> None:
         """Raise CeriseError unless the equipment confirms the setpoints."""
@@ -474,9 +495,7 @@ class SiteDaemon:
             _logger.warning("job_file_has_writer", reason="the setpoints will be revised")
             while self._poll_writer():
                 await asyncio.sleep(_POLL_SECONDS)
-            start = self.site.get_revision_start()
-            await self._update_inputs(start)
-            await self.site.revise_setpoints(start)
+            await self._make_revision(has_new_inputs=True)
 
     def _read_job_file(self, start: int) -> None:
         try:

@@ -116,7 +116,8 @@ class RunPlanner:
 
     def list_fixed_jobs(self, progress: Progress) -> list[sites.Job]:
         """Return a job without slack for each planned segment of `progress`."""
-        return self._convert_segments(self._get_runs(progress), self._settings.job_efficiency)
+        share = self._settings.job_efficiency * (1 - runs.ROUNDING_SHARE)
+        return self._convert_segments(self._get_runs(progress), share)
 
     def list_reductions(self) -> list[sites.Job]:
         """Return a job without slack for each part of the power cap that a limit withholds."""
@@ -298,10 +299,10 @@ class RunPlanner:
         parts = runs.slice_segments(segments, self._start, float("inf"))
         return [Segment(a - self._origin, b - self._origin, kw) for a, b, kw in parts]
 
-    def _convert_segments(self, segments: list[Segment], efficiency: float) -> list[sites.Job]:
+    def _convert_segments(self, segments: list[Segment], energy_share: float) -> list[sites.Job]:
         return [
             sites.Job(
-                runs.sum_energy_kwh([each]) * efficiency * (1 - runs.ROUNDING_SHARE),
+                runs.sum_energy_kwh([each]) * energy_share,
                 each.power_kw,
                 each.start / self._step,
                 each.end / self._step,

@@ -6,6 +6,7 @@ the GIL. journal/site-optimizer.md gives the reasons.
 
 import asyncio
 import contextlib
+import threading
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -26,6 +27,9 @@ _MIN_SLOW_JOB_COUNT = 100
 _MIN_WAIT_SECONDS = 0.5
 # A site whose last plan took more processor time uses `_slow_executor`.
 _SLOW_SOLVE_SECONDS = 0.1
+# A solve starts once the event loop responds within the first time, or after the second.
+_MAX_LAG_SECONDS = 0.25
+_MAX_BACKLOG_SECONDS = 10.0
 # Admissions and fast plans never queue behind slow plans. More threads would share a core, and
 # find worse plans within their timeout.
 _admission_executor = ThreadPoolExecutor(1, "admission")
@@ -85,6 +89,18 @@ async def run_admission(action: Callable[[], object], wait: SolverWait, deadline
         future.cancel()
 
 
+def _wait_for_event_loop(loop: asyncio.AbstractEventLoop) -> None:
+    """Block this thread while `loop` has a backlog, which a solve on its core would prolong."""
+    deadline = time.monotonic() + _MAX_BACKLOG_SECONDS
+    while time.monotonic() < deadline:
+        event = threading.Event()
+        loop.call_soon_threadsafe(event.set)
+        if event.wait(_MAX_LAG_SECONDS):
+            return
+        while not (event.wait(_MAX_LAG_SECONDS) or loop.is_closed()):
+            pass
+
+
 class Optimizer(Generic[_Result]):
     """Solves one site's latest request. It takes the turn of an earlier one that still waits."""
 
@@ -124,8 +140,9 @@ class Optimizer(Generic[_Result]):
     async def _solve_requests(self) -> None:
         while self.is_busy:
             is_slow = self._solve_seconds > _SLOW_SOLVE_SECONDS
-            request, result = await asyncio.get_running_loop().run_in_executor(
-                _slow_executor if is_slow else _fast_executor, self._solve_latest_request
+            loop = asyncio.get_running_loop()
+            request, result = await loop.run_in_executor(
+                _slow_executor if is_slow else _fast_executor, self._solve_latest_request, loop
             )
             if isinstance(result, Exception):
                 _logger.error("plan_not_optimized", reason=repr(result))
@@ -134,7 +151,10 @@ class Optimizer(Generic[_Result]):
                 self._request = None
             self._signal.notify_waiters()
 
-    def _solve_latest_request(self) -> tuple[object, _Result | Exception]:
+    def _solve_latest_request(
+        self, loop: asyncio.AbstractEventLoop
+    ) -> tuple[object, _Result | Exception]:
+        _wait_for_event_loop(loop)
         request, start_seconds = cast(Callable[[], _Result], self._request), time.thread_time()
         try:
             return request, request()

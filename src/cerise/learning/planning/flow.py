@@ -148,16 +148,32 @@ def _add_jobs(
     network = (flow_kwh, free_kwh, max_powers_kw, hours, windows, initial_count)
     levels = np.empty(job_count + period_count, np.int64)
     nodes, cursors = np.empty_like(levels), np.empty_like(levels)
+    # The nodes that can never again reach free capacity.
+    is_exhausted = np.zeros(len(levels), np.bool_)
+    # The periods that the last refused job could reach, and the energy that was free in them.
+    is_in_cut, cut_kwh = np.zeros(period_count, np.bool_), 0.0
     for job in range(job_count):
         energy_kwh = missing_kwh = energies_kwh[job]
+        if job >= partial_count:
+            max_kwh = cut_kwh
+            for period in range(windows[job, 0], windows[job, 1]):
+                max_kwh += 0.0 if is_in_cut[period] else max_powers_kw[job] * hours[period]
+            if max_kwh < energy_kwh * (1 - 2 * COMPLETION_TOLERANCE):
+                continue
         while missing_kwh > _ROUNDING_SHARE * energy_kwh and _assign_levels(
-            network, job, levels, nodes, cursors
+            network, job, is_exhausted, levels, nodes, cursors
         ):
             missing_kwh = _add_blocking_flow(network, job, missing_kwh, levels, nodes, cursors)
         if job >= partial_count and missing_kwh > COMPLETION_TOLERANCE * energy_kwh:
+            cut_kwh = 0.0
             for period in range(period_count):
+                is_in_cut[period] = levels[job_count + period] >= 0
+                cut_kwh += flow_kwh[job, period] * is_in_cut[period]
                 free_kwh[period] += flow_kwh[job, period]
                 flow_kwh[job, period] = 0.0
+        elif job < partial_count and missing_kwh > _ROUNDING_SHARE * energy_kwh:
+            for node in range(len(levels)):
+                is_exhausted[node] = levels[node] >= 0
 
 
 _Network = tuple[Values, Values, Values, Values, Indexes, int]
@@ -185,12 +201,18 @@ def _get_residual_kwh(network: _Network, tail: int, head: int) -> float:
 
 @compile_cold_subroutine
 def _assign_levels(
-    network: _Network, source: int, levels: Indexes, queue: Indexes, cursors: Indexes
+    network: _Network,
+    source: int,
+    is_exhausted: NDArray[np.bool_],
+    levels: Indexes,
+    queue: Indexes,
+    cursors: Indexes,
 ) -> bool:
     """Search breadth first up to the nearest periods with free capacity. Return if there is one."""
     job_count, free_kwh = len(network[0]), network[1]
     for node in range(len(levels)):
-        levels[node] = -1
+        # No path is as long as this level.
+        levels[node] = len(levels) + 1 if is_exhausted[node] else -1
         cursors[node] = _get_successors(network, source, node)[0]
     levels[source], queue[0], queue_length = 0, source, 1
     index, is_found = 0, False

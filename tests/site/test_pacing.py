@@ -1,0 +1,72 @@
+"""A fleet's sites share their event loop by the measured times of their plans."""
+
+import asyncio
+import itertools
+from unittest import mock
+
+import pytest
+
+from cerise.site.daemon import FleetMembership, SiteDaemon
+from cerise.site.pacing import SPACING_SECONDS, Pacer, measure_loop_time
+from cerise.site.view import AllianceView
+from tests.site.test_accounts import START, stopped_cluster
+from tests.site.test_daemon_faults import depot
+from tests.support.event_loop import run_in_loop
+
+__all__ = ["depot", "stopped_cluster"]
+
+
+@pytest.mark.parametrize("plan_seconds", [[0.01] * 1000, [0.08] * 1000, [0.5, 0.01] * 25])
+def test_each_site_has_the_time_of_its_plan_before_the_next_is_due(plan_seconds):
+    pacer = Pacer()
+    for index, seconds in enumerate(plan_seconds):
+        pacer.record_plan(index, seconds)
+
+    leads = [SPACING_SECONDS * x + pacer.get_lead_seconds(x) for x in range(len(plan_seconds))]
+
+    gaps = [second - first for first, second in itertools.pairwise(leads)]
+    assert gaps == pytest.approx([max(2 * each, SPACING_SECONDS) for each in plan_seconds[:-1]])
+
+
+def test_revisions_of_all_sites_use_half_of_the_event_loop():
+    now, started = 0.0, set()
+    pacer = Pacer(lambda: now)
+    for index in range(1000):
+        pacer.record_plan(index, 0.05)
+
+    for now in range(11):  # noqa: B007
+        started |= {x for x in range(1000) if x not in started and pacer.try_start_revision(x)}
+
+    assert len(started) == pytest.approx((10 + 2) / 0.1, abs=2)
+
+
+@run_in_loop
+async def test_loop_time_omits_waits_and_passes_on_a_cancellation(monkeypatch):
+    now, results = 0, []
+    monkeypatch.setattr("cerise.site.pacing.time", mock.Mock(perf_counter=lambda: now))
+
+    def advance_time(seconds):
+        nonlocal now
+        now += seconds
+
+    async def plan():
+        advance_time(1)
+        asyncio.get_running_loop().call_soon(advance_time, 100)
+        with pytest.raises(TimeoutError):
+            async with asyncio.timeout(0.01):
+                await asyncio.Event().wait()
+        advance_time(2)
+        return "plan"
+
+    assert (await measure_loop_time(plan(), results.append), results) == ("plan", [3])
+
+
+def test_site_decides_earlier_by_the_time_of_the_sites_after_it(depot):
+    depot.create_files()
+    pacer, view = Pacer(), AllianceView(depot.cluster.alliance)
+    membership = FleetMembership(view, depot.directory.load_token(), mock.Mock(), 0, pacer, 1)
+    daemon = SiteDaemon(depot.directory, depot.clocks, membership)
+    pacer.record_plan(0, 5)
+    daemon._record_loop_time(0.01)
+
+    assert [daemon._is_decision_due(each, START) for each in (24.9, 25.1)] == [True, False]
