@@ -88,11 +88,10 @@ def format_decision(decision: Decision) -> str:
 
 def redirect_native_output() -> None:
     """Send to standard error what C libraries print, such as HiGHS. `sys.stdout` keeps its file."""
-    if sys.stdout is not None and sys.stdout is sys.__stdout__:
-        sys.stdout.flush()
-        sys.stdout = os.fdopen(
-            os.dup(1), "w", encoding=sys.stdout.encoding, errors=sys.stdout.errors
-        )
+    stream = sys.__stdout__
+    if stream is not None and stream is sys.stdout:
+        stream.flush()
+        sys.stdout = os.fdopen(os.dup(1), "w", encoding=stream.encoding, errors=stream.errors)
         os.dup2(2, 1)
 
 
