@@ -23,7 +23,7 @@ No model exists before its round, so nothing served before the start can be high
 
 Later, other operators' [restart attestations](round-protocol.md) got the highest round whose model their signer may have certified: its record's, or its own start round, since its disk may be old too.
 A certificate's signers include an honest one of any nine others, so the ninth lowest value bounds every earlier model, and the operator announces a model of that round at once.
-Without nine attestations the rule above applies, so no site depends on them.
+The rule above remained as an alternative, until it [confirmed a lower version](bugs/sites/slow-clocks-confirm-lower-version.md).
 
 ## How long to remember a high time
 

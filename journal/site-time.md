@@ -49,7 +49,7 @@ site remembers each source's highest time, as before, and forgets it when the ot
 A first version dropped the operator's last time at each new model, unless it was under two minutes old. The random fault test found stale models in 2 of its 30 seeds.
 
 The region's time also bounds the round in which the site started. If its first reading comes after the operator's confirmation, the confirmation is checked again.
-If the site's and the operator's clocks are both slow and no gateway answers, a site with an old disk can still use a lower version.
+If the site's and the operator's clocks are both slow and no gateway answers, only [the operator's attested bound](bugs/sites/slow-clocks-confirm-lower-version.md) keeps the order.
 
 **A model of a future round** was selected as current: version 388 in round 100. Comparing it with the current round did not help, because an operator
 announces the round of its latest model if that is higher. The bound is the latest clock's round plus 1. Such a model is not downloaded. If it is already stored,

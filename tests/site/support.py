@@ -102,22 +102,19 @@ async def serve_models(
     cluster: LocalCluster,
     server_type: type[ModelServer] = ModelServer,
     start_round: int = 0,
-    uptime_seconds: float | None = None,
+    max_earlier_version: int | None = 0,
 ) -> AsyncIterator[ModelServer]:
     """Run the model server of operator 0, whose clock showed `start_round` at its start.
 
-    `uptime_seconds` defaults to the time since then, as with a correct clock.
+    The other operators have attested `max_earlier_version`, unless it is None.
     """
     node = cluster.list_nodes([Role.OPERATOR])[0]
     context = NodeContext(cluster.get_node_directory(node.name))
     start_seconds = create_schedule(cluster.alliance).get_start_seconds(start_round) + 1
-    if uptime_seconds is None:
-        uptime_seconds = max(time.time() - start_seconds, 0)
-    with (
-        mock.patch("time.time", return_value=start_seconds),
-        mock.patch("time.monotonic", return_value=time.monotonic() - uptime_seconds),
-    ):
+    with mock.patch("time.time", return_value=start_seconds):
         server = server_type(context)
+    if max_earlier_version is not None:
+        server.limit_earlier_versions(max_earlier_version)
     task = asyncio.create_task(server.run())
     await asyncio.sleep(0)
     try:

@@ -2,8 +2,10 @@
 
 import asyncio
 import shutil
+import time
 from collections.abc import AsyncIterator
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -118,7 +120,7 @@ async def test_restarted_operator_with_a_stale_model_confirms_no_lower_version(
         assert select_version(follower) == 99
 
     restored = create_follower(idle_cluster, old_path)
-    async with serve_models(idle_cluster, start_round=100) as server:
+    async with serve_models(idle_cluster, start_round=100, max_earlier_version=99) as server:
         # A deposed or dishonest aggregator presents version 98 as the latest.
         await publish_model(idle_cluster, server, 98)
         await restored.poll_operator()
@@ -134,7 +136,7 @@ async def test_model_of_the_current_round_confirms_at_once(
     idle_cluster: LocalCluster, start_round: int
 ) -> None:
     follower = create_follower(idle_cluster)
-    async with serve_models(idle_cluster, start_round=start_round) as server:
+    async with serve_models(idle_cluster, ModelServer, start_round, 100) as server:
         await publish_model(idle_cluster, server, 100)
         await follower.poll_operator()
     assert select_version(follower) == 100
@@ -295,9 +297,11 @@ async def test_site_adopts_a_newer_signed_manifest(idle_cluster: LocalCluster) -
     assert manifests == [(idle_cluster.path / "alliance.json").read_bytes()]
 
 
+@pytest.mark.parametrize("max_version", [None, 99])
+@pytest.mark.parametrize("clock_error_seconds", [0, -2 * PERIOD_SECONDS])
 @run_in_loop
 async def test_operator_that_starts_with_a_slow_clock_confirms_no_lower_version(
-    idle_cluster: LocalCluster,
+    idle_cluster: LocalCluster, monkeypatch, clock_error_seconds, max_version
 ) -> None:
     follower = create_follower(idle_cluster)
     async with serve_models(idle_cluster) as server:
@@ -305,8 +309,13 @@ async def test_operator_that_starts_with_a_slow_clock_confirms_no_lower_version(
         await follower.poll_operator()
 
     # Neither disk has version 99, and the aggregators hide it.
-    restored = create_follower(idle_cluster)
-    async with serve_models(idle_cluster, start_round=98, uptime_seconds=0) as server:
+    clocks = AdjustableClocks(wall_error_seconds=clock_error_seconds)
+    restored = create_follower(idle_cluster, clocks=clocks)
+    async with serve_models(idle_cluster, ModelServer, 98, max_version) as server:
+        monkeypatch.setattr(
+            "cerise.rounds.distribution.server.time",
+            SimpleNamespace(time=clocks.create_clocks().get_wall_seconds, monotonic=time.monotonic),
+        )
         await publish_model(idle_cluster, server, 98)
         await restored.poll_operator()
 
@@ -319,7 +328,7 @@ async def test_site_that_starts_with_its_operator_uses_the_previous_model(
     idle_cluster: LocalCluster, max_version, expected
 ) -> None:
     follower = create_follower(idle_cluster)
-    async with serve_models(idle_cluster, start_round=100) as server:
+    async with serve_models(idle_cluster, start_round=100, max_earlier_version=None) as server:
         await publish_model(idle_cluster, server, 99)
         await follower.poll_operator()
         assert select_version(follower) == "unconfirmed"

@@ -161,7 +161,7 @@ class FreshnessGuard:
     def _is_confirmed(self, version: int, operator_offset: float, other_offset: float) -> bool:
         """Return whether no earlier process can have used a version above `version`.
 
-        The operator decides that by its clock. If another is ahead, that one must agree.
+        An operator of release 0.5.0 decides that by its clock, so a clock that is ahead must agree.
         """
         start_round = self.schedule.get_round_number(self._start_boot_seconds + other_offset)
         max_lag_seconds = _MAX_OPERATOR_LAG_PERIODS * self.schedule.period_seconds

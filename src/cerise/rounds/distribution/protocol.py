@@ -39,7 +39,7 @@ class Announcement(Statement, frozen=True, kw_only=True):
     request_time_ms: Count
     held_ms: Count
     current_round: Count
-    # None until the operator has a model of the round in which it started, or of a later one.
+    # None until the operator knows that it served no higher version before its start.
     latest_version: Count | None
     manifest_revision: Count
 

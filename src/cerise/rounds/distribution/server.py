@@ -15,6 +15,7 @@ from prometheus_client import Counter, Gauge
 
 from cerise.concurrency import run_until_first
 from cerise.config.alliance import read_manifest
+from cerise.config.version_rules import attests_models
 from cerise.errors import AuthorizationError
 from cerise.identity.tokens import Principal, TokenRole
 from cerise.learning.history.store import DIRECTORY_NAME, HistoryStore
@@ -64,6 +65,7 @@ class ModelServer:
         self._signer = create_signer(context)
         self._models: deque[_Model] = deque(maxlen=protocol.MAX_MODEL_AGE_ROUNDS + 1)
         self._published = asyncio.Event()
+        self._requires_attestations = attests_models(context.alliance.active_version)
         self._start_round = self._get_clock_round()
         self._start_monotonic_seconds = time.monotonic()
         self._max_earlier_version: float = math.inf
@@ -100,9 +102,9 @@ class ModelServer:
         """Offer a model whose certificate the caller has verified. An older one is ignored.
 
         A site with an old disk relies on the announced version to never go back to a lower one.
-        Aggregators can hide a model, so none is announced until a model is as recent as the round
-        of this process's start. In case the clock is behind, the first call must also come from a
-        linearizable read of the round log.
+        Aggregators can hide a model, and the clock can be behind, so none is announced until
+        `limit_earlier_versions` permits it. A process that starts under cluster version 5 gets no
+        attested limit, and waits for a model as recent as the round of its start.
         """
         statement = decode_statement(certificate.payload, ModelStatement)
         if self._models and statement.round_number <= self._models[-1].version:
@@ -115,7 +117,7 @@ class ModelServer:
         self._wake_requests()
 
     def limit_earlier_versions(self, max_version: int) -> None:
-        """Announce a model of `max_version` too, since none above it existed at the start."""
+        """Announce models from `max_version` on, since none above it existed at the start."""
         was_confirmed, self._max_earlier_version = self._is_latest_confirmed(), max_version
         if self._is_latest_confirmed() and not was_confirmed:
             self._wake_requests()
@@ -141,11 +143,12 @@ class ModelServer:
 
     def _is_latest_confirmed(self) -> bool:
         """Return whether the latest model is at least any that an earlier process served."""
-        # A clock that was behind at the start may have been corrected since.
-        start_seconds = time.time() - (time.monotonic() - self._start_monotonic_seconds)
-        schedule = create_schedule(self._context.alliance)
-        start_round = max(self._start_round, schedule.get_round_number(start_seconds))
-        min_version = min(start_round, self._max_earlier_version)
+        min_version = self._max_earlier_version
+        if not self._requires_attestations:
+            # A clock that was behind at the start may have been corrected since.
+            start_seconds = time.time() - (time.monotonic() - self._start_monotonic_seconds)
+            start_round = create_schedule(self._context.alliance).get_round_number(start_seconds)
+            min_version = min(min_version, max(self._start_round, start_round))
         return bool(self._models) and self._models[-1].version >= min_version
 
     def _count_sites(self) -> dict[str, int]:

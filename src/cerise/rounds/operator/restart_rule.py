@@ -85,9 +85,10 @@ class RestartRule:
                 attested = self._attested_round_by_operator
                 known_round = attested.get(operator_index, attestation.latest_round)
                 attested[operator_index] = min(known_round, attestation.latest_round)
-                if attestation.max_model_round is not None:
+                if (model_round := attestation.max_model_round) is not None:
                     model_rounds = self._model_round_by_operator
-                    model_rounds.setdefault(operator_index, attestation.max_model_round)
+                    known_round = model_rounds.get(operator_index, model_round)
+                    model_rounds[operator_index] = min(known_round, model_round)
                 own_index = self._signer.operator_index
                 receipt = dict(attestation.ledger_receipts).get(own_index)
                 if receipt is not None and receipt.is_signed_by(own_index, roster):
@@ -123,6 +124,7 @@ class RestartRule:
             own is None
             or own[1].nonces != statement.nonces
             or own[1].latest_round > statement.latest_round
+            or (own[1].max_model_round is None and certified_round is not None)
         ):
             own = self._own_attestation = (self._signer.sign_statement(statement), statement)
         return None if view.attestations.get(operator_index) == own[0] else AddAttestation(own[0])
