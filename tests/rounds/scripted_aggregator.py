@@ -225,6 +225,8 @@ class ScriptedAggregator:
                 active.endorsements[command.signed.operator_index] = command.signed
             case commands.AddPartialDecryption():
                 active.partial_decryptions[command.signed.operator_index] = command.signed
+            case commands.AddModelEndorsement():
+                active.model_endorsements[command.signed.operator_index] = command.signed
             case commands.AddCertification():
                 active.certifications[command.signed.operator_index] = command.signed
 
@@ -275,6 +277,8 @@ class ScriptedAggregator:
             await asyncio.to_thread(int)
             await asyncio.sleep(0.003)
             signed = (active.headers, active.endorsements, active.partial_decryptions)
-            signed_count = sum(map(len, (*signed, active.certifications)))
+            signed_count = sum(
+                map(len, (*signed, active.model_endorsements, active.certifications))
+            )
             idle_count = idle_count + 1 if signed_count == previous_signed_count else 0
             previous_signed_count = signed_count

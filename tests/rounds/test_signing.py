@@ -160,3 +160,4 @@ def test_manifest_records_the_round_in_which_an_operator_leaves(tmp_path: Path) 
     apply_topology(ClusterDirectory(tmp_path), structs.replace(topology, operators=operators))
 
     assert create_roster(load_alliance(tmp_path)).departure_rounds == {10: 0}
+    assert create_roster(load_alliance(tmp_path)).earlier_rosters == (tuple(range(11)),)

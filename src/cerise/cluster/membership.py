@@ -62,6 +62,7 @@ from cerise.identity.keys import (
 )
 from cerise.identity.manifests import lock_public_files
 from cerise.paths import path_exists
+from cerise.rounds.roster import record_earlier_roster
 from cerise.rounds.schedule import create_schedule
 
 
@@ -254,6 +255,7 @@ def revise_manifest(
         revised = _record_additions(
             current, _record_departures(current, revise(authority, current))
         )
+        revised = record_earlier_roster(current, revised)
         if admin_key is not None:
             fingerprint = compute_key_fingerprint(admin_key.public_key())
             revised = replace(revised, admin_key_fingerprint=fingerprint)

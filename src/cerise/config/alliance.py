@@ -145,6 +145,8 @@ class Alliance(msgspec.Struct, frozen=True):
     departure_rounds: dict[int, int] = {}
     # The operators that began to train after training was enabled.
     added_operator_indexes: tuple[int, ...] = ()
+    # The operators that trained before each change of the members, oldest first.
+    earlier_rosters: tuple[tuple[int, ...], ...] = ()
     # The cluster version whose formats and decision rules the nodes use. It never decreases.
     active_version: int = FIRST_CLUSTER_VERSION
     # A random ID for this revision and for each ancestor. Release 0.3.0 wrote none.

@@ -92,6 +92,12 @@ class KeyContext(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fi
         )
 
 
+def compute_endorsement_quorum(member_count: int, threshold: int) -> int:
+    """Return the size at which two quorums share more members than may deviate (4 of 10)."""
+    deviating_count = (threshold - 1) // 2
+    return max(threshold, (member_count + deviating_count) // 2 + 1)
+
+
 @dataclass(frozen=True)
 class PublicKey:
     """The pair (a, b) with b = e - a * s. `b` holds little-endian uint32 residues."""
@@ -117,9 +123,7 @@ class PublicKey:
 
     @property
     def endorsement_quorum(self) -> int:
-        """The size at which two quorums share more members than may deviate (4 of threshold 10)."""
-        deviating_count = (self.threshold - 1) // 2
-        return max(self.threshold, (len(self.members) + deviating_count) // 2 + 1)
+        return compute_endorsement_quorum(len(self.members), self.threshold)
 
     @cached_property
     def digest(self) -> bytes:

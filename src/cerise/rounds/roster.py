@@ -3,6 +3,7 @@
 from typing import TYPE_CHECKING
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from msgspec.structs import replace
 
 from cerise.config.alliance import NEVER_TRAINED_ROUND, Alliance
 from cerise.rounds.signing import Roster, Signer
@@ -20,7 +21,21 @@ def create_roster(alliance: Alliance) -> Roster:
     }
     operators = alliance.topology.operators
     active_indexes = tuple(index for index in public_keys if operators[index].is_trainer)
-    return Roster(alliance.cluster_id, public_keys, active_indexes, alliance.departure_rounds)
+    return Roster(
+        alliance.cluster_id,
+        public_keys,
+        active_indexes,
+        alliance.departure_rounds,
+        alliance.earlier_rosters,
+    )
+
+
+def record_earlier_roster(current: Alliance, revised: Alliance) -> Alliance:
+    """Return `revised`, with the members of `current` in `earlier_rosters` if they differ."""
+    indexes = create_roster(current).active_indexes
+    if not current.topology.training.enabled or indexes == create_roster(revised).active_indexes:
+        return revised
+    return replace(revised, earlier_rosters=(*current.earlier_rosters, indexes))
 
 
 def create_signer(context: "NodeContext") -> Signer:

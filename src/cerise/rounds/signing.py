@@ -80,6 +80,8 @@ class Roster:
     active_indexes: tuple[int, ...]
     # The round in which the authority signed a former member's departure, by operator index.
     departure_rounds: Mapping[int, int] = field(default_factory=dict)
+    # The `active_indexes` of earlier manifests, oldest first. An operator may still have any one.
+    earlier_rosters: tuple[tuple[int, ...], ...] = ()
 
     def is_signature_valid(self, operator_index: int, payload: bytes, signature: bytes) -> bool:
         """Return whether the operator, current or former, signed `payload`."""

@@ -245,3 +245,15 @@ def test_holder_with_a_slow_clock_does_not_cause_a_rotation_in_every_round(tmp_p
     assert len(network.log) == 1
     assert len(network.get_key_shares(network.log[0].first_round)) == 11
     assert 10 not in decode_message(network.log[0].encoded, Certificate).signatures
+
+
+def test_excluded_operator_becomes_a_holder_if_the_quorum_needs_it(tmp_path: Path) -> None:
+    network = KeyNetwork(tmp_path, 16)
+    network.paused = set(range(10, 16))
+    network.wait_for_epoch(1)
+    for _ in range(8):
+        network.relay._record_failures({10}, network.now_seconds)
+
+    network.paused.remove(10)
+
+    assert network.wait_for_epoch(2).public_key.holders == tuple(range(11))

@@ -8,6 +8,15 @@ from msgspec.structs import replace
 from tests.rounds.simulation import nodes
 
 
+def revise_members(manifest, indexes):
+    """Return `manifest` with `indexes` as its active operators."""
+    operators = tuple(
+        replace(manifest.topology.operators[0], name=f"op{index}", active=index in indexes)
+        for index in range(len(manifest.operator_public_keys))
+    )
+    return replace(manifest, topology=replace(manifest.topology, operators=operators))
+
+
 class ManifestUpdates:
     """Create it before the simulation's first event."""
 

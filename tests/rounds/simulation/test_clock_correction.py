@@ -32,8 +32,12 @@ def alliance():
 def restart_aggregators(alliance, offset_ms):
     for node in alliance.group.nodes:
         node.clock_offset_ms = offset_ms
-        node.restart()
-    alliance.simulation.run_for(8)
+        node.crash()
+    # A frame in flight would pass the old leader's clock to a new process, as without a restart.
+    alliance.simulation.run_for(0.1)
+    for node in alliance.group.nodes:
+        node.start()
+    alliance.simulation.run_for(7.9)
 
 
 def assert_training_continues(alliance):

@@ -12,9 +12,9 @@ from cerise.rounds.aggregator.server import CallDispatcher
 from cerise.rounds.certificates import verify_model_certificate
 from cerise.rounds.operator import certifier, contributor
 from cerise.rounds.operator.checkpoints import CheckpointStore, Vote
-from cerise.rounds.roster import create_roster
+from cerise.rounds.roster import create_roster, record_earlier_roster
 from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
-from tests.rounds.simulation.manifests import ManifestUpdates
+from tests.rounds.simulation.manifests import ManifestUpdates, revise_members
 from tests.rounds.simulation.scenario import wait_for_model, wait_for_progress
 
 
@@ -58,13 +58,13 @@ def vote_for_initial_model(alliance):
 
 
 def set_members(alliance, updates, indexes, departure_rounds):
-    template = alliance.manifest.topology.operators[0]
-    operators = tuple(
-        replace(template, name=f"op{index}", active=index in indexes)
-        for index in range(len(alliance.operators))
+    revised = record_earlier_roster(alliance.manifest, revise_members(alliance.manifest, indexes))
+    updates.apply_changes(
+        alliance,
+        topology=revised.topology,
+        earlier_rosters=revised.earlier_rosters,
+        departure_rounds=departure_rounds,
     )
-    topology = replace(alliance.manifest.topology, operators=operators)
-    updates.apply_changes(alliance, topology=topology, departure_rounds=departure_rounds)
     for index, operator in enumerate(alliance.operators):
         alliance.simulation.call_later(0, operator.start if index in indexes else operator.crash)
 

@@ -55,13 +55,15 @@ class KeyService:
         replica = self._replica
         replica.require_leadership()
         settings = replica.context.alliance.topology.training
-        scope = (replica.raft.term, replica.roster, settings)
+        version = replica.context.alliance.active_version
+        scope = (replica.raft.term, replica.roster, settings, version)
         if self._relay is None or scope != self._relay_scope:
             self._relay_scope = scope
             self._relay = KeyRelay(
                 replica.roster,
                 grace_seconds=settings.key_grace_seconds,
                 rotation_round_count=settings.key_rotation_round_count,
+                version=version,
             )
         return self._relay
 

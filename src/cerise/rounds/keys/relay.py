@@ -7,9 +7,11 @@ Its state is in memory: after a leader change, a new relay starts a new attempt.
 
 import math
 from collections import Counter
+from collections.abc import Collection
 
 import structlog
 
+from cerise.config.cluster_version import MAX_CLUSTER_VERSION
 from cerise.config.training import COMMITTEE_SIZE
 from cerise.crypto.sampling import derive_seed
 from cerise.crypto.serialization import encode_record
@@ -25,6 +27,7 @@ from cerise.rounds.keys.messages import (
     decode_message,
     needs_committee,
 )
+from cerise.rounds.quorum import is_roster_quorum
 from cerise.rounds.signing import THRESHOLD, Roster, VerificationError
 
 _MAX_EXCLUSION_SECONDS = 3600.0
@@ -46,8 +49,10 @@ class KeyRelay:
         grace_seconds: float,
         rotation_round_count: int,
         phase_timeout_seconds: float = 30.0,
+        version: int = MAX_CLUSTER_VERSION,
     ) -> None:
         self._roster = roster
+        self._version = version
         self._roster_digest = compute_roster_digest(roster)
         self._grace_seconds = grace_seconds
         self._rotation_round_count = rotation_round_count
@@ -138,16 +143,21 @@ class KeyRelay:
         if current_round < latest.first_round:
             return False
         requests = {**self._candidates, operator_index: request}
+        is_key_sufficient = self._has_quorum(latest.public_key.members)
         return (
             self._is_rotation_requested
             or latest.roster_digest != self._roster_digest
             or current_round + 1 >= latest.first_round + self._rotation_round_count
             or any(
                 not (candidate.has_share and candidate.known_epoch == latest.epoch)
-                and not self._is_excluded(index, now_seconds)
+                and not (is_key_sufficient and self._is_excluded(index, now_seconds))
                 for index, candidate in requests.items()
             )
         )
+
+    def _has_quorum(self, indexes: Collection[int]) -> bool:
+        """Return whether these operators suffice for a round. Otherwise no exclusion applies."""
+        return len(indexes) >= THRESHOLD and is_roster_quorum(indexes, self._roster, self._version)
 
     def _is_excluded(self, operator_index: int, now_seconds: float) -> bool:
         return now_seconds < self._exclusion_end_seconds.get(operator_index, now_seconds)
@@ -175,17 +185,19 @@ class KeyRelay:
             self._quorum_seconds = now_seconds
         eligible = [i for i in self._roster.active_indexes if not self._is_excluded(i, now_seconds)]
         holders = [index for index in eligible if index in self._candidates]
-        is_complete = holders == eligible and len(holders) >= THRESHOLD
+        is_complete = holders == eligible and self._has_quorum(holders)
         if not is_complete and now_seconds < self._quorum_seconds + self._grace_seconds:
             return
-        if len(holders) < THRESHOLD:
+        # A committee's other members get the tag seed even while they are excluded.
+        has_committee = needs_committee(self._roster)
+        if len(holders) < THRESHOLD or not (has_committee or self._has_quorum(holders)):
             holders = sorted(self._candidates)
         # An operator is ahead of a round log that lost its disks, or that lacks a certificate which
         # a dishonest relay has sent it. A dishonest operator can raise this only to a valid epoch.
         known_epoch = max(request.known_epoch for request in self._candidates.values())
         epoch = max(self._latest_epoch + 1, min(known_epoch + 1, current_round + MAX_EPOCH_LEAD))
         recipients = []
-        if needs_committee(self._roster):
+        if has_committee:
             # Each epoch has another order, so that no group holds the key for long.
             holders.sort(key=lambda index: derive_seed("committee", epoch, index))
             holders = sorted(holders[:COMMITTEE_SIZE])

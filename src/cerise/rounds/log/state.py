@@ -38,7 +38,7 @@ class ActiveRound(msgspec.Struct):
     restarted_indexes: list[int] = []
     # From cluster version 5: when the round was last retried before its seal.
     collection_retried_ms: int | None = None
-    # From cluster version 5, in an epoch whose endorsement quorum is above 10.
+    # From cluster version 5, in an epoch whose endorsement quorum is above 10. From 7, in all.
     model_endorsements: dict[int, Signed] = {}
     # From cluster version 5: the MemberList that came with each certification.
     member_lists: dict[int, Signed] = {}

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 import structlog
 
 from cerise.concurrency import map_concurrently, run_all
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.crypto import DecryptionError, OpenedSum
 from cerise.errors import CeriseError, UnavailableError
 from cerise.learning.training.bounds import find_oversized_network
@@ -25,10 +26,9 @@ from cerise.rounds.log.commands import (
     AddModelEndorsement,
     AddOpeningFailure,
 )
-from cerise.rounds.log.state import ActiveRound
 from cerise.rounds.operator.checkpoints import find_elected_digest
 from cerise.rounds.operator.checks import select_statements
-from cerise.rounds.operator.holder import VerifiedManifest
+from cerise.rounds.operator.holder import VerifiedManifest, has_quorum
 from cerise.rounds.operator.model_recovery import load_voted_state
 from cerise.rounds.operator.models import Model, compute_next_model, convert_sum, encode_model
 from cerise.rounds.operator.services import RoundSession
@@ -223,8 +223,9 @@ async def certify_model(
     await asyncio.to_thread(
         services.record.record_choice, "certification", session.round_number, digest
     )
+    # Operators outside the key, or added by a later manifest, can sign a certificate too.
     quorum = session.cipher.public_key.endorsement_quorum
-    if quorum > THRESHOLD:
+    if quorum > THRESHOLD or applies_version_7_rules(session.version):
         await _agree_on_model(session, manifest, digest)
     member_indexes = services.mirror.roster.active_indexes
     member_list = services.signer.sign_statement(
@@ -244,26 +245,18 @@ async def _agree_on_model(
     session: RoundSession, manifest: VerifiedManifest, statement_digest: bytes
 ) -> None:
     """Endorse the model and wait for a quorum, since two sets of 10 may share no honest holder."""
-    services, public_key = session.services, session.cipher.public_key
+    services = session.services
     expected = ModelEndorsement(
         round_number=session.round_number,
         manifest_digest=manifest.digest,
         statement_digest=statement_digest,
     )
-
-    def has_quorum(active: ActiveRound) -> bool:
-        signed = active.model_endorsements.values()
-        if len(signed) < public_key.endorsement_quorum:
-            return False
-        statements = select_statements(
-            signed, ModelEndorsement, services.mirror.roster, public_key.members
-        )
-        return list(statements.values()).count(expected) >= public_key.endorsement_quorum
-
     await services.links.submit_command(
         AddModelEndorsement(services.signer.sign_statement(expected))
     )
-    await session.wait_for_round(has_quorum)
+    await session.wait_for_round(
+        lambda active: has_quorum(session, active.model_endorsements.values(), expected)
+    )
 
 
 async def store_model(session: RoundSession, model: Model) -> None:

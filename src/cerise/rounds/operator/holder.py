@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Collection
 from dataclasses import dataclass
 
 from cerise.concurrency import map_concurrently
@@ -14,7 +15,8 @@ from cerise.rounds.log.commands import AddEndorsement, AddPartialDecryption
 from cerise.rounds.log.state import ActiveRound
 from cerise.rounds.operator.checks import select_statements, verify_header, verify_manifest
 from cerise.rounds.operator.services import RoundSession
-from cerise.rounds.signing import Signed, VerificationError
+from cerise.rounds.quorum import is_roster_quorum
+from cerise.rounds.signing import Signed, Statement, VerificationError
 from cerise.rounds.statements import (
     Endorsement,
     Header,
@@ -156,19 +158,23 @@ async def endorse_manifest(session: RoundSession, manifest: VerifiedManifest) ->
     await services.links.submit_command(AddEndorsement(signed))
 
 
+def has_quorum(
+    session: RoundSession, signed_statements: Collection[Signed], expected: Statement
+) -> bool:
+    """Return whether a quorum of the key's members, and of the roster, has signed `expected`."""
+    public_key, roster = session.cipher.public_key, session.services.mirror.roster
+    if len(signed_statements) < public_key.endorsement_quorum:
+        return False
+    statements = select_statements(signed_statements, type(expected), roster, public_key.members)
+    signer_indexes = [index for index, statement in statements.items() if statement == expected]
+    return len(signer_indexes) >= public_key.endorsement_quorum and is_roster_quorum(
+        signer_indexes, roster, session.version
+    )
+
+
 def is_endorsed(session: RoundSession, manifest: VerifiedManifest, active: ActiveRound) -> bool:
     """Return whether a quorum of members has validly endorsed `manifest`."""
-    public_key = session.cipher.public_key
-    if len(active.endorsements) < public_key.endorsement_quorum:
-        return False
-    endorsements = select_statements(
-        active.endorsements.values(),
-        Endorsement,
-        session.services.mirror.roster,
-        public_key.members,
-    )
-    matching_count = list(endorsements.values()).count(_create_endorsement(session, manifest))
-    return matching_count >= public_key.endorsement_quorum
+    return has_quorum(session, active.endorsements.values(), _create_endorsement(session, manifest))
 
 
 async def release_partial_decryption(session: RoundSession, manifest: VerifiedManifest) -> None:

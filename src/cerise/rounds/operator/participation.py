@@ -8,9 +8,12 @@ import structlog
 
 from cerise.concurrency import run_all
 from cerise.errors import CeriseError
+from cerise.rounds.log.state import ActiveRound
 from cerise.rounds.operator import certifier, contributor, holder
 from cerise.rounds.operator.services import RoundSession
+from cerise.rounds.quorum import is_roster_quorum
 from cerise.rounds.refusals import RefusedError
+from cerise.rounds.signing import THRESHOLD
 from cerise.rounds.statements import compute_manifest_digest
 
 _logger = structlog.get_logger(__name__)
@@ -67,10 +70,34 @@ async def _act_as_holder(session: RoundSession) -> None:
         body_sums.cancel()
 
 
+async def _wait_for_endorsements(session: RoundSession, manifest: holder.VerifiedManifest) -> None:
+    """Wait for the quorum. If the round ends first, log who is missing, as its report does not."""
+    endorser_indexes: set[int] = set()
+
+    def is_endorsed(active: ActiveRound) -> bool:
+        endorser_indexes.update(active.endorsements)
+        return holder.is_endorsed(session, manifest, active)
+
+    try:
+        await session.wait_for_round(is_endorsed)
+    except asyncio.CancelledError:
+        roster = session.services.mirror.roster
+        if len(endorser_indexes) >= THRESHOLD and not is_roster_quorum(
+            endorser_indexes, roster, session.version
+        ):
+            _logger.warning(
+                "too few members endorsed the manifest",
+                round=session.round_number,
+                missing_indexes=sorted(set(roster.active_indexes) - endorser_indexes),
+                correction="if rounds abort, start these operators or set their active = false",
+            )
+        raise
+
+
 async def _certify_and_store(
     session: RoundSession, manifest: holder.VerifiedManifest, body_sums: Awaitable[list[bytes]]
 ) -> None:
-    await session.wait_for_round(lambda active: holder.is_endorsed(session, manifest, active))
+    await _wait_for_endorsements(session, manifest)
     backup = session.services.ledger_backup
     if backup is not None and session.key_share.operator_index in manifest.contributor_indexes:
         backup.confirm_round(session.round_number)
