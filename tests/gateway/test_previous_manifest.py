@@ -57,7 +57,12 @@ def grid(tmp_path_factory):
             (cluster.path / "topology.toml").write_text(topology + ADDITION)
             run_cerise_json("member", "apply", "--cluster", cluster.path)
             with Client(cluster.path, token, timeout_seconds=TIMEOUT_SECONDS) as client:
-                wait_until(lambda: len((x := client.list_lines()).lines + x.interfaces) == 5)
+
+                def is_settled():
+                    listing = client.list_lines()
+                    return [x.pending for x in listing.lines + listing.interfaces] == [False] * 5
+
+                wait_until(is_settled)
             yield cluster, old_path, connected_client
 
 
