@@ -202,3 +202,21 @@ def test_no_key_is_written_unencrypted_echoed_or_overwritten(node, key_path, rec
         assert result.stdout == "" and expected in result.stderr
         assert private_key not in result.stderr
     assert key_path.read_text() == key_text
+
+
+def test_archive_opens_from_a_pipe_with_keys_of_several_types(node, tmp_path, key_path, recipient):
+    archive_path, other_key = tmp_path / "archive", "AGE-SECRET-KEY-PQ-1" + "Q" * 58
+    run_cerise("node", "backup", node.path, archive_path, "--recipient", recipient)
+    key_path.write_text(f"{other_key}\n{key_path.read_text()}")
+
+    command = [*CERISE, "node", "verify-backup", "/dev/stdin", "--identity", key_path]
+    subprocess.run(command, check=True, input=archive_path.read_bytes())
+
+    key_path.write_text(other_key)
+    for arguments, expected in (
+        (("verify-backup", archive_path, "--identity", key_path), "only X25519"),
+        (("verify-backup", tmp_path / "missing", "--identity", key_path), "does not exist"),
+        (("backup", node.path, "-", "--recipient", "age1pq1" + "q" * 58), "post-quantum"),
+        (("backup", node.path, "/dev/stdout", "--recipient", recipient), "pass -"),
+    ):
+        assert expected in run_cerise("node", *arguments, exit_code=2).stderr

@@ -25,7 +25,8 @@ if TYPE_CHECKING:
     from cerise.cluster.backup import BackupIndex
 
 _STANDARD_STREAM = Path("-")
-_BACKUP_PATH = LocalPath(resolve_path=True, allow_dash=True)
+# Not resolved here, because the link /dev/stdin leads to no name if it is a pipe.
+_BACKUP_PATH = LocalPath(allow_dash=True)
 
 _identity_option = click.option(
     "--identity",
@@ -88,7 +89,7 @@ def back_up_node(
             "`cerise node create-backup-key` prints one"
         )
     else:
-        index = create_backup(directory, backup)
+        index = create_backup(directory, backup.resolve())
     if backup != _STANDARD_STREAM:
         _print_backup(index, "Created")
 
@@ -139,8 +140,10 @@ def _open_backup(backup: Path, identity: Path | None, parent: Path) -> Iterator[
     if identity is None and is_archive:
         raise InputError(f"{backup} is not a directory; pass --identity if it is an archive")
     if identity is None:
-        yield backup
+        yield backup.resolve()
         return
+    if not (is_archive or path_exists(backup)):
+        raise InputError(f"{backup} does not exist; pass an archive, or - for standard input")
     if not is_archive:
         raise InputError(f"{backup} is not an archive file; omit --identity for a directory")
     with (
@@ -158,7 +161,9 @@ def _open_output(path: Path) -> Iterator[IO[bytes]]:
             raise InputError("standard output is a terminal; redirect it, or pass a path")
         yield sys.stdout.buffer
         return
-    if path_exists(path):
+    if path.is_fifo() or path.is_char_device():
+        raise InputError(f"{path} is a pipe or a device; pass - and redirect standard output")
+    if path_exists(path := path.resolve()):
         raise InputError(f"{path} exists; move it aside or pass another path")
     try:
         path.parent.mkdir(parents=True, exist_ok=True)

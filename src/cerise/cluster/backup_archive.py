@@ -18,6 +18,7 @@ from cerise.paths import path_exists
 from cerise.runtime.copying import copy_file, create_temporary_directory
 
 _BUFFER_BYTES = 1 << 20
+_OTHER_IDENTITY_PREFIXES = ("AGE-SECRET-KEY-PQ-", "AGE-PLUGIN-")
 
 
 class _CheckedWriter:
@@ -65,16 +66,23 @@ def parse_recipient(text: str) -> Any:
         return pyrage.x25519.Recipient.from_str(text.strip())
     except pyrage.RecipientError:
         raise InputError(
-            "--recipient is not a public key that starts with age1; "
+            "--recipient is not a public key of type X25519 (age1 and 58 more characters); "
+            "post-quantum, plugin and SSH keys are not supported; "
             "`cerise node create-backup-key` prints one"
         ) from None
 
 
 def load_identities(path: Path) -> list[Any]:
     lines = map(str.strip, path.read_text("utf-8-sig", "replace").splitlines())
+    keys = [line for line in lines if line and not line.startswith("#")]
+    own_keys = [key for key in keys if not key.upper().startswith(_OTHER_IDENTITY_PREFIXES)]
+    if keys and not own_keys:
+        raise InputError(
+            f"{path} has only post-quantum or plugin keys, and only X25519 keys are supported; "
+            "pass the key file of the archive's --recipient"
+        )
     with suppress(pyrage.IdentityError):
-        keys = [line for line in lines if line and not line.startswith("#")]
-        if identities := list(map(pyrage.x25519.Identity.from_str, keys)):
+        if identities := list(map(pyrage.x25519.Identity.from_str, own_keys)):
             return identities
     raise InputError(f"{path} is not a key file of `cerise node create-backup-key` or age-keygen")
 
