@@ -283,6 +283,8 @@ _ROW = HEADER + "fr-es,fr,2091-01-31T10:00Z,2091-01-31T11:00Z,5\n"
         (format_document(format_status("A03"), format_hour()), r"docStatus=A03 \(unknown"),
         (format_document(*map(format_line_hour, "AB")), "on A and .* on B, but both would set"),
         (format_document(format_hour(), document_type="A44"), "request documentType=A61"),
+        (format_document(format_hour(), document_type="A31"), "'A31' is not supported"),
+        ("<CapacityDocument><CapacityTimeSeries/></CapacityDocument>", "root .* is not supported"),
         (format_document(format_hour(unit="KWT")), "TimeSeries 1: .*not MAW"),
         (format_document(format_hour({1: 1})), "TimeSeries 1: position 2 is missing"),
         (format_document(format_hour({2: 1}, curve="A03")), "position 1 is missing"),
@@ -300,6 +302,20 @@ _ROW = HEADER + "fr-es,fr,2091-01-31T10:00Z,2091-01-31T11:00Z,5\n"
 def test_error_names_the_file_the_row_and_the_cause(read_text, content, message):
     with pytest.raises(InputError, match=f"limits: .*{message}"):
         read_text(content)
+
+
+@pytest.mark.parametrize("minutes", [15, 30, 60])
+@pytest.mark.parametrize("first_hour", [1, 2])
+def test_rows_of_the_repeated_hour_may_both_end_at_three(read_text, minutes, first_hour):
+    hours = (1, 2, 2, 3)[first_hour - 1 :]
+    starts = [60 * hour + minute for hour in hours for minute in range(0, 60, minutes)]
+    ranges = [[f"{x // 60:02}:{x % 60:02}" for x in (start, start + minutes)] for start in starts]
+
+    steps = read_text(format_rows(*ranges), timezone="Europe/Paris")[0]
+
+    assert [limit_kw for _, _, limit_kw in steps] == [1000 * x for x in range(len(ranges))]
+    assert all(first[1] == second[0] for first, second in itertools.pairwise(steps))
+    assert steps[-2 * 60 // minutes][0] == "10-28 01:00" and steps[-1][1] == "10-28 03:00"
 
 
 @pytest.mark.parametrize(

@@ -148,11 +148,13 @@ def _parse_times(
     for index, text in enumerate(texts):
         number_by_text.setdefault(text, numbers[index // 2])
     candidates = _list_candidates(number_by_text, options)
-    times = [candidates[text][0] for text in texts]
-    repeated_texts = {text for text, (earliest, latest) in candidates.items() if earliest < latest}
+    ranges = [candidates[text] for text in texts]
+    if any(earliest < latest for earliest, latest in candidates.values()):
+        _shorten_first_hours(ranges, directions, options.timezone or "UTC")
+    times = [earliest for earliest, _ in ranges]
     indexes_by_change = defaultdict(list)
-    for index, text in enumerate(texts if repeated_texts else ()):
-        if text in repeated_texts:
+    for index, (earliest, latest) in enumerate(ranges):
+        if earliest < latest:
             indexes_by_change[directions[index // 2], times[index] // 86_400].append(index)
     for indexes in indexes_by_change.values():
         # The second hour begins where the rows' clock first goes back, or stands for a whole row.
@@ -167,8 +169,28 @@ def _parse_times(
                 f"{options.timezone}, and the rows do not show which is meant; add its UTC offset"
             )
         for index in indexes[indexes.index(second_indexes[0]) :]:
-            times[index] = candidates[texts[index]][1]
+            times[index] = ranges[index][1]
     return times
+
+
+def _shorten_first_hours(
+    ranges: list[tuple[int, int]], directions: list[int], timezone: str
+) -> None:
+    """Read an end of 03:00 as the second 02:00, if the direction's next row starts there.
+
+    `ranges` has the earliest and the latest meaning of the start and the end of each row in turn.
+    """
+    indexes_by_direction = defaultdict(list)
+    for row_index, direction in enumerate(directions):
+        indexes_by_direction[direction].append(2 * row_index)
+    for indexes in indexes_by_direction.values():
+        is_ascending = ranges[indexes[0]][0] <= ranges[indexes[-1]][1]
+        for index, next_index in itertools.pairwise(indexes if is_ascending else ()):
+            (start, late_start), (first, second) = ranges[index], ranges[next_index]
+            is_first_hour = first <= start < second <= late_start
+            has_late_end = ranges[index + 1][0] == second + (second - first)
+            if is_first_hour and has_late_end and _is_clock_change(second, timezone):
+                ranges[index + 1] = first, second
 
 
 def _list_candidates(

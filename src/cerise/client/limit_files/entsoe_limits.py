@@ -37,7 +37,9 @@ def read_entsoe_limits(
     source: Source, topology: Topology, options: FileOptions
 ) -> Iterator[FileRow]:
     header, series_count = Element("document"), 0
-    for element in read_elements(source):
+    elements = read_elements(source)
+    root_tag = next(elements).tag
+    for element in elements:
         check_document_status(element)
         if element.tag in ("mRID", "revisionNumber", "type"):
             header.append(element)
@@ -57,6 +59,11 @@ def read_entsoe_limits(
                 point = f"{location}, position {position}"
                 limit_kw = round_limit(1000 * limit_mw, point)
                 yield FileRow(direction, start, end, limit_kw, point, *identity, border)
+    if series_count == 0 and root_tag != "Publication_MarketDocument":
+        raise InputError(
+            f"XML root {root_tag[:60]!r} is not supported; request a Publication_MarketDocument "
+            "with documentType=A61 from ENTSO-E, or write the limits as CSV"
+        )
     if series_count == 0:
         raise InputError("the document has no TimeSeries; request documentType=A61 from ENTSO-E")
 
@@ -65,8 +72,8 @@ def _read_identity(header: Element) -> tuple[str, int]:
     """Return the document's ID and revision."""
     if (document_type := get_text(header, "type")) != "A61":
         raise InputError(
-            f"ENTSO-E document type {document_type[:20]!r} has no transfer capacities; "
-            "request documentType=A61"
+            f"ENTSO-E document type {document_type[:20]!r} is not supported; request "
+            "documentType=A61, the estimated net transfer capacity"
         )
     document, revision = get_text(header, "mRID", ""), get_integer(header, "revisionNumber", "1")
     if len(document) > MAX_DOCUMENT_LENGTH or not 0 <= revision <= MAX_REVISION:
