@@ -193,8 +193,9 @@ def test_command_refuses_a_copy_in_another_unit_unless_allowed(tmp_path: Path) -
             for index, value in enumerate(create_meter(name).values)
         )
         (tmp_path / name).write_text("\n".join([f"timestamp,{name} [{unit}]", *rows]))
-    run_cerise("data", "import", tmp_path / "depot", "--directory", node_path)
-    arguments = ("data", "import", tmp_path / "copy", "--directory", node_path)
+    options = ("--directory", node_path, "--accept-mapping")
+    run_cerise("data", "import", tmp_path / "depot", *options)
+    arguments = ("data", "import", tmp_path / "copy", *options)
 
     assert "--name 'depot'" in run_cerise(*arguments, exit_code=2).stderr
     run_cerise(*arguments, "--allow-duplicates")

@@ -93,7 +93,7 @@ def test_ambiguous_table_needs_a_mapping(importer, headers):
         ("Import [kW],Export [kW]", {"Import": 1}),
         ("Day [kW],Night [kW]", {"consumption": 3}),
         ("load [kW],price [EUR/MWh]", {"load": 1, "price": 2}),
-        ("a [kW],Outside [°C]", {"a": 1}),
+        ("load [kW],Outside [°C]", {"load": 1}),
         ("Consumption (kWh),Estimated Cost Inc. Tax (p)", {"Consumption": 1}),
         ("Power (kW),Voltage (V)", {"Power": 1}),
     ],
@@ -276,7 +276,7 @@ def test_parquet_table_shares_the_mapping(importer, tmp_path):
 
 @pytest.mark.parametrize("privacy_id", [MALO, "Depot 7"])
 def test_privacy_id_in_a_mapping_registers_its_columns(importer, privacy_id):
-    importer.import_table("start_utc,mill [kW]", "9", register=True)
+    importer.import_table("start_utc,mill [kW]", "9", register=True, accept_mapping=True)
     mapping = "\n".join(
         f'columns."Hall {each} [kW]" = {{ role = "load", privacy_id = "{privacy_id}" }}'
         for each in "AB"

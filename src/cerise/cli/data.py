@@ -190,7 +190,7 @@ def inspect_file(file: Path, options: ReadOptions) -> None:
 
     If the file needs a column mapping, the series are those of the proposed one.
     """
-    catalog = MappingCatalog(is_accepting=True)
+    catalog = MappingCatalog(is_accepting=True, is_checking_words=True)
     rows = [
         {
             "name": series.name,

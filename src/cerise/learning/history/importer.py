@@ -8,6 +8,7 @@ from pathlib import Path
 from cerise.errors import InputError
 from cerise.learning.history.channels import sum_sites
 from cerise.learning.history.formats.buffer import validate_name
+from cerise.learning.history.formats.quantities import split_words
 from cerise.learning.history.mappings import ColumnMapping, MappingCatalog
 from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.privacy_ids import find_metering_point_id, is_bare_nmi
@@ -16,6 +17,7 @@ from cerise.learning.history.registers import RegisterDetector, may_be_register
 from cerise.learning.history.registration import register_imported_series
 from cerise.learning.history.registry import Registry
 from cerise.learning.history.series import Series, SeriesKind
+from cerise.learning.history.sources import TableSource
 from cerise.learning.history.store import AppendResult, HistoryStore
 from cerise.learning.history.units import convert_to_rate
 from cerise.learning.history.zones import find_auction
@@ -53,7 +55,9 @@ def import_files(
     `register`. `is_new` also registers a load that may be a known meter. `accepted_mappings`,
     which MappingRequiredError has proposed, are saved by their header rows.
     """
-    catalog = MappingCatalog(changed=dict(accepted_mappings))
+    catalog = MappingCatalog(
+        changed=dict(accepted_mappings), is_named=name is not None, is_checking_words=name is None
+    )
     read_options = replace(options or ReadOptions(), is_correction=replace_values, catalog=catalog)
     declared_ids: dict[str, str] = {}
     stated_columns = read_options.mapping.columns.values() if read_options.mapping else ()
@@ -73,13 +77,15 @@ def import_files(
                 public_names.append(summary.name)
         for path in paths:
             series_list = stream_file(path, read_options, skipped_names, catalog)
+            series_list = _check_sources(series_list, path, read_options, name)
             series_list = _refuse_registers(series_list, path, read_options, name, allow_rising)
             rates = _merge_zone_names(_convert_series(series_list, skipped_names), public_names)
             totals = sum_sites(path, rates, read_options.series_names, skipped_names)
             file_ids: dict[str, str] = {}
             for series in _assign_names(path, _select_identifiers(totals, file_ids), name, region):
                 if series.kind is SeriesKind.PRICE and series.region:
-                    _check_one_price(series, price_names.setdefault(series.region, {series.name}))
+                    names = price_names.setdefault(series.region, {series.name})
+                    series = replace(series, name=_find_region_price(series, names))
                 is_declared_public = public_prices and series.kind is SeriesKind.PRICE
                 yield replace(series, is_public=True) if is_declared_public else series
             for own_name, privacy_id in file_ids.items():
@@ -96,6 +102,8 @@ def import_files(
             summary.name: "load" if summary.kind is SeriesKind.LOAD else "price"
             for summary in transaction.list_series()
         }
+        catalog.evidence, stored_sources = transaction.load_evidence(), transaction.load_sources()
+        catalog.sources = dict(stored_sources)
         for mapping in catalog.saved.values():
             # The answer of `allow_rising` ends when its series is removed.
             mapping.rising_series = [*filter(catalog.role_by_name.get, mapping.rising_series)]
@@ -106,6 +114,12 @@ def import_files(
             if name in ids:
                 _remove_renamed_id(catalog.changed.values(), name, ids[name])
         transaction.save_mappings(catalog.changed)
+        transaction.save_evidence(
+            {key: each for key, each in catalog.evidence.items() if key in catalog.saved}
+        )
+        transaction.save_sources(
+            {key: each for key, each in catalog.sources.items() if each != stored_sources.get(key)}
+        )
         register_imported_series(
             store,
             transaction,
@@ -163,13 +177,40 @@ def _select_identifiers(totals: Iterable[Series], id_by_name: dict[str, str]) ->
         id_by_name.setdefault(name, privacy_id if has_identifiers else "")
 
 
-def _check_one_price(series: Series, region_price_names: set[str]) -> None:
-    if series.name not in region_price_names:
-        other = min(region_price_names)
-        raise InputError(
-            f"region {series.region!r} can have one price, and has {other!r}; pass --name "
-            f"{other!r} to add {series.name!r} to it, or first run `cerise data remove`"
-        )
+def _find_region_price(series: Series, region_price_names: set[str]) -> str:
+    """Return the name of the region's price that `series` has in some spelling."""
+    if series.name in region_price_names:
+        return series.name
+    other = min(region_price_names)
+    if "".join(split_words(other)) == "".join(split_words(series.name)):
+        return other
+    raise InputError(
+        f"region {series.region!r} can have one price, and has {other!r}; pass --name "
+        f"{other!r} to add {series.name!r} to it, or first run `cerise data remove`"
+    )
+
+
+def _check_sources(
+    series_list: Iterable[Series], path: Path, options: ReadOptions, name: str | None
+) -> Iterator[Series]:
+    """Yield `series_list`, unless its titles or ignored columns contradict the earlier files'."""
+    catalog = options.catalog
+    for series in series_list:
+        if series.kind is not SeriesKind.OTHER and catalog.source != TableSource():
+            known = catalog.sources.get(name or series.name, TableSource())
+            is_accepted = not catalog.has_one_series and (options.accept_mapping or options.mapping)
+            if not (name or is_accepted) and (conflict := known.describe_conflict(catalog.source)):
+                correction = (
+                    f"--name {series.name!r} if it continues that series, or else another --name"
+                    if catalog.has_one_series
+                    else "--accept-mapping if it continues that series, or else --mapping FILE"
+                )
+                raise InputError(
+                    f"{path} may have another meter or quantity than the earlier files of "
+                    f"{series.name!r}: {conflict}; pass {correction}"
+                )
+            catalog.sources[name or series.name] = known.merge_table(catalog.source)
+        yield series
 
 
 def _refuse_registers(

@@ -1,5 +1,6 @@
 """A user's decisions about a table's columns. See journal/column-mappings.md."""
 
+import copy
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -9,6 +10,7 @@ import msgspec
 
 from cerise.errors import InputError
 from cerise.learning.history.privacy_ids import parse_privacy_id
+from cerise.learning.history.sources import TableSource
 from cerise.learning.history.units import parse_unit
 
 Role = Literal[
@@ -55,6 +57,28 @@ class ColumnMapping(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=Tr
         items = self.columns.items() if has_keys else ()
         return {key: each for key, each in items if (each.role, each.series) not in parts}
 
+    def rename_series(self, old_name: str, new_name: str) -> None:
+        self.rising_series = [new_name if x == old_name else x for x in self.rising_series]
+        columns = self.columns.values()
+        if any(column.role == "name" for column in columns):
+            return
+        # Two columns with one series would be added up.
+        is_taken = any(each.role in VALUE_ROLES and each.series == new_name for each in columns)
+        for column in columns:
+            if column.role == "load" and column.series == old_name:
+                column.role = "ignored" if is_taken else "load"
+                column.series, column.privacy_id = old_name if is_taken else new_name, ""
+
+
+class OptionEvidence(msgspec.Struct, omit_defaults=True):
+    """What the saved options of one header row were stated for, and what has overridden them."""
+
+    # The only one of "." and "," that the numbers had.
+    mark: str = ""
+    date_separator: str = ""
+    title_units: list[str] = []
+    overrides: dict[str, str] = {}
+
 
 # The fields that are defaults for those of ReadOptions.
 OPTION_NAMES = ColumnMapping.__struct_fields__[1:-1]
@@ -85,22 +109,42 @@ class MappingCatalog:
     proposals: list[ColumnMapping] = field(default_factory=list)
     # By series name, from the mappings that were used.
     privacy_ids: dict[str, str] = field(default_factory=dict)
+    # By header row, and by series name.
+    evidence: dict[str, OptionEvidence] = field(default_factory=dict)
+    sources: dict[str, TableSource] = field(default_factory=dict)
+    # Whether the caller names each file's one series.
+    is_named: bool = False
+    # Whether a lone load needs a decision if its header has an unknown word.
+    is_checking_words: bool = False
     # Of the table that is being read.
     header_row: str = ""
+    source: TableSource = field(default_factory=TableSource)
+    has_one_series: bool = False
     mapping: ColumnMapping = field(default_factory=ColumnMapping)
 
     def find_mapping(self, headers: Collection[str], free_headers: set[str]) -> ColumnMapping:
         """Start a table. Return its mapping, or else that with most of its free-text series."""
         self.header_row = "\n".join(sorted(headers))
         self.mapping = self.saved.get(self.header_row, ColumnMapping())
+        self.source = TableSource()
         if self.mapping.columns:
             return self.mapping
-        return max(
-            [ColumnMapping(), *reversed(self.saved.values())],
-            key=lambda each: sum(
-                each.columns[key].series is not None for key in free_headers & each.columns.keys()
+        header_row, mapping = max(
+            [("", ColumnMapping()), *reversed(self.saved.items())],
+            key=lambda item: sum(
+                item[1].columns[key].series is not None
+                for key in free_headers & item[1].columns.keys()
             ),
         )
+        if header_row in self.evidence:
+            self.evidence[self.header_row] = copy.deepcopy(self.evidence[header_row])
+        return mapping
+
+    def get_evidence(self) -> OptionEvidence:
+        return self.evidence.setdefault(self.header_row, OptionEvidence())
+
+    def has_source(self, table: TableSource) -> bool:
+        return any(each.merge_table(table) == each for each in self.sources.values())
 
     def use_mapping(self, mapping: ColumnMapping, is_saved: bool) -> None:
         self.mapping = mapping

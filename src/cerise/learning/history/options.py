@@ -43,5 +43,5 @@ class ReadOptions:
     mapping: ColumnMapping | None = None
     catalog: MappingCatalog = field(default_factory=MappingCatalog, compare=False)
     is_correction: bool = False
-    # Whether `interval_minutes` comes from a saved mapping, and so describes an earlier file.
-    is_interval_saved: bool = False
+    # The options that come from a saved mapping, and so describe an earlier file.
+    saved_names: frozenset[str] = frozenset()

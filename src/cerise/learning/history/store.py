@@ -9,6 +9,7 @@ from contextlib import closing, contextmanager
 from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -16,10 +17,11 @@ import numpy as np
 from cerise.config.units import format_time
 from cerise.errors import InputError, StorageError
 from cerise.learning.history import duplicates, registry, shapes
-from cerise.learning.history.mappings import ColumnMapping
+from cerise.learning.history.mappings import ColumnMapping, OptionEvidence
 from cerise.learning.history.posted_readings import delete_posted_readings, edit_posted_readings
 from cerise.learning.history.registry import FirstRounds, Registry
 from cerise.learning.history.series import Series, SeriesKind, Values
+from cerise.learning.history.sources import TableSource
 from cerise.learning.privacy.eligibility import compute_site_id
 from cerise.paths import path_exists
 
@@ -43,7 +45,9 @@ _SCHEMA = (
     shapes.SCHEMA,
     f"PRAGMA user_version = {FORMAT_VERSION}",
 )
-_MAPPINGS_SCHEMA = "CREATE TABLE IF NOT EXISTS mappings (header_row TEXT PRIMARY KEY, content BLOB)"
+# The key column of each table of JSON records. Such a table is created at its first use.
+_RECORD_KEYS = {"mappings": "header_row", "option_evidence": "header_row", "sources": "name"}
+_Record = TypeVar("_Record")
 
 
 @dataclass(frozen=True)
@@ -120,13 +124,22 @@ class Transaction:
 
     def load_mappings(self) -> dict[str, ColumnMapping]:
         """Return the column mappings by header row, the newest last."""
-        self._connection.execute(_MAPPINGS_SCHEMA)
-        rows = self._connection.execute("SELECT header_row, content FROM mappings ORDER BY rowid")
-        return {key: msgspec.json.decode(content, type=ColumnMapping) for key, content in rows}
+        return _load_records(self._connection, "mappings", ColumnMapping)
 
     def save_mappings(self, mappings: Mapping[str, ColumnMapping]) -> None:
-        rows = zip(mappings, map(msgspec.json.encode, mappings.values()), strict=True)
-        self._connection.executemany("INSERT OR REPLACE INTO mappings VALUES (?, ?)", rows)
+        _save_records(self._connection, "mappings", mappings)
+
+    def load_evidence(self) -> dict[str, OptionEvidence]:
+        return _load_records(self._connection, "option_evidence", OptionEvidence)
+
+    def save_evidence(self, evidence: Mapping[str, OptionEvidence]) -> None:
+        _save_records(self._connection, "option_evidence", evidence)
+
+    def load_sources(self) -> dict[str, TableSource]:
+        return _load_records(self._connection, "sources", TableSource)
+
+    def save_sources(self, sources: Mapping[str, TableSource]) -> None:
+        _save_records(self._connection, "sources", sources)
 
     def save_registry(self) -> None:
         if "registry" in vars(self):
@@ -291,7 +304,8 @@ class HistoryStore:
                 if part.kind is not SeriesKind.LOAD:
                     raise InputError(f"series {part.name!r} is a {part.kind}; expected a load")
             sites.rename_series(old_name, new_name, first_rounds)
-            for table in ("series", "chunks", "fingerprints", "shapes"):
+            _rename_records(connection, old_name, new_name)
+            for table in ("series", "chunks", "fingerprints", "shapes", "sources"):
                 connection.execute(f"DELETE FROM {table} WHERE name = ?", (old_name,))
             connection.execute(
                 "UPDATE OR REPLACE fingerprints SET name = ? WHERE name = ?",
@@ -341,7 +355,8 @@ class HistoryStore:
         with self._open_transaction("IMMEDIATE") as connection:
             sites = Registry(connection)
             sites.remove_series(names)
-            for table in ("series", "chunks"):
+            _create_record_table(connection, "sources")
+            for table in ("series", "chunks", "sources"):
                 connection.executemany(f"DELETE FROM {table} WHERE name = ?", zip(names))
             sites.save()
             # The recent hashes stay, so that a copy under another name is still detected.
@@ -408,6 +423,39 @@ class HistoryStore:
             )
         for statement in registry.SCHEMA:
             connection.execute(statement)
+
+
+def _create_record_table(connection: sqlite3.Connection, table: str) -> None:
+    connection.execute(
+        f"CREATE TABLE IF NOT EXISTS {table} ({_RECORD_KEYS[table]} TEXT PRIMARY KEY, content BLOB)"
+    )
+
+
+def _load_records(
+    connection: sqlite3.Connection, table: str, record_type: type[_Record]
+) -> dict[str, _Record]:
+    _create_record_table(connection, table)
+    rows = connection.execute(f"SELECT * FROM {table} ORDER BY rowid")
+    return {key: msgspec.json.decode(content, type=record_type) for key, content in rows}
+
+
+def _save_records(
+    connection: sqlite3.Connection, table: str, records: Mapping[str, object]
+) -> None:
+    rows = zip(records, map(msgspec.json.encode, records.values()), strict=True)
+    connection.executemany(f"INSERT OR REPLACE INTO {table} VALUES (?, ?)", rows)
+
+
+def _rename_records(connection: sqlite3.Connection, old_name: str, new_name: str) -> None:
+    """Make later files of the meter `old_name` continue the series `new_name`."""
+    mappings = _load_records(connection, "mappings", ColumnMapping)
+    for mapping in mappings.values():
+        mapping.rename_series(old_name, new_name)
+    _save_records(connection, "mappings", mappings)
+    sources = _load_records(connection, "sources", TableSource)
+    if old_name in sources:
+        source = sources.get(new_name, TableSource()).merge_table(sources[old_name])
+        _save_records(connection, "sources", {new_name: source})
 
 
 def _is_immutable(path: Path) -> bool:

@@ -80,7 +80,7 @@ def split_header(header: str) -> tuple[str, str]:
 def split_unit(header: str) -> tuple[str, str]:
     """Like `split_header`, but also return a unit that may be the denominator of a price."""
     if match := _BRACKETED_UNIT.fullmatch(header.replace("\uff08", "(").replace("\uff09", ")")):
-        unit = parse_unit(match[2]) or (
+        unit = parse_unit(re.sub(r"(?i)^ *in ", "", match[2])) or (
             match[2] if "[" in header or is_volume_unit(match[2]) else ""
         )
         if unit:

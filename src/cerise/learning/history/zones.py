@@ -54,10 +54,29 @@ _ZONES = (
     ("10Y1001C--00100H", "XK", ""),
 )
 ZONE_NAMES = {code: name for code, _, name in _ZONES if name}
+# SMARD's German headers, by the name after `BZN|`. Its English ones are those of an XML series.
+_GERMAN_NAMES = {
+    "AT": "Österreich",
+    "BE": "Belgien",
+    "CH": "Schweiz",
+    "CZ": "Tschechien",
+    "DE-AT-LU": "DE/AT/LU",
+    "DE-LU": "Deutschland/Luxemburg",
+    "DK1": "Dänemark 1",
+    "DK2": "Dänemark 2",
+    "FR": "Frankreich",
+    "HU": "Ungarn",
+    "IT-North": "Italien (Nord)",
+    "NL": "Niederlande",
+    "NO2": "Norwegen 2",
+    "PL": "Polen",
+    "SE4": "Schweden 4",
+    "SI": "Slowenien",
+}
 _CODES = {
     alias.lower(): code
     for code, short_name, name in _ZONES
-    for alias in (code, f"BZN|{short_name}", name or code)
+    for alias in (code, f"BZN|{short_name}", name or code, _GERMAN_NAMES.get(short_name, code))
 }
 _SEQUENCE_SUFFIX = re.compile(r"(.*?)(?:(?: sequence)* (\d))?")
 

@@ -6,9 +6,21 @@ from collections.abc import Collection, Mapping, Sequence
 from dataclasses import replace
 
 from cerise.errors import InputError
-from cerise.learning.history.formats.layout import Layout, ValueColumn, infer_layout, list_cells
+from cerise.learning.history.formats.ignored_columns import (
+    find_own_time_columns,
+    find_unexplained_columns,
+)
+from cerise.learning.history.formats.layout import (
+    SITE_HEADER,
+    Layout,
+    ValueColumn,
+    infer_layout,
+    list_cells,
+)
 from cerise.learning.history.formats.publishers import apply_publisher_conventions
 from cerise.learning.history.formats.quantities import classify_columns, parse_label
+from cerise.learning.history.formats.saved_options import check_overrides, check_title_units
+from cerise.learning.history.formats.sections import list_title_values, list_title_words
 from cerise.learning.history.mappings import (
     OPTION_NAMES,
     VALUE_ROLES,
@@ -17,13 +29,14 @@ from cerise.learning.history.mappings import (
     MappingRequiredError,
 )
 from cerise.learning.history.options import ReadOptions
+from cerise.learning.history.sources import TableSource
 from cerise.learning.history.units import classify_unit, normalize_unit, parse_unit, split_header
 
 _Rows = Sequence[Sequence[str]]
 
 
 def map_columns(
-    headers: Sequence[str], rows: _Rows, options: ReadOptions
+    headers: Sequence[str], rows: _Rows, options: ReadOptions, titles: _Rows = ()
 ) -> tuple[Layout, ReadOptions]:
     """Return the layout of a table that starts with `rows`, and `options` with the saved ones."""
     catalog, stated = options.catalog, options.mapping or ColumnMapping()
@@ -31,9 +44,8 @@ def map_columns(
     free_keys = {key for key in keys if not parse_label(split_header(key)[0]).is_generic}
     saved = catalog.find_mapping(keys, free_keys)
     options = _complete_options(options, stated)
-    options = _complete_options(
-        replace(options, is_interval_saved=not options.interval_minutes), saved
-    )
+    saved_names = [x for x in OPTION_NAMES if getattr(saved, x) and getattr(options, x) is None]
+    options = _complete_options(replace(options, saved_names=frozenset(saved_names)), saved)
     known = saved.select_columns(keys) | stated.columns
     decided = {index: known[key] for index, key in enumerate(keys) if key in known}
     layout = infer_layout(headers, rows, options, {i: each.role for i, each in decided.items()})
@@ -48,13 +60,48 @@ def map_columns(
         rising_series=list(dict.fromkeys(catalog.mapping.rising_series + stated.rising_series)),
         **{name: getattr(options, name) for name in OPTION_NAMES},
     )
-    open_keys = [keys[index] for index in sorted(open_indices - decided.keys())]
+    open_indices -= decided.keys()
+    title_values, source = list_title_values(titles), TableSource([list_title_words(titles)])
+    indices = _list_other_quantities(title_values, headers, columns)
+    # Titles that a series was stored with have had their decision.
+    if indices and not (catalog.header_row in catalog.changed or catalog.has_source(source)):
+        open_indices |= {index for index in indices if keys[index] not in stated.columns}
+    open_keys = [keys[index] for index in sorted(open_indices)]
     is_required = bool(open_keys) and not options.series_names
     if is_required and not (options.accept_mapping or catalog.is_accepting):
         raise MappingRequiredError(open_keys, mapping, catalog.header_row)
     catalog.proposals += [mapping] * is_required
-    catalog.use_mapping(mapping, is_required or options.accept_mapping or bool(options.mapping))
-    return _apply_columns(layout, columns, options), options
+    is_saving = options.accept_mapping or bool(options.mapping)
+    check_overrides(options, saved, is_saving)
+    if any(column.role in VALUE_ROLES and not column.unit for column in columns.values()):
+        check_title_units(title_values, options, is_required or is_saving)
+    catalog.use_mapping(mapping, is_required or is_saving)
+    layout = _apply_columns(layout, columns, options)
+    series_names = {column.series for column in columns.values() if column.role in VALUE_ROLES}
+    catalog.has_one_series = len(series_names) == 1 and not layout.name_indices
+    if (saved.columns or is_saving or not layout.name_indices) and any(source.titles):
+        catalog.source = source
+    return replace(
+        layout,
+        unexplained_indices=find_unexplained_columns(layout, rows),
+        decided_indices=frozenset(decided),
+        own_time_indices=find_own_time_columns(layout, rows),
+    ), options
+
+
+def _list_other_quantities(
+    title_values: Sequence[str], headers: Sequence[str], columns: Mapping[int, Column]
+) -> list[int]:
+    """Return the loads that only their role makes one, if the title states another quantity."""
+    labels = [label for label in map(parse_label, title_values) if label.is_generic]
+    classes = {name for label in labels for name in label.classes}
+    if "other_quantity" not in classes or "consumption" in classes:
+        return []
+    return [
+        index
+        for index, column in columns.items()
+        if column.role == "load" and "consumption" not in parse_label(headers[index]).classes
+    ]
 
 
 def _complete_options(options: ReadOptions, mapping: ColumnMapping) -> ReadOptions:
@@ -115,6 +162,8 @@ def _propose_columns(
         {*options.catalog.role_by_name, *options.series_names},
     )
     labels = {str(column.series) for column in columns if column.role != "ignored"}
+    if options.catalog.is_checking_words:
+        doubts = [x or _is_unexplained(each) for each, x in zip(columns, doubts, strict=True)]
     if any(doubts):
         doubts = [
             not _adopt_stored_role(column, names, labels, options) and is_doubtful
@@ -125,6 +174,13 @@ def _propose_columns(
             if column.role != "ignored" and column.series in labels:
                 column.series = ""
     return dict(zip(indices, columns, strict=True)), set(itertools.compress(indices, doubts))
+
+
+def _is_unexplained(column: Column) -> bool:
+    """Return whether a load's header may be an unknown word for another quantity."""
+    label = parse_label(column.series or "")
+    words = [x for x in label.name.split() if x.isalpha() and not SITE_HEADER.fullmatch(x)]
+    return column.role == "load" and bool(words) and "consumption" not in label.classes
 
 
 def _adopt_stored_role(

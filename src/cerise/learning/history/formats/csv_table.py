@@ -14,7 +14,7 @@ from cerise.errors import InputError
 from cerise.learning.history.formats.arrow_references import track_references
 from cerise.learning.history.formats.column_mapping import map_columns
 from cerise.learning.history.formats.numbers import NUMBER_PATTERN
-from cerise.learning.history.formats.sections import mask_title
+from cerise.learning.history.formats.sections import is_period_title, mask_title
 from cerise.learning.history.formats.source import Source, UnusableDocumentError
 from cerise.learning.history.formats.table import (
     BATCH_CELL_COUNT,
@@ -33,6 +33,7 @@ MAX_HEADER_LINE_NUMBER = 50
 SAMPLE_ROW_COUNT = 30
 _BLOCK_BYTES_PER_COLUMN = 1000
 _MAX_TITLE_CELL_COUNT = 8
+_NULL_VALUES = ["", "-"]
 _DECIMAL_FRACTION = re.compile(r"-?\d+[.,]\d+")
 
 
@@ -42,6 +43,7 @@ class _Header:
     line_number: int
     cells: list[str]
     sample_rows: list[list[str]]
+    title_rows: list[list[str]]
     titles: frozenset[str]
 
 
@@ -63,7 +65,7 @@ def read_csv(source: Source, first_lines: Sequence[str], options: ReadOptions) -
     if len(header.cells) > MAX_COLUMN_COUNT:
         raise InputError(f"the file has more than {MAX_COLUMN_COUNT} columns; split it")
     column_count = len(header.sample_rows[0])
-    layout, options = map_columns(header.cells, header.sample_rows, options)
+    layout, options = map_columns(header.cells, header.sample_rows, options, header.title_rows)
     layout = replace(layout, titles=header.titles)
     if header.separator == ",":
         layout = replace(layout, default_decimal=layout.default_decimal or "point")
@@ -92,11 +94,16 @@ def _find_header(lines: Sequence[str], separator: str, options: ReadOptions) -> 
         # With a wrong separator each line is one cell, and masking long cells is slow.
         if len(cells) < 2:
             continue
-        titles = frozenset(mask_title(row) for _, row in rows[:position] if _is_title(row))
+        title_rows = [row for _, row in rows[:position] if _has_few_cells(row)]
+        # The title of the first block may be below the header.
+        title_rows += [row for _, row in rows[position + 1 :][:1] if _is_block_title(row)]
+        titles = frozenset(map(mask_title, filter(_is_title, title_rows)))
         sample_rows = [
             row
             for _, row in rows[position + 1 :][:SAMPLE_ROW_COUNT]
-            if row != cells and not (titles and _is_title(row) and mask_title(row) in titles)
+            if row != cells
+            and not (titles and _is_title(row) and mask_title(row) in titles)
+            and not (len(row) == 1 and is_period_title(row))
         ]
         if not sample_rows:
             continue
@@ -105,20 +112,32 @@ def _find_header(lines: Sequence[str], separator: str, options: ReadOptions) -> 
         if any(map(_DECIMAL_FRACTION.fullmatch, cells)):
             # A reading with an invalid time. Whole numbers may be the names of meters.
             continue
-        cells = _join_unit_row(rows[position - 1][1] if position else [], cells, options)
+        previous_cells = rows[position - 1][1] if position else []
+        if (joined := _join_unit_row(previous_cells, cells, options)) is not cells:
+            cells, title_rows = joined, [row for row in title_rows if row is not previous_cells]
         for index, name in enumerate(cells):
             name = "time" if name in time_headers else name
             if all(index < len(row) and is_timestamp(name, row[index]) for row in sample_rows[:2]):
                 if _is_metadata(name, index, sample_rows):
                     break
-                return _Header(separator, line_number, cells, sample_rows, titles)
+                return _Header(separator, line_number, cells, sample_rows, title_rows, titles)
     return None
 
 
 def _is_title(cells: list[str]) -> bool:
     """Return whether a row has no reading, and too few cells for masking it to be slow."""
-    texts = list(filter(None, cells))
-    return len(texts) <= _MAX_TITLE_CELL_COUNT and not any(map(NUMBER_PATTERN.fullmatch, texts[1:]))
+    return _has_few_cells(cells) and not any(
+        NUMBER_PATTERN.fullmatch(text) and not is_timestamp("", text)
+        for text in [*filter(None, cells)][1:]
+    )
+
+
+def _has_few_cells(cells: list[str]) -> bool:
+    return sum(map(bool, cells)) <= _MAX_TITLE_CELL_COUNT
+
+
+def _is_block_title(cells: list[str]) -> bool:
+    return cells[0][:1].isalpha() and not any(cells[1:]) and not is_timestamp("", cells[0])
 
 
 def _is_metadata(name: str, index: int, rows: list[list[str]]) -> bool:
@@ -156,12 +175,25 @@ def _read_batches(
     invalid_rows: list[pa.csv.InvalidRow] = []
     skipped_line_numbers: list[int] = []
 
+    # By line number, the used cells of rows that differ only in empty cells at their end.
+    uneven_rows: dict[int, list[str]] = {}
+    named_count = max(indices[-1], *(i for i, cell in enumerate(header.cells) if cell), 0) + 1
+
     def handle_invalid_row(row: pa.csv.InvalidRow) -> str:
         cells = next(csv.reader(row.text.splitlines(), delimiter=header.separator), [])
-        is_title = mask_title(map(clean_text, cells)) in header.titles
+        texts = [*filter(None, map(clean_text, cells))]
+        is_title = (header.titles and mask_title(texts) in header.titles) or (
+            len(texts) < 3
+            and not any(map(NUMBER_PATTERN.fullmatch, texts[1:]))
+            and is_period_title(texts)
+        )
         if row.text.strip(header.separator + " \t\x1a") and not is_title:
-            invalid_rows.append(row)
-            return "error"
+            # A shorter row may have lost any cell, unless the rest of it is empty.
+            end = named_count if len(cells) >= named_count else indices[-1] + 1
+            if len(cells) < end or "".join(cells[end:]).strip():
+                invalid_rows.append(row)
+                return "error"
+            uneven_rows[row.number] = [cells[index] for index in indices]
         skipped_line_numbers.append(row.number)
         return "skip"
 
@@ -189,7 +221,7 @@ def _read_batches(
                 pa.csv.ConvertOptions(
                     column_types=dict.fromkeys(names, pa.string()),
                     include_columns=names,
-                    null_values=["", "-"],
+                    null_values=_NULL_VALUES,
                     strings_can_be_null=True,
                 ),
             )
@@ -200,7 +232,11 @@ def _read_batches(
                     line_numbers = np.setdiff1d(line_numbers, skipped_line_numbers)
                 line_numbers = line_numbers[: batch.num_rows]
                 next_line_number = int(line_numbers[-1]) + 1
-                yield Batch(dict(zip(indices, batch.columns, strict=True)), line_numbers)
+                columns = dict(zip(indices, batch.columns, strict=True))
+                yield _insert_rows(Batch(columns, line_numbers), uneven_rows, next_line_number)
+            if uneven_rows:
+                empty = Batch(dict.fromkeys(indices, pa.array([], pa.string())), np.arange(0))
+                yield _insert_rows(empty, uneven_rows, max(uneven_rows) + 1)
     except pa.ArrowInvalid as error:
         # Arrow's message can quote a row, and with it readings.
         if invalid_rows:
@@ -213,6 +249,20 @@ def _read_batches(
         else:
             reason = f"a quote is not closed, or a line is longer than {MAX_LINE_BYTES} bytes"
         raise InputError(reason) from None
+
+
+def _insert_rows(batch: Batch, rows: dict[int, list[str]], end_line_number: int) -> Batch:
+    """Move those of `rows` that precede `end_line_number` into `batch`, in the file's order."""
+    numbers = [number for number in rows if number < end_line_number]
+    if not numbers:
+        return batch
+    line_numbers = np.concatenate([batch.line_numbers, numbers])
+    order, columns = np.argsort(line_numbers), {}
+    added_columns = zip(*map(rows.pop, numbers), strict=True)
+    for (index, column), cells in zip(batch.columns.items(), added_columns, strict=True):
+        added = pa.array([None if cell in _NULL_VALUES else cell for cell in cells], pa.string())
+        columns[index] = pa.concat_arrays([column, added]).take(order)
+    return Batch(columns, line_numbers[order])
 
 
 def _merge_batches(batches: Iterator[pa.RecordBatch]) -> Iterator[pa.RecordBatch]:

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from cerise.errors import InputError
 from cerise.learning.history.formats.numbers import MISSING_MARKERS, NUMBER_PATTERN
@@ -33,14 +33,14 @@ from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.series import SeriesKind
 from cerise.learning.history.units import classify_unit, parse_unit, split_header
 
-_SITE_HEADER = re.compile(
+SITE_HEADER = re.compile(
     r"(site|meter|series|nmi|mpan|customer|zähler|standort)( ?(id|name|number|nummer))?"
 )
 _ZONE_HEADER = re.compile(r"region ?(id)?|(bidding )?zone|area|name")
 _REGISTER_HEADER = re.compile(r".*(register|channel|suffix|obis|zählwerk).*")
 _UNIT_HEADER = re.compile(r"units?|uom|einheit")
 # These columns are often empty for many rows, and never numeric, unlike a status or a flag.
-_TEXT_HEADER = re.compile(
+TEXT_HEADER = re.compile(
     r"unit|uom|einheit|(\w+ )?(comments?|notes?|remarks?|description"
     r"|kommentar|bemerkung(en)?|anmerkung(en)?|hinweis)"
 )
@@ -52,7 +52,7 @@ _COMMODITY_HEADER = re.compile(
 _PLACEHOLDER_CELL = re.compile(r"#[A-Z][A-Z/0]+[!?]?|[-\u2013\u2014]+")
 _OFFSET_SUFFIX = re.compile(r":\d\d(\.\d+)? ?(Z|[-+]\d\d(:?\d\d)?)$")
 _HOURS_PER_DAY = 24
-_COUNTER_HEADER = re.compile(r"|index|row|step|id|unnamed 0|index level 0")
+COUNTER_HEADER = re.compile(r"|index|row|step|id|unnamed 0|index level 0")
 
 
 @dataclass(frozen=True)
@@ -92,6 +92,11 @@ class Layout:
     commodity_index: int | None = None
     # Columns that are ignored as text, and would lose readings if they had numbers.
     doubtful_indices: tuple[int, ...] = ()
+    # Ignored columns that may name a meter, and the columns whose role a user has decided.
+    unexplained_indices: tuple[int, ...] = ()
+    decided_indices: frozenset[int] = frozenset()
+    # By value column: the time columns of its own table, if that is beside another one.
+    own_time_indices: Mapping[int, tuple[int, ...]] = field(default_factory=dict)
     # The column with the end or the duration of each interval.
     extent_index: int | None = None
     is_label_in_name: bool = True
@@ -183,10 +188,10 @@ def _infer_role(header: str, name: str, cells: Sequence[str], has_clock_column: 
         has_clock_column and has_clock_numbers(header, cells)
     )
     is_text = _is_text_column(name, cells)
-    if is_time or _COUNTER_HEADER.fullmatch(name):
+    if is_time or COUNTER_HEADER.fullmatch(name):
         return "ignored"
-    if _SITE_HEADER.fullmatch(name) and (is_text or all(map(str.isdigit, cells))):
-        return "name"
+    if SITE_HEADER.fullmatch(name) and (is_text or all(map(str.isdigit, cells))):
+        return "name" if cells else "ignored"
     if not is_text:
         return "load"
     if _COMMODITY_HEADER.fullmatch(name) and any(map(ELECTRICITY.search, cells)):
@@ -255,7 +260,7 @@ def _find_doubtful_columns(
         text, unit = split_header(header)
         label = parse_label(text)
         is_other = label.is_generic and label.classes & {"attribute", "money", "other_quantity"}
-        if index in mapped_roles or is_other or _TEXT_HEADER.fullmatch(header.lower()):
+        if index in mapped_roles or is_other or TEXT_HEADER.fullmatch(header.lower()):
             continue
         if roles[index] == "ignored" and cells:
             is_placeholder = not has_names and all(map(_PLACEHOLDER_CELL.fullmatch, cells))
@@ -272,7 +277,7 @@ def _find_doubtful_columns(
 def _is_text_column(name: str, cells: Sequence[str]) -> bool:
     """Return whether a column has no readings, given its first non-empty `cells`."""
     if not cells:
-        return bool(_TEXT_HEADER.fullmatch(name))
+        return bool(TEXT_HEADER.fullmatch(name))
     return 2 * sum(map(is_number_or_missing, cells)) < len(cells)
 
 
@@ -285,7 +290,7 @@ def _find_register_column(names: Sequence[str], columns: Sequence[Sequence[str]]
     candidates = []
     for index, (name, cells) in enumerate(zip(names, columns, strict=True)):
         parse_cell = parse_register if _REGISTER_HEADER.fullmatch(name) else parse_label
-        is_name = _SITE_HEADER.fullmatch(name) or _ZONE_HEADER.fullmatch(name)
+        is_name = SITE_HEADER.fullmatch(name) or _ZONE_HEADER.fullmatch(name)
         if is_name or not all(parse_cell(cell).is_generic for cell in cells):
             continue
         if labels := [label for label in map(parse_cell, cells) if label.is_register]:

@@ -26,17 +26,24 @@ class NumberParser:
     """Converts text columns with one decimal mark for the whole file.
 
     `decimal` fixes the mark. Otherwise the first number that is valid under only one mark does,
-    and `default_decimal` applies if a number such as 1.234 comes before any that does.
+    and `default_decimal` applies if a number such as 1.234 comes before any that does. That
+    number must have `default_mark`, which is the decimal mark of `default_decimal` if it is empty.
     Errors quote a number in full only without `has_readings`.
     """
 
     def __init__(
-        self, decimal: str | None, default_decimal: str | None, *, has_readings: bool = True
+        self,
+        decimal: str | None,
+        default_decimal: str | None,
+        *,
+        has_readings: bool = True,
+        default_mark: str = "",
     ) -> None:
         self._describe_text = _mask_digits if has_readings else lambda text: text[:40]
         self._correction = "correct it or leave the cell empty" if has_readings else "correct it"
         self._decimal = decimal
         self._default_decimal = default_decimal
+        self._default_mark = default_decimal and (default_mark or _MARKS[default_decimal][0])
 
     def infer_decimal(self, columns: Iterable[pa.Array]) -> None:
         """Fix the decimal mark from the text in `columns`, if it is still open."""
@@ -59,8 +66,7 @@ class NumberParser:
             if is_point.any():
                 ambiguous_text = texts[int(is_point.argmax())].as_py()
         if ambiguous_text is not None:
-            mark = _MARKS[self._default_decimal][0] if self._default_decimal else None
-            if mark is None or mark not in ambiguous_text:
+            if not self._default_mark or self._default_mark not in ambiguous_text:
                 raise InputError(
                     f"numbers of the form {self._describe_text(ambiguous_text)!r} are ambiguous: "
                     "the mark may start the decimals or group thousands; "
@@ -92,6 +98,17 @@ class NumberParser:
             column = column.cast(pa.float64(), safe=False)
         values: Values = column.to_numpy(zero_copy_only=False)
         return values
+
+
+def find_only_mark(columns: Iterable[pa.Array]) -> str:
+    """Return "." or "," if the text in `columns` has only that one, or else ""."""
+    marks = {
+        mark
+        for column in columns
+        for mark in ".,"
+        if pa.types.is_string(column.type) and pc.any(pc.match_substring(column, mark)).as_py()
+    }
+    return marks.pop() if len(marks) == 1 else ""
 
 
 def _convert_plain_numbers(texts: pa.Array, decimal: str) -> pa.Array:

@@ -26,22 +26,23 @@ from cerise.learning.history.units import (
 ELECTRICITY = re.compile(r"(?i)electric|strom")
 # Money, a percentage, or an identifier.
 _ATTRIBUTE_CELL = re.compile(rf"[{CURRENCY_SIGNS}%]|^\d{{12,}}$")
+IDENTIFIER_WORD = re.compile(r"ean|mpan|mprn|nmi|pod|cups|id|account|serial|number|nbr|nr")
 _WORD_PATTERNS = {
     "consumption": r"consum\w*|usage|used?|import\w*|load|demand|delivered|offtake|purchased"
     r"|(strom|energie|netz)?(verbrauch|bezug)|verbruik|afname|levering|consommation|soutirage",
     "other_quantity": r"export\w*|generat\w+|produc(ed|tion|tie)|solar|pv|feed(in)?|inject\w+"
-    r"|received|returned|surplus|sold|\w*(einspeisung|erzeugung)|teruglevering|forecast|prognose"
+    r"|received|returned|surplus|sold|\w*(einspeis|eingespeis|erzeug)\w*|teruglevering|forecast|prognose"
     r"|reactive|apparent|blind\w+|gas|cumulative|(zähler|meter)stand|self|eigenverbrauch"
     r"|(pien)?tuotanto|produksjon|produzione|producción|produção|produkcja|výroba|termelés|tootmine"
     r"|opwek\w*|immissione|excedentes?|(strom|energie|solar|pv)produktion|photovoltai[ck]s?"
-    r"|(erd)?gas(verbrauch|bezug|menge)?",
+    r"|(erd)?gas(verbrauch|bezug|menge)?|rück(liefer|speis)\w+|überschuss\w*",
     "money": r"costs?|prices?|charges?|eur|usd|gbp|aud|kosten|preis|prijs|prix|pris|lb?mp|rrp",
-    "attribute": r"amount|bill|tax|vat|betrag|nbr|nr"
-    r"|ean|mpan|mprn|nmi|pod|cups|id|account|serial|number|code|duration|dauer|length|minutes?"
+    "attribute": r"amount|bill|tax|vat|betrag"
+    rf"|{IDENTIFIER_WORD.pattern}|code|duration|dauer|length|minutes?"
     r"|seconds|hour|month|year|weekday|temp|temperature?|humidity|voltage|volts|current|amps"
     r"|frequency|factor|multiplier|quality|status|flag|version|co2e?|carbon|emissions?",
     "tariff": r"day|night|(off|on)?peak|shoulder|controlled|[hn]t|tag|nacht|dag|dal|normaal"
-    r"|(hoch|nieder)tarif|(dal|normaal|piek)tarief",
+    r"|(hoch|nieder|einheits)tarif|(dal|normaal|piek)tarief",
     "total": r"total|net|sum|summe|(ins)?gesamt",
     "neutral": r"energy|energie|power|leistung|electric(ity)?|active|real|grid|meter|register"
     r"|reading|read|value|wert|interval|period|natural|actual"
@@ -144,6 +145,8 @@ def classify_columns(
         _ignore_attributes(columns)
     labels = [str(column.series) for column in columns]
     doubts = _settle_roles(columns, default_unit, has_name_column)
+    for index in _replace_idle_loads(columns, [cells for _, cells in samples]):
+        doubts[index] = True
     # A site's register that is a series of its own is not added to the others.
     pairs = [
         (x, label) for x, label in zip(columns, labels, strict=True) if parse_label(label).name
@@ -172,6 +175,23 @@ def _settle_roles(
         is_open = (is_ambiguous and is_candidate) or (has_volume and "volume" in label.classes)
         doubts.append(_check_label(column, default_unit) or is_open)
     return doubts
+
+
+def _replace_idle_loads(columns: Sequence[Column], samples: Sequence[Sequence[str]]) -> list[int]:
+    """If all loads are zero beside an unexplained consumption, propose that one and return it."""
+    has_readings = [any(re.search("[1-9]", cell) for cell in cells) for cells in samples]
+    loads = [index for index, column in enumerate(columns) if column.role == "load"]
+    if not loads or any(has_readings[index] for index in loads):
+        return []
+    for index, column in enumerate(columns):
+        label = _get_label(column)
+        is_unexplained = label.name and label.classes - {"neutral", "tariff"} == {"consumption"}
+        if is_unexplained and has_readings[index] and column.unit == columns[loads[0]].unit:
+            if len(loads) > 1 and len({columns[each].series for each in loads}) == 1:
+                column.series = columns[loads[0]].series
+            column.role = "load"
+            return [index]
+    return []
 
 
 def _get_label(column: Column) -> Label:

@@ -15,13 +15,24 @@ from cerise.errors import InputError
 from cerise.learning.history.formats.buffer import ReadingBuffer, SeriesKey
 from cerise.learning.history.formats.durations import UNKNOWN_DURATION, parse_duration
 from cerise.learning.history.formats.grid import infer_series, sum_readings
+from cerise.learning.history.formats.ignored_columns import (
+    ColumnValues,
+    collect_meters,
+    require_same_times,
+)
 from cerise.learning.history.formats.interval_numbers import parse_interval_numbers
 from cerise.learning.history.formats.layout import Layout, ValueColumn
 from cerise.learning.history.formats.numbers import NumberParser
 from cerise.learning.history.formats.quantities import parse_label, parse_register
-from cerise.learning.history.formats.sections import mask_title
+from cerise.learning.history.formats.saved_options import (
+    check_date_order,
+    create_number_parser,
+    record_number_mark,
+)
+from cerise.learning.history.formats.sections import is_period_title, mask_title
 from cerise.learning.history.formats.time_headers import Marker
 from cerise.learning.history.formats.timestamps import (
+    TIMESTAMP_PATTERN,
     ParsedTimestamps,
     find_range_end,
     has_end_of_day,
@@ -50,8 +61,10 @@ def get_used_indices(layout: Layout) -> list[int]:
     """Return the columns that a batch must contain."""
     value_indices = [*(column.index for column in layout.value_columns), *layout.doubtful_indices]
     extent_indices = [] if layout.extent_index is None else [layout.extent_index]
+    checked_indices = itertools.chain(layout.unexplained_indices, *layout.own_time_indices.values())
     return sorted(
         {*layout.time_indices, *layout.get_key_indices(), *value_indices, *extent_indices}
+        | {*checked_indices}
     )
 
 
@@ -69,15 +82,28 @@ def read_table(layout: Layout, batches: Iterable[Batch], options: ReadOptions) -
         if count > 1:
             raise InputError(f"{count} columns are named {label!r}; give each its own name")
     timestamp_table = _TimestampTable(layout)
-    number_parser = NumberParser(options.decimal, layout.default_decimal)
+    number_parser = create_number_parser(layout, options)
+    unexplained = {i: ColumnValues(layout.headers[i]) for i in layout.unexplained_indices}
     key_cache: dict[tuple[str, ...], list[SeriesKey]] = {}
     terms = {column.register for column in layout.value_columns}
     with ReadingBuffer(options.series_names) as buffer:
-        for batch in batches:
-            _add_batch(buffer, layout, batch, timestamp_table, number_parser, key_cache, options)
+        for position, raw_batch in enumerate(batches):
+            batch, indices = _select_rows(layout, raw_batch, timestamp_table, options)
+            if len(indices) == 0:
+                continue
+            if position == 0:
+                needed = _list_needed(layout, options)
+                record_number_mark((batch.columns[column.index] for column in needed), options)
+            for index, column_values in unexplained.items():
+                column_values.add_cells(batch.columns[index])
+            _add_batch(buffer, layout, batch, indices, number_parser, key_cache, options)
+        is_accepted = options.accept_mapping or options.catalog.is_accepting
+        meters = collect_meters(unexplained, layout.decided_indices, is_accepted)
+        check_date_order(list(timestamp_table.line_numbers), options)
         parsed, is_interval_end = _parse_times(timestamp_table.line_numbers, layout, options)
         time_indices, durations = timestamp_table.list_intervals(parsed.texts)
         has_durations = (durations != UNKNOWN_DURATION).any() and not is_interval_end
+        options.catalog.source.columns = meters
         for key, register_keys in _group_registers(buffer, options).items():
             try:
                 registers, stated = {}, []
@@ -95,7 +121,7 @@ def read_table(layout: Layout, batches: Iterable[Batch], options: ReadOptions) -
                     is_interval_end=is_interval_end,
                     stated_intervals=np.hstack(stated) if stated else None,
                     has_own_rows=len(layout.value_columns) == 1,
-                    is_interval_saved=options.is_interval_saved,
+                    is_interval_saved="interval_minutes" in options.saved_names,
                 )
             except InputError:
                 if key.kind is not SeriesKind.OTHER:
@@ -256,6 +282,11 @@ class _TimestampTable:
             raise InputError(f"the file has more than {MAX_TIMESTAMP_COUNT} intervals; split it")
         return np.array(numbers, np.int64)[codes]
 
+    def _is_title(self, text: str) -> bool:
+        if self._titles and mask_title([text]) in self._titles:
+            return True
+        return not TIMESTAMP_PATTERN.fullmatch(text) and is_period_title([text])
+
     def _index_timestamps(self, batch: Batch) -> Timestamps:
         codes, first_rows, cells = _encode_rows(batch, self._time_indices)
         texts = cells[0]
@@ -266,7 +297,7 @@ class _TimestampTable:
             index = self._indices.get(raw_text)
             if index is None:
                 text = clean_text(raw_text)
-                if self._titles and text[:1].isalpha() and mask_title([text]) in self._titles:
+                if text[:1].isalpha() and self._is_title(text):
                     text = ""
                 index = self._indices.setdefault(text, len(self.line_numbers))
                 if index == len(self.line_numbers):
@@ -300,25 +331,31 @@ def _encode_rows(
     return codes, first_rows, cells
 
 
-def _add_batch(
-    buffer: ReadingBuffer,
-    layout: Layout,
-    batch: Batch,
-    timestamp_table: _TimestampTable,
-    number_parser: NumberParser,
-    key_cache: dict[tuple[str, ...], list[SeriesKey]],
-    options: ReadOptions,
-) -> None:
+def _select_rows(
+    layout: Layout, batch: Batch, timestamp_table: _TimestampTable, options: ReadOptions
+) -> tuple[Batch, Timestamps]:
+    """Return the rows that have a time, and the number of each one's interval."""
     needed_indices = dict.fromkeys(column.index for column in _list_needed(layout, options))
     timestamp_indices = timestamp_table.index_rows(batch)
     if (timestamp_indices < 0).any():
         _require_empty_rows(needed_indices, batch, timestamp_indices == _NO_TIMESTAMP)
         _require_same_header(layout, batch, timestamp_indices == _REPEATED_HEADER)
         rows = np.flatnonzero(timestamp_indices >= 0)
-        if len(rows) == 0:
-            return
         columns = {index: column.take(rows) for index, column in batch.columns.items()}
         batch, timestamp_indices = Batch(columns, batch.line_numbers[rows]), timestamp_indices[rows]
+    return batch, timestamp_indices
+
+
+def _add_batch(
+    buffer: ReadingBuffer,
+    layout: Layout,
+    batch: Batch,
+    timestamp_indices: Timestamps,
+    number_parser: NumberParser,
+    key_cache: dict[tuple[str, ...], list[SeriesKey]],
+    options: ReadOptions,
+) -> None:
+    needed_indices = dict.fromkeys(column.index for column in _list_needed(layout, options))
     if not options.series_names:
         _require_no_numbers(layout, batch)
     number_parser.infer_decimal(batch.columns[index] for index in needed_indices)
@@ -344,11 +381,14 @@ def _add_batch(
         try:
             values = number_parser.parse_column(
                 layout.headers[column.index], texts, batch.line_numbers
-            )[order]
+            )
+            if column.index in layout.own_time_indices:
+                require_same_times(layout, column.index, values, batch.columns, batch.line_numbers)
         except InputError:
             if column.index in needed_indices:
                 raise
             continue
+        values = values[order]
         for keys, timestamps, rows_slice in groups:
             buffer.add_readings(keys[position], timestamps, values[rows_slice])
 
@@ -397,7 +437,8 @@ def _build_keys(
     cells = dict(zip(layout.get_key_indices(), map(clean_text, row_cells), strict=True))
     if layout.name_indices and not cells[layout.name_indices[0]]:
         raise InputError(
-            f"line {line_number}: column {layout.headers[layout.name_indices[0]]!r} is empty"
+            f"line {line_number}: column {layout.headers[layout.name_indices[0]]!r} is empty; "
+            "fill it, or pass --name-column with the column that names each row's meter"
         )
     return [_build_key(layout, column, cells, options) for column in layout.value_columns]
 

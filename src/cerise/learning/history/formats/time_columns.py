@@ -30,7 +30,7 @@ _CLOCK_HEADER = re.compile(
 _DURATION_WORDS = {"run", "running", "operating", "on", "idle", "sun", "sunshine", "duration"}
 _CLOCK_NUMBER = re.compile(rf"{INTERVAL_NUMBER_PATTERN.pattern}|\d\d?\.[0-5]\d(\.00)?")
 # When a record was written, as opposed to when it was measured.
-_AUDIT_WORD = re.compile(
+AUDIT_WORD = re.compile(
     r"revis\w+|updated?|modifi\w+|created|creation|changed|inserted|published|publication"
     r"|exported|downloaded|processed|geändert|erstellt|aktualisiert"
 )
@@ -74,7 +74,7 @@ def choose_time_columns(
         names = [headers[index] for index in indices]
         match = TIMESTAMP_PATTERN.fullmatch(columns[indices[0]][0])
         return _Rank(
-            any(map(_AUDIT_WORD.fullmatch, split_words(" ".join(names)))),
+            any(map(AUDIT_WORD.fullmatch, split_words(" ".join(names)))),
             2 * distinct_counts[indices] < max(distinct_counts.values()),
             find_marker(names) in (Marker.END, Marker.AMBIGUOUS),
             not (match and match[3]) and find_header_timezone(names) is None,

@@ -2,7 +2,7 @@
 
 import functools
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from datetime import date
 
@@ -287,6 +287,13 @@ def _infer_date_order(dates: set[str]) -> str:
                 "pass --date-order dmy or --date-order mdy"
             )
     return "dmy"
+
+
+def compute_date_span(dates: Iterable[str], date_order: str) -> float:
+    """Return the seconds from the first to the last of `dates`, or infinity if one is invalid."""
+    parsed = [_parse_date(text, date_order) for text in dates]
+    midnights = [midnight for midnight in parsed if midnight is not None]
+    return max(midnights) - min(midnights) if len(midnights) == len(parsed) else float("inf")
 
 
 def _check_year_position(dates: set[str], date_order: str) -> None:

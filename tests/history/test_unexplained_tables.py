@@ -1,0 +1,336 @@
+"""What the importer cannot account for, or what differs from a saved decision, makes it ask."""
+
+import sqlite3
+from contextlib import closing
+from datetime import datetime, timedelta
+
+import numpy as np
+import pytest
+
+from cerise.errors import InputError
+from cerise.learning.history.importer import import_files
+from cerise.learning.history.mappings import Column, ColumnMapping, MappingRequiredError
+from cerise.learning.history.options import ReadOptions
+from cerise.learning.history.store import HistoryStore
+from tests.history.support import describe_series, parse_time, read_text, write_text
+
+HEADER = "start_utc;Verbrauch [kW]"
+ROW = "{time:%Y-%m-%d %H:%M};{value}"
+VALUES = (5, 3, 8, 2, 7, 4)
+FIRST_ID, SECOND_ID = (f"AT{number:031}" for number in (1, 2))
+
+
+def format_rows(day, row=ROW, month=6):
+    times = (datetime(2025, month, day) + timedelta(hours=hour) for hour in range(len(VALUES)))
+    return [row.format(time=time, value=value) for time, value in zip(times, VALUES, strict=True)]
+
+
+class Importer:
+    def __init__(self, directory):
+        self.directory, self.store = directory, HistoryStore(directory / "history")
+
+    def import_lines(self, *lines, name=None, region=None, replace_values=False, **options):
+        """Return the last value of each imported series."""
+        path = write_text(self.directory, "\n".join(lines))
+        arguments = {"name": name, "region": region, "replace_values": replace_values}
+        report = import_files(self.store, [path], ReadOptions(**options), **arguments)
+        return {each.name: self.store.read_series(each.name).values[-1] for each in report.series}
+
+    def expect_error(self, message, *lines, **options):
+        before = self.store.list_series()
+        with pytest.raises(InputError, match=message):
+            self.import_lines(*lines, **options)
+        assert self.store.list_series() == before
+
+
+@pytest.fixture
+def importer(tmp_path):
+    return Importer(tmp_path)
+
+
+@pytest.mark.parametrize("is_mapped", [False, True])
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        (f"ZP-Nummer;{FIRST_ID}", f"ZP-Nummer;{SECOND_ID}"),
+        ("Kundennummer;1234567", "Kundennummer;1234568"),
+        ("Richtung;Netzbezug", "Richtung;Abgabe"),
+        ("Retning: A+", "Retning: A-"),
+        ("OBIS;1-1:1.8.0", "OBIS;1-1:2.8.0"),
+        ("Lastgang Halle 1", "Lastgang Halle 2"),
+        ("Standort;Graz", "Standort;Linz"),
+    ],
+)
+def test_title_of_another_meter_needs_a_name(importer, first, second, is_mapped):
+    options = {"accept_mapping": is_mapped}
+    importer.import_lines(first, HEADER, *format_rows(1), **options)
+
+    importer.expect_error("another meter", second, HEADER, *format_rows(2), **options)
+
+    assert importer.import_lines(second, HEADER, *format_rows(2), name="B") == {"B": 4}
+    importer.expect_error("another meter", second, HEADER, *format_rows(3))
+    importer.import_lines(second, HEADER, *format_rows(3), name="Verbrauch")
+    for day, title in enumerate((first, second), 4):
+        assert importer.import_lines(title, HEADER, *format_rows(day)) == {"Verbrauch": 4}
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        ("Beginn;01.06.2025", "Beginn;01.07.2025"),
+        ("Lastgang Juni 2025", "Lastgang Juli 2025"),
+        ("Generated 2025-06-02T10:11:12Z", "Generated 2025-07-02T08:00:59Z"),
+        ("Summe;12345,678 kWh", "Summe;23456 kWh"),
+        ("Week 23, 1 June to 7 June", "Week 24, 8 June to 14 June"),
+        ("Anzahl Werte;720", "Anzahl Werte;744"),
+        ("Report", "REPORT;corrected"),
+    ],
+)
+def test_title_of_another_period_needs_no_option(importer, first, second):
+    meter = f"ZP-Nummer;{FIRST_ID}"
+    importer.import_lines(meter, first, HEADER, *format_rows(1), accept_mapping=True)
+
+    assert importer.import_lines(meter, second, HEADER, *format_rows(2)) == {"Verbrauch": 4}
+
+
+@pytest.mark.parametrize("name", [None, "Hall"])
+@pytest.mark.parametrize("title", ["Energierichtung;Einspeisung", "Einheit: kWh"])
+def test_title_that_contradicts_a_saved_mapping_needs_a_decision(importer, title, name):
+    header = "start_utc;Wert"
+    importer.import_lines(header, *format_rows(1), unit="kW", accept_mapping=True, name=name)
+
+    importer.expect_error("--accept-mapping", title, header, *format_rows(2), name=name)
+
+    importer.import_lines(title, header, *format_rows(2), unit="kW", accept_mapping=True, name=name)
+    assert importer.import_lines(title, header, *format_rows(3), name=name) == {name or "Wert": 4}
+
+
+def test_mapping_of_an_earlier_release_adopts_its_next_title(importer):
+    importer.import_lines("time;Halle [kW]", *format_rows(1), timezone="UTC", accept_mapping=True)
+    with closing(sqlite3.connect(importer.store.path)) as connection:
+        connection.executescript("DROP TABLE sources; DROP TABLE option_evidence")
+
+    assert importer.import_lines(FIRST_ID, "time;Halle [kW]", *format_rows(2)) == {"Halle": 4}
+    importer.expect_error("another meter", SECOND_ID, "time;Halle [kW]", *format_rows(3))
+
+
+@pytest.mark.parametrize(
+    ("header", "first", "second"),
+    [
+        ("Zählpunkt", FIRST_ID, SECOND_ID),
+        ("EAN", "871687120000000011", "871687120000000028"),
+        ("Marktlokation", "41373559241", "51238696781"),
+        ("Käyttöpaikka", "Halli A", "Halli B"),
+        ("id", "7", "8"),
+        ("Anlage", "1", "2"),
+    ],
+)
+def test_ignored_column_merges_no_meters(importer, header, first, second):
+    rows = [format_rows(day, f"{ROW};{cell}") for day, cell in enumerate((first, second), 1)]
+    header_line = f"{HEADER};{header}"
+    importer.expect_error("--name-column", header_line, *rows[0], *rows[1])
+    assert importer.import_lines(header_line, *rows[0]) == {"Verbrauch": 4}
+
+    importer.expect_error("another meter", header_line, *rows[1])
+
+    assert importer.import_lines(header_line, *format_rows(3, f"{ROW};{first}"))
+    actual = importer.import_lines(header_line, *rows[0], *rows[1], name_column=header)
+    assert actual.keys() == {first, second}
+
+
+@pytest.mark.parametrize(
+    ("header", "cells"),
+    [
+        ("Status", "ok ok ok bad bad bad"),
+        ("Messart", "gemessen gemessen ersetzt gemessen gemessen gemessen"),
+        ("Beleg", "X100001 X100002 X100003 X100004 X100005 X100006"),
+        ("Wochentag", "Montag Montag Montag Dienstag Dienstag Dienstag"),
+        ("Aussen", "11 12 13 14 15 16"),
+    ],
+)
+def test_column_that_describes_its_row_needs_no_option(importer, header, cells):
+    for day, ordered in enumerate((cells.split(), cells.split()[::-1]), 1):
+        rows = map(";".join, zip(format_rows(day), ordered, strict=True))
+
+        assert importer.import_lines(f"{HEADER};{header}", *rows) == {"Verbrauch": 4}
+
+
+@pytest.mark.parametrize("label", ["Dach Nord - Einspeiser", "Abgabe", "Eksport", "depot"])
+def test_unknown_word_of_a_new_load_needs_a_decision(importer, label):
+    header = f"start_utc;{label} [kW]"
+    with pytest.raises(MappingRequiredError):
+        importer.import_lines(header, *format_rows(1))
+
+    importer.import_lines(header, *format_rows(1), series_names=(label,))
+    assert importer.import_lines(header, *format_rows(2)) == {label: 4}
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="an unknown word for feed-in in the first title of a series is taken for a name",
+)
+def test_unknown_direction_in_a_first_title_needs_a_decision(importer):
+    with pytest.raises(MappingRequiredError):
+        importer.import_lines("Retning: Eksport", "start_utc;kW", *format_rows(1))
+
+
+@pytest.mark.parametrize("word", ["Einheitstarif", "Grundpaket"])
+def test_proposal_omits_no_consumption_beside_idle_registers(importer, word):
+    header = f"start_utc;Verbrauch {word};Verbrauch Hochtarif;Verbrauch Niedertarif"
+
+    actual = importer.import_lines(
+        header, *format_rows(1, f"{ROW};0;0"), unit="kW", accept_mapping=True
+    )
+
+    assert actual == {"consumption": 4}
+
+
+@pytest.mark.parametrize(
+    ("header", "row"),
+    [
+        ("time;A [kW];time;B [kW]", ROW),
+        ("Zeit A;A [kW];Zeit B;B [kW]", ROW),
+        ("A [kW];time;B [kW];time", "{value};{time:%Y-%m-%d %H:%M}"),
+        ("Datum;Zeit;A [kW];Datum;Zeit;B [kW]", "{time:%d.%m.%Y;%H:%M};{value}"),
+    ],
+)
+def test_second_table_keeps_its_times(importer, header, row):
+    rows, options = format_rows(1, row), {"timezone": "UTC", "accept_mapping": True}
+    late_rows = [*rows[:-1], rows[-1].replace("05:00", "06:00")]
+
+    lines = map(";".join, zip(rows, late_rows, strict=True))
+    importer.expect_error("line 7: column 'B .kW.' has its own time", header, *lines, **options)
+
+    lines = map(";".join, zip(rows, rows, strict=True))
+    assert importer.import_lines(header, *lines, **options) == {"A": 4, "B": 4}
+
+
+@pytest.mark.parametrize(
+    ("decimal", "first", "same", "other"),
+    [
+        ("point", ".125", 4.125, ",125"),
+        ("comma", ",125", 4.125, ".125"),
+        ("comma", ".125", 4125, ",125"),
+    ],
+)
+def test_saved_decimal_applies_only_to_its_mark(importer, decimal, first, same, other):
+    importer.import_lines(
+        HEADER, *format_rows(1, ROW + first), decimal=decimal, accept_mapping=True
+    )
+
+    assert importer.import_lines(HEADER, *format_rows(2, ROW + first)) == {"Verbrauch": same}
+    importer.expect_error("--decimal", HEADER, *format_rows(3, ROW + other))
+    assert importer.import_lines(HEADER, *format_rows(3, f"{ROW}{other[0]}5")) == {"Verbrauch": 4.5}
+
+
+@pytest.mark.parametrize(("form", "days"), [("%d.%m.%Y", [2]), ("%d/%m/%Y", [2, 3])])
+def test_saved_date_order_applies_only_to_its_dates(importer, form, days):
+    row = "{time:%m/%d/%Y %H:%M};{value}"
+    importer.import_lines(HEADER, *format_rows(1, row), date_order="mdy", accept_mapping=True)
+
+    rows = [line for day in days for line in format_rows(day, row.replace("%m/%d/%Y", form))]
+    importer.expect_error("--date-order", HEADER, *rows)
+
+    importer.import_lines(HEADER, *format_rows(2, row), *format_rows(3, row))
+    assert importer.store.read_series("Verbrauch").end == parse_time("2025-06-03T06:00Z")
+
+
+@pytest.mark.parametrize(
+    ("option", "saved", "corrected"),
+    [("unit", "kW", "MW"), ("timezone", "UTC", "+01:00"), ("timestamps", "start", "end")],
+)
+def test_overridden_option_is_not_applied_again(importer, option, saved, corrected):
+    header, options = "time;Verbrauch", {"unit": "kW", "timezone": "UTC", option: saved}
+    importer.import_lines(header, *format_rows(1), **options, accept_mapping=True)
+    importer.import_lines(header, *format_rows(1), **{option: corrected}, name="Other")
+    importer.import_lines(header, *format_rows(2))
+
+    importer.import_lines(header, *format_rows(2), **{option: corrected}, replace_values=True)
+
+    importer.expect_error(f"--{option} with --accept-mapping", header, *format_rows(3))
+    expected = importer.import_lines(
+        header, *format_rows(4), **{option: corrected}, accept_mapping=True
+    )
+    assert importer.import_lines(header, *format_rows(5)) == expected
+
+
+def test_renamed_series_continues_under_its_new_name(importer):
+    mapping = ColumnMapping({"Verbrauch [kW]": Column("load", "Old")})
+    importer.import_lines(FIRST_ID, HEADER, *format_rows(1), mapping=mapping)
+
+    importer.store.rename_meter("Old", "New", {})
+
+    importer.expect_error("another meter", SECOND_ID, HEADER, *format_rows(2))
+    assert importer.import_lines(FIRST_ID, HEADER, *format_rows(2)) == {"New": 4}
+
+
+def test_removed_series_leaves_no_title(importer):
+    importer.import_lines("Kunde;Musterbetrieb", HEADER, *format_rows(1))
+
+    importer.store.remove_series(["Verbrauch"])
+
+    assert b"musterbetrieb" not in importer.store.path.read_bytes()
+
+
+def format_blocks(title, header=None):
+    lines = []
+    for day, weekday in ((2, "Montag"), (3, "Dienstag")):
+        lines += [
+            title.format(day=day, weekday=weekday),
+            *filter(None, [header]),
+            *format_rows(day),
+        ]
+    return lines
+
+
+ROWS = [*format_rows(2), *format_rows(3)]
+
+
+@pytest.mark.parametrize(
+    "lines",
+    [
+        [HEADER.replace("[kW]", "(in kW)"), *ROWS],
+        [f"Zähler;{HEADER}", *(f";{row}" for row in ROWS)],
+        [f"{HEADER};;", *(row + ";" * (index % 4) for index, row in enumerate(ROWS))],
+        [f"{HEADER};;", *(f"{row};;" for row in ROWS), "2025-06-03 06:00;;"],
+        [f"{HEADER};Status", f"{ROWS[0]};ok", *ROWS[1:]],
+        format_blocks("Bezug;0{day}.06.2025;0{day}.06.2025;Lastgang", HEADER),
+        format_blocks("{weekday}, {day}. Juni 2025", HEADER),
+        [HEADER, *format_blocks("{weekday}, {day}. Juni 2025")],
+        [HEADER, *format_blocks("{weekday};")],
+        [HEADER, *format_blocks("0{day}.06.2025")],
+        [HEADER, *format_blocks("Readings of 2025-06-0{day}")],
+    ],
+)
+def test_ordinary_file_reads_like_a_clean_one(tmp_path, lines):
+    [expected] = read_text(tmp_path, "\n".join([HEADER, *ROWS]))
+
+    [actual] = read_text(tmp_path, "\n".join(lines))
+
+    assert describe_series(actual)[:4] == describe_series(expected)[:4]
+    np.testing.assert_array_equal(
+        np.trim_zeros(np.nan_to_num(actual.values)), np.nan_to_num(expected.values)
+    )
+
+
+@pytest.mark.parametrize("row", ["2025-06-04 00:00", "2025-06-04 00:00;1;5", "Einspeisung"])
+def test_row_with_other_cells_is_refused(tmp_path, row):
+    with pytest.raises(InputError, match=r"line 14 has \d cells"):
+        read_text(tmp_path, "\n".join([HEADER, *ROWS, row]))
+
+
+@pytest.mark.parametrize(
+    "headers",
+    [
+        ("start_utc;Day-ahead price [EUR/MWh]", "start_utc;DAY AHEAD PRICE [EUR/MWh]"),
+        ("Datum;Deutschland/Luxemburg [€/MWh]", "Date;Germany/Luxembourg [€/MWh]"),
+    ],
+)
+def test_price_continues_under_another_spelling(importer, headers):
+    first, second = (
+        importer.import_lines(header, *format_rows(day), region="north")
+        for day, header in enumerate(headers, 1)
+    )
+
+    assert first == second
