@@ -114,7 +114,7 @@ def resume_after_power_loss(directory: NodeDirectory) -> None:
     "--discard-log",
     is_flag=True,
     help="Set this disk's data aside too, and rebuild from the other regions alone. "
-    "For a region whose log time is ahead.",
+    "For a region whose log time is ahead. On an aggregator without a log, start an empty one.",
 )
 @format_option
 def force_recovery(directory: NodeDirectory, confirm: bool, discard_log: bool) -> None:
@@ -143,6 +143,11 @@ def force_recovery(directory: NodeDirectory, confirm: bool, discard_log: bool) -
         "other regions recorded. The lines that leave a recovered region take no new shifts until "
         "their owners repeat any later limits, closures and quotas, and run `cerise line confirm`."
     )
+    if discard_log and node.role is Role.AGGREGATOR:
+        loss = (
+            "The round log starts empty, so the records of rounds and the older models are lost. "
+            "The operators supply the latest model and their privacy ledgers, and generate a key."
+        )
     next_step = (
         f"The group now has epoch {report.epoch}. Move the data directories of "
         f"{', '.join(peer_names)} away, then start every member."

@@ -22,11 +22,13 @@ from cerise.raft.driver.administrator_calls import (
     ConfirmTime,
     Resume,
 )
+from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.force_recovery import force_recover
 from cerise.raft.storage.inspection import StorageReport
+from cerise.raft.storage.segments import list_segment_paths
 from cerise.runtime.context import NodeContext
 from cerise.runtime.gossip import install_latest_manifest, pull_update
-from cerise.runtime.lock import check_data_owner, lock_node_directory
+from cerise.runtime.lock import check_data_owner, claim_data_directory, lock_node_directory
 from cerise.transport import open_connection
 
 _CALL_TIMEOUT_SECONDS = 5.0
@@ -109,13 +111,16 @@ def recover_group(
     context = NodeContext(directory)
     node = context.node
     peers = [peer for peer in _list_members(context) if peer != node]
-    if discard_log and node.role is not Role.REPLICA:
-        raise InputError(f"no other group can rebuild the log of {node.name}; omit --discard-log")
+    is_replica = node.role is Role.REPLICA
+    if not is_replica:
+        _check_discard_option(directory, node.name, discard_log)
     # It imports Numba, which would delay the other `cerise node` commands.
     from cerise.reservations.state.entry_codec import decode_commit_record
     from cerise.reservations.state.line_salvage import salvage_line_changes
 
     with lock_node_directory(directory):
+        if discard_log and not is_replica:
+            claim_data_directory(directory)
         check_data_owner(directory)
         if is_confirmed:
             asyncio.run(_check_peers_are_stopped(context, peers))
@@ -125,10 +130,25 @@ def recover_group(
             directory.raft_directory,
             is_dry_run=not is_confirmed,
             discard_log=discard_log,
-            salvage_snapshot=partial(salvage_line_changes, node.region_index),
-            decode_commit_record=decode_commit_record if node.role is Role.REPLICA else None,
+            requires_log=is_replica,
+            salvage_snapshot=partial(salvage_line_changes, node.region_index)
+            if is_replica
+            else None,
+            decode_commit_record=decode_commit_record if is_replica else None,
         )
     return report, [peer.name for peer in peers]
+
+
+def _check_discard_option(directory: NodeDirectory, name: str, discard_log: bool) -> None:
+    """Raise InputError unless `discard_log` is set exactly if the aggregator has no log."""
+    has_log = bool(list_segment_paths(MemberDirectory(directory.raft_directory).log_directory))
+    if has_log and discard_log:
+        raise InputError(f"no other group can rebuild the log of {name}; omit --discard-log")
+    if not has_log and not discard_log:
+        raise InputError(
+            f"{name} holds no Raft log; pass an aggregator that does, or restore a backup; if "
+            "there is neither, start an empty round log with --discard-log"
+        )
 
 
 def _list_members(context: NodeContext) -> list[Node]:

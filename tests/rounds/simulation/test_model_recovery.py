@@ -37,13 +37,15 @@ def wait_for_publication(alliance):
     return verify_model_certificate(certificate, create_roster(alliance.manifest))
 
 
-def force_recovery(alliance):
+def force_recovery(alliance, last_index=None):
     """Continue from the log of aggregator 0, without any chunk."""
     survivor, *others = alliance.group.nodes
     for node in others:
         node.wipe_disk()
     survivor.force_recover()
-    alliance.group.checker.discard_entries_after(survivor.application.replica.log.applied_index)
+    if last_index is None:
+        last_index = survivor.application.replica.log.applied_index
+    alliance.group.checker.discard_entries_after(last_index)
     for node in alliance.group.nodes:
         shutil.rmtree(alliance.directory / node.name)
         node.start()
@@ -92,6 +94,25 @@ def test_operators_supply_the_model_that_a_forced_recovery_lost(is_log_stale, re
         assert wait_for_publication(alliance).parent_digest == lost.training_file.digest
         phases = {each.round_number: each.phase for each in alliance.get_leader_state().finished}
         assert phases[lost.round_number] == "published"
+
+
+@pytest.mark.parametrize("phase", ["collecting", "decrypting", "certifying"])
+def test_empty_log_continues_the_latest_model_without_a_second_signature(phase):
+    with simulate_alliance(0, 3, 10) as alliance:
+        check_call = alliance.checker.check_call
+        disable_history_checks(alliance)
+        alliance.checker.check_call = check_call
+        lost = wait_for_publication(alliance)
+        alliance.simulation.run_until(lambda: alliance.get_phase() == phase)
+        alliance.group.nodes[0].wipe_disk()
+
+        force_recovery(alliance, last_index=0)
+        wait_for_publication(alliance)
+
+        models = alliance.get_leader_state().models
+        first = next(each for each in models if each.round_number > lost.round_number)
+        statement = verify_model_certificate(first.certificate, create_roster(alliance.manifest))
+        assert statement.parent_digest == lost.training_file.digest
 
 
 def test_votes_restore_a_checkpoint_after_the_loss_of_every_copy():

@@ -122,6 +122,7 @@ def force_recover(
     *,
     is_dry_run: bool = False,
     discard_log: bool = False,
+    requires_log: bool = True,
     decode_commit_record: CommitRecordDecoder | None = None,
     salvage_snapshot: SnapshotSalvager | None = None,
 ) -> StorageReport:
@@ -139,7 +140,8 @@ def force_recover(
         frames for _, frames in replay_segments(replacement.log_directory)
     )
     surviving_directory = replacement if is_resumed else directory
-    check_log_exists(surviving_directory)
+    if requires_log:
+        check_log_exists(surviving_directory)
     directory.acquire()
     try:
         try:
