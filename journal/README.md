@@ -152,6 +152,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [What a round can prove about an operator or an aggregator](round-attribution.md)
 - [Training time that does not depend on the sample](sample-independent-training.md)
 - [A committee of key holders for 32 operators](key-committee.md)
+- [Quorums from the rosters instead of the key](roster-quorums.md)
 - [Operators that do not train](line-owners.md)
 - [Training after every clock was ahead](round-offset.md)
 

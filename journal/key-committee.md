@@ -26,7 +26,7 @@ The grid has 1.2 bits fewer, the body noise bound is 484 of 512, and the statist
 That is one run at the lowest priority, on 32 cores with a load average of 70. An operator's peak memory was 547 MiB.
 
 ## Limits
-- Rounds abort while five holders are down, even if 27 members run. Nothing rotates the key by itself then.
+- Rounds abort while five holders are down, even if 27 members run. The key [now rotates by itself](bugs/rounds/five-holders-stop-training.md) then.
 - Quorums of two epochs intersect only if their rosters are similar. While many operators are added at once, dishonest aggregators can keep the old members on the old key, and
   get two models for one round ([fixed since](roster-quorums.md)). No update is exposed, since each operator encrypts once in a round and each sum has ten.
 - The search for a faulty operator still leaves out four at a time, so it takes longer.

@@ -35,5 +35,5 @@ one who knows the tag seed could split the others six to six, and three operator
 - After a growth from 14, nine of those 14 must take part, or all but four once some have been removed. Any four members may still stop.
 
 ## Checks
-`tests/rounds/test_quorum.py` tests the intersection on random histories. In a one-off script, 33 seeds of the operator simulator had random faults, the activation of version 7 and, in most, a change of members
+`tests/rounds/test_quorum.py` tests the intersection on random histories. In a one-off script, 35 seeds of the operator simulator had random faults, the activation of version 7 and, in most, a change of members
 among 12 to 32 operators. Each then published with every member, and again after four had stopped.

@@ -1,7 +1,12 @@
 """Whole rounds of an alliance whose key is held by a committee."""
 
-from tests.rounds.simulation.alliance import simulate_alliance
-from tests.rounds.simulation.scenario import wait_for_model
+import shutil
+
+from cerise.learning.model.layout import ModelLayout
+from cerise.rounds.operator.checkpoints import CheckpointStore, Vote
+from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
+from tests.rounds.simulation.scenario import wait_for_model, wait_for_progress
+from tests.rounds.simulation.test_model_recovery import disable_history_checks, wait_for_publication
 
 
 def test_every_member_contributes_and_four_holders_may_stop():
@@ -15,3 +20,35 @@ def test_every_member_contributes_and_four_holders_may_stop():
         contributors = models[wait_for_model(alliance)].contributor_indexes
 
         assert set(contributors) == set(range(20)) - set(holders[:4])
+
+
+def test_key_rotates_when_five_holders_stop():
+    with simulate_alliance(0, 3, 19) as alliance:
+        wait_for_model(alliance)
+        key = alliance.get_leader_state().epochs[-1].summary
+        for index in key.holder_indexes[:5]:
+            alliance.operators[index].crash()
+
+        wait_for_model(alliance)
+
+        assert alliance.get_leader_state().finished[-1].epoch == key.epoch + 1
+
+
+def test_ten_voters_restore_a_checkpoint_that_the_others_lack():
+    with simulate_alliance(0, 3, 19) as alliance:
+        disable_history_checks(alliance)
+        expected_digest = wait_for_publication(alliance).training_file.digest
+        wait_for_publication(alliance)
+        for index, operator in enumerate(alliance.operators):
+            store = CheckpointStore(operator.directory, ModelLayout(SETTINGS.hidden_width))
+            with operator.loop.enter_loop():
+                if index < 10:
+                    store.set_vote(Vote(expected_digest, 1000))
+                else:
+                    shutil.rmtree(operator.directory / "rounds" / "checkpoints")
+
+        def find_problem():
+            is_restored = alliance.get_leader_state().find_model().digest == expected_digest
+            return None if is_restored else "the checkpoint is not published"
+
+        wait_for_progress(alliance, find_problem, 30)

@@ -24,7 +24,7 @@ class KeyService:
         replica = self._replica
         relay = self._get_relay()
         epochs = replica.state.epochs
-        if _is_latest_key_suspect(replica.state):
+        if _is_latest_key_suspect(replica.state) or _lacks_holders(replica.state):
             relay.request_rotation()
         now_seconds = replica.log.correct_time(time.time())
         reply = relay.handle_request(
@@ -88,4 +88,16 @@ def _is_latest_key_suspect(state: LogState) -> bool:
             )
             for each in reversed(state.finished)
         )
+    )
+
+
+def _lacks_holders(state: LogState) -> bool:
+    """Return whether the last round had its endorsers, but too few of the latest committee."""
+    if not state.epochs or not state.finished:
+        return False
+    key, last = state.epochs[-1].summary, state.finished[-1]
+    return (
+        bool(key.non_holder_indexes)
+        and (last.epoch, last.phase) == (key.epoch, "aborted")
+        and 0 < last.partial_decryption_count < THRESHOLD
     )

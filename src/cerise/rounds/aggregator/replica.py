@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import time
+from collections.abc import Collection
 
 from cerise.concurrency import ChangeSignal, Result
 from cerise.config.alliance import Role
@@ -51,13 +52,23 @@ class LogReplica:
             raise UnavailableError("the round log has no leader that this client can reach")
 
     def update_connections(self, connected_names: set[str]) -> None:
-        """Tell Raft that a leader needs a quorum of operators. Fewer cannot force a handover."""
-        names = frozenset(
-            node.name
-            for node in self.context.alliance.list_nodes(Role.OPERATOR)
-            if node.index in self.roster.active_indexes
-        )
-        self.raft.report_connections(names - connected_names, [Dependency(names, THRESHOLD)])
+        """Tell Raft which operators a round needs. Fewer cannot force a handover."""
+
+        def get_names(indexes: Collection[int]) -> frozenset[str]:
+            return frozenset(
+                node.name
+                for node in self.context.alliance.list_nodes(Role.OPERATOR)
+                if node.index in indexes and node.index in self.roster.active_indexes
+            )
+
+        names = get_names(self.roster.active_indexes)
+        dependencies = [Dependency(names, THRESHOLD)]
+        for epoch in self.state.epochs[-1:]:
+            dependencies += [
+                Dependency(get_names(epoch.summary.holder_indexes), THRESHOLD),
+                Dependency(get_names(epoch.summary.member_indexes), epoch.endorsement_quorum),
+            ]
+        self.raft.report_connections(names - connected_names, dependencies)
 
     async def commit_command(self, command: Command) -> None:
         """Commit `command`. Raise RefusedError, or UnavailableError if the outcome is unknown."""

@@ -26,6 +26,7 @@ from cerise.rounds.log.commands import (
     AddModelEndorsement,
     AddOpeningFailure,
 )
+from cerise.rounds.log.state import ActiveRound
 from cerise.rounds.operator.checkpoints import find_elected_digest
 from cerise.rounds.operator.checks import select_statements
 from cerise.rounds.operator.holder import VerifiedManifest, has_quorum
@@ -256,6 +257,37 @@ async def _agree_on_model(
     )
     await session.wait_for_round(
         lambda active: has_quorum(session, active.model_endorsements.values(), expected)
+    )
+
+
+async def endorse_elected_model(session: RoundSession, manifest: VerifiedManifest) -> None:
+    """Endorse the model that ten others have, for a checkpoint that this operator lacks.
+
+    The voters sign the certificate, but may be fewer than the quorum that they wait for.
+    """
+    services, members = session.services, session.cipher.public_key.members
+
+    def list_endorsed(active: ActiveRound) -> list[ModelEndorsement]:
+        statements = select_statements(
+            active.model_endorsements.values(), ModelEndorsement, services.mirror.roster, members
+        )
+        return [
+            statement
+            for statement, count in Counter(statements.values()).items()
+            if count >= THRESHOLD
+            and statement.round_number == session.round_number
+            and statement.manifest_digest == manifest.digest
+        ]
+
+    statement = list_endorsed(await session.wait_for_round(list_endorsed))[0]
+    await asyncio.to_thread(
+        services.record.record_choice,
+        "certification",
+        session.round_number,
+        statement.statement_digest,
+    )
+    await services.links.submit_command(
+        AddModelEndorsement(services.signer.sign_statement(statement))
     )
 
 

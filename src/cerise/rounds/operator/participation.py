@@ -7,7 +7,8 @@ from typing import TypeVarTuple
 import structlog
 
 from cerise.concurrency import run_all
-from cerise.errors import CeriseError
+from cerise.config.version_rules import applies_version_7_rules
+from cerise.errors import CeriseError, StorageError
 from cerise.rounds.log.state import ActiveRound
 from cerise.rounds.operator import certifier, contributor, holder
 from cerise.rounds.operator.services import RoundSession
@@ -101,7 +102,14 @@ async def _certify_and_store(
     backup = session.services.ledger_backup
     if backup is not None and session.key_share.operator_index in manifest.contributor_indexes:
         backup.confirm_round(session.round_number)
-    candidate = await certifier.compute_candidate(session, manifest, await body_sums)
+    try:
+        candidate = await certifier.compute_candidate(session, manifest, await body_sums)
+    except StorageError as error:
+        if not applies_version_7_rules(session.version):
+            raise
+        _logger.info("lacks the elected checkpoint", round=session.round_number, reason=str(error))
+        await certifier.endorse_elected_model(session, manifest)
+        return
     await run_all(
         _isolate_step(session, "certify", certifier.certify_model, manifest, candidate),
         certifier.store_model(session, candidate.model),
