@@ -24,6 +24,7 @@ A file that contradicts them needs a decision. No vocabulary is needed to see a 
 The old and the new importer each ran 736 imports: variants of seven small tables (other separators, titles, spellings and damage), as a first file and after a saved mapping,
 and nine public files. Both accepted 592. One that was accepted now asks: the header `K Wh`, which was stored as the site `K` in Wh. One with an empty site column is now accepted.
 No stored value changed. No sample had a site's name as its lone header: each such meter asks once.
+An export with a new report number or meter total in each title needs `--name` with every file.
 
 ## Left open
 

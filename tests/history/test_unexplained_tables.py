@@ -138,6 +138,35 @@ def test_ignored_column_merges_no_meters(importer, header, first, second):
     assert actual.keys() == {first, second}
 
 
+def test_only_a_mapping_file_ignores_several_ids(importer):
+    header = f"{HEADER};Zählpunkt"
+    rows = [format_rows(day, f"{ROW};AT{day:031}") for day in range(1, 6)]
+    importer.import_lines(header, *rows[0], accept_mapping=True)
+    importer.expect_error("--name-column", header, *rows[1], *rows[2], name="Hall")
+
+    mapping = ColumnMapping({"Zählpunkt": Column("ignored")})
+    importer.import_lines(header, *rows[1], *rows[2], mapping=mapping)
+
+    assert importer.import_lines(header, *rows[3], *rows[4]) == {"Verbrauch": 4}
+
+
+def test_changing_text_column_asks_once(importer):
+    header = f"{HEADER};Messart"
+    rows = [format_rows(day, f"{ROW};{('gemessen', 'ersetzt')[day % 2]}") for day in range(1, 5)]
+    importer.expect_error("--accept-mapping", header, *rows[0], *rows[1])
+
+    importer.import_lines(header, *rows[0], *rows[1], accept_mapping=True)
+
+    assert importer.import_lines(header, *rows[2], *rows[3]) == {"Verbrauch": 4}
+
+
+def test_named_time_column_applies_to_all_readings(importer):
+    header = "utc;load [kW];billed;price [EUR/MWh]"
+    rows = format_rows(1, f"{ROW};2025-07-01 00:00;9")
+
+    assert importer.import_lines(header, *rows, time_columns=("utc",)) == {"load": 4, "price": 9}
+
+
 @pytest.mark.parametrize(
     ("header", "cells"),
     [

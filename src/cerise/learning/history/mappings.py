@@ -77,6 +77,8 @@ class OptionEvidence(msgspec.Struct, omit_defaults=True):
     mark: str = ""
     date_separator: str = ""
     title_units: list[str] = []
+    # In lower case: the columns that a mapping file ignored although their values changed.
+    varying_headers: list[str] = []
     overrides: dict[str, str] = {}
 
 

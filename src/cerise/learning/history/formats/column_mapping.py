@@ -84,8 +84,7 @@ def map_columns(
     return replace(
         layout,
         unexplained_indices=find_unexplained_columns(layout, rows),
-        decided_indices=frozenset(decided),
-        own_time_indices=find_own_time_columns(layout, rows),
+        own_time_indices=find_own_time_columns(layout, rows, options),
     ), options
 
 

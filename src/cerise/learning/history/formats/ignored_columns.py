@@ -2,7 +2,7 @@
 
 import itertools
 import re
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 import numpy as np
@@ -27,6 +27,7 @@ from cerise.learning.history.formats.time_columns import (
     is_timestamp,
 )
 from cerise.learning.history.formats.time_headers import Marker, find_marker
+from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.series import Timestamps, Values
 from cerise.learning.history.units import split_header
 
@@ -109,29 +110,37 @@ class ColumnValues:
         return sorted({" ".join(value.upper().split()) for value in self.values if value})
 
 
-def collect_meters(
-    columns: Mapping[int, ColumnValues], decided_indices: Collection[int], is_accepted: bool
-) -> dict[str, list[str]]:
-    """Return the values by header. Raise InputError if an undecided column has several."""
-    values_by_header = {}
-    for index, column in columns.items():
-        values, header = column.list_meters(), column.header
-        has_identifiers = column.has_identifiers()
-        is_decided = index in decided_indices or (is_accepted and not has_identifiers)
-        if len(values) > 1 and not is_decided:
-            option = "ignore it with --mapping FILE" if has_identifiers else "--accept-mapping"
-            raise InputError(
-                f"column {header!r} changes from {values[0][:40]!r} to {values[1][:40]!r}; "
-                f"pass --name-column {header!r} if it names each row's meter, or else {option}"
-            )
+def collect_meters(columns: Iterable[ColumnValues], options: ReadOptions) -> dict[str, list[str]]:
+    """Return the values by header. Raise InputError if a column without a decision has several."""
+    catalog, values_by_header = options.catalog, {}
+    stated_headers = [*map(str.lower, options.mapping.columns)] if options.mapping else []
+    is_mapped = catalog.header_row in catalog.saved or catalog.is_accepting
+    varying_headers = catalog.get_evidence().varying_headers
+    for column in columns:
+        values, header, key = column.list_meters(), column.header, column.header.lower()
+        if len(values) > 1 and key not in varying_headers:
+            # An accepted proposal ignores a column of IDs without having seen a second ID.
+            has_identifiers = column.has_identifiers()
+            if key in stated_headers:
+                varying_headers.append(key)
+            elif has_identifiers or not is_mapped:
+                option = "ignore it with --mapping FILE" if has_identifiers else "--accept-mapping"
+                raise InputError(
+                    f"column {header!r} changes from {values[0][:40]!r} to {values[1][:40]!r}; "
+                    f"pass --name-column {header!r} if it names each row's meter, or else {option}"
+                )
         if any(column.values):
-            values_by_header[header.lower()] = values if has_identifiers or len(values) < 2 else []
+            values_by_header[key] = [] if key in varying_headers else values
     return values_by_header
 
 
-def find_own_time_columns(layout: Layout, rows: _Rows) -> dict[int, tuple[int, ...]]:
+def find_own_time_columns(
+    layout: Layout, rows: _Rows, options: ReadOptions
+) -> dict[int, tuple[int, ...]]:
     """Return the time columns of each value column that is in another table, beside the first."""
     headers, value_indices = layout.headers, {column.index for column in layout.value_columns}
+    if options.time_columns and all(headers.count(headers[i]) == 1 for i in layout.time_indices):
+        return {}
     time_indices = {*layout.time_indices} | {
         index
         for index, role in enumerate(layout.roles)
@@ -184,5 +193,5 @@ def require_same_times(
             f"line {line_numbers[rows[0]]}: column {layout.headers[value_index]!r} has its own "
             f"time {own_times[rows[0]].as_py()[:40]!r}, but the row's is "
             f"{row_times[rows[0]].as_py()[:40]!r}; save tables that are side by side as one file "
-            "each, or select the series of one with --series"
+            "each, or pass --time-column if one column has the time of all readings"
         )

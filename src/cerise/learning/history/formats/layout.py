@@ -92,9 +92,8 @@ class Layout:
     commodity_index: int | None = None
     # Columns that are ignored as text, and would lose readings if they had numbers.
     doubtful_indices: tuple[int, ...] = ()
-    # Ignored columns that may name a meter, and the columns whose role a user has decided.
+    # Ignored columns that may name a meter.
     unexplained_indices: tuple[int, ...] = ()
-    decided_indices: frozenset[int] = frozenset()
     # By value column: the time columns of its own table, if that is beside another one.
     own_time_indices: Mapping[int, tuple[int, ...]] = field(default_factory=dict)
     # The column with the end or the duration of each interval.

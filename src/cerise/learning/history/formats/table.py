@@ -97,13 +97,11 @@ def read_table(layout: Layout, batches: Iterable[Batch], options: ReadOptions) -
             for index, column_values in unexplained.items():
                 column_values.add_cells(batch.columns[index])
             _add_batch(buffer, layout, batch, indices, number_parser, key_cache, options)
-        is_accepted = options.accept_mapping or options.catalog.is_accepting
-        meters = collect_meters(unexplained, layout.decided_indices, is_accepted)
+        options.catalog.source.columns = collect_meters(unexplained.values(), options)
         check_date_order(list(timestamp_table.line_numbers), options)
         parsed, is_interval_end = _parse_times(timestamp_table.line_numbers, layout, options)
         time_indices, durations = timestamp_table.list_intervals(parsed.texts)
         has_durations = (durations != UNKNOWN_DURATION).any() and not is_interval_end
-        options.catalog.source.columns = meters
         for key, register_keys in _group_registers(buffer, options).items():
             try:
                 registers, stated = {}, []
