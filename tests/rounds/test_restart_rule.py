@@ -212,3 +212,17 @@ def test_attestations_bound_the_models_before_a_start(
     rules[0].collect_attestations(view, ROSTER)
 
     assert rules[0].find_max_model_round(ROSTER) == expected_round
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a restart needs all but four members, not a quorum"
+)
+def test_restarted_operator_rejoins_13_of_18_members(tmp_path: Path) -> None:
+    roster = dataclasses.replace(ROSTER, active_indexes=tuple(range(18)))
+
+    async def script(aggregator: ScriptedAggregator) -> bool:
+        aggregator.start_operator(VICTIM, ROUND - 1)
+        aggregator.exchange_attestations([ROUND - 1] * 13 + [ROUND + 9])
+        return aggregator.services[VICTIM].restart_rule.is_round_permitted(ROUND, roster)
+
+    assert run_script(tmp_path, script)
