@@ -30,12 +30,14 @@ from cerise.reservations.queries.protection import create_protection_check
 from cerise.reservations.queries.scheduler import Caller, Job, Reply, Result
 from cerise.reservations.records import join_rows
 from cerise.reservations.state.batch import LeaderCommand
+from cerise.reservations.state.outcome_queue import mark_unprotected_rows
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.table.layout import OUTCOME_DTYPE
 from cerise.reservations.table.scanning import ANY, Selection
 
 # A call commits commands for at most this many shifts, and is `pending` if more remain.
 _MAX_COMMAND_KEY_COUNT = 2**17
-_LISTED_SHIFT_COUNT = 10_000
+LISTED_SHIFT_COUNT = 10_000
 
 _Declaration = control.AcknowledgeSite | control.AttestStopped
 
@@ -55,7 +57,7 @@ class _Unacknowledged(msgspec.Struct):
 
 
 def describe_shifts(shifts: Records) -> tuple[control.Victim, ...]:
-    listed = shifts[list(control.Victim.__struct_fields__)][:_LISTED_SHIFT_COUNT].tolist()
+    listed = shifts[list(control.Victim.__struct_fields__)][:LISTED_SHIFT_COUNT].tolist()
     return tuple(control.Victim(*each) for each in listed)
 
 
@@ -240,7 +242,7 @@ def _create_search(
     # A repetition does not speak for later revocations, unless their curtailment came before.
     last_timestamp = record.timestamp if record else machine.get_register("timestamp")
     selection, region = select_open_shifts(machine, change.direction), machine.region
-    tested_flags, unprotected_ids = Flag.UNACKNOWLEDGED, np.empty(0, np.uint64)
+    tested_flags, outcomes = Flag.UNACKNOWLEDGED, np.empty(0, OUTCOME_DTYPE)
     if isinstance(change, control.AcknowledgeSite):
         # A preview finds the lines that the shifts hold, whose owners get an audit entry.
         source = ANY if change.preview else machine.region
@@ -248,7 +250,7 @@ def _create_search(
     else:
         tested_flags |= Flag.ATTESTED
         # A recovery would book such a shift again, beside those that have taken its capacity.
-        unprotected_ids = machine.unprotected.list_outcomes()["id_low"]
+        outcomes = machine.unprotected.list_outcomes()
         selection = selection._replace(operator_index=change.operator_index)
         if change.site_index is not None:
             site_key = change.operator_index << SITE_INDEX_BITS | change.site_index
@@ -268,13 +270,13 @@ def _create_search(
         for page in view.iterate_pages():
             rows = page.compress(page["flags"] & tested_flags.value == Flag.UNACKNOWLEDGED.value)
             is_earlier, may_be_earlier = order_revocations(rows, region, last_timestamp)
-            if len(uncovered_rows) < _LISTED_SHIFT_COUNT:
+            if len(uncovered_rows) < LISTED_SHIFT_COUNT:
                 uncovered_rows = join_rows([uncovered_rows, rows.compress(may_be_earlier)])
             rows = rows.compress(is_earlier)
             flags = page["flags"] & (tested_flags | Flag.CURTAILING).value
             unrevoked = page.compress(flags == Flag.CURTAILING.value)
             shift_count += len(rows) + len(unrevoked)
-            is_unprotected = (rows["source"] == region) & np.isin(rows["id_low"], unprotected_ids)
+            is_unprotected = (rows["source"] == region) & mark_unprotected_rows(rows, outcomes)
             rows = rows.compress(~is_unprotected)
             unrevoked_count += len(unrevoked) + int(is_unprotected.sum())
             if record is None:

@@ -4,6 +4,7 @@ import os
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from cerise.config.topology import MAX_REGION_COUNT
 from cerise.native.buffers import create_sparse_array
@@ -16,6 +17,25 @@ from cerise.reservations.transitions.protection import index_outcomes
 MIN_QUEUE_CAPACITY = 2 * OPERATIONS_PER_RECORD * MAX_ENTRY_RECORD_COUNT
 # Sites whose hashes collide only wait for each other's releases.
 _SITE_HASH_COUNT = 2**14
+
+
+def _encode_sites_and_routes(records: Records) -> NDArray[np.bytes_]:
+    keys = np.empty(len(records), [(name, OUTCOME_DTYPE[name]) for name in ("site_key", "route")])
+    keys["site_key"], keys["route"] = records["site_key"], records["route"]
+    return keys.view(f"S{keys.itemsize}")
+
+
+def mark_unprotected_rows(rows: Records, outcomes: Records) -> NDArray[np.bool_]:
+    """Return which of the region's own revoked `rows` one of `outcomes` may stand for."""
+    is_marked = np.isin(rows["id_low"], outcomes["id_low"])
+    merged = outcomes.compress(outcomes["id_high"] == 0)
+    if len(merged) > 0:
+        merged = merged.take(np.argsort(_encode_sites_and_routes(merged)))
+        merged_keys, keys = _encode_sites_and_routes(merged), _encode_sites_and_routes(rows)
+        indexes = np.searchsorted(merged_keys, keys).clip(max=len(merged) - 1)
+        is_later = rows["ended_timestamp"].astype(np.int64) > merged["previous_timestamp"][indexes]
+        is_marked |= (merged_keys[indexes] == keys) & is_later
+    return is_marked
 
 
 class QueueImage(msgspec.Struct, frozen=True, array_like=True):

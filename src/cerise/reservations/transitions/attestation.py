@@ -43,7 +43,7 @@ from cerise.reservations.transitions.effects import (
 )
 from cerise.reservations.transitions.holds import get_restoring_mask
 from cerise.reservations.transitions.merging import copy_route_and_options
-from cerise.reservations.transitions.protection import add_outcome, await_participant_receipts
+from cerise.reservations.transitions.protection import add_revocation, await_participant_receipts
 from cerise.reservations.transitions.releases import finish_hold, get_attested_flag
 
 _VERSION_SHIFT = 12
@@ -108,7 +108,7 @@ def _attest_line(state: State, shift: Record, hop: Any) -> None:
     if attested_mask == (1 << count_hops(shift.route)) - 1:
         if attested_mask != known_mask and protects_outcomes(state.registers[0].entry_version):
             # Exports show the release time, which the rerun after a recovery would change.
-            outcome_index = add_outcome(state, shift, np.int64(Status.REVOKED.value), np.int64(0))
+            outcome_index = add_revocation(state, shift)
         finish_hold(state, shift)
     send_revocation_update(state, shift, Kind.RESTORE.value)
     if outcome_index >= 0:

@@ -55,6 +55,7 @@ from cerise.reservations.transitions.effects import (
 from cerise.reservations.transitions.holds import is_derivable
 from cerise.reservations.transitions.protection import (
     add_outcome,
+    add_revocation,
     await_participant_receipts,
     confirm_outcome,
 )
@@ -238,7 +239,7 @@ def revoke_shift(state: State, shift: Record, reason: int) -> None:
     """Revoke a holding shift. Its site may still run the load, so every line stays booked."""
     outcome_index = -1
     if protects_outcomes(state.registers[0].entry_version):
-        outcome_index = add_outcome(state, shift, np.int64(Status.REVOKED.value), np.int64(0))
+        outcome_index = add_revocation(state, shift)
     shift.reason = reason
     shift.awaited_mask = 0
     set_status(state, shift, Status.REVOKED.value, REVOKING_FLAGS)

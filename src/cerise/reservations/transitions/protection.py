@@ -6,6 +6,8 @@ which the leader withholds responses. The record of a release also holds the cap
 has freed, since a recovery would book the shift again.
 
 The queue is separate from the rows, which therefore need not be in memory when a peer acknowledges.
+Revocations cannot wait for room in it. While their receivers lag, those of one site and route
+therefore share a *merged* record, whose `id_high` is 0.
 """
 
 from typing import Any
@@ -13,8 +15,9 @@ from typing import Any
 import numpy as np
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
-from cerise.protocol.codes import NO_REGION, SITE_INDEX_BITS
+from cerise.protocol.codes import NO_REGION, SITE_INDEX_BITS, Status
 from cerise.protocol.records import Records
 from cerise.reservations.capacity.ledger import add_unprotected_usage, measure_freed_capacity
 from cerise.reservations.table.index import hash_key, view_as_booking, view_as_key
@@ -37,6 +40,8 @@ from cerise.reservations.table.shifts import (
 # The index of the witness in `sequences`, after those of the route's regions.
 WITNESS_INDEX = MAX_ROUTE_LENGTH
 _PREFETCH_DISTANCE = 6
+# A receiver lags if it has not applied more than this many messages.
+MAX_UNAPPLIED_MESSAGE_COUNT = 2**14
 
 
 @compile_subroutine
@@ -94,16 +99,12 @@ def _link_outcome(queue: OutcomeQueue, index: Any) -> None:
 
 
 @compile_cold_subroutine
-def add_outcome(state: State, shift: Record, status: Any, is_release: Any) -> Any:
-    """Queue an outcome of the holding `shift`, before its row changes. Return the record's index.
-
-    Call `await_participant_receipts` after sending the outcome.
-    """
+def _fill_next_outcome(state: State, shift: Record, status: Any, is_release: Any) -> Any:
+    """Describe `shift` in the record at `end_index`, and return that index."""
     queue, header = state.queue, state.queue.header[0]
     if header.end_index == len(queue.outcomes):
         raise OverflowError("the queue of unprotected outcomes is full")
-    index, earlier_index = header.end_index + 0, find_outcome(queue, shift)
-    outcome = queue.outcomes[index]
+    outcome = queue.outcomes[header.end_index]
     clear_record(outcome)
     copy_prefix(outcome, view_as_booking(shift))
     for hop in range(MAX_ROUTE_LENGTH):
@@ -111,6 +112,18 @@ def add_outcome(state: State, shift: Record, status: Any, is_release: Any) -> An
     outcome.kind, outcome.status, outcome.witness = 0, status, NO_REGION
     outcome.is_release, outcome.is_replacement = is_release, is_replacement(shift)
     outcome.previous_timestamp = state.registers[0].timestamp
+    return header.end_index + 0
+
+
+@compile_cold_subroutine
+def add_outcome(state: State, shift: Record, status: Any, is_release: Any) -> Any:
+    """Queue an outcome of the holding `shift`, before its row changes. Return the record's index.
+
+    Call `await_participant_receipts` after sending the outcome.
+    """
+    queue, header = state.queue, state.queue.header[0]
+    index = _fill_next_outcome(state, shift, status, is_release)
+    outcome, earlier_index = queue.outcomes[index], find_outcome(queue, shift)
     if earlier_index >= 0 and not queue.outcomes[earlier_index].is_release:
         # The message of a release repeats the revocation.
         outcome.previous_timestamp = queue.outcomes[earlier_index].previous_timestamp
@@ -125,10 +138,42 @@ def add_outcome(state: State, shift: Record, status: Any, is_release: Any) -> An
 
 
 @compile_cold_subroutine
+def add_revocation(state: State, shift: Record) -> Any:
+    """Like `add_outcome`, but extend the merged record if every receiver of `shift` lags."""
+    queue, status = state.queue, np.int64(Status.REVOKED.value)
+    is_merged = applies_version_7_rules(state.registers[0].entry_version)
+    for hop in range(count_hops(shift.route)):
+        peer = state.routing.importers[shift.route[hop]]
+        unapplied_count = state.outboxes.streams[peer].next_sequence - queue.applied_sequences[peer]
+        is_merged &= unapplied_count > MAX_UNAPPLIED_MESSAGE_COUNT
+    if not is_merged:
+        return add_outcome(state, shift, status, np.int64(0))
+    index = _fill_next_outcome(state, shift, status, np.int64(0))
+    outcome = queue.outcomes[index]
+    outcome.id_high = outcome.id_low = 0
+    for hop in range(MAX_ROUTE_LENGTH):
+        outcome.id_low = mix_word(outcome.id_low, outcome.route[hop])
+    merged_index = find_outcome(queue, outcome)
+    if merged_index < 0:
+        queue.header[0].end_index += 1
+        _link_outcome(queue, index)
+        return index
+    merged = queue.outcomes[merged_index]
+    end_interval = max(get_end_interval(merged), get_end_interval(outcome))
+    merged.start_interval = min(merged.start_interval, outcome.start_interval)
+    merged.interval_count = end_interval - np.int64(merged.start_interval)
+    merged.power_kw = max(merged.power_kw, outcome.power_kw)
+    merged.is_replacement |= outcome.is_replacement
+    return merged_index
+
+
+@compile_cold_subroutine
 def await_participant_receipts(state: State, outcome: Record) -> None:
     for hop in range(count_hops(outcome.route)):
         participant = state.routing.importers[outcome.route[hop]]
-        outcome.sequences[hop] = state.outboxes.streams[participant].next_sequence
+        next_sequence = state.outboxes.streams[participant].next_sequence
+        # A merged record keeps a VOID_SEQUENCE, since its earlier revocations await the resend.
+        outcome.sequences[hop] = max(outcome.sequences[hop], next_sequence)
 
 
 @compile_cold_subroutine
