@@ -123,6 +123,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [A read that fails at a start](failed-reads.md)
 - [Further sources of time for a region](time-sources.md)
 - [Elections during a curtailment](curtailment-elections.md)
+- [A curtailment in steps](curtailment-steps.md)
 - [A degraded machine stops leading](degraded-leader.md)
 - [A fixed election timeout](fixed-election-timeout.md)
 - [Learners: moving a replica, and growing a region](learners.md)

@@ -11,7 +11,7 @@ took the newest until the excess was gone, and never looked back.
 | **Take the newest, then spare from the oldest each that fits** | Reads only as far back as it must. No revoked shift would fit, which a randomized test checks |
 
 The scan used to stop at 200,000 candidates and act on them, which cannot know what will be spared.
-It now keeps 33 bytes for every victim until it has finished. `--preview` runs the same scan.
+It then kept 33 bytes for every victim until it had finished, which [a scan in steps](curtailment-steps.md) supersedes. `--preview` runs the same scan.
 
 ## Acknowledging for a dead site
 The first idea was to send the acknowledgement to the line's owner, who has the audit trail, and let

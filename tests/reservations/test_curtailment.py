@@ -8,7 +8,6 @@ import pytest
 
 from cerise.protocol.codes import Status
 from cerise.protocol.control import SetLimit
-from cerise.reservations.leader import curtailment
 from cerise.reservations.node.line_service import serve_change
 from cerise.reservations.queries.scheduler import QueryScheduler
 from cerise.reservations.store import shift_store
@@ -36,8 +35,7 @@ def test_newer_shifts_stay_if_they_fit_once_an_older_one_is_revoked(gap_ms):
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_remaining_shifts_fit_and_no_revoked_one_would(seed, monkeypatch):
-    monkeypatch.setattr(curtailment, "_MAX_SPAN_ROW_COUNT", 5)
+def test_remaining_shifts_fit_and_no_revoked_one_would(seed):
     generator, grid = random.Random(seed), ScriptedGrid()
     _, central, south = grid.regions
     shifts = []

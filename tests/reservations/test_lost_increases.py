@@ -1,10 +1,10 @@
 """Previews match the curtailment after a forced recovery has lost an increase of a limit."""
 
 import pytest
+from msgspec.structs import replace
 
 from cerise.protocol.codes import Status
 from cerise.protocol.control import ConfirmLimits, SetLimit
-from cerise.reservations.node.line_service import _create_preview
 from tests.reservations.recovery import (
     ONLY_VERSION_5,
     confirm_direction,
@@ -14,6 +14,7 @@ from tests.reservations.recovery import (
 )
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import CENTRAL, CENTRAL_TO_SOUTH, NORTH, create_change
+from tests.reservations.test_curtailment import StubLeader
 
 pytestmark = pytest.mark.usefixtures("cluster_version")
 
@@ -41,7 +42,10 @@ def test_changes_of_an_unconfirmed_direction_revoke_only_the_previewed_shifts():
     change = create_change(
         SetLimit, limit_kw=200, curtail=True, start_interval=start, end_interval=start + 1
     )
-    previewed_ids = {each.id_low for each in _create_preview(central.machine, change)().victims}
+    leader = StubLeader(central)
+    leader.serve_change(replace(change, preview=True))
+    leader.finish_jobs()
+    previewed_ids = {each.id_low for each in leader.results[0].victims}
     assert previewed_ids
 
     central.commit(changes=[change])

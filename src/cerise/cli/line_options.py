@@ -89,10 +89,11 @@ def format_result(result: LineChangeResult, status_command: str = "cerise line s
     ]
     if (omitted_count := len(result.excess) - _MAX_PRINTED_EXCESS_COUNT) > 0:
         lines.append(f"  and {omitted_count} more intervals")
+    count = f"at least {result.shift_count}" if result.has_more_shifts else result.shift_count
     if result.shift_count > 0 and not result.preview:
-        lines.append(f"Shifts that are being revoked: {result.shift_count}")
+        lines.append(f"Shifts that are being revoked: {count}")
     if result.shifts:
-        lines += [f"Shifts that would be revoked: {result.shift_count}", format_shifts(result)]
+        lines += [f"Shifts that would be revoked: {count}", format_shifts(result)]
     return "\n".join(lines)
 
 

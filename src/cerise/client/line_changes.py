@@ -44,7 +44,9 @@ async def repeat_call(
     while result.awaits_regions and time.monotonic() < deadline_seconds:
         await asyncio.sleep(POLL_SECONDS)
         result = await send_change()
-    return replace(result, shift_count=first_result.shift_count)
+    return replace(
+        result, shift_count=first_result.shift_count, has_more_shifts=first_result.has_more_shifts
+    )
 
 
 def read_schedules(

@@ -206,6 +206,8 @@ class ChangeResult(msgspec.Struct, frozen=True):
     stored: bool | None = None
     # An offer is refused, because the intervals in `excess` cannot take its price.
     changes_price: bool = False
+    # The count of a large curtailment was cut short, so `shift_count` is a lower bound.
+    has_more_shifts: bool = False
 
 
 class ChangeRecord(msgspec.Struct, frozen=True):

@@ -164,6 +164,8 @@ class LineChangeResult(msgspec.Struct, frozen=True):
     stored: bool | None = None
     # An offer of a sink is refused, because the intervals in `excess` cannot take its price.
     changes_price: bool = False
+    # The count of a large curtailment was cut short, so `shift_count` is a lower bound.
+    has_more_shifts: bool = False
 
     @property
     def awaits_regions(self) -> bool:
@@ -265,6 +267,7 @@ def describe_result(
         cap,
         result.stored,
         result.changes_price,
+        result.has_more_shifts,
     )
 
 

@@ -147,8 +147,10 @@ def _load_query_kernels() -> None:
     runs = np.empty(0, RUN_DTYPE)
     encode_runs.compile((typeof(state), int64, int64, typeof(runs)))  # type: ignore[attr-defined]
     encode_site_ranges(state, 0, hints.site_ranges[0])
-    for mark_victims in (planning.select_victims, planning.exclude_fitting_shifts):
-        mark_victims(np.empty(0, VICTIM_DTYPE), np.empty(0, VICTIM_DTYPE), 0, np.empty(0, np.int64))
+    victims, ranks = np.empty(0, VICTIM_DTYPE), np.empty(0, np.uint64)
+    planning.remove_shifts(victims, victims, 0, np.empty(0, np.int64))
+    planning.admit_shifts(victims, victims, 0, np.empty(0, np.int64), ranks)
+    planning.mark_ranks_from_cutoff(victims, 0, ranks)
 
 
 def _load_leader_kernels() -> None:

@@ -9,7 +9,7 @@ from collections.abc import Callable
 import numpy as np
 from msgspec.structs import replace
 
-from cerise.protocol.codes import SINK_COUNTER_BASE, Kind, Reason, Status
+from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.records import (
     Records,
     copy_prefixes,
@@ -17,7 +17,7 @@ from cerise.protocol.records import (
 )
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.leader.changed_rows import create_page_reader, create_totals_search
-from cerise.reservations.leader.curtailment import create_victim_scan
+from cerise.reservations.leader.curtailment_scheduler import RESCAN_SECONDS, CurtailmentScheduler
 from cerise.reservations.leader.declarations import create_attestation_scans
 from cerise.reservations.leader.stages.commands import MAX_SCAN_KEY_COUNT
 from cerise.reservations.records import (
@@ -36,8 +36,6 @@ from cerise.reservations.store.totals import convert_totals, resolve_imports
 from cerise.reservations.table.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
 
 _KEYS_PER_COMMAND = MAX_SCAN_KEY_COUNT
-_RESCAN_SECONDS = 0.1
-_ROTATING_SINK_COUNT = 8
 
 
 def create_commands(
@@ -91,7 +89,7 @@ def _plan_commands(kind: Kind, scans: list[Callable[[], Records]]) -> list[Leade
 
 
 class BackgroundScans:
-    """Runs one scan at a time, and only when the previous one's commands are used up."""
+    """Runs one scan after a recovery at a time, whose commands alternate with curtailments."""
 
     def __init__(self, machine: StateMachine, host: ReplicaHost) -> None:
         self._machine = machine
@@ -104,32 +102,39 @@ class BackgroundScans:
         self._resend_positions: dict[int, tuple[tuple[int, int], Key | int | None]] = {}
         # The latest recovery after which this leader has repeated the recorded attestations.
         self._attested_epoch = 0
-        # Reading the load of every sink in every scan would occupy the leader.
-        self._seen_version = machine.lines.settings.version
-        self._overbooked_sinks: set[int] = set()
-        self._rotating_sinks: list[int] = []
+        self._is_attesting = False
+        self._curtailments = CurtailmentScheduler(machine, host)
+        self._is_curtailment_turn = False
         # Where the scan for shifts without a booking continues, or None once it is complete.
         self._routeless_scan_key: Key | None = MIN_KEY
 
     def get_due_seconds(self) -> float:
         """Return the time from which `take_command` must be called at each tick."""
-        is_resending = self._machine.get_register("resending_mask") != 0
-        return (
-            0.0 if self._commands or self._is_scanning or is_resending else self._next_scan_seconds
-        )
+        if self._commands or self._is_scanning or self._machine.get_register("resending_mask"):
+            return 0.0
+        return min(self._next_scan_seconds, self._curtailments.get_due_seconds())
 
     def take_command(self, now: float) -> LeaderCommand | None:
         """Return this tick's command, if there is one."""
-        if self._commands:
-            # The next curtailment scan must see the effect of this command.
-            self._next_scan_seconds = now + _RESCAN_SECONDS
-            return self._commands.popleft()
-        if not self._is_scanning and not self._start_resend() and now >= self._next_scan_seconds:
-            self._next_scan_seconds = now + _RESCAN_SECONDS
-            self._start_curtailment()
-            if not self._is_scanning:
-                self._start_routeless_scan()
-        return None
+        machine, curtailments = self._machine, self._curtailments
+        is_rebuilding = machine.get_register("rebuilding_mask") != 0
+        has_commands = bool(self._commands)
+        if not (has_commands or self._is_scanning):
+            self._is_attesting = False
+            if not self._start_resend() and now >= self._next_scan_seconds:
+                self._next_scan_seconds = now + RESCAN_SECONDS
+                if self._is_attestation_due() and not is_rebuilding:
+                    self._rerun_attestations(machine.streams.get_own_epoch())
+                if not self._is_scanning:
+                    self._start_routeless_scan()
+        if is_rebuilding or self._is_attesting or self._is_attestation_due():
+            # The attested shifts would count toward the excess.
+            curtailments.discard_scans(now)
+        else:
+            curtailments.handle_tick(now)
+        self._is_curtailment_turn = not (has_commands and self._is_curtailment_turn)
+        command = curtailments.take_command() if self._is_curtailment_turn else None
+        return command or (self._commands.popleft() if has_commands else None)
 
     def _start_scan(self, scan: Callable[[], list[LeaderCommand]]) -> None:
         def finish_scan(commands: list[LeaderCommand] | None) -> None:
@@ -139,37 +144,9 @@ class BackgroundScans:
         self._is_scanning = True
         self._host.run_job("leader", lambda: run_file_job(scan), finish_scan)
 
-    def _start_curtailment(self) -> None:
-        machine = self._machine
-        if machine.get_register("rebuilding_mask") != 0:
-            return
-        epoch = machine.streams.get_own_epoch()
-        if self._attested_epoch < epoch and machine.lines.is_replicated:
-            # Otherwise the attested shifts would count toward the excess.
-            self._rerun_attestations(epoch)
-        if self._is_scanning or self._commands:
-            return
-        scans = []
-        for direction in [*machine.lines.list_exceeded_directions(), *self._take_due_sinks()]:
-            excess_kw = machine.lines.compute_excess_kw(direction)
-            if scan := create_victim_scan(machine, direction, excess_kw):
-                scans.append(scan)
-                if direction > SINK_COUNTER_BASE:
-                    self._overbooked_sinks.add(direction)
-        if scans:
-            self._start_scan(lambda: _plan_commands(Kind.CURTAIL, scans))
-
-    def _take_due_sinks(self) -> list[int]:
-        """Return the sinks that are changed or overbooked, and a few others in rotation."""
-        settings = self._machine.lines.settings
-        counters, self._overbooked_sinks = self._overbooked_sinks, set()
-        if self._seen_version != settings.version:
-            counters |= {x for x, y in settings.sinks.items() if y.version > self._seen_version}
-            self._seen_version = settings.version
-        self._rotating_sinks = self._rotating_sinks or list(settings.sinks)
-        counters.update(self._rotating_sinks[-_ROTATING_SINK_COUNT:])
-        del self._rotating_sinks[-_ROTATING_SINK_COUNT:]
-        return sorted(counters)
+    def _is_attestation_due(self) -> bool:
+        epoch = self._machine.streams.get_own_epoch()
+        return self._attested_epoch < epoch and self._machine.lines.is_replicated
 
     def _rerun_attestations(self, epoch: int) -> None:
         def scan() -> list[LeaderCommand]:
@@ -178,6 +155,7 @@ class BackgroundScans:
             return commands
 
         if scans := create_attestation_scans(self._machine):
+            self._is_attesting = True
             self._start_scan(scan)
         else:
             self._attested_epoch = epoch

@@ -1,87 +1,311 @@
-"""Selects what a lower limit revokes: the newest shifts, but none that fits without the others."""
+"""Selects what a lower limit revokes: from the oldest shift on, each one that no longer fits.
 
-from collections.abc import Callable, Iterator
+Only the kept shifts decide whether a later one fits. So the victims can be revoked in any order,
+and a new scan finds exactly the remaining ones. journal/curtailment-steps.md has the design.
+"""
+
+from collections.abc import Callable, Generator, Iterator
 from dataclasses import replace
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from cerise.config.topology import FULL_WEIGHT
-from cerise.protocol.codes import (
-    HORIZON_INTERVAL_COUNT,
-    INTERVAL_MS,
-    NO_DIRECTION,
-    TIMESTAMP_COUNTER_BITS,
-    Flag,
-    Status,
-)
+from cerise.protocol.codes import NO_DIRECTION, TIMESTAMP_COUNTER_BITS, Flag, Status
 from cerise.protocol.records import Records, copy_prefixes, join_records
-from cerise.reservations.leader.planning import exclude_fitting_shifts, select_victims
-from cerise.reservations.records import VICTIM_DTYPE, join_rows, remove_sinks
+from cerise.reservations.leader.planning import admit_shifts, mark_ranks_from_cutoff, remove_shifts
+from cerise.reservations.records import (
+    ATTESTATION_STATUS,
+    KEY_DTYPE,
+    ROW_DTYPE,
+    VICTIM_DTYPE,
+    join_rows,
+    remove_sinks,
+)
+from cerise.reservations.state.lines import FUTURE_INTERVAL_COUNT
 from cerise.reservations.state.state_machine import StateMachine
-from cerise.reservations.store.view import StoreView
+from cerise.reservations.store.kernels.zones import find_matching_zones
+from cerise.reservations.store.sealed_file import MIN_KEY, Key, UnreadableFileError
+from cerise.reservations.store.search_index import SearchIndex
+from cerise.reservations.store.view import StoreView, select_rows, sort_current_rows
 from cerise.reservations.table.scanning import MAX_INTEGER, REFUSED_MASK, Selection
-from cerise.reservations.table.source_times import move_times_to_timestamps
+from cerise.reservations.table.source_times import mark_curtailed_shifts, move_times_to_timestamps
 
-# The scan first reads the IDs of this last span of time, and doubles it for each older one.
-_FIRST_SPAN_MS = 2000
-# A span with more candidates is divided, which bounds the rows that are sorted at once.
-_MAX_SPAN_ROW_COUNT = 200_000
+# A step ends once it has read this many rows. A page counts as at least the minimum, and one that
+# the store has cut short as at least half of a step.
+_STEP_ROW_COUNT = 2**16
+_MIN_PAGE_ROW_COUNT = 2**10
+# IDs are read in spans, from the newest. Their stored rows double from the first to the maximum.
+_FIRST_SPAN_ROW_COUNT = 2**16
+_MAX_SPAN_ROW_COUNT = 2**20
+# The victims are found in bands of the exceeded intervals, which start at these indexes.
+_BAND_START_INDEXES = (0, 1, 5, 21, 85)
+_MAX_RANK = 2**64 - 1
+_NO_VICTIMS = np.empty(0, VICTIM_DTYPE)
 
-# (id_high, id_low, site_key, source)
-_Key = tuple[int, int, int, int]
-# By direction, its weight on the curtailed interface. All are 0 for another counter.
-_Weights = NDArray[np.uint16]
+_Intervals = NDArray[np.int64]
+_Keys = NDArray[np.bytes_]
 
 
-def create_victim_scan(
-    machine: StateMachine, direction: int, excess_kw: NDArray[np.int64]
-) -> Callable[[], Records] | None:
-    """Return a background job that finds VICTIM_DTYPE records, newest first, if there is excess.
+class VictimScan:
+    """Finds the victims as of its creation, in steps that each read a few pages.
 
-    `excess_kw` starts at the current interval. The job consumes it.
+    A limit of 0 revokes every shift, so its victims come from the first step on. Any other limit
+    first needs two passes, which keep no page. `is_finished` and `read_error` are valid between
+    steps.
     """
-    first_interval = machine.lines.current_interval
-    intervals = first_interval + np.flatnonzero(excess_kw > 0)
-    if len(intervals) == 0:
-        return None
-    selection = machine.select_retained()._replace(
-        direction=direction,
-        direction_masks=machine.select_counter(direction).direction_masks,
-        start_interval=int(intervals[0]),
-        end_interval=int(intervals[-1]) + 1,
-        status_mask=~REFUSED_MASK,
-    )
-    view = machine.store.create_view(selection)
-    log_time_ms = machine.get_register("log_time_ms")
-    window_ms = 1000 * machine.configuration.admission_window_seconds
-    oldest_ms = log_time_ms - (HORIZON_INTERVAL_COUNT + 2) * INTERVAL_MS - 2 * window_ms
-    open_view = create_current_open_view(machine, selection._replace(include_settled=False), view)
-    weights = np.zeros(NO_DIRECTION + 1, np.uint16)
-    if interface := machine.configuration.list_interfaces(machine.region).get(direction):
-        weights[list(interface.directions)] = interface.weights
 
-    def find_victims() -> Records:
-        pairs, index_by_key = _read_pairs(open_view, weights)
-        groups, waiting = [], np.empty(0, VICTIM_DTYPE)
-        spans = _iterate_candidates(view, index_by_key, weights, log_time_ms, max(oldest_ms, 0))
-        for start_ms, pages in spans:
-            waiting = join_records([waiting, *pages], VICTIM_DTYPE)
-            # A shift with an unread ID arrived within the admission window, and was decided soon.
-            bound_ms = start_ms + 2 * window_ms if start_ms > max(oldest_ms, 0) else 0
-            is_newer = waiting["rank"] >= bound_ms << TIMESTAMP_COUNTER_BITS
-            candidates, waiting = waiting.compress(is_newer), waiting.compress(~is_newer)
-            candidates = candidates.take(np.argsort(candidates["rank"], kind="stable")[::-1])
-            is_victim = select_victims(candidates, pairs, first_interval, excess_kw)
-            groups.append(candidates.compress(is_victim))
-            if not np.any(excess_kw > 0):
+    def __init__(
+        self,
+        machine: StateMachine,
+        direction: int,
+        excess_kw: NDArray[np.int64],
+        *,
+        is_by_start: bool,
+    ) -> None:
+        """`excess_kw` starts at the current interval, and must have a positive value.
+
+        With `is_by_start`, the victims of earlier intervals come first. Otherwise the newest do.
+        """
+        self._store, self._first_interval = machine.store, machine.lines.current_interval
+        self._timestamp = machine.get_register("timestamp")
+        self._window_ms = 1000 * machine.configuration.admission_window_seconds
+        self._excess_kw = excess_kw.copy()
+        self._intervals = self._first_interval + np.flatnonzero(excess_kw > 0)
+        self._is_cleared = (excess_kw > 0) & (read_retained_kw(machine, direction) <= excess_kw)
+        self._band_starts = _BAND_START_INDEXES if is_by_start else (0,)
+        self._weights = np.zeros(NO_DIRECTION + 1, np.uint16)
+        if interface := machine.configuration.list_interfaces(machine.region).get(direction):
+            self._weights[list(interface.directions)] = interface.weights
+        selection = machine.select_retained()._replace(
+            direction=direction,
+            direction_masks=machine.select_counter(direction).direction_masks,
+            status_mask=~(REFUSED_MASK | 1 << ATTESTATION_STATUS),
+        )
+        self.view = self._store.create_view(_select_intervals(selection, self._intervals))
+        self._search_index, self._is_original_view = self._store.file_set.search_index, True
+        # The pairs of candidates side by side, and their sorted keys with the index of each.
+        self._pairs = _NO_VICTIMS
+        self._pair_keys, self._pair_indexes = _encode_keys(_NO_VICTIMS), np.empty(0, np.int64)
+        # A victim has at least the cutoff of one of its intervals, and is not in `_spared_keys`.
+        self._cutoff_ranks = np.where(self._is_cleared, np.uint64(0), np.uint64(_MAX_RANK))
+        self._spared_keys = _encode_keys(_NO_VICTIMS)
+        self._min_rank = 0
+        # Of the removed shifts, the least load, and each page's highest `id_high` and lowest rank.
+        self._min_added_kw = MAX_INTEGER // 2
+        self._page_bounds = [(0, self._timestamp + 1)]
+        self._pages = self._iterate_victims(self.view.live_rows)
+        self._row_budget = 0
+        self.is_finished = False
+        # Why the last step has ended early. The next one repeats the read.
+        self.read_error: UnreadableFileError | None = None
+
+    @property
+    def has_current_files(self) -> bool:
+        return self.view.catalog is self._store.file_set.rows
+
+    def create_step(self) -> Callable[[], Records]:
+        """Return a background job that finds the next VICTIM_DTYPE records, possibly none."""
+        if not self.has_current_files:
+            # A merge deletes the files of a view, which also keeps frozen tables in memory.
+            self.view = self._store.create_view(self.view.selection)
+            self._search_index, self._is_original_view = self._store.file_set.search_index, False
+        return self._run_step
+
+    def close(self) -> None:
+        """Free an unfinished scan, which its generator refers to. A running step completes."""
+        self._pages = iter(())
+
+    def _run_step(self) -> Records:
+        self._row_budget, self.read_error, pages = _STEP_ROW_COUNT, None, []
+        for page in self._pages:
+            pages.append(page)
+            if self._row_budget <= 0 or self.read_error:
                 break
-        for index in reversed(range(len(groups))):
-            is_spared = exclude_fitting_shifts(groups[index], pairs, first_interval, excess_kw)
-            groups[index] = groups[index].compress(~is_spared)
-        return join_records(groups, VICTIM_DTYPE)
+        else:
+            self.is_finished = True
+        victims = join_records(pages, VICTIM_DTYPE)
+        return victims.take(np.lexsort((victims["rank"], -self._find_bands(victims)))[::-1])
 
-    return find_victims
+    def _find_bands(self, shifts: Records) -> NDArray[np.int64]:
+        """Return the band of the first exceeded interval of each of `shifts`."""
+        indexes = np.searchsorted(self._intervals, shifts["start_interval"])
+        return np.searchsorted(self._band_starts, indexes, "right") - 1
+
+    def _iterate_victims(self, live_rows: Records) -> Iterator[Records]:
+        """Yield once for each page that is read. `live_rows` have the undecided shifts."""
+        pending_rows = live_rows.compress(
+            _mark_candidates(live_rows) & (live_rows["status"] == Status.PENDING)
+        )
+        del live_rows
+        intervals = self._intervals[~self._is_cleared[self._intervals - self._first_interval]]
+        while True:
+            try:
+                spans = _divide_ids(self.view)
+                if len(intervals) > 0:
+                    self._load_pairs()
+                break
+            except UnreadableFileError as error:
+                self.read_error = error
+                yield _NO_VICTIMS
+        # They all have the highest rank, and a table's order differs between leaders.
+        pending = self._convert_to_victims(sort_current_rows(pending_rows))
+        if len(intervals) > 0:
+            removed = select_overlapping_shifts(pending, intervals)
+            remove_shifts(removed, self._pairs, self._first_interval, self._excess_kw)
+            spans = yield from self._remove_newest(spans, intervals)
+            yield from self._admit_oldest(spans, intervals, removed)
+        for band, band_intervals in enumerate(np.split(self._intervals, self._band_starts[1:])):
+            if len(band_intervals) > 0:
+                yield self._select_victims(select_overlapping_shifts(pending, band_intervals), band)
+                for span in spans:
+                    for shifts in self._read_candidates(span, band_intervals):
+                        yield self._select_victims(shifts, band)
+
+    def _select_victims(self, shifts: Records, band: int) -> Records:
+        is_marked = mark_ranks_from_cutoff(shifts, self._first_interval, self._cutoff_ranks)
+        shifts = shifts.compress(is_marked & (self._find_bands(shifts) == band))
+        return shifts.compress(_find_keys(self._spared_keys, shifts) < 0)
+
+    def _remove_newest(
+        self, spans: list[Selection], intervals: _Intervals
+    ) -> Generator[Records, None, list[Selection]]:
+        """Subtract the newest shifts until the rest fit in `intervals`. Return their spans."""
+        for index, span in enumerate(spans):
+            yield from self._remove_span(span, intervals)
+            # A shift of any age is a victim of a limit of 0, and leaves room in other intervals.
+            is_exceeded = np.any(self._excess_kw > 0) or self._is_cleared.any()
+            if index + 1 < len(spans) and not is_exceeded:
+                self._min_rank = min(rank for _, rank in self._page_bounds)
+                late_span = self._select_late_decisions(span)
+                yield from self._remove_span(late_span, intervals)
+                return [*spans[: index + 1], late_span]
+        return spans
+
+    def _remove_span(self, span: Selection, intervals: _Intervals) -> Iterator[Records]:
+        for shifts in self._read_candidates(span, intervals):
+            if len(shifts) > 0:
+                remove_shifts(shifts, self._pairs, self._first_interval, self._excess_kw)
+                self._page_bounds.append((int(shifts["id_high"].max()), int(shifts["rank"].min())))
+                weighted_kw = int(shifts["power_kw"].min()) * int(shifts["weight"].min())
+                self._min_added_kw = min(self._min_added_kw, -(-weighted_kw // FULL_WEIGHT))
+            yield _NO_VICTIMS
+
+    def _admit_oldest(
+        self, spans: list[Selection], intervals: _Intervals, pending: Records
+    ) -> Iterator[Records]:
+        """Add the removed shifts that fit, in order, which yields the cutoffs and spared keys."""
+        self._excess_kw[self._is_cleared] = MAX_INTEGER // 2
+        max_ids, min_ranks = np.array(self._page_bounds, np.uint64).T
+        offsets = intervals - self._first_interval
+        waiting, spared_keys, retained_count = [pending], [], 0
+
+        def admit_waiting(max_rank: int) -> int:
+            shifts = join_records(waiting, VICTIM_DTYPE)
+            is_due = shifts["rank"] <= max_rank
+            waiting[:], shifts = [shifts.compress(~is_due)], shifts.compress(is_due)
+            shifts = shifts.take(np.argsort(shifts["rank"], kind="stable"))
+            first_interval, cutoff_ranks = self._first_interval, self._cutoff_ranks
+            shifts = shifts.compress(
+                admit_shifts(shifts, self._pairs, first_interval, self._excess_kw, cutoff_ranks)
+            )
+            is_marked = mark_ranks_from_cutoff(shifts, first_interval, cutoff_ranks)
+            spared_keys.append(_encode_keys(shifts.compress(is_marked)))
+            return len(waiting[0])
+
+        for shifts in (x for span in spans[::-1] for x in self._read_candidates(span, intervals)):
+            waiting.append(shifts)
+            if len(shifts) > 0 and sum(map(len, waiting)) > 2 * retained_count:
+                # Pages come in the order of IDs, which is only nearly that of ranks.
+                is_unread = max_ids >= shifts["id_high"].max()
+                unread_rank = int(min_ranks.min(where=is_unread, initial=_MAX_RANK))
+                retained_count = admit_waiting(unread_rank - 1)
+                if self._excess_kw[offsets].min() + self._min_added_kw > 0:
+                    # No unread shift can fit.
+                    cutoff_ranks = self._cutoff_ranks[offsets]
+                    self._cutoff_ranks[offsets] = cutoff_ranks.clip(max=unread_rank)
+                    break
+            yield _NO_VICTIMS
+        admit_waiting(_MAX_RANK)
+        self._spared_keys = np.sort(np.concatenate(spared_keys))
+
+    def _select_late_decisions(self, span: Selection) -> Selection:
+        """Return the span of the IDs before `span` that may have `_min_rank` or a higher one."""
+        time_ms = self._min_rank >> TIMESTAMP_COUNTER_BITS
+        return span._replace(
+            # A shift has arrived within the admission window, and was decided soon.
+            min_id_time_ms=max(time_ms - 2 * self._window_ms, 0),
+            max_id_time_ms=span.min_id_time_ms,
+            after_timestamp=(time_ms << TIMESTAMP_COUNTER_BITS) - 1,
+        )
+
+    def _read_candidates(self, span: Selection, intervals: _Intervals) -> Iterator[Records]:
+        """Yield the decided candidates that use one of `intervals`, by page in key order."""
+        selection = _select_intervals(span, intervals)
+        key: Key | None = MIN_KEY
+        while key is not None:
+            view = self.view
+            try:
+                for rows, key in replace(view, selection=selection).iterate_ranges(key):  # noqa: B020
+                    min_row_count = _STEP_ROW_COUNT // 2 if key else _MIN_PAGE_ROW_COUNT
+                    self._row_budget -= max(len(rows), min_row_count)
+                    is_candidate = self._mark_decided_candidates(rows)
+                    # A victim has a third of a row's bytes, so every copy follows the conversion.
+                    shifts = self._convert_to_victims(rows)
+                    del rows
+                    is_candidate &= mark_overlapping_shifts(shifts, intervals)
+                    yield shifts.compress(is_candidate & (shifts["rank"] >= self._min_rank))
+                    if self.view is not view:
+                        break
+            except UnreadableFileError as error:
+                self.read_error = error
+                yield _NO_VICTIMS
+
+    def _mark_decided_candidates(self, rows: Records) -> NDArray[np.bool_]:
+        """Return which `rows` were accepted, and not being revoked, at the scan's creation."""
+        if self._is_original_view:
+            return np.asarray(_mark_candidates(rows) & (rows["status"] != Status.PENDING))
+        decided, ended = rows["decided_timestamp"], rows["ended_timestamp"]
+        was_accepted = (decided > 0) & (decided <= self._timestamp)
+        is_changed = (ended > self._timestamp) | (
+            (ended == 0) & mark_curtailed_shifts(rows, MAX_INTEGER)
+        )
+        is_changed &= ~mark_curtailed_shifts(rows, self._timestamp)
+        return np.asarray(was_accepted & (_mark_candidates(rows) | is_changed))
+
+    def _load_pairs(self) -> None:
+        rows = _read_pairs(self.view, self._search_index)
+        keys, self._pairs = _encode_keys(rows), self._convert_to_victims(rows)
+        self._pair_indexes = np.argsort(keys)
+        self._pair_keys = keys[self._pair_indexes]
+        if (rows["status"] == Status.ACCEPTED).reshape(-1, 2).all(axis=1).any():
+            # An accepted replacement may add nothing to the shift that it replaces.
+            self._min_added_kw = 0
+
+    def _convert_to_victims(self, rows: Records) -> Records:
+        move_times_to_timestamps(rows)
+        victims = copy_prefixes(rows, VICTIM_DTYPE)
+        victims["source"], victims["weight"] = rows["source"], FULL_WEIGHT
+        if self._weights.any():
+            routes = rows["route"].copy()
+            remove_sinks(routes)
+            victims["weight"] = self._weights[routes].max(axis=1)
+        # Subtracting wraps the 0 of an undecided shift around to the highest value.
+        victims["rank"] = rows["decided_timestamp"] - np.uint64(1)
+        indexes = np.append(self._pair_indexes, -1)
+        victims["pair_index"] = indexes[_find_keys(self._pair_keys, victims)]
+        return victims
+
+
+def read_retained_kw(machine: StateMachine, direction: int) -> NDArray[np.int64]:
+    """Return the load that no curtailment has selected, from the current interval on."""
+    start = machine.lines.current_interval
+    cells = machine.lines.read_cells(direction, start, start + FUTURE_INTERVAL_COUNT)
+    return np.asarray(cells["booked_kw"] + cells["held_kw"] - cells["curtailing_kw"])
+
+
+def select_overlapping_shifts(shifts: Records, intervals: ArrayLike) -> Records:
+    return shifts.compress(mark_overlapping_shifts(shifts, intervals))
 
 
 def mark_overlapping_shifts(shifts: Records, intervals: ArrayLike) -> NDArray[np.bool_]:
@@ -107,68 +331,30 @@ def create_current_open_view(
     return replace(view, selection=selection, catalog=store.file_set.open_rows)
 
 
-def _list_keys(rows: Records, prefix: str = "") -> list[_Key]:
-    keys: list[_Key] = rows[[f"{prefix}id_high", f"{prefix}id_low", "site_key", "source"]].tolist()
-    return keys
+def _select_intervals(selection: Selection, intervals: _Intervals) -> Selection:
+    return selection._replace(start_interval=int(intervals[0]), end_interval=int(intervals[-1]) + 1)
 
 
-def _read_pairs(view: StoreView, weights: _Weights) -> tuple[Records, dict[_Key, int]]:
-    """Return the candidates that are paired with each other, side by side, and their indexes."""
-    pages = (rows.compress(rows["paired_id_high"] != 0) for rows in view.iterate_pages())
-    rows = join_rows([rows.compress(_mark_candidates(rows)) for rows in pages])
-    row_index_by_key = {key: index for index, key in enumerate(_list_keys(rows))}
-    order = []
-    for index, paired_key in enumerate(_list_keys(rows, "paired_")):
-        if row_index_by_key.get(paired_key, -1) > index:
-            order += [index, row_index_by_key[paired_key]]
-    rows = rows.take(order)
-    return _convert_to_victims(rows, {}, weights), {
-        key: i for i, key in enumerate(_list_keys(rows))
-    }
-
-
-def _convert_to_victims(
-    rows: Records, pair_index_by_key: dict[_Key, int], weights: _Weights
-) -> Records:
-    move_times_to_timestamps(rows)
-    victims = copy_prefixes(rows, VICTIM_DTYPE)
-    victims["source"], victims["pair_index"] = rows["source"], -1
-    victims["weight"] = FULL_WEIGHT
-    if weights.any():
-        routes = rows["route"].copy()
-        remove_sinks(routes)
-        victims["weight"] = weights[routes].max(axis=1)
-    # Subtracting wraps the 0 of an undecided shift around to the highest value.
-    victims["rank"] = rows["decided_timestamp"] - np.uint64(1)
-    if pair_index_by_key:
-        indexes = np.flatnonzero(rows["paired_id_high"])
-        keys = _list_keys(rows.take(indexes))
-        victims["pair_index"][indexes] = [pair_index_by_key.get(key, -1) for key in keys]
-    return victims
-
-
-def _iterate_candidates(
-    view: StoreView,
-    pair_index_by_key: dict[_Key, int],
-    weights: _Weights,
-    log_time_ms: int,
-    oldest_ms: int,
-) -> Iterator[tuple[int, list[Records]]]:
-    """Yield ever earlier times, each with the remaining candidates whose IDs are not older."""
-    end_ms, span_ms = MAX_INTEGER, _FIRST_SPAN_MS
-    while end_ms > oldest_ms:
-        start_ms = max(min(end_ms, log_time_ms) - span_ms, 0)
-        selection = view.selection._replace(min_id_time_ms=start_ms, max_id_time_ms=end_ms)
-        max_row_count = _MAX_SPAN_ROW_COUNT if span_ms > _FIRST_SPAN_MS else MAX_INTEGER
-        span_view = replace(view, selection=selection)
-        pages = _read_candidates(span_view, pair_index_by_key, weights, max_row_count)
-        if pages is None:
-            span_ms //= 2
-            continue
-        yield start_ms, pages
-        end_ms = start_ms
-        if 4 * sum(map(len, pages)) < _MAX_SPAN_ROW_COUNT:
-            span_ms *= 2
+def _divide_ids(view: StoreView) -> list[Selection]:
+    """Return the selection of `view` in spans of ID times, the newest first."""
+    times_ms, row_counts = [np.empty(0, np.int64)], [np.empty(0, np.int64)]
+    for index in find_matching_zones(view.catalog.records, view.selection).tolist():
+        groups = view.catalog.files[index].groups
+        groups = groups.take(find_matching_zones(groups, view.selection))
+        times_ms.append(groups["max_id_time_ms"])
+        row_counts.append(groups["record_count"])
+    all_times_ms = np.concatenate(times_ms)
+    order = np.argsort(-all_times_ms)
+    totals = np.concatenate(row_counts)[order].cumsum()
+    spans, end_ms = [], MAX_INTEGER
+    total = span_row_count = _FIRST_SPAN_ROW_COUNT
+    while (index := int(np.searchsorted(totals, total)) + 1) < len(totals):
+        if (start_ms := int(all_times_ms[order[index]]) + 1) < end_ms:
+            spans.append(view.selection._replace(min_id_time_ms=start_ms, max_id_time_ms=end_ms))
+            end_ms = start_ms
+        span_row_count = min(2 * span_row_count, _MAX_SPAN_ROW_COUNT)
+        total += span_row_count
+    return [*spans, view.selection._replace(max_id_time_ms=end_ms)]
 
 
 def _mark_candidates(rows: Records) -> NDArray[np.bool_]:
@@ -178,16 +364,47 @@ def _mark_candidates(rows: Records) -> NDArray[np.bool_]:
     return np.asarray(is_holding & (rows["flags"] & Flag.CURTAILING.value == 0))
 
 
-def _read_candidates(
-    view: StoreView, pair_index_by_key: dict[_Key, int], weights: _Weights, max_row_count: int
-) -> list[Records] | None:
-    """Return pages of VICTIM_DTYPE records, or None if there are more than `max_row_count`."""
-    pages, row_count = [], 0
-    for rows in view.iterate_pages():
-        # A victim has a third of a row's bytes, so every further copy follows the conversion.
-        victims = _convert_to_victims(rows, pair_index_by_key, weights)
-        pages.append(victims.compress(_mark_candidates(rows)))
-        row_count += len(pages[-1])
-        if row_count > max_row_count:
-            return None
-    return pages
+def _encode_keys(shifts: Records) -> _Keys:
+    """Return the key and the source of each of the contiguous `shifts` as one sortable value."""
+    keys = np.empty(len(shifts), [("key", KEY_DTYPE), ("source", "u1")])
+    keys["key"], keys["source"] = copy_prefixes(shifts, KEY_DTYPE), shifts["source"]
+    return keys.view(f"S{keys.itemsize}")
+
+
+def _find_keys(sorted_keys: _Keys, shifts: Records) -> NDArray[np.int64]:
+    """Return the index of each of `shifts` in `sorted_keys`, or -1."""
+    if len(sorted_keys) == 0:
+        return np.full(len(shifts), -1)
+    keys = _encode_keys(shifts)
+    indexes = np.searchsorted(sorted_keys, keys).clip(max=len(sorted_keys) - 1)
+    return np.where(sorted_keys[indexes] == keys, indexes, -1)
+
+
+def _create_paired_keys(rows: Records) -> Records:
+    """Return rows that have only the key of each one's paired shift."""
+    keys = np.zeros(len(rows), ROW_DTYPE)
+    keys["id_high"], keys["id_low"] = rows["paired_id_high"], rows["paired_id_low"]
+    keys["site_key"], keys["source"] = rows["site_key"], rows["source"]
+    return keys
+
+
+def _read_pairs(view: StoreView, search_index: SearchIndex) -> Records:
+    """Return the candidates that are paired with each other, side by side.
+
+    An acceptance revokes the replaced shift. So in such a pair the replacement is undecided, or
+    has just been accepted, and is in a table in either case. Only the other shift may be sealed.
+    """
+    rows = view.select_table_rows(view.selection)
+    if not rows["paired_id_high"].any():
+        return rows[:0]
+    rows = sort_current_rows(rows)
+    paired = rows.compress(_mark_candidates(rows) & (rows["paired_id_high"] != 0))
+    sealed = _create_paired_keys(paired)
+    sealed = sealed.compress(_find_keys(np.sort(_encode_keys(rows)), sealed) < 0)
+    search_index.fill_rows(sealed)
+    sealed = select_rows(sealed, view.selection)
+    paired = join_rows([paired, sealed.compress(_mark_candidates(sealed))])
+    paired = paired.take(np.argsort(_encode_keys(paired)))
+    other_indexes = _find_keys(_encode_keys(paired), _create_paired_keys(paired))
+    indexes = np.flatnonzero(other_indexes > np.arange(len(paired)))
+    return paired.take(np.column_stack([indexes, other_indexes[indexes]]).ravel())

@@ -30,42 +30,55 @@ def _get_added_kw(shift: Record, pairs: Records, interval: int) -> Any:
 
 
 @compile_kernel
-def select_victims(
-    candidates: Records, pairs: Records, first_interval: int, excess_kw: NDArray[np.int64]
-) -> NDArray[np.bool_]:
-    """Mark, in order, each candidate in an interval with excess, and update `excess_kw`.
+def remove_shifts(
+    shifts: Records, pairs: Records, first_interval: int, excess_kw: NDArray[np.int64]
+) -> None:
+    """Subtract the load of `shifts` from `excess_kw`.
 
-    `pairs` has two adjacent records for each pair of candidates, with no power while selected.
+    `pairs` has two adjacent records for each pair of candidates, with no power while removed.
     """
-    is_selected = np.zeros(len(candidates), np.bool_)
-    for index, shift in enumerate(candidates):
-        window = _get_window(shift, first_interval, len(excess_kw))
-        # With `np.any`, loading this kernel would import SciPy's BLAS.
-        for interval in window:
-            is_selected[index] |= excess_kw[interval - first_interval] > 0
-        if is_selected[index]:
-            for interval in window:
-                excess_kw[interval - first_interval] -= _get_added_kw(shift, pairs, interval)
-            if shift.pair_index >= 0:
-                pairs[shift.pair_index].power_kw = 0
-    return is_selected
+    for shift in shifts:
+        for interval in _get_window(shift, first_interval, len(excess_kw)):
+            excess_kw[interval - first_interval] -= _get_added_kw(shift, pairs, interval)
+        if shift.pair_index >= 0:
+            pairs[shift.pair_index].power_kw = 0
 
 
 @compile_kernel
-def exclude_fitting_shifts(
-    victims: Records, pairs: Records, first_interval: int, excess_kw: NDArray[np.int64]
+def admit_shifts(
+    shifts: Records,
+    pairs: Records,
+    first_interval: int,
+    excess_kw: NDArray[np.int64],
+    cutoff_ranks: NDArray[np.uint64],
 ) -> NDArray[np.bool_]:
-    """Mark, in reverse order, each victim that fits after all, and add it back to `excess_kw`."""
-    is_spared = np.ones(len(victims), np.bool_)
-    for index in range(len(victims) - 1, -1, -1):
-        shift = victims[index]
+    """Mark, in order, each removed shift that fits, and add it back to `excess_kw`.
+
+    Each interval of `cutoff_ranks` gets the lowest rank of a shift that did not fit in it.
+    """
+    is_admitted = np.ones(len(shifts), np.bool_)
+    for index, shift in enumerate(shifts):
         window = _get_window(shift, first_interval, len(excess_kw))
         for interval in window:
-            added_kw = _get_added_kw(shift, pairs, interval)
-            is_spared[index] &= excess_kw[interval - first_interval] + added_kw <= 0
-        if is_spared[index]:
+            offset = interval - first_interval
+            if excess_kw[offset] + _get_added_kw(shift, pairs, interval) > 0:
+                is_admitted[index] = False
+                cutoff_ranks[offset] = min(cutoff_ranks[offset], shift.rank)
+        if is_admitted[index]:
             for interval in window:
                 excess_kw[interval - first_interval] += _get_added_kw(shift, pairs, interval)
             if shift.pair_index >= 0:
                 pairs[shift.pair_index].power_kw = shift.power_kw
-    return is_spared
+    return is_admitted
+
+
+@compile_kernel
+def mark_ranks_from_cutoff(
+    shifts: Records, first_interval: int, cutoff_ranks: NDArray[np.uint64]
+) -> NDArray[np.bool_]:
+    """Mark each shift whose rank is at least the cutoff of one of its intervals."""
+    is_marked = np.zeros(len(shifts), np.bool_)
+    for index, shift in enumerate(shifts):
+        for interval in _get_window(shift, first_interval, len(cutoff_ranks)):
+            is_marked[index] |= shift.rank >= cutoff_ranks[interval - first_interval]
+    return is_marked

@@ -1,11 +1,10 @@
 """Serves the calls that change line directions, on the leader."""
 
-from collections.abc import Callable
+from collections.abc import Iterator
 from functools import partial
 
-import numpy as np
+import msgspec
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
@@ -14,11 +13,7 @@ from cerise.protocol.codes import (
     Reason,
 )
 from cerise.protocol.records import Records
-from cerise.reservations.leader.curtailment import (
-    create_current_open_view,
-    create_victim_scan,
-    mark_overlapping_shifts,
-)
+from cerise.reservations.leader.curtailment import create_current_open_view
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.node.line_receipts import (
     LEADER_CHANGED,
@@ -26,18 +21,15 @@ from cerise.reservations.node.line_receipts import (
     reply_after_receipts,
 )
 from cerise.reservations.node.partial_intervals import RangeChange, round_range
-from cerise.reservations.node.stopped_loads import (
-    acknowledge_for_site,
-    attest_for_site,
-    describe_shifts,
-)
+from cerise.reservations.node.stopped_loads import acknowledge_for_site, attest_for_site
+from cerise.reservations.node.victim_counts import VictimCount
 from cerise.reservations.queries.curtailed_sites import UNREADABLE_REVOCATIONS
-from cerise.reservations.queries.scheduler import Caller, Job, Reply, Result
-from cerise.reservations.records import VICTIM_DTYPE
+from cerise.reservations.queries.scheduler import Reply, Result
 from cerise.reservations.state.limit_rows import identify_change, is_cap, is_refusable
 from cerise.reservations.state.refused_limits import INVALID_EXCESS
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.validation import check_change, check_texts
+from cerise.reservations.store.sealed_file import MIN_KEY, Key
 
 # No caller's ID equals it, because it is not printable.
 _PREVIEW_CHANGE_ID = "\n"
@@ -100,8 +92,7 @@ def serve_change(
     elif not change.preview:
         _commit_change(machine, leader, change, reply)
     else:
-        caller = Caller((None, change.direction))
-        leader.queries.add_query(caller, lambda: _create_preview(machine, change), reply)
+        _preview_change(machine, leader, change, reply)
 
 
 def reply_after_commit_record(leader: RegionLeader, reply: Reply, result: Result) -> None:
@@ -130,23 +121,9 @@ def _commit_change(
             return
         # The scans read the shifts as of this entry, before the leader revokes more for it.
         excess_kw = machine.lines.compute_excess_kw(change.direction)
-        list_victims = _create_victim_listing(machine, change.direction, excess_kw, result)
-        selection = machine.select_counter(change.direction)._replace(include_settled=False)
-        attested_flag = machine.get_attested_flag(change.direction)
-        view = create_current_open_view(machine, selection) if is_repetition else None
-
-        def count_shifts() -> control.ChangeResult:
-            shift_count = len(list_victims())
-            for rows in view.iterate_pages() if view else ():
-                flags = rows["flags"] & (Flag.CURTAILING | attested_flag).value
-                is_curtailed = (flags == Flag.CURTAILING.value) & (
-                    rows["reason"] != Reason.REPLACED
-                )
-                shift_count += len(_select_in_excess(rows.compress(is_curtailed), result))
-            return replace(result, shift_count=shift_count)
-
-        caller = Caller((None, change.direction))
-        leader.queries.add_query(caller, lambda: count_shifts, reply_to_all)
+        pages = _iterate_revoked_shifts(machine, change.direction) if is_repetition else None
+        count = VictimCount(machine, change, excess_kw, result, pages)
+        count.run_queries(leader.queries, reply_to_all)
 
     is_repetition = change.change_id in machine.lines.records
     leader.commands.submit_change(change, count_victims)
@@ -169,33 +146,33 @@ def _report_fitting_change(
     leader.curtailed_sites.call_after_scan(finish_scan, include_sites=False)
 
 
-def _select_in_excess(shifts: Records, result: control.ChangeResult) -> Records:
-    """Return the `shifts` that use an interval in which the change of `result` is exceeded."""
-    intervals = [each.interval for each in result.excess]
-    return shifts.compress(mark_overlapping_shifts(shifts, intervals))
+def _iterate_revoked_shifts(
+    machine: StateMachine, direction: int
+) -> Iterator[tuple[Records, Key | None]]:
+    """Return the pages of the curtailed shifts that hold `direction` now, and each next key."""
+    selection = machine.select_counter(direction)._replace(include_settled=False)
+    tested_flags = (Flag.CURTAILING | machine.get_attested_flag(direction)).value
+
+    def select_curtailed(rows: Records) -> Records:
+        is_curtailed = rows["flags"] & tested_flags == Flag.CURTAILING.value
+        return rows.compress(is_curtailed & (rows["reason"] != Reason.REPLACED))
+
+    ranges = create_current_open_view(machine, selection).iterate_ranges(MIN_KEY)
+    return ((select_curtailed(rows), next_key) for rows, next_key in ranges)
 
 
-def _create_victim_listing(
-    machine: StateMachine,
-    direction: int,
-    excess_kw: NDArray[np.int64],
-    result: control.ChangeResult,
-) -> Callable[[], Records]:
-    """Return a job that finds what the change of `result` has yet to revoke."""
-    scan = create_victim_scan(machine, direction, excess_kw) if result.excess else None
-    return lambda: _select_in_excess(scan() if scan else np.empty(0, VICTIM_DTYPE), result)
-
-
-def _create_preview(machine: StateMachine, change: control.LineChange) -> Job:
+def _preview_change(
+    machine: StateMachine, leader: RegionLeader, change: control.LineChange, reply: Reply
+) -> None:
+    # Repetitions join a running preview, unless a setting has changed since its start.
+    key = (
+        _PREVIEW_CHANGE_ID + msgspec.json.encode([machine.lines.settings.version, change]).decode()
+    )
+    if (reply_to_all := leader.queries.share_result(key, reply)) is None:
+        return
     timestamp = machine.get_register("timestamp")
     result = machine.lines.evaluate_change(change, timestamp)
     excess_kw = machine.lines.compute_excess_kw(
         change.direction, control.ChangeRecord(change, timestamp)
     )
-    list_victims = _create_victim_listing(machine, change.direction, excess_kw, result)
-
-    def describe_victims() -> control.ChangeResult:
-        victims = list_victims()
-        return replace(result, shift_count=len(victims), victims=describe_shifts(victims))
-
-    return describe_victims
+    VictimCount(machine, change, excess_kw, result).run_queries(leader.queries, reply_to_all)

@@ -17,6 +17,7 @@ Job = Callable[[], msgspec.Struct]
 # suffice to run it. Otherwise no result would reach its caller.
 _MAX_WAIT_SECONDS = 2.0
 _MAX_WAITING_COUNT_PER_CALLER = 16
+_NOT_LEADER_MESSAGE = "this replica is not the leader; repeat the call"
 
 
 class Caller(NamedTuple):
@@ -48,6 +49,7 @@ class QueryScheduler:
         self._queues: dict[object, dict[int | None, deque[_Query]]] = defaultdict(dict)
         self._running_tenants: set[object] = set()
         self._replies_by_key: dict[str, list[Reply]] = {}
+        self._is_closed = False
 
     def share_result(self, key: str, reply: Reply) -> Reply | None:
         """Return the reply for a new query, or None if `reply` joins an unfinished one of `key`.
@@ -65,6 +67,9 @@ class QueryScheduler:
 
     def add_query(self, caller: Caller, create_job: Callable[[], Job], reply: Reply) -> None:
         """At the caller's turn, run `create_job` on the loop and its result in the background."""
+        if self._is_closed:
+            reply(UnavailableError(_NOT_LEADER_MESSAGE))
+            return
         queue = self._queues[caller.tenant].setdefault(caller.site_key, deque())
         if len(queue) >= _MAX_WAITING_COUNT_PER_CALLER:
             reply(UnavailableError(f"this caller has {len(queue)} calls waiting; retry later"))
@@ -75,11 +80,12 @@ class QueryScheduler:
         self._start_queries()
 
     def close(self) -> None:
+        self._is_closed = True
         queues, self._queues = self._queues, defaultdict(dict)
         for query in (
             x for callers in queues.values() for queue in callers.values() for x in queue
         ):
-            query.reply(UnavailableError("this replica is not the leader; repeat the call"))
+            query.reply(UnavailableError(_NOT_LEADER_MESSAGE))
 
     def _start_queries(self) -> None:
         while len(self._running_tenants) < THREAD_COUNTS["queries"]:

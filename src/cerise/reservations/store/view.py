@@ -112,7 +112,7 @@ class StoreView:
 
     def read_page(self, start_key: Key, max_count: int = 0) -> tuple[Records, Key | None]:
         """Return the next shifts from `start_key`, possibly none, and the next page's start."""
-        rows, end_key = next(self._iterate_ranges(start_key))
+        rows, end_key = next(self.iterate_ranges(start_key))
         max_count = max_count or 3 * _PAGE_ROW_COUNT
         if len(rows) > max_count:
             return rows[:max_count], get_key(rows[max_count])
@@ -143,9 +143,9 @@ class StoreView:
 
     def iterate_pages(self) -> Iterator[Records]:
         """Yield all shifts."""
-        return map(itemgetter(0), self._iterate_ranges(MIN_KEY))
+        return map(itemgetter(0), self.iterate_ranges(MIN_KEY))
 
-    def _iterate_ranges(self, start_key: Key) -> Iterator[tuple[Records, Key | None]]:
+    def iterate_ranges(self, start_key: Key) -> Iterator[tuple[Records, Key | None]]:
         """Yield the shifts of consecutive key ranges, each with the start of the next range."""
         stored = widen_selection(self.selection)
         stored = stored._replace(min_id_time_ms=max(stored.min_id_time_ms, start_key[0] >> 16))

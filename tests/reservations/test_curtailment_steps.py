@@ -1,0 +1,339 @@
+"""A curtailment works in bounded steps, takes turns, and selects what a naive model selects."""
+
+import random
+from collections import Counter
+
+import numpy as np
+import pytest
+
+from cerise.protocol.codes import Kind, Status
+from cerise.protocol.control import SetLimit
+from cerise.reservations.leader import curtailment, curtailment_scheduler
+from cerise.reservations.leader.background_scans import BackgroundScans
+from cerise.reservations.node import victim_counts
+from cerise.reservations.records import KEY_DTYPE
+from cerise.reservations.store import row_files, shift_store, view
+from cerise.reservations.store.sealed_file import SealedFile
+from cerise.reservations.table.scanning import Selection
+from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
+from tests.reservations.support import (
+    CENTRAL_TO_NORTH,
+    CENTRAL_TO_SOUTH,
+    NORTH,
+    create_change,
+    create_request,
+)
+from tests.reservations.test_curtailment import StubLeader
+
+PAGE_ROW_COUNT = 4
+
+
+@pytest.fixture(autouse=True)
+def _use_small_pages(monkeypatch):
+    for category in row_files.GROUP_ROW_COUNTS:
+        monkeypatch.setitem(row_files.GROUP_ROW_COUNTS, category, PAGE_ROW_COUNT)
+    monkeypatch.setattr(view, "_PAGE_ROW_COUNT", PAGE_ROW_COUNT)
+    monkeypatch.setattr(shift_store, "MAX_CARRIED_ROW_COUNT", 0)
+    for name, value in {
+        "_STEP_ROW_COUNT": 2 * PAGE_ROW_COUNT,
+        "_MIN_PAGE_ROW_COUNT": 1,
+        "_FIRST_SPAN_ROW_COUNT": PAGE_ROW_COUNT,
+        "_MAX_SPAN_ROW_COUNT": 4 * PAGE_ROW_COUNT,
+    }.items():
+        monkeypatch.setattr(curtailment, name, value)
+    monkeypatch.setattr(curtailment_scheduler, "_MIN_COMMAND_COUNT", 1)
+
+
+@pytest.fixture
+def read_counts(monkeypatch):
+    """The number of rows of each read from a sealed file."""
+    counts, scan_groups = [], SealedFile.scan_groups
+
+    def count_rows(*arguments):
+        rows, page_count = scan_groups(*arguments)
+        counts.append(len(rows))
+        return rows, page_count
+
+    monkeypatch.setattr(SealedFile, "scan_groups", count_rows)
+    return counts
+
+
+class TickedLeader:
+    def __init__(self, region):
+        self.region, self._seconds = region, 0.0
+        self.restart()
+
+    def restart(self):
+        self._scans = BackgroundScans(self.region.machine, self.region)
+
+    def run_tick(self):
+        """Commit the tick's command, and return the `id_low` of its shifts."""
+        self._seconds += 0.11
+        if (command := self._scans.take_command(self._seconds)) is None:
+            return []
+        self.region.commit(commands=[command])
+        return np.frombuffer(command.keys, KEY_DTYPE)["id_low"].tolist()
+
+
+def get_id(request):
+    return request["id_low"].item()
+
+
+def is_accepted(region, request):
+    pages = region.machine.store.create_view(Selection(source=NORTH)).iterate_pages()
+    rows = np.concatenate(list(pages))
+    return rows["status"][rows["id_low"] == get_id(request)].item() == Status.ACCEPTED
+
+
+def set_limit(region, limit_kw, **fields):
+    region.commit(changes=[create_change(SetLimit, limit_kw=limit_kw, curtail=True, **fields)])
+
+
+def book_shifts(grid, source, destination, count, **options):
+    requests = []
+    for start in range(0, count, 10):
+        batch_size = min(count - start, 10)
+        requests += [
+            grid.create_request(destination.index, 1, **options) for _ in range(batch_size)
+        ]
+        source.commit(requests[start:])
+        grid.exchange_messages()
+    source.take_snapshot()
+    return requests
+
+
+def select_naively(shifts, limits_kw):
+    """`shifts` are (request, the request that it replaces or None), from the oldest."""
+
+    def get_load(request):
+        start, count, power_kw = request[["start_interval", "interval_count", "power_kw"]].item()
+        return Counter(dict.fromkeys(range(start, start + count), power_kw))
+
+    total_kw, kept_ids, victim_ids = Counter(), set(), set()
+    for request, replaced in shifts:
+        added_kw = get_load(request)
+        if replaced is not None and get_id(replaced) in kept_ids:
+            added_kw -= get_load(replaced)
+        if all(total_kw[each] + kw <= limits_kw.get(each, np.inf) for each, kw in added_kw.items()):
+            total_kw += added_kw
+            kept_ids.add(get_id(request))
+        else:
+            victim_ids.add(get_id(request))
+    return victim_ids
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_victims_are_those_of_a_naive_model_across_seals_and_elections(seed):
+    generator, grid = random.Random(seed), ScriptedGrid(limit_kw=100_000)
+    north, central, south = grid.regions
+
+    def create_random_request(**options):
+        # The IDs are out of order within the admission window.
+        time_ms = grid.time_ms + generator.choice([0, 0, generator.randint(-50_000, 50_000)])
+        start, count = START_INTERVAL + generator.randint(3, 12), generator.randint(1, 4)
+        power_kw = generator.choice([1, 7, 30, 200])
+        return create_request(time_ms, south.index, power_kw, start, count, **options)
+
+    shifts, own_requests = [], []
+    for _ in range(50):
+        source, request = generator.choice([north, central]), create_random_request()
+        assert grid.decide(source, request)["status"] == Status.ACCEPTED
+        shifts.append((request, None))
+        own_requests += [request] * (source is central)
+        grid.time_ms += generator.choice([1, 1, 500, 9000])
+        if generator.random() < 0.2:
+            central.take_snapshot()
+    replacements = [
+        (create_random_request(replaces=x), x) for x in generator.sample(own_requests, 3)
+    ]
+    for request, _ in replacements:
+        central.submit(request)
+    shifts += sorted(replacements, key=lambda pair: pair[0][["id_high", "id_low"]].item())
+    choices = generator.choice([[0], [100], [700, 1000], [0, 50, 400, 900], [0, *[800] * 5]])
+    intervals = generator.sample(range(START_INTERVAL + 3, START_INTERVAL + 16), 9)
+    limits_kw = {interval: generator.choice(choices) for interval in intervals}
+    for interval, limit_kw in limits_kw.items():
+        set_limit(central, limit_kw, start_interval=interval, end_interval=interval + 1)
+    leader, selected_ids = TickedLeader(central), []
+
+    for _ in range(1000):
+        if not central.machine.lines.list_exceeded_directions():
+            break
+        selected_ids += (ids := leader.run_tick())
+        grid.time_ms += 1
+        if generator.random() < 0.1:
+            central.take_snapshot()
+        if ids and generator.random() < 0.1:
+            leader.restart()
+
+    assert sorted(selected_ids) == sorted(select_naively(shifts, limits_kw))
+
+
+def test_cancellation_during_the_scan_spares_no_newer_shift_than_it_must():
+    grid = ScriptedGrid()
+    _, central, south = grid.regions
+    shifts = book_shifts(grid, central, south, 100)
+    set_limit(central, 50)
+    leader = TickedLeader(central)
+    assert leader.run_tick() == []
+
+    for request in shifts[55:60]:
+        grid.decide(central, request, Kind.CANCEL)
+    central.take_snapshot()
+    selected_ids = {each for _ in range(100) for each in leader.run_tick()}
+
+    assert selected_ids <= set(map(get_id, shifts[50:]))
+    assert central.machine.lines.list_exceeded_directions() == []
+
+
+@pytest.mark.parametrize("limit_kw", [0, 150, 395])
+def test_no_step_reads_more_than_a_few_pages(read_counts, limit_kw):
+    grid = ScriptedGrid()
+    _, central, south = grid.regions
+    book_shifts(grid, central, south, 400)
+    set_limit(central, limit_kw)
+    leader, selected_ids, step_counts = TickedLeader(central), [], []
+
+    while central.machine.lines.list_exceeded_directions():
+        read_counts.clear()
+        selected_ids += leader.run_tick()
+        step_counts.append(sum(read_counts))
+
+    assert len(selected_ids) == 400 - limit_kw
+    assert max(step_counts) <= 6 * PAGE_ROW_COUNT
+    assert sum(step_counts) <= 4 * len(selected_ids) + 20 * PAGE_ROW_COUNT
+
+
+def test_limit_of_zero_revokes_the_earliest_shift_first():
+    grid = ScriptedGrid()
+    _, central, south = grid.regions
+    (running,) = book_shifts(grid, central, south, 1, start_interval=START_INTERVAL + 1)
+    book_shifts(grid, central, south, 200, start_interval=START_INTERVAL + 30)
+    set_limit(central, 0)
+    leader = TickedLeader(central)
+
+    while not (ids := leader.run_tick()):
+        pass
+
+    assert ids[0] == get_id(running)
+
+
+@pytest.mark.parametrize(
+    "limit_kw",
+    [
+        0,
+        pytest.param(
+            200,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="a limit above 0 reads all of its victims before it revokes the first",
+            ),
+        ),
+    ],
+)
+def test_first_revocation_follows_a_few_pages(read_counts, limit_kw):
+    grid = ScriptedGrid()
+    _, central, south = grid.regions
+    book_shifts(grid, central, south, 400)
+    set_limit(central, limit_kw)
+    leader = TickedLeader(central)
+    read_counts.clear()
+
+    while not leader.run_tick():
+        pass
+
+    assert sum(read_counts) <= 15 * PAGE_ROW_COUNT
+
+
+def test_participant_counts_an_accepted_replacement_and_its_shift_once():
+    grid = ScriptedGrid()
+    north, central, south = grid.regions
+    base = grid.book_shift(north, south, 100)
+    others = book_shifts(grid, central, south, 40)
+    replacement = grid.create_request(south.index, 100, replaces=base)
+    north.submit(replacement)
+    for region in (central, south):
+        north.send_to(region)
+        region.send_to(north)
+    # The acceptance arrives without the revocation that follows it.
+    while north.create_chunk(central, 1).messages and not is_accepted(central, replacement):
+        central.commit(chunks=[north.create_chunk(central, 1)])
+    assert is_accepted(central, base) and is_accepted(central, replacement)
+    set_limit(central, 110)
+    leader = TickedLeader(central)
+
+    selected_ids = {each for _ in range(100) for each in leader.run_tick()}
+
+    assert selected_ids == set(map(get_id, others[10:]))
+
+
+@pytest.mark.parametrize("direction", [CENTRAL_TO_NORTH, CENTRAL_TO_SOUTH])
+@pytest.mark.parametrize("limit_kw", [0, 100])
+def test_large_curtailment_delays_no_later_one(direction, limit_kw):
+    grid = ScriptedGrid()
+    north, central, south = grid.regions
+    destination = north if direction == CENTRAL_TO_NORTH else south
+    book_shifts(grid, central, south, 600, start_interval=START_INTERVAL + 30)
+    running = grid.book_shift(central, destination, 300, start_interval=START_INTERVAL + 1)
+    set_limit(central, limit_kw, start_interval=START_INTERVAL + 30)
+    leader = TickedLeader(central)
+    leader.run_tick()
+
+    set_limit(central, 0, direction=direction, end_interval=START_INTERVAL + 2)
+    for _ in range(4):
+        leader.run_tick()
+
+    assert central.get_status(running) == Status.REVOKED
+    assert central.machine.lines.list_exceeded_directions() == [CENTRAL_TO_SOUTH]
+
+
+def test_scan_does_not_read_the_unacknowledged_replaced_shifts(read_counts):
+    grid = ScriptedGrid()
+    _, central, south = grid.regions
+    for request in book_shifts(grid, central, south, 200):
+        central.submit(grid.create_request(south.index, 1, replaces=request))
+        grid.exchange_messages()
+    central.take_snapshot()
+    grid.time_ms += 1000
+    newest = grid.book_shift(central, south, 1)
+    set_limit(central, 200)
+    leader = TickedLeader(central)
+    read_counts.clear()
+
+    while not (ids := leader.run_tick()):
+        pass
+
+    assert ids == [get_id(newest)]
+    assert sum(read_counts) <= 15 * PAGE_ROW_COUNT
+
+
+@pytest.mark.parametrize("limit_kw", [0, 100])
+def test_repetitions_of_a_large_preview_share_one_limited_count(monkeypatch, limit_kw):
+    monkeypatch.setattr(victim_counts, "MAX_SHIFT_COUNT", 40)
+    monkeypatch.setattr(victim_counts, "LISTED_SHIFT_COUNT", 10)
+    grid = ScriptedGrid()
+    _, central, south = grid.regions
+    shifts, leader = book_shifts(grid, central, south, 300), StubLeader(central)
+    change = create_change(SetLimit, limit_kw=limit_kw, curtail=True, preview=True)
+
+    leader.serve_change(change)
+    leader.serve_change(change)
+    leader.finish_jobs()
+
+    first, second = leader.results
+    assert first is second and first.has_more_shifts and 40 <= first.shift_count < 60
+    assert [each.id_low for each in first.victims] == list(map(get_id, shifts[:-11:-1]))
+
+
+def test_committed_limit_is_answered_after_a_bounded_count(monkeypatch):
+    monkeypatch.setattr(victim_counts, "_MAX_STEP_COUNT", 3)
+    grid = ScriptedGrid()
+    _, central, south = grid.regions
+    book_shifts(grid, central, south, 300)
+    leader = StubLeader(central)
+
+    leader.serve_change(create_change(SetLimit, limit_kw=100, curtail=True))
+
+    assert leader.finish_jobs() == 3
+    assert [(x.status, x.has_more_shifts) for x in leader.results] == [("pending", True)]
