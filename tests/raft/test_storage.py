@@ -378,3 +378,16 @@ def test_segment_of_a_slow_disk_is_only_partly_zero_filled(tmp_path, monkeypatch
     assert len(offsets) < 10
     assert segment.header.size == segment.path.stat().st_size == size
     assert segment.path.stat().st_blocks * 512 >= size
+
+
+def test_segment_is_created_where_fallocate_is_emulated(tmp_path, monkeypatch):
+    def emulate_fallocate(descriptor, offset, size):
+        """Without fallocate(2), glibc reads each existing block before it extends the file."""
+        os.pread(descriptor, 1, offset)
+        os.ftruncate(descriptor, offset + size)
+
+    monkeypatch.setattr(os, "posix_fallocate", emulate_fallocate)
+
+    segment = segments.create_segment(tmp_path, 1, SEGMENT_BYTES, is_zero_filled=False)
+
+    assert segment.path.stat().st_size == SEGMENT_BYTES

@@ -26,6 +26,7 @@ from cerise.cli.line_options import (
     READ_ROLES,
     audit_options,
     excess_options,
+    find_reader_token,
     format_direction,
     format_result,
     format_shifts,
@@ -176,7 +177,7 @@ def _fetch_statuses(
     """Return the status of `direction`, or nothing if its region does not know it yet."""
     owned = access.topology.get_direction(direction)
     region = access.topology.regions[owned.source].name
-    token = access.find_token(TokenRole.CONTROL, *READ_ROLES, owner_index=owned.owner_index)
+    token = find_reader_token(access, owned.owner_index)
     listing = access.run_client(
         token, lambda client: client.list_lines(start, interval_count, region)
     )

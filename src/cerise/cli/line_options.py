@@ -6,9 +6,10 @@ from typing import get_args
 
 import click
 
-from cerise.cli.client_options import access_options, format_moment
+from cerise.cli.client_options import ClusterAccess, access_options, format_moment
 from cerise.cli.common import format_table
 from cerise.config.units import format_power
+from cerise.errors import AuthorizationError
 from cerise.identity.principal import TokenRole
 from cerise.protocol.changes import OnExcess
 from cerise.protocol.lines import InterfaceMember, LineChangeResult, LineStatus
@@ -111,3 +112,11 @@ def format_shifts(result: LineChangeResult) -> str:
         for each in result.shifts
     ]
     return format_table(("ID", "SITE", "FROM", "TO", "POWER", "START", "END"), rows)
+
+
+def find_reader_token(access: ClusterAccess, owner_index: int) -> str:
+    """Return a token of the line's owner, who sees more, or else any that may read the line."""
+    try:
+        return access.find_token(TokenRole.CONTROL, *READ_ROLES, owner_index=owner_index)
+    except AuthorizationError:
+        return access.find_token(TokenRole.CONTROL, *READ_ROLES)

@@ -20,7 +20,7 @@ from cerise.cli.client_options import (
     window_options,
 )
 from cerise.cli.common import format_table, print_result
-from cerise.cli.line_options import READ_ROLES, audit_options, format_result, source_option
+from cerise.cli.line_options import audit_options, find_reader_token, format_result, source_option
 from cerise.client import AsyncClient
 from cerise.client.line_changes import load_limit_file, read_schedules
 from cerise.config.topology import Topology
@@ -149,7 +149,7 @@ def show_schedule(
     for direction in select_directions(access.topology, line, source):
         names = get_direction_names(access.topology, direction)
         owner_index = access.topology.get_direction(direction).owner_index
-        token = access.find_token(TokenRole.CONTROL, *READ_ROLES, owner_index=owner_index)
+        token = find_reader_token(access, owner_index)
         try:
             schedules.append(access.run_client(token, partial(read_direction, names)))
         except UnavailableError as error:

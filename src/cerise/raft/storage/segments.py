@@ -89,7 +89,8 @@ def create_segment(
     path = log_directory / f"{sequence:016d}{SEGMENT_SUFFIX}"
     spare_paths = list_paths(log_directory, f"*{SPARE_SUFFIX}")
     spare_path = spare_paths[0] if spare_paths else path.with_suffix(SPARE_SUFFIX)
-    descriptor = os.open(spare_path, os.O_WRONLY | os.O_CREAT | os.O_DSYNC, 0o600)
+    # Where the file system lacks fallocate(2), glibc's emulation reads the file.
+    descriptor = os.open(spare_path, os.O_RDWR | os.O_CREAT | os.O_DSYNC, 0o600)
     try:
         prefer_overwrites(descriptor)
         size = round_up_to_block(size)
