@@ -26,6 +26,7 @@ Only kept shifts decide, so revoking a victim changes no other verdict. Victims 
 
 A limit of 0 has the cutoff 0, and skips the first two passes. Each step reads about 65,000 rows. It takes a new view if the files have changed, and judges that view's rows as of the
 scan's start, or a cancelled victim would count as kept load. Counters take turns at steps and at commands, and a changed limit restarts only its own scan.
+Sinks are checked 32 at a tick, all of them after an election, and at most 16 have an unfinished scan.
 
 Pairs come from the tables and from lookups. The old scan read all open shifts for them, but two candidates are paired only while a replacement is undecided or just accepted.
 
@@ -50,6 +51,7 @@ The process peaked at 232 MiB. The early stop gains nothing unless every interva
 ## Wrong guesses
 - **That undecided shifts can stay in the table's order.** They share one rank, and one of 600 seeds of the model test differed. They are now in key order, as before.
 - **That the next scan can start 100 ms after the last command was taken.** Its slices were still entering the log, and 44 of 300 keys were sent twice.
+- **That every running curtailment can be checked at once.** Sinks start faster than their commands drain, so hundreds were read in one tick. They now share the 32 checks.
 
 ## Left
 - A limit above 0 revokes nothing until the first two passes have ended.

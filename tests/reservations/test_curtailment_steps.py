@@ -2,6 +2,7 @@
 
 import random
 from collections import Counter
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -20,10 +21,12 @@ from tests.reservations.support import (
     CENTRAL_TO_NORTH,
     CENTRAL_TO_SOUTH,
     NORTH,
+    SOUTH,
     create_change,
     create_request,
 )
 from tests.reservations.test_curtailment import StubLeader
+from tests.reservations.test_sinks import send_offer
 
 PAGE_ROW_COUNT = 4
 
@@ -337,3 +340,41 @@ def test_committed_limit_is_answered_after_a_bounded_count(monkeypatch):
 
     assert leader.finish_jobs() == 3
     assert [(x.status, x.has_more_shifts) for x in leader.results] == [("pending", True)]
+
+
+def create_booked_sinks(count):
+    """Return a grid, and the names of its sinks that each have three shifts."""
+    grid, names = ScriptedGrid(), [f"hall-{index}" for index in range(count)]
+    for index, name in enumerate(names):
+        send_offer(grid, 10, name, owner_index=index % 8, price=1)
+        grid.regions[NORTH].commit([grid.create_request(SOUTH, 1, sink=name) for _ in range(3)])
+    grid.exchange_messages()
+    return grid, names
+
+
+def test_new_leader_finds_an_overbooked_sink_within_a_few_ticks():
+    grid, names = create_booked_sinks(100)
+    send_offer(grid, 0, names[0], owner_index=0, curtail=True)
+    leader = TickedLeader(grid.regions[SOUTH])
+
+    assert sum(len(leader.run_tick()) for _ in range(5)) == 3
+
+
+def test_tick_reads_the_load_of_few_of_many_curtailed_sinks(monkeypatch):
+    monkeypatch.setattr(curtailment_scheduler, "MAX_SCAN_KEY_COUNT", 1)
+    monkeypatch.setattr(curtailment_scheduler, "_SINK_COUNT_PER_TICK", 4)
+    monkeypatch.setattr(curtailment, "_STEP_ROW_COUNT", 1000)
+    grid, names = create_booked_sinks(60)
+    for index, name in enumerate(names):
+        send_offer(grid, 0, name, owner_index=index % 8, curtail=True)
+    leader, lines = TickedLeader(grid.regions[SOUTH]), grid.regions[SOUTH].machine.lines
+    compute_excess_kw = Mock(wraps=lines.compute_excess_kw)
+    monkeypatch.setattr(lines, "compute_excess_kw", compute_excess_kw)
+    selected_ids = []
+
+    for _ in range(300):
+        compute_excess_kw.reset_mock()
+        selected_ids += leader.run_tick()
+        assert compute_excess_kw.call_count <= 5
+
+    assert len(selected_ids) == 180

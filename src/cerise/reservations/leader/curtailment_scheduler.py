@@ -99,15 +99,15 @@ class CurtailmentScheduler:
     def handle_tick(self, now: float) -> None:
         if now >= self._next_check_seconds:
             self._next_check_seconds = now + RESCAN_SECONDS
-            for counter in sorted(
-                {*self._machine.lines.list_exceeded_directions(), *self._curtailments}
-            ):
+            lines = self._machine.lines
+            counters = {*lines.list_exceeded_directions(), *self._curtailments}
+            sinks = counters & lines.settings.sinks.keys()
+            for counter in sorted(counters - sinks):
                 self._check_counter(counter)
-            self._unchecked_sinks |= dict.fromkeys(self._take_due_sinks())
+            self._unchecked_sinks |= dict.fromkeys([*self._take_due_sinks(), *sorted(sinks)])
         for counter in list(islice(self._unchecked_sinks, _SINK_COUNT_PER_TICK)):
             del self._unchecked_sinks[counter]
-            if counter not in self._curtailments:
-                self._check_counter(counter)
+            self._check_counter(counter)
         if not self._is_scanning:
             self._start_step(now)
 
