@@ -23,7 +23,7 @@ The same step adopts a late optimum, whose state is some seconds old. Its runs o
 A late optimum also resumes its negotiation of shifts, with the refusals so far. Otherwise each one would request a refused shift again.
 
 Each site has one entry in a solver's queue, which a newer request takes over. Sites whose last plan took over 0.1 s share one thread, and the others another.
-Admissions of 100 jobs or minimum powers have a third. If one is late, the event loop computes it from flows alone.
+Admissions of 100 jobs or minimum powers have a third. If one is late, the event loop computes it from flows alone, and leaves out the jobs that were refused before.
 
 ## The event loop of a fleet
 

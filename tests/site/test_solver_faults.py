@@ -2,6 +2,7 @@
 
 import itertools
 import threading
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -12,6 +13,7 @@ from cerise.learning.planning import program
 from cerise.learning.sites import Outlook
 from cerise.site import run_planner
 from cerise.site.settings import Limit
+from cerise.site.solver_thread import SolverWait
 from tests.site import test_workload
 from tests.site.test_accounts import START, create_job, stopped_cluster
 from tests.site.test_bookings import convert_time
@@ -118,6 +120,21 @@ async def test_late_optimum_revises_the_setpoints(depot, solver, min_power_kw):
         await depot.wait_for_power(40, 0)
         await depot.wait_until(lambda: site.get_plan().intervals[0].home_kw == 0)
         assert not site.get_plan().missed_kwh
+
+
+@pytest.mark.parametrize(("is_late", "expected"), [(False, [True, True]), (True, [False, True])])
+@run_in_loop
+async def test_late_admission_tests_only_new_jobs_on_the_event_loop(monkeypatch, is_late, expected):
+    monkeypatch.setattr("cerise.site.workload.is_slow_to_solve", lambda _: True)
+    monkeypatch.setattr("cerise.site.workload.run_admission", AsyncMock(return_value=not is_late))
+    workload, start = HourlyWorkload(), test_workload.START
+    first, refused = (test_workload.create_job(name, 100, 100, 0, 1) for name in ("a", "b"))
+    workload.replace_jobs([first, refused], start)
+
+    async with workload.precompute_change(lambda *_: None, SolverWait(), 0):
+        workload.replace_jobs([refused, test_workload.create_job("new", 1, 1, 2, 4)], start)
+
+    assert [each.is_admitted for each in workload.state.jobs[1:]] == expected
 
 
 @pytest.mark.parametrize("seed", range(6))

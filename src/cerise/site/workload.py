@@ -94,6 +94,8 @@ class Workload:
         self._inherited_jobs = {each.job_id: each.job for each in state.jobs if each.is_admitted}
         self._has_wrong_admissions = False
         self._results: SolverResults | None = None
+        # Whether the thread of the present change has not ended in time.
+        self._is_admission_late = False
         # Whether an admission may run a mixed-integer program, which takes seconds.
         self.may_search = True
 
@@ -134,10 +136,11 @@ class Workload:
             draft._results = SolverResults()
             if await run_admission(functools.partial(change, draft, draft._state), wait, deadline):
                 self._results = draft._results
+            self._is_admission_late = self._results is None
         try:
             yield
         finally:
-            self._results = None
+            self._results, self._is_admission_late = None, False
 
     def correct_start_time(self, assumed_time: int, actual_time: int) -> None:
         """Correct the energies. The next `replace_jobs` keeps only the inherited admissions."""
@@ -168,6 +171,9 @@ class Workload:
         records = [progress for progress in state.jobs if progress.job not in closed_jobs]
         matches = match_jobs(open_jobs, records, start, self._is_finished)
         admitted_ids = {progress.job_id for progress in state.jobs if progress.is_admitted}
+        # The event loop does not test a refused job again, which can take a second.
+        skips_refused = self._is_admission_late and not self._has_wrong_admissions
+        skipped = {x.job for x in state.jobs if skips_refused and x.is_active and not x.is_admitted}
         relaxed_ids = {
             progress.job_id
             for job, progress in matches.items()
@@ -189,7 +195,7 @@ class Workload:
             if self._has_wrong_admissions and progress.is_active:
                 # A repeated test could refuse a job without slack, through rounding.
                 progress.is_admitted = self._inherited_jobs.get(progress.job_id) == job
-            if progress.is_active and not progress.is_admitted:
+            if progress.is_active and not (progress.is_admitted or job in skipped):
                 candidates.append(progress)
         candidates.sort(key=lambda progress: progress.job_id not in self._withdrawn_ids)
         candidates.sort(key=lambda progress: progress.job_id not in admitted_ids)
