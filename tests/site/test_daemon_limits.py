@@ -124,6 +124,17 @@ async def test_reading_is_dated_by_the_time_of_the_site(depot):
     assert response.status == 200
 
 
+@run_in_loop
+async def test_listing_before_the_first_plan_publishes_no_empty_setpoints(depot):
+    depot.create_files()
+    site = SiteDaemon(depot.directory, depot.clocks).site
+
+    await site.reconcile_shifts()
+    await site.start_synchronization()
+
+    assert not depot.directory.setpoints_path.exists()
+
+
 def test_native_output_stays_out_of_the_json_result(depot):
     depot.create_files()
 

@@ -79,7 +79,8 @@ class Synchronizer:
         return self._synchronization
 
     async def _synchronize_equipment(self) -> None:
-        while True:
+        # After a lost state, an empty list would end the former setpoints before the first plan.
+        while self.schedule is not None or self._state.commitments:
             await self.publish_setpoints()
             async with self.planning_lock:
                 await self.release_unused()
