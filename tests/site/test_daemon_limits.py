@@ -10,6 +10,7 @@ from urllib.parse import urlsplit
 import msgspec
 import pytest
 
+from cerise.client import Shift
 from cerise.concurrency import cancel_tasks
 from cerise.fleet import host
 from cerise.fleet.api import serve_api
@@ -133,6 +134,23 @@ async def test_listing_before_the_first_plan_publishes_no_empty_setpoints(depot)
     await site.start_synchronization()
 
     assert not depot.directory.setpoints_path.exists()
+
+
+@pytest.mark.parametrize("has_plan", [False, True])
+@run_in_loop
+async def test_revocation_waits_briefly_for_the_first_plan(depot, monkeypatch, has_plan):
+    timeout_seconds = 60 if has_plan else 0.01
+    monkeypatch.setattr("cerise.site.synchronizer._FIRST_PLAN_TIMEOUT_SECONDS", timeout_seconds)
+    depot.create_files()
+    site, calls = SiteDaemon(depot.directory, depot.clocks).site, mock.AsyncMock()
+    site._equipment._apply_setpoints = calls
+
+    revocation = asyncio.create_task(site._handle_revocation(Shift("lost", "revoked", "curtailed")))
+    if has_plan:
+        await site.revise_setpoints(site.get_revision_start())
+    await revocation
+
+    assert [bool(each.args[0]) for each in calls.call_args_list] == [has_plan]
 
 
 def test_native_output_stays_out_of_the_json_result(depot):

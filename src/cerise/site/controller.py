@@ -641,7 +641,7 @@ class Site:
             )
 
         # `replace_token` cancels this callback, which must not interrupt the equipment.
-        self._tasks.start_task(self._synchronizer.publish_setpoints())
+        self._tasks.start_task(self._synchronizer.publish_revocation())
         await self._equipment.wait_for_application(is_unused)
 
     async def _replace_shift(self, revoked: Booking) -> None:

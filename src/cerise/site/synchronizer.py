@@ -19,6 +19,8 @@ from cerise.site.workload import Workload
 
 # Equipment that has failed for this long suspends the site's shifts.
 MAX_FAILURE_SECONDS = 60
+# It covers a daemon's wait for the time, and its first plan.
+_FIRST_PLAN_TIMEOUT_SECONDS = 5.0
 
 
 class Synchronizer:
@@ -79,8 +81,7 @@ class Synchronizer:
         return self._synchronization
 
     async def _synchronize_equipment(self) -> None:
-        # After a lost state, an empty list would end the former setpoints before the first plan.
-        while self.schedule is not None or self._state.commitments:
+        while self._has_setpoints():
             await self.publish_setpoints()
             async with self.planning_lock:
                 await self.release_unused()
@@ -108,6 +109,15 @@ class Synchronizer:
         """Return once the equipment follows the present setpoints."""
         self.changes.notify_waiters()
         await self.equipment.publish_setpoints()
+
+    async def publish_revocation(self) -> None:
+        """Like `publish_setpoints`, but first wait briefly for a site's first plan."""
+        await self.changes.wait_until(self._has_setpoints, _FIRST_PLAN_TIMEOUT_SECONDS)
+        await self.publish_setpoints()
+
+    def _has_setpoints(self) -> bool:
+        """After a lost state, an empty list would end the former process's setpoints."""
+        return self.schedule is not None or bool(self._state.commitments)
 
     async def attempt_publication(self) -> None:
         """Publish the setpoints, and wait until the equipment follows them or is failing."""
