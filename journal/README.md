@@ -40,6 +40,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Losing regions in the simulator](region-loss-simulation.md)
 - [Settling the overlap of a shift and its replacement](replacement-overlap.md)
 - [An independent check of region losses](region-loss-check.md)
+- [Final answers across a recovery](final-answers.md)
 - [Copies of the streams for a peer's followers](follower-copies.md)
 - [One table of shift transitions](shift-transitions.md)
 - [A spare connection for the first lost packet](spare-connection.md)

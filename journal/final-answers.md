@@ -36,7 +36,7 @@ A rebuilding peer sends no echo, because exports rely on echoes. With two region
 So the time is now always in the frame, and only `has_echo` is withheld.
 
 ## Cost
-- A recovery, a promotion and a standby's handback serve new IDs 1 s later.
+- A recovery or a promotion serves new IDs 1 s later.
 - A region that reaches no other answers `rejected` where it answered `refused` or `not_found`. With two regions, that is both of them in every partition.
 - A new leader's first refusals take a round trip to its nearest peer, and up to 40 ms more.
 - A site whose clock is behind gets `expired` for that long after a recovery.
@@ -49,3 +49,9 @@ So the time is now always in the frame, and only `has_echo` is withheld.
 ## Checks
 The region-loss simulator's checker now compares the answers of all groups, replaced ones too, and excuses no second decision after a recovery. Replaced groups run for 1.8 s,
 so that both groups get the same IDs. `test_scenario_fails_without_a_rule` removes the lease and the floor in turn.
+
+| Scenario | Seeds | Violations | Events |
+| --- | --- | --- | --- |
+| `region-loss` | 160 | 0 | 369 recoveries, 62 beside a replaced group that kept running, 63 IDs that the new group answered with `expired` after another group had answered, 31 resumptions, 4 rollbacks beside a loss |
+| `region-loss-counters`, `region-loss-schedules` | 60 each | 0 | 254 recoveries |
+| `reservations`, `flexible` | 300, 80 | 0 | |

@@ -7,4 +7,4 @@ Case `recovery_undoes_revocation`, found by an independent tester (a model).
 - **Fix.** Version 7 has that rule again: acknowledging an accepted shift from before a recovery revokes and releases it, with `region_recovered`.
 - **Not built.** Withholding a revocation until a peer stores it would keep loads running over a lowered limit in every partition.
 - **Cost.** The shift is settled until the acknowledgement, and a lookup before it reads `accepted`. A site that acknowledges by mistake [ends its own shift](acknowledgement-revokes-shift-after-recovery.md).
-- **Test.** `lose_revocation` in `tests/reservations/simulation/region_loss/scripts.py`, and the random scenario beside it.
+- **Test.** `lose_revocation` in `tests/reservations/simulation/region_loss/scripts.py`. In 160 seeds of the random scenario, no site acknowledged a lost revocation.

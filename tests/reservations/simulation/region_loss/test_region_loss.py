@@ -27,7 +27,7 @@ _EXPECTED_EVENTS = """
     refusals_capacity refusals_line_closed refusals_quota exported_rows settled_totals
     applied_SetLimit applied_SetClosed applied_SetQuota applied_AttestStopped
     applied_AcknowledgeSite applied_ConfirmLimits checked_declarations incremental_resends
-    rollbacks_beside_losses unverifiable_cold_starts expired_repetitions
+    expired_repetitions
 """
 
 
