@@ -95,6 +95,7 @@ def fast_retries(monkeypatch):
 async def test_credit_never_exceeds_the_meter(stopped_cluster, tmp_path, seed):
     metered = MeteredSite(stopped_cluster, DEPOT, tmp_path, seed)
     metered.jobs = [create_job(40, 60, 0, 7200, name) for name in ("van", "bus")]
+    earlier_kwh = collections.Counter()
     for _ in range(25):
         await metered.run_random_step()
 
@@ -102,7 +103,10 @@ async def test_credit_never_exceeds_the_meter(stopped_cluster, tmp_path, seed):
         accounts.settle_energy(now)
         for each in metered.harness.site._state.jobs:
             credit_kwh = each.delivered_kwh - accounts.compute_pending_kwh(now)[each.job_id]
-            assert credit_kwh <= metered.job_kwh[each.job.name] + 1e-6
+            # Too little credit in one step must not hide too much in another.
+            uncredited_kwh = metered.job_kwh[each.job.name] - credit_kwh
+            assert uncredited_kwh >= earlier_kwh[each.job.name] - 1e-6
+            earlier_kwh[each.job.name] = uncredited_kwh
     await metered.harness.site.close()
 
     assert metered.job_kwh.total() > 0
