@@ -139,6 +139,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Direct or hybrid ciphertexts](crypto-layouts.md)
 - [Speed of the cryptography](crypto-speed.md)
 - [Differential privacy: what gets noise, and for how long](differential-privacy.md)
+- [A bound on the decryption of a single gradient](gradient-quorum.md)
 - [Key generation over an untrusted relay](key-generation.md)
 - [One privacy budget for each meter](meter-names.md)
 - [Model distribution](model-distribution.md)

@@ -99,7 +99,7 @@ Rounds that learn without a fault, of 10,000 simulated ones:
 
 Their sites' rounds are still charged. The pinball loss on unseen real meters after one day, over the rule's (`benchmarks/policy_schedule.py --days 1`, with `OPERATOR_COUNT` changed for 10):
 
-| Operators of 643 sites | 0.5.0, seeds 0 and 1 | Now |
+| Operators of 643 sites | 0.5.0, seeds 0 to 2 | Now |
 | --- | --- | --- |
-| 14 | 0.7039, 0.6877 | 0.7036, 0.6877 |
-| 10 | 0.7081, 0.6959 | 0.7100, 0.6957 |
+| 14 | 0.7039, 0.6877, 0.7121 | 0.7036, 0.6877, 0.7120 |
+| 10 | 0.7081, 0.6959, 0.7164 | 0.7100, 0.6957, 0.7165 |
