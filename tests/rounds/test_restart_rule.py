@@ -218,6 +218,7 @@ def test_attestations_bound_the_models_before_a_start(
     strict=True, raises=AssertionError, reason="a restart needs all but four members, not a quorum"
 )
 def test_restarted_operator_rejoins_13_of_18_members(tmp_path: Path) -> None:
+    """Case `known_restart_waits_for_absent_members`."""
     roster = dataclasses.replace(ROSTER, active_indexes=tuple(range(18)))
 
     async def script(aggregator: ScriptedAggregator) -> bool:
