@@ -418,3 +418,20 @@ def test_directory_of_no_such_owner_is_refused(administrator, group, command, fi
     with pytest.raises(InputError, match="operator's node directory"):
         arguments = [command, "--cluster", str(path), *options]
         CliRunner().invoke(group.command, arguments, catch_exceptions=False)
+
+
+def test_nmi_may_have_a_space_before_its_checksum():
+    assert parse_privacy_id("VKTS876510 8") == "VKTS876510"
+    with pytest.raises(InputError, match="wrong check digit"):
+        parse_privacy_id("VKTS876510 7")
+
+
+@pytest.mark.parametrize(
+    "ids", [("VKTS 876 510 8", "VKTS8765108"), ("CHARGER1002", "Charger 1002")]
+)
+def test_name_that_spells_a_registered_nmi_gets_no_second_budget(administrator, ids):
+    administrator.import_meters({"first": 0, "second": 1})
+    administrator.run("confirm", "first", "--id", ids[0])
+
+    with pytest.raises(InputError, match="may be a known meter"):
+        administrator.run("confirm", "second", "--id", ids[1])

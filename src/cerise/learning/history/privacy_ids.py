@@ -67,7 +67,9 @@ def _parse_metering_point_id(text: str) -> str | None:
             body, check_digit = match.groups()
             is_valid = scheme.compute_check(body) == int(check_digit)
             # "Charger 1002" has the form of an NMI once it is compact and in upper case.
-            if is_bare_nmi(text) and text != compact and not (is_valid and text == compact.lower()):
+            spellings = [compact, f"{body} {check_digit}"]
+            spellings += [each.lower() for each in spellings if is_valid]
+            if is_bare_nmi(text) and text not in spellings:
                 return None
             if not is_valid:
                 raise InputError(

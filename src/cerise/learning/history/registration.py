@@ -5,7 +5,11 @@ from collections.abc import Collection, Mapping, Sequence
 
 from cerise.errors import InputError
 from cerise.learning.history.duplicates import Copy
-from cerise.learning.history.privacy_ids import find_metering_point_id, is_metering_point_id
+from cerise.learning.history.privacy_ids import (
+    find_metering_point_id,
+    is_bare_nmi,
+    is_metering_point_id,
+)
 from cerise.learning.history.registry import FirstRounds, Registry
 from cerise.learning.history.series import Series, SeriesKind
 from cerise.learning.history.store import HistoryStore, Transaction
@@ -162,6 +166,8 @@ def _are_certainly_new(
 
 
 def _normalize_id(privacy_id: str) -> str:
+    if is_bare_nmi(privacy_id):
+        privacy_id = find_metering_point_id(f"NMI:{privacy_id}") or privacy_id
     return " ".join(re.findall(r"[^\W_]+", privacy_id.casefold()))
 
 
