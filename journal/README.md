@@ -51,6 +51,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [One definition of an exceeded limit](excess-definition.md)
 - [Further counters: interfaces and sinks](further-counters.md)
 - [The price that a buyer has read](sink-prices.md)
+- [Pages that depend only on the reader's shifts](scan-pages.md)
 
 ## The request path's speed
 
@@ -107,6 +108,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Repeats at the gateway](gateway-repeats.md)
 - [A gateway proves its key](key-proofs.md)
 - [Bookable power by route](bookable-power.md)
+- [Which program acknowledges a revocation](request-log.md)
 
 ## Replication
 
@@ -179,6 +181,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [No setpoint waits for the optimizer](site-optimizer.md)
 - [Setpoints that equipment can follow](equipment-constraints.md)
 - [Fleets](fleets.md)
+- [Table sources: a series remembers what its files said about their meter](table-sources.md)
 
 ## Operations and checks
 

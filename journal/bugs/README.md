@@ -1,7 +1,7 @@
 # Bugs
 
 One note for each bug: its cause, the fix, what failed and its tests, as they were then. Names such as KR22 are from the testers' lists, which are not in this repository.
-[Known issues](../../docs/known-issues.md) has the bugs that are open today.
+[Known issues](../../README.md#known-issues) has the bugs that are open today.
 
 ## Deciding shifts
 
@@ -21,6 +21,7 @@ A rule was checked once, when a request arrived, although its inputs could chang
 - [Barely used site shares hid an exhausted one from the hints](shifts/small-shifts-hide-site-share.md)
 - [A starved load generator made correct servers fail the checks](shifts/starved-generator-false-violations.md)
 - [An uncertain replacement stayed open for 60 s](shifts/uncertain-replacement-stays-open.md)
+- [Refusals disclosed a sink that was offered to others](shifts/private-sink-discloses-offer.md)
 
 ## Limits, curtailment and attestations
 
@@ -55,6 +56,34 @@ Most said `applied`, or gave a count, from what one region or one call had seen.
 - [An acknowledgement counted shifts that it did not free](limits/transit-acknowledgement.md)
 - [An attestation on a transit line was `applied` without a revoked shift](limits/transit-attestation-omits-revoked-shift.md)
 - [An unconfirmed line revoked other shifts than its previews listed](limits/unconfirmed-curtailment-differs-from-preview.md)
+- [An appended table was read with the first one's columns](limits/appended-table-misread.md)
+- [An applied limit read `pending` beside a later cap](limits/applied-limit-reads-pending.md)
+- [An archive skipped the revision check](limits/archive-skips-revision-check.md)
+- [A cap refused a smaller replacement](limits/cap-refuses-smaller-replacement.md)
+- [A cap on an interface tolerated only the highest limit](limits/cap-revokes-weighted-load.md)
+- [A confirmation stayed `pending` under a cap](limits/confirmation-reads-pending-under-cap.md)
+- [2,000 acknowledgements blocked further ones for nine days](limits/full-trail-blocks-acknowledgements.md)
+- [A large curtailment delayed every other one in its region](limits/large-curtailment-delays-other-lines.md)
+- [A large curtailment exhausted the leader's memory](limits/large-curtailment-exhausts-memory.md)
+- [The preview of a large curtailment never answered](limits/large-preview-never-answers.md)
+- [`line show` and `line schedule` demanded a competitor's token](limits/line-show-needs-owners-token.md)
+- [Mixed decimal marks multiplied a limit by 1,000](limits/mixed-decimal-marks.md)
+- [A change that had aged out was applied again](limits/old-change-id-is-applied-again.md)
+- [An outdated revision applied after 55 other loads](limits/outdated-revision-overwrites-limits.md)
+- [A recovery turned a refused limit into an applied one](limits/recovery-applies-refused-limit.md)
+- [A refused limit was applied when another token repeated it](limits/refused-limit-applied-with-other-token.md)
+- [A refused limit applied after 10,000 other refusals](limits/refused-limit-is-forgotten.md)
+- [Two rows from 02:00 to 03:00 refused a table of limits](limits/repeated-hour-rows-refused.md)
+- [A schedule was applied again after 1,100 later loads](limits/repeated-schedule-is-applied-again.md)
+- [Unacknowledged replacements kept a curtailment from revoking anything](limits/replaced-shifts-block-curtailment.md)
+- [A series for one line or area limited the whole border](limits/series-of-one-line-limits-border.md)
+- [Attesting a line that region 0 did not know freed that region's import interface](limits/unknown-line-attestation-frees-interface.md)
+- [Curtailing a line to a silent region deposed its owner's leaders](limits/unprotected-revocations-depose-leaders.md)
+- [A document of offered capacity was said to have no capacities](limits/unsupported-document-error.md)
+- [A ZIP archive with Deflate64 ended in a traceback](limits/unsupported-zip-method.md)
+- [Withdrawing a misspelled sink said `applied`](limits/withdrawal-creates-sink.md)
+- [A withdrawn curtailment kept revoking under a cap](limits/withdrawn-curtailment-keeps-revoking.md)
+- [A withdrawn document set its limits](limits/withdrawn-document-raises-limit.md)
 
 ## Exports and event feeds
 
@@ -78,6 +107,10 @@ A transit region served a period whose terminations it had not received, or a cu
 - [A transit line exported a revoked shift as accepted](exports/transit-exports-revoked-shift-as-accepted.md)
 - [A transit line's summary billed a cancelled shift](exports/transit-summary-bills-cancelled-shift.md)
 - [A shift that only read `unknown` was billed, and exports waited](exports/unknown-shift-billed-early.md)
+- [An export never finished over a link of 20 Mbit/s](exports/export-fails-on-slow-link.md)
+- [A caller could fill another operator's queue of queries](exports/filter-selects-foreign-queue.md)
+- [A listing's cursor was the key of another operator's shift](exports/listing-cursor-names-foreign-shifts.md)
+- [A sink's owner read the terms of a competitor's job](exports/sink-owner-reads-job-terms.md)
 
 ## Recovering a region
 
@@ -124,6 +157,16 @@ Nearly all have one cause: the lost log alone had an answer, a limit or a time, 
 - [A forced recovery ended a shift whose replacement was refused](recovery/uncommitted-replacement-ends-shift.md)
 - [A forced recovery billed a shift from an uncommitted vote](recovery/uncommitted-vote-billed-early.md)
 - [Every region of a route loses the same shift](recovery/whole-route-loses-shift.md) (superseded)
+- [A grown region was recovered as a group of three](recovery/grown-region-recovers-as-three.md)
+- [After overlapping losses a shift cost 50 times its listed price](recovery/overlapping-losses-reprice-shift.md)
+- [After retention was raised, a recovery from a backup lost settlement totals](recovery/raised-retention-loses-totals.md)
+- [After retention was raised, a recovered region refused an ID that it had settled](recovery/raised-retention-refuses-accepted-shift.md)
+- [A recovery turned a final refusal into an acceptance](recovery/recovery-accepts-refused-shift.md)
+- [A recovery drops the line and interval of a revocation](recovery/recovery-changes-revocation-cause.md)
+- [A recovery turned a revoked shift back into an accepted one](recovery/recovery-undoes-revocation.md)
+- [A replaced group refused an ID that its successor had accepted](recovery/replaced-group-refuses-accepted-shift.md)
+- [A rollback beside a lost region overloaded a line](recovery/rollback-beside-loss-overloads-line.md)
+- [A transit line's event feed silently lacked a revocation](recovery/transit-feed-misses-revocation.md)
 
 ## Clocks
 
@@ -155,6 +198,9 @@ One damaged page or failed read cost a whole file or replica, or a disk read ran
 - [A read error stopped every replay that needed the page](storage/read-error-stops-replay.md)
 - [A short retention turned merging off](storage/short-retention-stops-merging.md)
 - [A follower's download stopped the leader's merges](storage/snapshot-download-stops-merging.md)
+- [An I/O error read as an empty directory](storage/io-error-reads-as-absence.md)
+- [On a file system without fallocate(2), load made replicas exit](storage/log-without-fallocate-stops-replicas.md)
+- [The repair of a corrupt page dropped `timeout` refusals](storage/page-repair-drops-timeout-refusals.md)
 
 ## Replication and failover
 
@@ -203,6 +249,9 @@ One connection or site could use an unbounded share of the loop, the memory or t
 - [Pipelined shift requests missed the deadline](gateways/pipelined-requests-miss-deadline.md)
 - [A partial list of revocations looked complete](gateways/revocation-list-incomplete.md)
 - [Two slow readers blocked a gateway's model downloads](gateways/slow-readers-block-model-downloads.md)
+- [A gateway sent STREAM frames above 1 MiB](gateways/fleet-stream-frame-exceeds-limit.md)
+- [An HTTP batch said `accepted` after the shift's revocation was acknowledged](gateways/http-batch-accepts-acknowledged-shift.md)
+- [WATCH missed a cancellation whose response went to a lookup](gateways/watch-misses-change-after-lookup.md)
 
 ## The Python client
 
@@ -246,6 +295,10 @@ A subscription or an acknowledgement belonged to a task, event loop or process t
 - [A worker's `close()` skipped the acknowledgement of its replacement](client/worker-close-skips-acknowledgement.md)
 - [An ended worker's shift outside the home region was revoked unnoticed](client/worker-region-has-no-subscriber.md)
 - [A worker's second replacement was refused](client/worker-second-replacement-refused.md)
+- [A lookup returned `accepted` after the revocation was acknowledged](client/lookup-outlasts-revocation.md)
+- [A second program of a site freed a running shift](client/second-program-frees-running-shift.md)
+- [`line acknowledge` missed a line that its manifest lacked](client/stale-manifest-hides-revocation.md)
+- [The first load after a parallel line was added limited one line](client/stale-manifest-limits-wrong-counter.md)
 
 ## The site daemon
 
@@ -315,6 +368,36 @@ The plan, the bookings and the equipment followed different clocks or different 
 - [An interval whose apply_command failed stays booked (a limit)](sites/unapplied-interval-stays-booked.md)
 - [A bad jobs.toml prevented a restart](sites/unparsable-jobs-file-prevents-restart.md)
 - [A site under 8 days old used a degraded model unchecked](sites/young-site-uses-degraded-model.md)
+- [Accepted jobs later blocked every withdrawal](sites/accepted-jobs-freeze-job-list.md)
+- [Load kept moving to a region that `sinks` excluded](sites/changed-sinks-keep-old-shifts.md)
+- [A decision hid a job that still ran](sites/decision-hides-running-job.md)
+- [128 event streams made a fleet's API reset every other request](sites/event-streams-exhaust-fleet-api.md)
+- [A failing confirmation discharged a battery again in each interval](sites/failing-confirmation-drains-battery.md)
+- [A failing site never released a revoked shift that no setpoint had used](sites/failing-site-holds-revoked-shift.md)
+- [The fleet check could not find a late decision](sites/fleet-check-excuses-missing-setpoints.md)
+- [A fleet of depots decided after the interval had started](sites/fleet-of-depots-decides-late.md)
+- [Changed settings stopped a fleet's sites for a minute](sites/fleet-settings-apply-late.md)
+- [An hourly site booked a whole hour for a job of 10 minutes](sites/hourly-site-pays-for-idle-shift.md)
+- [A job of 999,999,999,999 kWh crashed a depot at every start](sites/huge-job-crashes-depot.md)
+- [Hanging commands stalled a fleet's healthy sites](sites/hung-equipment-stalls-fleet.md)
+- [An import limit crashed a battery's daemon at every start](sites/import-limit-crashes-battery-site.md)
+- [A stop during `apply_command` credited the old setpoints](sites/kill-during-apply-credits-old-setpoints.md)
+- [A batch for 10,000 sites returned `unknown` on a healthy cluster](sites/large-fleet-batch-returns-unknown.md)
+- [A limit hid that a job had no spare time](sites/limit-hides-missing-spare-time.md)
+- [A site that had lost its state published an empty list of setpoints](sites/lost-state-publishes-no-setpoints.md)
+- [One minimum power made an admission quadratic](sites/minimum-power-makes-admission-quadratic.md)
+- [New prices delayed the decisions of slow sites](sites/price-change-delays-slow-sites.md)
+- [A repeated admission held another site's revocation](sites/repeated-admission-blocks-fleet.md)
+- [A wrong clock and a second restart credited energy that never ran](sites/second-restart-keeps-wrong-credit.md)
+- [A plan of up to 5 s left a job admitted that no longer fitted](sites/short-delay-keeps-admission.md)
+- [1,000 short jobs silently dropped an admitted job](sites/short-jobs-drop-admitted-job.md)
+- [`site run --once` exited with 0 although `apply_command` never ran](sites/single-run-hides-failed-equipment.md)
+- [A site booked 20 hours ahead](sites/site-books-a-day-ahead.md)
+- [A site with an old disk used a lower model version](sites/slow-clocks-confirm-lower-version.md)
+- [A slow machine clock made the site refuse current readings](sites/slow-machine-clock-refuses-readings.md)
+- [HiGHS could corrupt `--format json`](sites/solver-output-corrupts-json.md)
+- [With 1,000 vehicles, a limit and the next decision were late](sites/thousand-jobs-delay-limit-and-decision.md)
+- [Without training, one wrong clock stopped an admitted job](sites/wrong-clock-at-start-drops-job.md)
 
 ## Importing history
 
@@ -359,6 +442,20 @@ The importer inferred a column's meaning from its header or its values, and each
 - [A temporary NEM12 channel made gaps of other days](import/temporary-channel-drops-other-days.md)
 - [Refuse dates that may start with a two-digit year](import/two-digit-year-guessed.md)
 - [A column that started with an unknown marker was dropped](import/unknown-marker-drops-column.md)
+- [A repeated title with a date like 01.06.2026 refused an export](import/dotted-date-in-title.md)
+- [An empty `Zähler` column refused an export](import/empty-meter-column.md)
+- [A feed-in export was stored as a load](import/feed-in-export-is-load.md)
+- [The proposal added up two registers of zeros, and ignored the readings](import/idle-registers-hide-consumption.md)
+- [Two meters became one series](import/ignored-column-merges-meters.md)
+- [A corrected unit did not reach the saved mapping](import/overridden-option-stays-saved.md)
+- [One zone's price was refused under another spelling of its header](import/price-header-spellings.md)
+- [The next file recreated a renamed series](import/rename-leaves-saved-mapping.md)
+- [A saved decimal mark stored a later export 1,000 times too large](import/saved-decimal-multiplies-readings.md)
+- [A saved mapping appended another meter's feed-in to a load](import/saved-mapping-ignores-title.md)
+- [A second table's readings got the first one's times](import/second-table-gets-first-times.md)
+- [A title before each day's block refused an export](import/title-before-each-day.md)
+- [Rows with one separator fewer refused an export](import/uneven-rows-refuse-export.md)
+- [`Verbrauch (in kWh)` had no unit](import/unit-after-in.md)
 
 ## Privacy budgets and trainers
 
@@ -406,6 +503,9 @@ Most compared readings to decide whether two names were one meter, which both mi
 - [A partly regular load that 0.3.0 had imported could be copied](privacy/upgraded-store-misses-partly-regular-copy.md)
 - [A regular load that 0.3.0 had imported could be copied](privacy/upgraded-store-misses-regular-copy.md)
 - [Zero readings gave a renumbered meter a second budget](privacy/zero-readings-grant-second-budget.md) (superseded)
+- [`policy budget` reported epsilon 0 from the authority's directory](privacy/authority-directory-reports-no-budget.md)
+- [A saved mapping registered a second meter under the first one's privacy ID](privacy/saved-privacy-id-registers-other-meter.md)
+- [A site named `Charger 1002` was registered as an NMI](privacy/site-name-is-taken-for-nmi.md)
 
 ## Training rounds
 
@@ -447,6 +547,16 @@ Nodes judged a round by different manifests or cluster versions, around an activ
 - [Before activation, a restart did not resume training after a forced recovery](rounds/unactivated-recovery-strands-model.md)
 - [An upgrade exposed the last operator of 0.3.0](rounds/upgrade-exposes-last-operator.md)
 - [With exactly 10 holders, a wrong public-key share stopped training for an epoch](rounds/wrong-key-share-with-ten-holders.md)
+- [An aggregator's backup had no complete model](rounds/aggregator-backup-lacks-models.md)
+- [The noise of empty operators passed for five gradients](rounds/empty-operators-fill-gradient-quorum.md)
+- [Five stopped committee holders stopped training](rounds/five-holders-stop-training.md)
+- [Meters with gaps filled the gradient quorum](rounds/gappy-meters-expose-gradient.md)
+- [A leader that could not reach five holders kept leading](rounds/leader-without-quorum-keeps-leading.md)
+- [Training never resumed after the loss of all aggregators' disks](rounds/lost-round-log-stops-training.md)
+- [A rolling restart stopped the daily learning for days](rounds/restart-stops-daily-learning.md)
+- [Ten restore votes aborted every round of 16 operators](rounds/restore-needs-more-than-ten.md)
+- [The quorum formed again after the other operators' sites had stopped](rounds/stale-activity-exposes-gradient.md)
+- [Dishonest aggregators got two certified models for one round](rounds/two-models-for-one-round.md)
 
 ## Tokens, keys and the manifest
 
@@ -476,6 +586,7 @@ A node or command trusted its own stored copy before it had heard from the other
 - [A revocation that reached no node reported success](identity/unpublished-revocation-reports-success.md)
 - [A node that a revocation has not reached accepts the token](identity/unreached-node-accepts-revoked-token.md) (superseded)
 - [A node started with a corrupt manifest](identity/unverified-manifest.md)
+- [`token inspect` accepted a fleet's token for a revoked site](identity/inspect-accepts-revoked-fleet-site.md)
 
 ## Backups, membership and upgrades
 
@@ -500,6 +611,14 @@ A command listed files or nodes by a fixed rule that a later feature outdated, o
 - [An expired certificate hid the other actions in /status](operations/status-action-overwritten.md)
 - [The rolling upgrade test failed for four hours in every 36](operations/upgrade-test-time-of-day.md)
 - [The fault checker excused more than the faults explain](operations/weakened-checks.md)
+- [An archive on `/dev/stdin` was not an archive file](operations/archive-from-pipe.md)
+- [An archive whose last write failed was recorded as a backup](operations/archive-truncated-on-full-disk.md)
+- [An operator's backup omitted its model certificates](operations/backup-omits-certificates.md)
+- [A corrupt history was backed up and verified](operations/backup-verifies-corrupt-history.md)
+- [A post-quantum key in a key file prevented a restore](operations/post-quantum-key-blocks-restore.md)
+- [A restore that was killed and repeated succeeded without `signing.key`](operations/repeated-restore-drops-files.md)
+- [A replaced and restored operator listed none of its tokens](operations/replaced-operator-loses-token-list.md)
+- [A node that was restarted for its new address stayed on the old one](operations/restarted-node-keeps-old-address.md)
 
 ## The dashboard
 
