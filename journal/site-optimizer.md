@@ -43,3 +43,5 @@ The flow now skips nodes that can no longer reach free capacity, and refuses a j
 - While the optimizer is late, a new job runs as early as it can, and no new shift is requested.
 - The flows still run on the event loop when they must. They take up to 1.5 s for 1,000 jobs ([measured earlier](job-admission.md)).
 - `--once` and the library wait up to 60 s for each plan, since nothing revises it for them.
+- The copy and the thread raise the processor time of a decision for one job from 1.5 to 2.0 ms to 3.2 to 4.0 ms (1,000 decisions through the library, three alternating runs on a loaded machine).
+- With 25 overbooked depots of 1,000 vehicles on one core, no decision was late, but the event loop lagged by up to 5.8 s (one run). A revocation waits that long.
