@@ -19,7 +19,7 @@ from cerise.identity.tokens import issue_token
 from cerise.runtime.context import NodeContext
 from cerise.runtime.lock import claim_data_directory
 from tests.cluster.shifts import TWO_REGIONS
-from tests.support.clusters import create_cluster, format_topology
+from tests.support.clusters import create_cluster, format_topology, run_cerise
 
 
 @pytest.fixture
@@ -205,3 +205,22 @@ def test_restore_into_a_replacement_adds_the_issued_tokens(operator, tmp_path):
 
     assert sorted(each.site_index for each in load_tokens(operator.path)) == [1, 2]
     verify_backup(tmp_path / "backup")
+
+
+def test_corrupt_token_list_does_not_prevent_a_restore(operator, tmp_path):
+    (operator.data_directory / "kept").touch()
+    (operator.path / "tokens.sqlite3").write_bytes(b"corrupt" * 1000)
+    # Release 0.5.0 did not check the databases that it copied.
+    with mock.patch("cerise.cluster.backup._copy_live_file", copy_unchecked_file):
+        create_backup(operator, tmp_path / "backup")
+    shutil.rmtree(operator.data_directory)
+
+    result = run_cerise("node", "restore", tmp_path / "backup", operator.path)
+
+    assert "`cerise token list` will lack" in result.stderr
+    assert (operator.data_directory / "kept").exists()
+
+
+def copy_unchecked_file(source, target):
+    target.parent.mkdir(parents=True, exist_ok=True)
+    shutil.copy(source, target)

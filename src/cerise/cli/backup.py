@@ -124,7 +124,7 @@ def restore_node(backup: Path, directory: Path, identity: Path | None) -> None:
         filter(is_directory, (node_directory.data_directory, directory, *directory.parents))
     )
     with _open_backup(backup, identity, parent) as path:
-        index = restore_backup(path, node_directory)
+        index = restore_backup(path, node_directory, lambda text: click.echo(text, err=True))
     _print_backup(index, "Verified and restored")
 
 

@@ -6,6 +6,7 @@ import hashlib
 import os
 import sqlite3
 import time
+import warnings
 from collections.abc import Callable
 from contextlib import closing, suppress
 from pathlib import Path
@@ -133,7 +134,11 @@ def verify_backup(path: Path) -> BackupIndex:
     return index
 
 
-def restore_backup(backup_path: Path, directory: NodeDirectory) -> BackupIndex:
+def restore_backup(
+    backup_path: Path,
+    directory: NodeDirectory,
+    report_warning: Callable[[str], None] = warnings.warn,
+) -> BackupIndex:
     """Verify a backup, then recreate a node directory, or the data and tokens of an existing one.
 
     Existing data is never overwritten.
@@ -150,7 +155,11 @@ def restore_backup(backup_path: Path, directory: NodeDirectory) -> BackupIndex:
             f"{directory.path} is {settings.name} in {settings.cluster_id}; use that node's backup"
         )
     with lock_node_directory(directory):
-        restore_tokens(backup_path, directory.path)
+        try:
+            restore_tokens(backup_path, directory.path)
+        except StorageError as error:
+            cause = error.__context__ or error
+            report_warning(f"`cerise token list` will lack the backup's tokens: {cause}")
         if list_contents(directory.data_directory) == [directory.data_owner_path]:
             directory.data_owner_path.unlink()
         _restore_subdirectory(backup_path, index, "data/", directory.data_directory)
