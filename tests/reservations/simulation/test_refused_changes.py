@@ -6,10 +6,13 @@ from msgspec.structs import replace
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol.changes import LimitChange
 from cerise.protocol.codes import SINK_COUNTER_BASE, Kind
-from cerise.protocol.control import OfferSink, SetLimit
+from cerise.protocol.control import Excess, OfferSink, SetLimit, SetSchedule
 from cerise.protocol.sink_names import compute_counter
+from cerise.reservations.leader.commands import CommandQueue
 from cerise.reservations.state import validation
+from cerise.reservations.state.refused_limits import INVALID_EXCESS
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
+from tests.reservations.simulation.test_cold_start import restart_regions
 from tests.reservations.simulation.test_dependent_answers import copy_first_disk
 from tests.reservations.simulation.test_line_changes import (
     call_leader,
@@ -104,3 +107,128 @@ def test_withdrawals_of_unknown_sinks_create_none_and_share_one_table():
     settings = grid.get_machine(CENTRAL).lines.settings
     assert settings.sinks == {}
     assert [key[1] for key, _ in settings.trail.tombstones.list_tables()] == [SINK_COUNTER_BASE]
+
+
+def activate_version_7(grid):
+    grid.alliance = replace(grid.alliance, active_version=7, revision=grid.alliance.revision + 1)
+    for group in grid.groups:
+        for node in group.nodes:
+            node.application.update_alliance(grid.alliance)
+
+
+@pytest.mark.parametrize("trigger", ["actor", "reason", "actor in version 6", "recovery"])
+def test_refusals_from_before_version_7_stay_refusals(trigger):
+    grid, shift = create_booked_grid(active_version=6)
+    backup = copy_first_disk(grid, CENTRAL)
+    # They need more than one entry.
+    changes = [create_change(SetLimit, limit_kw=200_000 + index) for index in range(70)]
+    assert {call_leader(grid, change).status for change in changes} == {"refused"}
+    invalid = create_change(SetLimit, limit_kw=-1)
+    assert isinstance(call_leader(grid, invalid), InputError)
+    grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_for(1)
+    assert call_leader(grid, create_change(SetLimit, limit_kw=5)).status == "applied"
+
+    if trigger != "actor in version 6":
+        activate_version_7(grid)
+        grid.simulation.run_for(2)
+    if trigger == "recovery":
+        group = grid.groups[CENTRAL]
+        assert not any(x.application.machine.lines.refused_limits for x in group.nodes)
+        grid.force_recovery(*backup)
+        grid.simulation.run_for(5)
+    fields = {} if trigger == "recovery" else {trigger.split()[0]: "other"}
+
+    assert {call_leader(grid, replace(x, **fields)).status for x in changes} == {"refused"}
+    assert "was invalid" in str(call_leader(grid, replace(invalid, actor="other")))
+    assert get_line_status(grid).intervals[2].limit_kw == 5
+
+
+def test_old_refusal_is_not_repeated_until_other_regions_store_it(monkeypatch):
+    grid, _ = create_booked_grid(active_version=6)
+    change = create_change(SetLimit, limit_kw=200_000)
+    refusal = call_leader(grid, change)
+
+    with monkeypatch.context() as context:
+        context.setattr(CommandQueue, "submit_old_refusals", lambda *_: None)
+        activate_version_7(grid)
+        grid.simulation.run_for(1)
+        assert isinstance(call_leader(grid, change), UnavailableError)
+    grid.simulation.run_for(1)
+
+    assert call_leader(grid, change) == refusal
+
+
+@pytest.mark.parametrize("excess", [INVALID_EXCESS, Excess(START_INTERVAL, 9)])
+def test_old_refusal_of_another_token_does_not_hide_an_applied_change(excess):
+    """Release 0.5.0 decided each token's copy separately."""
+    grid, start = SimulatedGrid(0, active_version=6), START_INTERVAL + 5
+    change = create_range_change(grid, LimitChange, start + 0.8, start + 2.2, limit_kw=9)
+    assert call_leader(grid, change).status == "applied"
+    lines = grid.get_machine(CENTRAL).lines
+    stored = change if excess == INVALID_EXCESS else lines.records[change.change_id].change
+    for node in grid.groups[CENTRAL].nodes:
+        refusals = node.application.machine.lines.refused_limits
+        refusals.add_refusal(replace(stored, actor="other"), excess)
+
+    assert call_leader(grid, change).status == "applied"
+    activate_version_7(grid)
+    grid.simulation.run_for(1)
+    assert not lines.refused_limits and call_leader(grid, change).status == "applied"
+
+
+def test_rebuilding_region_records_no_change_as_invalid():
+    grid, start = SimulatedGrid(0), START_INTERVAL + 5
+    backup = copy_first_disk(grid, CENTRAL)
+    old, new = (
+        create_range_change(grid, LimitChange, first + 0.4, first + 1.4, limit_kw=500_000)
+        for first in (start, start + 4)
+    )
+    for change in (create_change(SetLimit, limit_kw=800_000), old):
+        assert call_leader(grid, change).status == "applied"
+
+    isolate_replicas(grid, CENTRAL)
+    grid.force_recovery(*backup)
+    grid.simulation.run_for(5)
+    for change in (old, new):
+        error = call_leader(grid, change)
+        assert isinstance(error, UnavailableError) and "rebuilding" in str(error)
+    grid.simulation.network.heal()
+    grid.simulation.run_for(5)
+
+    assert [call_leader(grid, change).status for change in (old, new)] == ["applied"] * 2
+
+
+def test_unconfirmed_log_records_no_change_as_invalid():
+    grid = SimulatedGrid(0)
+    change = create_change(SetLimit, limit_kw=-1)
+    isolate_replicas(grid, CENTRAL)
+    restart_regions(grid, CENTRAL)
+
+    error = call_leader(grid, change)
+
+    assert isinstance(error, UnavailableError) and "limit_kw=-1" in str(error)
+    assert grid.get_machine(CENTRAL).lines.find_refusal(change) is None
+
+
+@pytest.mark.parametrize("is_schedule", [False, True])
+def test_overwritten_limit_is_listed_as_pending_like_its_repetition(is_schedule):
+    grid, _ = create_booked_grid()
+
+    def create_limit(limit_kw):
+        if is_schedule:
+            steps = [(START_INTERVAL, START_INTERVAL + 9, limit_kw)]
+            return create_change(SetSchedule, steps=steps, cap=True)
+        return create_change(SetLimit, limit_kw=limit_kw, cap=True)
+
+    # Its gap has the load.
+    steps = [(START_INTERVAL + offset, START_INTERVAL + offset + 1, 1) for offset in (0, 99)]
+    with_gap = create_change(SetSchedule, steps=steps, cap=True)
+    changes = [*map(create_limit, (390_000, 100_000, 150_000)), with_gap]
+    for change in changes:
+        call_leader(grid, change)
+
+    expected = [False, True, True, False]
+    assert [call_leader(grid, change).status == "pending" for change in changes] == expected
+    entries = sorted(get_line_status(grid).changes, key=lambda each: each.time)
+    assert [each.pending for each in entries] == expected

@@ -8,11 +8,15 @@ from cerise.raft.member.member import RaftMember
 from cerise.reservations.leader.stages.state import LeaderRegisters
 from cerise.reservations.state.batch import Batch, LeaderCommand
 from cerise.reservations.state.limit_rows import summarize_change
+from cerise.reservations.state.refused_limits import Refusal, RefusedLimits
 
 # Called with the result, or with None if leadership ends before the change is known to commit.
 ChangeCallback = Callable[[ChangeResult | None], None]
 # Called with False if leadership ends before the command is known to commit.
 CommitCallback = Callable[[bool], None]
+
+# For one entry. Each is an update to every peer.
+_MAX_OLD_REFUSAL_COUNT = 32
 
 
 class CommandQueue:
@@ -22,10 +26,12 @@ class CommandQueue:
         self._raft = raft
         self._registers = registers
         self._term = raft.term
-        # These three await the next entry.
+        # These four await the next entry.
         self.commands: list[LeaderCommand] = []
         self.changes: list[LineChange] = []
         self.invalid_changes: list[LineChange] = []
+        self.old_refusals: list[Refusal] = []
+        self._has_unapplied_old_refusals = False
         # Each with the `proposed_count` of its entry.
         self._proposed_commands: deque[tuple[int, LeaderCommand]] = deque()
         # By the `id` of an unapplied command.
@@ -62,6 +68,13 @@ class CommandQueue:
         self._invalid_callbacks.append((change, callback))
         self._request_proposal()
 
+    def submit_old_refusals(self, refusals: RefusedLimits) -> None:
+        """Commit the first of `refusals`, unless earlier ones have yet to be applied."""
+        if not self._has_unapplied_old_refusals:
+            self.old_refusals = refusals.list_refusals(_MAX_OLD_REFUSAL_COUNT)
+            self._has_unapplied_old_refusals = True
+            self._request_proposal()
+
     def list_unapplied_changes(self) -> list[LineChange]:
         return [change for change, _ in self._change_callbacks]
 
@@ -80,9 +93,10 @@ class CommandQueue:
         return self.changes
 
     def record_proposal(self, commands: list[LeaderCommand], change_count: int) -> None:
-        """Note that an entry has `commands`, the next changes and all invalid ones."""
+        """Note that an entry has `commands`, the next changes, and all invalid or refused ones."""
         self._proposed_commands += [(self._registers.proposed_count, each) for each in commands]
         self.changes, self.invalid_changes = self.changes[change_count:], []
+        self.old_refusals = []
         if self.changes:
             self._request_proposal()
 
@@ -92,6 +106,8 @@ class CommandQueue:
             self._change_callbacks.popleft()[1](result)
         for _ in batch.invalid_changes:
             self._invalid_callbacks.popleft()[1](True)
+        if batch.old_refusals:
+            self._has_unapplied_old_refusals = False
         proposed = self._proposed_commands
         while proposed and proposed[0][0] == self._registers.delivered_count:
             _, command = proposed.popleft()

@@ -6,7 +6,7 @@ from collections.abc import Callable
 import numpy as np
 
 from cerise.config.alliance import Alliance, Role
-from cerise.config.version_rules import answers_after_commit
+from cerise.config.version_rules import answers_after_commit, applies_version_7_rules
 from cerise.protocol.codes import Kind
 from cerise.protocol.control import ChangeResult
 from cerise.protocol.records import Records, copy_prefixes
@@ -211,6 +211,8 @@ class RegionLeader:
         if is_unconfirmed := status.is_unconfirmed():
             self.cold_start.handle_tick(len(self._alliance.topology.regions))
         is_rolled_back = is_unconfirmed or status.is_rebuild_due() or status.detect_rollback()
+        if not is_rolled_back:
+            self._submit_old_refusals()
         if mask := registers.incomplete_gateway_mask:
             registers.incomplete_gateway_mask = 0
             self._revocations.synchronize_gateways(mask)
@@ -233,6 +235,16 @@ class RegionLeader:
             self._peer_clocks.next_exchange_seconds,
             now + _STORAGE_CHECK_SECONDS,
         )
+
+    def _submit_old_refusals(self) -> None:
+        """A rebuild may yet restore the record of a change that another token has applied."""
+        machine = self._machine
+        if (
+            applies_version_7_rules(machine.entry_version)
+            and machine.lines.refused_limits
+            and machine.get_register("rebuilding_mask") == 0
+        ):
+            self.commands.submit_old_refusals(machine.lines.refused_limits)
 
     def _request_python_tick(self) -> None:
         self.path.registers.python_tick_seconds = 0.0

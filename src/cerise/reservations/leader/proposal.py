@@ -66,7 +66,8 @@ class Proposer:
         changes, invalid_changes = commands.list_next_changes(), commands.invalid_changes
         is_outdated = self._machine.configuration.revision < self._configuration.revision
         self._registers.has_rare_content = is_outdated or self._cold_rows.has_commands
-        has_content = bool(rare_commands or changes or invalid_changes)
+        old_refusals = commands.old_refusals
+        has_content = bool(rare_commands or changes or invalid_changes or old_refusals)
         if proposal.end_proposal(sources, entry, has_content, self._raft.state.now) == 0:
             return None
         commands.record_proposal(rare_commands, len(changes))
@@ -76,4 +77,5 @@ class Proposer:
             commands=rare_commands,
             changes=changes,
             invalid_changes=invalid_changes,
+            old_refusals=old_refusals,
         )

@@ -117,7 +117,7 @@ class RequestPath:
             log_index,
             batch.commit_index,
             len(batch.requests) // REQUEST_DTYPE.itemsize,
-            bool(batch.invalid_changes) or batch.count_operations() > 0,
+            bool(batch.invalid_changes or batch.old_refusals) or batch.count_operations() > 0,
             self._host.get_monotonic_seconds(),
         )
         self.perform_effects()

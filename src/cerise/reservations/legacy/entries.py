@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from cerise.config.cluster_version import FIRST_CLUSTER_VERSION
 from cerise.protocol.records import REQUEST_DTYPE
@@ -52,7 +52,8 @@ def _join_chunks(chunks: list[Chunk]) -> list[Chunk]:
 def encode_entry(batch: Batch) -> bytes:
     if batch.deferred_sequences:
         batch = replace(batch, chunks=_join_chunks(batch.chunks))
-    return encode_message(_convert_records(batch, pack_records))
+    # These versions have no `old_refusals`.
+    return encode_message(astuple(_convert_records(batch, pack_records))[:-1])
 
 
 def decode_entry(payload: bytes | memoryview) -> Batch:

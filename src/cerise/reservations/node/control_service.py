@@ -239,9 +239,10 @@ def _serve_call(replica: Replica, leader: RegionLeader, call: LeaderCall, reply:
             )
         # A repetition must equal the change in the audit trail.
         change = authorize_sink_change(machine, replace(call, region_count=0))
-        if change.direction >= SINK_COUNTER_BASE:
-            # Until then a sink may be unknown, and its change would be recorded as invalid.
-            _check_rebuilt(machine, "change")
+        # Until then a limit would be reported as in force although bookings yet to be restored
+        # exceed it, and a change that depends on unrestored settings would be recorded as invalid.
+        _check_rebuilt(machine, "change")
+        check_regions_restored(call, machine)
         if isinstance(change, control.LimitSetting):
             check_limit_form(change, machine.entry_version)
         if isinstance(change, control.LimitSetting) and change.caller_time_ms != 0:
@@ -254,11 +255,11 @@ def _serve_call(replica: Replica, leader: RegionLeader, call: LeaderCall, reply:
         try:
             change = prepare_change(machine, leader, change)
         except InputError as error:
+            if leader.status.is_unconfirmed() and not change.preview:
+                # An old copy of the log may lack the settings that make the change valid.
+                raise UnavailableError(f"{error}; {describe_cold_start(replica)}") from None
             report_invalid_change(leader, change, error, reply)
             return
-        # A limit would be reported as in force although bookings yet to be restored exceed it.
-        _check_rebuilt(machine, "change")
-        check_regions_restored(call, machine)
         serve_change(machine, leader, change, reply)
 
 

@@ -5,7 +5,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from cerise.config.version_rules import stores_line_changes_at_peers
+from cerise.config.version_rules import applies_version_7_rules, stores_line_changes_at_peers
 from cerise.errors import UnavailableError
 from cerise.protocol import control
 from cerise.reservations.leader.leader import RegionLeader
@@ -83,8 +83,11 @@ def reply_after_receipts(
     may_restrict = isinstance(change, control.SetLimit | control.SetClosed | control.SetQuota)
     is_sent = result.status == "applied" or is_cap(change)
     if result.status == "refused":
-        # One from before cluster version 7 has no tombstone.
+        # One from before cluster version 7 has no tombstone, until the leader has committed one.
         is_sent = bool(find_refusal_tombstone(machine.lines.settings.trail.tombstones, change))
+        if not is_sent and applies_version_7_rules(machine.entry_version):
+            reply(UnavailableError(_UNSTORED_REFUSAL))
+            return
     if not is_sent or not (is_stored or may_restrict):
         reply(result)
         return

@@ -158,8 +158,14 @@ def _select_changes(
         for step in pending_steps
         if step.change_id is not None and step.change_id not in lines.records
     ]
+
+    def is_pending(record: VersionedRecord) -> bool:
+        # An overwritten limit has no step.
+        is_known = record.change.change_id in pending_ids
+        return is_known or (bool(pending_steps) and lines.has_excess(record))
+
     return recordless_changes + [
-        control.ChangeRecord(each.change, each.timestamp, each.change.change_id in pending_ids)
+        control.ChangeRecord(each.change, each.timestamp, is_pending(each))
         for index, each in enumerate(records, -len(records))
         if index >= -_REPORTED_CHANGE_COUNT or each.change.change_id in listed_ids
     ]

@@ -10,7 +10,7 @@ from cerise.config.routes import Route, compute_routes
 from cerise.config.sharing import SharingSettings
 from cerise.config.topology import LAST_INTERFACE_COUNTER, Interface
 from cerise.config.version_rules import takes_epochs_from_manifest
-from cerise.protocol.control import LineChange
+from cerise.protocol.control import Excess, LineChange
 from cerise.protocol.records import (
     REQUEST_DTYPE,
 )
@@ -166,6 +166,8 @@ class Batch(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_rolled_back: bool = False
     # From cluster version 6, the regions that may be witnesses, nearest first.
     responsive_peers: bytes = b""
+    # From cluster version 7, refusals and invalid changes from before it, to become tombstones.
+    old_refusals: list[tuple[LineChange, Excess]] = []
 
     def count_operations(self) -> int:
         """Return a bound on the batch's new live rows, revocations and messages to one peer."""

@@ -37,6 +37,7 @@ from cerise.reservations.state.batch import (
     Resumption,
     encode_message,
 )
+from cerise.reservations.state.refused_limits import Refusal
 from cerise.reservations.table.memory import Record
 from cerise.reservations.table.packing import Bytes
 
@@ -56,6 +57,8 @@ class _RareContent(msgspec.Struct, frozen=True, array_like=True):
     commands: list[LeaderCommand] = []
     changes: list[LineChange] = []
     invalid_changes: list[LineChange] = []
+    # Encoded only if there are any, so that an entry of cluster version 6 keeps its bytes.
+    old_refusals: list[Refusal] = []
 
 
 class _VersionPrefix(msgspec.Struct, array_like=True):
@@ -141,6 +144,7 @@ def encode_batch(batch: Batch) -> bytes:
         commands=batch.commands if is_rare else (),
         changes=batch.changes,
         invalid_changes=batch.invalid_changes,
+        old_refusals=batch.old_refusals,
     )
 
 
@@ -151,17 +155,21 @@ def finish_entry(
     commands: Sequence[LeaderCommand] = (),
     changes: Sequence[LineChange] = (),
     invalid_changes: Sequence[LineChange] = (),
+    old_refusals: Sequence[Refusal] = (),
 ) -> bytes:
     """Return the payload of what `entry/writer.py` has written to `entry`, and of the rest.
 
     If its version is 5, the payload has that version's format.
     """
-    content = _RareContent(configuration, list(commands), list(changes), list(invalid_changes))
+    content = _RareContent(
+        configuration, list(commands), list(changes), list(invalid_changes), list(old_refusals)
+    )
     entry = entry[: writer.get_entry_size(entry)]
     if not has_fixed_entry_header(entry.item(1)):
         return legacy.encode_entry(_decode_entry(entry, content))
     if content != _NO_RARE_CONTENT:
-        data = copy_to_array(encode_message(content))
+        fields = msgspec.structs.astuple(content)
+        data = copy_to_array(encode_message(fields if old_refusals else fields[:-1]))
         entry = np.append(entry, np.empty(len(data) + writer.MAX_SECTION_OVERHEAD, np.uint8))
         writer.add_rare_content(entry, data)
     return entry[: writer.get_entry_size(entry)].tobytes()
@@ -242,6 +250,7 @@ def _decode_entry(entry: Bytes, content: _RareContent = _NO_RARE_CONTENT) -> Bat
         commit_index,
         bool(is_rolled_back),
         peers.tobytes().rstrip(_NO_PEER),
+        content.old_refusals,
     )
 
 

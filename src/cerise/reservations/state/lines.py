@@ -19,6 +19,7 @@ from cerise.protocol.control import (
     LimitSetting,
     LineChange,
     OfferSink,
+    SetLimit,
     SetSchedule,
 )
 from cerise.protocol.records import Records
@@ -60,6 +61,7 @@ from cerise.reservations.state.refused_limits import (
     RefusedLimits,
     create_refusal_tombstone,
     find_refusal_tombstone,
+    repeats_record,
 )
 from cerise.reservations.state.sink_offers import add_offer, find_fixed_prices
 from cerise.reservations.state.step_function import NO_VERSION, UNBOUNDED_INTERVAL, Step, Version
@@ -326,6 +328,21 @@ class OwnedLines:
         offsets = np.flatnonzero(is_over).tolist()
         return tuple(Excess(start + offset, int(reserved_kw[offset])) for offset in offsets)
 
+    def has_excess(self, record: VersionedRecord) -> bool:
+        """Return whether `find_excess` keeps a repetition of the change of `record` pending."""
+        change, excess = record.change, self.find_excess(record)
+        if not (isinstance(change, SetLimit) and change.schedule):
+            return bool(excess)
+        # A summary has the lowest limit and no gaps. The steps of EXCESS_SUBJECT exclude the
+        # intervals whose own limit the load has fitted, and an earlier limit shows a gap.
+        return applies_version_7_rules(self.entry_version) and any(
+            step.version >= record.version
+            for each in excess
+            for step in self.settings.list_steps(
+                change.direction, LIMIT_SUBJECT, each.interval, each.interval + 1
+            )
+        )
+
     def _mark_confirmed_excess(
         self,
         direction: int,
@@ -431,10 +448,16 @@ class OwnedLines:
         if self.is_replicated:
             self.unsent_updates.append(LineUpdate(self.settings.version, tombstones=tables))
 
+    def convert_old_refusal(self, change: LineChange, excess: Excess, timestamp: int) -> None:
+        """Replace one of the leader's `refused_limits`, which this replica may lack."""
+        self.refused_limits.remove_refusal(change, excess)
+        if not repeats_record(change, excess, self.records.get(change.change_id)):
+            self.add_refusal(change, excess, timestamp)
+
     def find_refusal(self, change: LineChange) -> Excess | None:
         """Return the `excess` of `add_refusal`, or None if `change` was not refused or invalid."""
         excess = find_refusal_tombstone(self.settings.trail.tombstones, change)
-        return excess or self.refused_limits.get_excess(change)
+        return excess or self.refused_limits.get_excess(change, self.records.get(change.change_id))
 
     def _derive_update(self, direction: int, update: LineUpdate) -> None:
         if rows := update.limit_rows:
@@ -493,7 +516,7 @@ class OwnedLines:
             self._record_change(record.change, record.timestamp)
 
     def _reset_settings(self) -> None:
-        """Keep only the tombstones, since a rebuilding region already answers invalid changes."""
+        """Keep only the tombstones, which no replay of the records would restore."""
         tombstones, self.settings = self.settings.trail.tombstones, LineSettings()
         self.settings.trail.tombstones = tombstones
 

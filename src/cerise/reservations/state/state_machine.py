@@ -436,6 +436,8 @@ class StateMachine:
 
     def _apply_changes(self, batch: Batch, time_ms: int) -> list[ChangeResult]:
         timestamp = time_ms << TIMESTAMP_COUNTER_BITS
+        for change, excess in batch.old_refusals:
+            self.lines.convert_old_refusal(change, excess, timestamp)
         for change in batch.invalid_changes:
             self.lines.add_refusal(change, INVALID_EXCESS, timestamp)
         results = [self.lines.apply_change(change, timestamp) for change in batch.changes]
