@@ -9,3 +9,4 @@
   One record for each peer would make every site's exports wait.
 - **Cost.** An export or attestation that such a record covers waits until the route has caught up, even if a witness has the shift's release.
 - **Test.** `tests/reservations/test_merged_revocations.py`
+- **Simulation.** No scenario lags that far. A copy that merged every revocation passed 72 seeds of `region-loss`, and 12 each of `region-loss-counters` and `reservations`.
