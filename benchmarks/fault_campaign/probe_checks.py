@@ -23,6 +23,9 @@ Findings = Iterator[tuple[str, object]]
 CLOCK_TOLERANCE_SECONDS = 10
 _ENERGY_TOLERANCE_MWH = 1e-4
 
+# A region can apply version 7 this long before the last one does.
+_MAX_ACTIVATION_SECONDS = 10.0
+
 
 def _compute_charge_kw(probe: ProbeRecord, shift: Shift) -> int:
     if probe.kind == "sink":
@@ -128,7 +131,7 @@ class ProbeModel:
         last_end += self._observations.unix_offset_seconds
         return start < last_end and self._was_lost(region, start, min(end, last_end))
 
-    def _fits(self, shift: Shift, replaced_id: str | None, has_credit: bool = True) -> bool:
+    def _fits(self, shift: Shift, replaced_id: str | None, has_credit: bool) -> bool:
         """A replacement reuses the old shift's power, and with `has_credit` even above a cap."""
         others = [each for each in self._live_shifts.values() if each.id != replaced_id]
         groups = [shift], self._live_shifts.values(), [*others, shift]
@@ -179,7 +182,8 @@ class ProbeModel:
             fields = "source", "destination", "power_kw", "start", "end", "sink"
             if any(getattr(shift, each) != getattr(request, each) for each in fields):
                 yield "wrong_grant"
-            if not self._fits(shift, request.replaces):
+            may_have_credit = call.received + _MAX_ACTIVATION_SECONDS > self._version_7_time
+            if not self._fits(shift, request.replaces, may_have_credit):
                 yield "limit_exceeded"
             if request.replaces is not None:
                 if self._live_shifts.pop(request.replaces, None) is None:

@@ -29,15 +29,15 @@ def alliance():
         yield alliance
 
 
-def restart_aggregators(alliance, offset_ms):
+def restart_aggregators(alliance, offset_ms, downtime_seconds=0.1):
     for node in alliance.group.nodes:
         node.clock_offset_ms = offset_ms
         node.crash()
     # A frame in flight would pass the old leader's clock to a new process, as without a restart.
-    alliance.simulation.run_for(0.1)
+    alliance.simulation.run_for(downtime_seconds)
     for node in alliance.group.nodes:
         node.start()
-    alliance.simulation.run_for(7.9)
+    alliance.simulation.run_for(8 - downtime_seconds)
 
 
 def assert_training_continues(alliance):
@@ -112,7 +112,10 @@ def test_status_advises_no_recovery_after_a_correction(alliance):
         assert (status["has_leader"], status["clock"], status["action"]) == (True, "ahead", None)
 
 
-def test_training_resumes_after_the_operators_clocks_were_ahead_too(updates, alliance):
+@pytest.mark.parametrize("downtime_seconds", [0, 0.1])
+def test_training_resumes_after_the_operators_clocks_were_ahead_too(
+    updates, alliance, downtime_seconds
+):
     def get_action():
         sealed_round = alliance.get_leader_state().get_last_sealed_round()
         now_seconds = alliance.simulation.get_true_time_ms() / 1000
@@ -122,13 +125,15 @@ def test_training_resumes_after_the_operators_clocks_were_ahead_too(updates, all
     for offset_ms in (DAY_MS // 2, 0):
         for operator in alliance.operators:
             operator.clock_offset_ms = offset_ms
-        restart_aggregators(alliance, offset_ms)
+        restart_aggregators(alliance, offset_ms, downtime_seconds)
         alliance.simulation.run_for(12)
     assert "round_offset_days = 1 " in get_action()
 
     topology = alliance.manifest.topology
     training = replace(topology.training, round_offset_days=1)
     updates.apply_changes(alliance, topology=replace(topology, training=training))
+    # Without downtime, the old clock can persist as after a correction without a restart.
+    alliance.simulation.run_for(0 if downtime_seconds else PERSISTENCE_SECONDS)
 
     assert_training_continues(alliance)
     assert get_action() is None

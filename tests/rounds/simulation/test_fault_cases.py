@@ -74,6 +74,7 @@ def test_model_survives_the_loss_of_every_disk_in_turn() -> None:
             wait_for_progress(alliance, find_problem, REPAIR_SECONDS)
 
         assert alliance.get_leader_state().find_model().round_number == round_number
+        assert count_model_copies(alliance) >= MODEL_COPY_COUNT
         alliance.simulation.run_for(REPAIR_SECONDS)
         assert count_model_copies(alliance) == 5
 
