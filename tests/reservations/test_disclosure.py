@@ -167,6 +167,23 @@ def test_sink_owner_reads_nothing_of_a_job(call_type):
     assert read_page(BUYER, is_flexible=True).terms
 
 
+@pytest.mark.parametrize("call_type", [control.ReadEvents, control.ScanShifts, control.ReadTotals])
+def test_sink_owner_reads_nothing_of_a_replacement_elsewhere(call_type):
+    def read_page(caller_index, power_kw):
+        grid = ScriptedGrid()
+        north, _, south = grid.regions
+        send_offer(grid, 1000)
+        options = {"operator_index": BUYER, "start_interval": START}
+        old = grid.book_shift(north, south, 1000, id_low=1, sink="hall", **options)
+        grid.book_shift(north, south, power_kw, id_low=2, replaces=old, **options)
+        shift_filter = control.ShiftFilter(direction=COUNTER, caller_index=caller_index)
+        call = restrict_sink_query(south.machine, call_type(filter=shift_filter))
+        return create_job(south.machine, call)()
+
+    assert read_page(OWNER, 321) == read_page(OWNER, 444)
+    assert read_page(BUYER, 321) != read_page(BUYER, 444)
+
+
 @pytest.mark.parametrize("fields", [{"operator_index": BUYER}, {"site_key": BUYER << 24 | 1}])
 def test_settlement_cannot_select_another_operators_shifts(fields):
     call = control.SettleSinks(filter=replace(SETTLEMENT_FILTER, **fields))

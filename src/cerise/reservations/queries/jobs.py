@@ -70,12 +70,16 @@ def create_job(machine: StateMachine, call: Query) -> Job:
         raise InputError("totals are by operator and interval; use an operator or control token")
     remaining = selection._replace(start_interval=max(selection.start_interval, call.cursor or ANY))
     view = machine.store.create_totals_view(remaining)
-    return partial(read_totals_page, view, selection.start_interval)
+    return partial(read_totals_page, view, selection.start_interval, _get_sink_reader(call.filter))
+
+
+def _get_sink_reader(shift_filter: control.ShiftFilter) -> int | None:
+    """Return the calling operator's index if `shift_filter` selects a sink."""
+    return shift_filter.caller_index if (shift_filter.direction or 0) >= SINK_COUNTER_BASE else None
 
 
 def _redact_sink_page(read_page: Callable[[], Any], shift_filter: control.ShiftFilter) -> Job:
-    caller_index = shift_filter.caller_index
-    if caller_index is None or (shift_filter.direction or 0) < SINK_COUNTER_BASE:
+    if (caller_index := _get_sink_reader(shift_filter)) is None:
         return read_page
     return lambda: redact_jobs(read_page(), caller_index)
 

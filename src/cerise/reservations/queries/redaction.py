@@ -6,8 +6,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from cerise.protocol import control
-from cerise.protocol.codes import SITE_INDEX_BITS, Flag
+from cerise.protocol.codes import SITE_INDEX_BITS, Flag, Reason
 from cerise.protocol.records import OVERLAP_DTYPE, SHIFT_DTYPE, TERMS_DTYPE, Records
+from cerise.reservations.store.kernels.totals import ESTIMATE_FLAG, OVERLAP_REASON
 
 # The keys of 1,024 ms. A cursor starts with the 48 bits of an ID's time.
 _MAX_ROUNDING = 1024 << 8 * control.SCAN_CURSOR.size - 48
@@ -48,7 +49,16 @@ def redact_jobs(page: _Page, operator_index: int) -> _Page:
     # Both differ for a flexible request.
     rows["revision"][is_foreign] = 0
     rows["flags"][is_foreign] &= 0xFF ^ Flag.HINTED_START.value
+    # A replaced row stores its overlap with the replacement in `tag` and `limiting_interval`.
+    rows["tag"][is_foreign] = rows["gateway_index"][is_foreign] = 0
+    rows["limiting_interval"][is_foreign & (rows["reason"] == Reason.REPLACED)] = 0
     page = replace(page, rows=rows.tobytes(), terms=redact_field(page.terms, TERMS_DTYPE))
     if isinstance(page, control.ShiftPage):
         return replace(page, overlaps=redact_field(page.overlaps, OVERLAP_DTYPE))
     return page
+
+
+def redact_overlap_totals(totals: Records, operator_index: int) -> Records:
+    """Return a sink's `totals` without those that describe other operators' replacements."""
+    is_overlap = totals["reason"] | ESTIMATE_FLAG == OVERLAP_REASON | ESTIMATE_FLAG
+    return totals.compress(~is_overlap | (totals["operator_index"] == operator_index))

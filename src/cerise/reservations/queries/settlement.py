@@ -8,6 +8,7 @@ import numpy as np
 from cerise.protocol.codes import NO_DIRECTION, Reason
 from cerise.protocol.control import KW_MS_PER_MWH, RouteTotal, TotalsPage
 from cerise.protocol.records import Records
+from cerise.reservations.queries.redaction import redact_overlap_totals
 from cerise.reservations.store.kernels.totals import ESTIMATE_FLAG, ESTIMATE_SHIFT, OVERLAP_REASON
 from cerise.reservations.store.totals import TotalsView, add_totals, resolve_imports, view_values
 
@@ -74,9 +75,17 @@ def _sum_intervals(totals: Records, first_interval: int) -> list[RouteTotal]:
     return sums
 
 
-def read_totals_page(view: TotalsView, first_interval: int) -> TotalsPage:
-    """Return the sums of the view's first intervals, of a period from `first_interval`."""
+def read_totals_page(
+    view: TotalsView, first_interval: int, sink_reader_index: int | None = None
+) -> TotalsPage:
+    """Return the sums of the view's first intervals, of a period from `first_interval`.
+
+    `sink_reader_index` is the calling operator, if the view is that of a sink.
+    """
     sums, next_interval = [], None
     for totals, next_interval in islice(view.iterate_ranges(), _MAX_RANGE_COUNT):  # noqa: B007
-        sums += _sum_intervals(resolve_imports(totals), first_interval)
+        resolved = resolve_imports(totals)
+        if sink_reader_index is not None:
+            resolved = redact_overlap_totals(resolved, sink_reader_index)
+        sums += _sum_intervals(resolved, first_interval)
     return TotalsPage(sums, next_interval)
