@@ -11,7 +11,7 @@ A file that contradicts them needs a decision. No vocabulary is needed to see a 
 | Question | Choice | Only considered |
 | --- | --- | --- |
 | What has the record? | The series. Tables without a mapping merged meters too | The mapping |
-| When do titles differ? | Each has a word that the other lacks, after dates and totals are masked | Equal text: a new line in the title would ask |
+| When do titles differ? | Each has a word that the other lacks, after recognized dates and totals are masked, or only one names another quantity | Equal text: a new line in the title would ask |
 | What confirms one series? | `--name`, because scripts pass `--accept-mapping` with every file | Either option |
 | A column of one ID | Stays ignored, and is recorded | Naming the series by it: stored series would end |
 | A status column | Is sometimes empty, or returns to an earlier value | A list of headers alone |
@@ -24,7 +24,7 @@ A file that contradicts them needs a decision. No vocabulary is needed to see a 
 The old and the new importer each ran 736 imports: variants of seven small tables (other separators, titles, spellings and damage), as a first file and after a saved mapping,
 and nine public files. Both accepted 592. One that was accepted now asks: the header `K Wh`, which was stored as the site `K` in Wh. One with an empty site column is now accepted.
 No stored value changed. No sample had a site's name as its lone header: each such meter asks once.
-An export with a new report number or meter total in each title needs `--name` with every file.
+An export with a new report number or meter total in each title needs `--name` with every file. These runs preceded the [stricter reading of numbers](bugs/import/numbered-title-merges-meters.md).
 
 ## Left open
 

@@ -59,6 +59,20 @@ def importer(tmp_path):
         ("OBIS;1-1:1.8.0", "OBIS;1-1:2.8.0"),
         ("Lastgang Halle 1", "Lastgang Halle 2"),
         ("Standort;Graz", "Standort;Linz"),
+        ("Site: depot-7", "Site: depot-8"),
+        ("Zählernummer;4711", "Zählernummer;4712"),
+        ("MPAN: 20 0002 1234 567", "MPAN: 20 0002 9876 543"),
+        ("Zählernummer: 1 ESY11 6012 3456", "Zählernummer: 1 ESY11 6098 7654"),
+        ("Account number: 12-03-45", "Account number: 12-04-46"),
+        ("Kundennummer: 20250117", "Kundennummer: 20250118"),
+        ("Halle 1 Nord", "Halle 2 Nord"),
+        ("Halle 1 Juni 2025", "Halle 2 Juli 2025"),
+        ("Halle 1 Zähler 1", "Halle 1 Zähler 2"),
+        ("Charger #3", "Charger #4"),
+        ("Charger 50 kW", "Charger 150 kW"),
+        ("Store 2014 (Leeds)", "Store 3310 (Leeds)"),
+        ("Hall 2.1", "Hall 2.2"),
+        ("Lastgang Depot", "Lastgang Einspeisung Depot"),
     ],
 )
 def test_title_of_another_meter_needs_a_name(importer, first, second, is_mapped):
@@ -84,6 +98,19 @@ def test_title_of_another_meter_needs_a_name(importer, first, second, is_mapped)
         ("Week 23, 1 June to 7 June", "Week 24, 8 June to 14 June"),
         ("Anzahl Werte;720", "Anzahl Werte;744"),
         ("Report", "REPORT;corrected"),
+        ("Report", "Report;Generated on 2 July 2025 at 8:15 am"),
+        ("Halle 1, 01.06.2025-30.06.2025", "Halle 1, 01.07.2025-31.07.2025"),
+        ("Meter 7 06/01/2025 00:00", "Meter 7 07/01/2025 00:15"),
+        ("Zeitraum;1.-7. Juni 2025", "Zeitraum;8.-14. Juli 2026"),
+        ("Usage for June 1, 2025", "Usage for July 2nd, 2026"),
+        ("Jahr;2025", "Jahr;2026"),
+        ("Lastgang Q4 2025", "Lastgang Q1 2026"),
+        ("Lastgang KW 23/2025", "Lastgang KW 1/2026"),
+        ("Lastgang 2025-06", "Lastgang 2025-07"),
+        ("Export date;20250602_1011", "Export date;20250702_0800"),
+        ("Page 1 of 2", "Page 2 of 3"),
+        ("Maximum;12,5 kW", "Maximum;1.013 kW"),
+        ("Verbrauch [kWh];1234", "Verbrauch [kWh];99,5"),
     ],
 )
 def test_title_of_another_period_needs_no_option(importer, first, second):
@@ -94,7 +121,17 @@ def test_title_of_another_period_needs_no_option(importer, first, second):
 
 
 @pytest.mark.parametrize("name", [None, "Hall"])
-@pytest.mark.parametrize("title", ["Energierichtung;Einspeisung", "Einheit: kWh"])
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Energierichtung;Einspeisung",
+        "Lastgang Einspeisung Depot Nord",
+        "Load profile, Depot North, generation",
+        "Einheit: kWh",
+        "All values in MWh",
+        "Depot North (kWh);corrected",
+    ],
+)
 def test_title_that_contradicts_a_saved_mapping_needs_a_decision(importer, title, name):
     header = "start_utc;Wert"
     importer.import_lines(header, *format_rows(1), unit="kW", accept_mapping=True, name=name)
@@ -103,6 +140,24 @@ def test_title_that_contradicts_a_saved_mapping_needs_a_decision(importer, title
 
     importer.import_lines(title, header, *format_rows(2), unit="kW", accept_mapping=True, name=name)
     assert importer.import_lines(title, header, *format_rows(3), name=name) == {name or "Wert": 4}
+
+
+def test_first_title_with_another_quantity_among_other_words_needs_a_decision(importer):
+    with pytest.raises(MappingRequiredError):
+        importer.import_lines("Generation report for Depot North", "start_utc;kW", *format_rows(1))
+
+
+@pytest.mark.parametrize("title", ["Generated on 2025-06-02", "Total: 12 MWh", "Richmond VA"])
+def test_title_that_states_no_quantity_or_unit_needs_no_decision(importer, title):
+    importer.import_lines("start_utc;Wert", *format_rows(1), unit="kW", accept_mapping=True)
+
+    assert importer.import_lines(title, "start_utc;Wert", *format_rows(2)) == {"Wert": 4}
+
+
+def test_title_of_another_meter_between_the_rows_is_not_skipped(importer):
+    lines = ["Site: depot-7", HEADER, *format_rows(1), "Site: depot-8", *format_rows(2)]
+
+    importer.expect_error("line|row", *lines)
 
 
 def test_mapping_of_an_earlier_release_adopts_its_next_title(importer):

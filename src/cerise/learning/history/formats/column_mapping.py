@@ -20,7 +20,11 @@ from cerise.learning.history.formats.layout import (
 from cerise.learning.history.formats.publishers import apply_publisher_conventions
 from cerise.learning.history.formats.quantities import classify_columns, parse_label
 from cerise.learning.history.formats.saved_options import check_overrides, check_title_units
-from cerise.learning.history.formats.sections import list_title_values, list_title_words
+from cerise.learning.history.formats.sections import (
+    list_title_phrases,
+    list_title_values,
+    list_title_words,
+)
 from cerise.learning.history.mappings import (
     OPTION_NAMES,
     VALUE_ROLES,
@@ -61,8 +65,12 @@ def map_columns(
         **{name: getattr(options, name) for name in OPTION_NAMES},
     )
     open_indices -= decided.keys()
-    title_values, source = list_title_values(titles), TableSource([list_title_words(titles)])
-    indices = _list_other_quantities(title_values, headers, columns)
+    title_words, has_other_quantity = list_title_words(titles), _states_other_quantity(titles)
+    if title_words and not has_other_quantity:
+        # So a title that only adds such a word contradicts the series' earlier ones.
+        title_words.insert(0, "(consumption)")
+    source = TableSource([title_words])
+    indices = _list_unstated_loads(headers, columns) if has_other_quantity else []
     # Titles that a series was stored with have had their decision.
     if indices and not (catalog.header_row in catalog.changed or catalog.has_source(source)):
         open_indices |= {index for index in indices if keys[index] not in stated.columns}
@@ -74,7 +82,7 @@ def map_columns(
     is_saving = options.accept_mapping or bool(options.mapping)
     check_overrides(options, saved, is_saving)
     if any(column.role in VALUE_ROLES and not column.unit for column in columns.values()):
-        check_title_units(title_values, options, is_required or is_saving)
+        check_title_units(titles, options, is_required or is_saving)
     catalog.use_mapping(mapping, is_required or is_saving)
     layout = _apply_columns(layout, columns, options)
     series_names = {column.series for column in columns.values() if column.role in VALUE_ROLES}
@@ -88,14 +96,16 @@ def map_columns(
     ), options
 
 
-def _list_other_quantities(
-    title_values: Sequence[str], headers: Sequence[str], columns: Mapping[int, Column]
-) -> list[int]:
-    """Return the loads that only their role makes one, if the title states another quantity."""
-    labels = [label for label in map(parse_label, title_values) if label.is_generic]
-    classes = {name for label in labels for name in label.classes}
-    if "other_quantity" not in classes or "consumption" in classes:
-        return []
+def _states_other_quantity(titles: _Rows) -> bool:
+    """Return whether a word of `titles` names another quantity, and no title only consumption."""
+    values = map(parse_label, list_title_values(titles))
+    if any(label.is_generic and "consumption" in label.classes for label in values):
+        return False
+    return any("other_quantity" in parse_label(x).classes for x in list_title_phrases(titles))
+
+
+def _list_unstated_loads(headers: Sequence[str], columns: Mapping[int, Column]) -> list[int]:
+    """Return the loads that only their role makes one."""
     return [
         index
         for index, column in columns.items()

@@ -8,6 +8,7 @@ import pyarrow as pa
 from cerise.errors import InputError
 from cerise.learning.history.formats.layout import Layout
 from cerise.learning.history.formats.numbers import NumberParser, find_only_mark
+from cerise.learning.history.formats.sections import list_title_values
 from cerise.learning.history.formats.timestamps import TIMESTAMP_PATTERN, compute_date_span
 from cerise.learning.history.mappings import ColumnMapping
 from cerise.learning.history.options import ReadOptions
@@ -16,6 +17,10 @@ from cerise.learning.history.units import parse_unit
 # No cell of a table shows that one of these is wrong.
 _UNCHECKED_OPTIONS = ("unit", "timezone", "timestamps", "date_order")
 _DAY_AND_MONTH = re.compile(r"\d\d?(\D+)\d\d?\D+\d+")
+# Beside a number, `12 MWh` is a total and `KW 23` a week. Alone, `W` and `VA` may be names.
+_UNIT_WORD = re.compile(
+    r"(?i)(?<![\w/])(?<!\d )(?:[\w€£$]{1,4}/[km]wh|[kmg](?:w|va)r?h?|wh|(?<=\bin )w)\b(?! ?\d)"
+)
 
 
 def check_overrides(options: ReadOptions, saved: ColumnMapping, is_saving: bool) -> None:
@@ -38,10 +43,13 @@ def check_overrides(options: ReadOptions, saved: ColumnMapping, is_saving: bool)
             evidence.overrides.pop(name, None)
 
 
-def check_title_units(title_values: Iterable[str], options: ReadOptions, is_saving: bool) -> None:
+def check_title_units(
+    titles: Sequence[Sequence[str]], options: ReadOptions, is_saving: bool
+) -> None:
     """Raise InputError if the title states a unit that the saved one was not stated for."""
     evidence = options.catalog.get_evidence()
-    units = sorted({*filter(None, map(parse_unit, title_values))})
+    words = [word for row in titles for word in _UNIT_WORD.findall(" ".join(row))]
+    units = sorted({*filter(None, map(parse_unit, [*list_title_values(titles), *words]))})
     is_expected = options.unit in units or units in ([], evidence.title_units)
     if "unit" in options.saved_names and not is_expected:
         raise InputError(
