@@ -37,7 +37,7 @@ An acknowledgement means that the peer's majority has committed it, and the runn
 **Added regions.** A change may have been applied under more regions than the old log knows, and the manifest is on the same old disk. Frames therefore carry the
 sender's region count, and the quorum must hold for every count from the log's to the highest known.
 
-**What is served meanwhile.** Limits, closures and quotas, because a control room must be able to curtail. Lookups, listings and exports would show the old state, so they wait too.
+**What is served meanwhile.** Limits, closures and quotas, because a control room must be able to curtail, but [only new ones](bugs/limits/rolled-back-region-applies-old-change.md). Lookups, listings and exports would show the old state, so they wait too.
 
 **Other regions' line exports wait too,** as they do for a source that is cut off. An old copy revoked a shift whose cancellation only a witness had, a transit line exported that
 ending, and the recovery then replaced it (1 of 330 region-loss seeds). So an unconfirmed leader echoes no peer's time, like a rebuilding one.

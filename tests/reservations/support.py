@@ -5,10 +5,12 @@ import random
 import shutil
 import tempfile
 import weakref
+import zlib
 from contextlib import contextmanager
 from pathlib import Path
 from unittest.mock import patch
 
+import msgspec
 import numpy as np
 
 from cerise.config.alliance import Alliance, Node, Role
@@ -20,6 +22,7 @@ from cerise.protocol.codes import SITE_INDEX_BITS, Kind
 from cerise.protocol.records import (
     REQUEST_DTYPE,
 )
+from cerise.protocol.shifts import format_shift_id
 from cerise.protocol.sink_names import encode_name
 from cerise.reservations.state import packing, streams
 from cerise.reservations.state.state_machine import StateMachine
@@ -94,6 +97,17 @@ def create_request(
     if replaces is not None:
         request[["replaced_id_high", "replaced_id_low"]] = replaces[["id_high", "id_low"]]
     return change_fields(request, **fields)
+
+
+def create_timed_id(time_ms, index=0):
+    """Return a version 7 UUID, as a client's default `change_id` is."""
+    return format_shift_id(int(time_ms) << 16 | 0x7000, 1 << 63 | index)
+
+
+def create_new_change(time_ms, change_type, direction=CENTRAL_TO_SOUTH, **fields):
+    change = create_change(change_type, direction, **fields)
+    change_id = create_timed_id(time_ms, zlib.crc32(change.change_id.encode()))
+    return msgspec.structs.replace(change, change_id=change_id)
 
 
 def create_change(change_type, direction=CENTRAL_TO_SOUTH, **fields):

@@ -1,7 +1,6 @@
 """Changes to a line direction as users state them. The HTTP API takes the same fields."""
 
 import time
-import uuid
 from datetime import datetime
 from itertools import pairwise
 from typing import Annotated, Any, Literal, get_args
@@ -13,7 +12,7 @@ from cerise.config.units import format_time
 from cerise.errors import InputError
 from cerise.protocol import control
 from cerise.protocol.codes import INTERVAL_SECONDS, MAX_POWER_KW, SITE_INDEX_BITS
-from cerise.protocol.shifts import MAX_INTERVAL, get_unix_seconds
+from cerise.protocol.shifts import MAX_INTERVAL, create_shift_id, get_unix_seconds
 
 MAX_ACTOR_LENGTH = 128
 MAX_REASON_LENGTH = 500
@@ -36,9 +35,10 @@ class _Change(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     # The gateway appends the holder of the token.
     actor: Annotated[str, msgspec.Meta(max_length=MAX_ACTOR_LENGTH)] = ""
     preview: bool = False
-    # Repeating a change with the same ID does not apply it again.
+    # Repeating a change with the same ID does not apply it again. The default is a version 7 UUID,
+    # whose time shows a restarted region that the change is new.
     change_id: Annotated[str, msgspec.Meta(min_length=1, max_length=MAX_CHANGE_ID_LENGTH)] = (
-        msgspec.field(default_factory=lambda: uuid.uuid4().hex)
+        msgspec.field(default_factory=create_shift_id)
     )
 
 

@@ -31,6 +31,7 @@ from tests.reservations.support import (
     NORTH_TO_CENTRAL,
     SOUTH,
     create_change,
+    create_new_change,
 )
 
 EAST, WEST = 3, 4
@@ -351,7 +352,8 @@ def test_peer_that_has_lost_messages_confirms_nothing_although_its_position_is_r
     cut_off_central(grid, NORTH)
     roll_back_central(grid, disks)
     for _ in range(5):
-        call_leader(grid, create_change(SetLimit, 1, limit_kw=400_000))
+        change = create_new_change(grid.get_time_ms(), SetLimit, 1, limit_kw=400_000)
+        assert call_leader(grid, change).status == "pending"
     causes = set()
 
     grid.simulation.network.heal()

@@ -1,18 +1,25 @@
 """A refused or invalid line change stays so after the loss of its region."""
 
+import time
+
 import pytest
 from msgspec.structs import replace
 
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol.changes import LimitChange
 from cerise.protocol.codes import SINK_COUNTER_BASE, Kind
-from cerise.protocol.control import Excess, OfferSink, SetLimit, SetSchedule
+from cerise.protocol.control import Excess, OfferSink, SetClosed, SetLimit, SetQuota, SetSchedule
 from cerise.protocol.sink_names import compute_counter
 from cerise.reservations.leader.commands import CommandQueue
+from cerise.reservations.node import unconfirmed_changes
 from cerise.reservations.state import validation
 from cerise.reservations.state.refused_limits import INVALID_EXCESS
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
-from tests.reservations.simulation.test_cold_start import restart_regions
+from tests.reservations.simulation.test_cold_start import (
+    copy_disks,
+    restart_regions,
+    roll_back_central,
+)
 from tests.reservations.simulation.test_dependent_answers import copy_first_disk
 from tests.reservations.simulation.test_line_changes import (
     call_leader,
@@ -21,7 +28,7 @@ from tests.reservations.simulation.test_line_changes import (
     get_line_status,
 )
 from tests.reservations.simulation.test_stale_reads import isolate_replicas
-from tests.reservations.support import CENTRAL, create_change
+from tests.reservations.support import CENTRAL, NORTH, SOUTH, create_change, create_new_change
 
 
 @pytest.mark.parametrize("cap", [False, True])
@@ -201,14 +208,83 @@ def test_rebuilding_region_records_no_change_as_invalid():
 
 def test_unconfirmed_log_records_no_change_as_invalid():
     grid = SimulatedGrid(0)
-    change = create_change(SetLimit, limit_kw=-1)
     isolate_replicas(grid, CENTRAL)
     restart_regions(grid, CENTRAL)
+    change = create_new_change(grid.get_time_ms(), SetLimit, limit_kw=-1)
 
     error = call_leader(grid, change)
 
     assert isinstance(error, UnavailableError) and "limit_kw=-1" in str(error)
     assert grid.get_machine(CENTRAL).lines.find_refusal(change) is None
+
+
+@pytest.mark.parametrize("version", [6, 7])
+def test_rolled_back_region_commits_no_change_that_its_lost_entries_decided(version):
+    grid = SimulatedGrid(0, active_version=version)
+    grid.acknowledges_revocations = False
+    disks, first = copy_disks(grid), START_INTERVAL + 2
+
+    def create_new(change_type, **fields):
+        return create_new_change(grid.get_time_ms(), change_type, **fields)
+
+    def create_document(limit_kw, revision):
+        steps = [(first + 1, first + 2, limit_kw)]
+        return create_new(SetSchedule, steps=steps, document="ntc", revision=revision, cap=True)
+
+    grid.request_shift(NORTH, SOUTH, 350_000, first)
+    grid.simulation.run_for(0.5)
+    old_changes = [
+        create_new(SetLimit, limit_kw=300_000, start_interval=first, end_interval=first + 1),
+        create_new(SetLimit, limit_kw=380_000),
+        create_change(SetLimit, limit_kw=370_000, curtail=True),
+        create_document(360_000, 1),
+        create_new(SetClosed, closed=False),
+        create_new(SetQuota, operator_index=0, quota_kw=None),
+    ]
+    statuses = [call_leader(grid, change).status for change in old_changes]
+    assert statuses == ["refused"] + ["applied"] * 5
+    for change in (create_new(SetLimit, limit_kw=50, cap=True), create_document(50, 2)):
+        assert call_leader(grid, change).stored
+    isolate_replicas(grid, CENTRAL)
+    roll_back_central(grid, disks)
+
+    future = create_new_change(grid.get_time_ms() + 60_000, SetLimit, limit_kw=360_000)
+    for change in (*old_changes, create_document(360_000, 1), future):
+        error = call_leader(grid, change)
+        assert isinstance(error, UnavailableError) and "change_id" in str(error)
+    curtailment = create_new(SetLimit, limit_kw=7, start_interval=first + 2, curtail=True)
+    assert call_leader(grid, curtailment).status == "pending"
+    grid.simulation.run_for(0.5)
+    backup = copy_first_disk(grid, CENTRAL)
+    grid.simulation.network.heal()
+    grid.simulation.run_for(2)
+    grid.force_recovery(*backup)
+    grid.simulation.run_for(5)
+
+    assert [each.limit_kw for each in get_line_status(grid, first).intervals] == [50, 50, 7]
+
+
+def test_restarted_region_takes_what_relaxes_nothing_and_repeats_its_records():
+    grid = SimulatedGrid(0)
+    recorded = create_change(SetLimit, limit_kw=9)
+    assert call_leader(grid, recorded).status == "applied"
+    isolate_replicas(grid, CENTRAL)
+    restart_regions(grid, CENTRAL)
+
+    for change in (
+        recorded,
+        create_change(SetLimit, limit_kw=0, curtail=True),
+        create_change(SetClosed, closed=True),
+        create_change(SetQuota, operator_index=0, quota_kw=0),
+    ):
+        assert call_leader(grid, change).status == "pending"
+
+
+def test_default_change_id_has_its_time_behind_the_prefix_of_the_gateway():
+    time_ms = time.time_ns() // 1_000_000
+    match = unconfirmed_changes._TIMED_ID.match(f"13:{LimitChange(limit_kw=1).change_id}-0")
+
+    assert abs(int(match[1] + match[2], 16) - time_ms) < 600_000
 
 
 @pytest.mark.parametrize("is_schedule", [False, True])

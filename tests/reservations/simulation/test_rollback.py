@@ -17,6 +17,7 @@ from tests.reservations.support import (
     SOUTH,
     TRIANGLE,
     create_change,
+    create_new_change,
 )
 
 
@@ -33,7 +34,8 @@ def partition_north(grid, *peers):
 
 
 def set_limit(grid, direction, limit_kw, expected_status="applied"):
-    change, results = create_change(SetLimit, direction, limit_kw=limit_kw), []
+    change = create_new_change(grid.get_time_ms(), SetLimit, direction, limit_kw=limit_kw)
+    results = []
     handle_call(grid.groups[NORTH].get_leader().application, change, results.append)
     grid.simulation.run_until(lambda: results)
     assert results[0].status == expected_status

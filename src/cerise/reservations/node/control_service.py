@@ -34,6 +34,7 @@ from cerise.reservations.node.sink_service import (
     serve_sink_page,
 )
 from cerise.reservations.node.stopped_loads import report_invalid_change
+from cerise.reservations.node.unconfirmed_changes import is_safe_before_confirmation
 from cerise.reservations.queries.jobs import Query, create_job
 from cerise.reservations.queries.paging import PageReader
 from cerise.reservations.queries.scheduler import Caller, Job, Reply, Result
@@ -250,6 +251,11 @@ def _serve_call(replica: Replica, leader: RegionLeader, call: LeaderCall, reply:
             reply = partial(_reply_in_caller_time, machine, change, reply)
             change = replace(change, caller_time_ms=0)
         if leader.status.is_unconfirmed() and not change.preview:
+            if not is_safe_before_confirmation(change, machine.lines, leader):
+                raise UnavailableError(
+                    f"{describe_cold_start(replica)}; until then it takes no document, and a "
+                    "change only with a new default change_id, so run the command again"
+                )
             reply = partial(_reply_before_confirmation, reply)
         check_not_invalid(machine, leader, change)
         try:

@@ -9,6 +9,7 @@ from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
 from cerise.protocol.codes import SITE_INDEX_BITS
 from tests.reservations.simulation.region_loss.record import CLOSURE, LIMIT, Change, Export
+from tests.reservations.support import create_timed_id
 
 _RETRY_SECONDS = 0.06
 
@@ -19,7 +20,7 @@ class ControlRoom:
     def __init__(self, deployment, record):
         self._deployment, self._record = deployment, record
         self._simulation, self._generator = deployment.simulation, deployment.generator
-        self._change_ids = map(str, itertools.count())
+        self._change_ids = itertools.count()
         self._busy_keys = set()
         self.open_count = 0
         # Called with the region of each applied change and each export.
@@ -67,7 +68,7 @@ class ControlRoom:
         self._start_export(region, call, results, repeat_probability)
 
     def _create_call(self, call_type, direction, **fields):
-        change_id = next(self._change_ids)
+        change_id = create_timed_id(self._simulation.get_true_time_ms(), next(self._change_ids))
         if (name := self._record.sink_names.get(direction)) is not None:
             fields["caller_index"] = 0
             if call_type is control.SetLimit:

@@ -75,7 +75,8 @@ class ScheduleControlRoom(ControlRoom):
         if is_schedule:
             call = self._create_call(control.SetSchedule, direction, steps=(), **fields)
             steps = [(each, each + 1, limit_kw) for each in range(START_INTERVAL, END_INTERVAL + 1)]
-            steps += [(each, each + 1, int(call.change_id)) for each in _MARKED_INTERVALS]
+            change_index = int(call.change_id[-12:], 16)
+            steps += [(each, each + 1, change_index) for each in _MARKED_INTERVALS]
             call = replace(call, steps=tuple(steps))
         self._busy_keys.add(key)
         self._record.changes[key].append(change := Change(call, limit_kw, self._simulation.now))

@@ -1,0 +1,48 @@
+"""Selects the line changes that a region commits while its log may be an old copy.
+
+The lost entries may have applied, refused or superseded a change. Committed again, it would get
+the highest version, and so override their limits in the recovery. See journal/cold-start.md.
+"""
+
+import re
+
+from cerise.protocol import control
+from cerise.raft.core.clock import MAX_TIME_ERROR_MS
+from cerise.reservations.leader.leader import RegionLeader
+from cerise.reservations.state.lines import OwnedLines
+
+# A version 7 UUID, after the gateway's prefix. The groups are its Unix time in milliseconds.
+_TIMED_ID = re.compile(
+    r"(?:\d+:)?([0-9a-f]{8})-?([0-9a-f]{4})-?7[0-9a-f]{3}-?[89ab][0-9a-f]{3}-?[0-9a-f]{12}",
+    re.IGNORECASE,
+)
+
+
+def _relaxes_nothing(change: control.LineChange) -> bool:
+    """Return whether `change` raises and reopens nothing, whatever the lost entries have set."""
+    if isinstance(change, control.SetLimit):
+        return change.limit_kw == 0 and change.curtail
+    if isinstance(change, control.SetClosed):
+        return change.closed
+    if isinstance(change, control.SetQuota):
+        return change.quota_kw == 0
+    # It names its recovery, and so confirms no later one.
+    return isinstance(change, control.ConfirmLimits)
+
+
+def _is_created_in_term(change_id: str, leader: RegionLeader) -> bool:
+    if (match := _TIMED_ID.match(change_id)) is None:
+        return False
+    age_ms = leader.status.get_time_ms() - int(match[1] + match[2], 16)
+    term_age_ms = 1000 * (leader.get_monotonic_seconds() - leader.start_seconds)
+    return -MAX_TIME_ERROR_MS <= age_ms < term_age_ms
+
+
+def is_safe_before_confirmation(
+    change: control.LineChange, lines: OwnedLines, leader: RegionLeader
+) -> bool:
+    """Return whether committing `change` can raise no limit against a lost entry's decision."""
+    if change.change_id in lines.records or _relaxes_nothing(change):
+        return True
+    has_documents = isinstance(change, control.SetSchedule) and bool(change.list_revisions())
+    return not has_documents and _is_created_in_term(change.change_id, leader)
