@@ -27,6 +27,12 @@ class LineClient(Protocol):
     async def change_line(self, line: str, source: str, change: LineChange) -> LineChangeResult: ...
 
 
+class _WithdrawnFileError(InputError):
+    def __init__(self, message: str, withdrawals: list[ScheduleChange]) -> None:
+        super().__init__(message)
+        self.withdrawals = withdrawals
+
+
 async def repeat_change(
     client: LineClient, first_result: LineChangeResult, change: LineChange
 ) -> LineChangeResult:
@@ -61,14 +67,46 @@ def read_schedules(
 ) -> dict[int, ScheduleChange]:
     """Return the change of each direction in the file. `file_options` are a FileOptions' fields."""
     # They import NumPy and Arrow, which the client's other users do not need.
-    from cerise.client.limit_files.reader import read_limit_file
+    from cerise.client.limit_files.reader import list_withdrawals, read_limit_file
     from cerise.client.limit_files.rows import FileOptions
 
-    schedules = read_limit_file(path, topology, FileOptions(**file_options))
+    try:
+        schedules = read_limit_file(path, topology, FileOptions(**file_options))
+    except InputError as error:
+        if not preview and (withdrawals := list_withdrawals(path)):
+            raise _WithdrawnFileError(str(error), withdrawals) from None
+        raise
     return {
         direction: replace(each, on_excess=on_excess, preview=preview, reason=reason, actor=actor)
         for direction, each in schedules.items()
     }
+
+
+async def _record_withdrawals(
+    withdrawals: list[ScheduleChange], topology: Topology, get_client: Callable[[int], LineClient]
+) -> list[str]:
+    """Send `withdrawals` to the caller's directions, and return the unavailable regions.
+
+    A withdrawn document need not have a series that names its directions.
+    """
+    names_by_region = defaultdict(list)
+    for direction in (*range(len(topology.list_directions())), *topology.list_interface_counters()):
+        line, region, _ = get_direction_names(topology, direction)
+        names_by_region[region].append((direction, line))
+
+    async def send_withdrawals(region: str) -> str | None:
+        try:
+            for direction, line in names_by_region[region]:
+                with contextlib.suppress(AuthorizationError):
+                    for change in withdrawals:
+                        # The region answers once it has committed the invalid change.
+                        with contextlib.suppress(InputError):
+                            await get_client(direction).change_line(line, region, change)
+        except UnavailableError:
+            return region
+        return None
+
+    return [*filter(None, await asyncio.gather(*map(send_withdrawals, names_by_region)))]
 
 
 async def load_limit_file(
@@ -83,7 +121,14 @@ async def load_limit_file(
     """
     while True:
         topology = get_topology()
-        schedules = await asyncio.to_thread(read_file, topology)
+        try:
+            schedules = await asyncio.to_thread(read_file, topology)
+        except _WithdrawnFileError as error:
+            if regions := await _record_withdrawals(error.withdrawals, topology, get_client):
+                raise UnavailableError(
+                    f"{error}; {', '.join(regions)} did not record the withdrawal, so load it again"
+                ) from None
+            raise InputError(str(error)) from None
         loader = ScheduleLoader(topology, schedules, get_client)
         try:
             await loader.preview_schedules()

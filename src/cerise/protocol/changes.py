@@ -19,6 +19,9 @@ MAX_REASON_LENGTH = 500
 MAX_CHANGE_ID_LENGTH = 64
 MAX_DOCUMENT_LENGTH = 128
 MAX_REVISION = _MAX_EPOCH = 2**32 - 1
+# A schedule with this end is invalid in every release, and so sets no limit. From cluster version
+# 7, the direction remembers its document's revision for ever.
+WITHDRAWAL_END_INTERVAL = 1
 
 # What a limit does where more is reserved: keep those shifts, revoke some, or change nothing.
 OnExcess = Literal["cap", "curtail", "refuse"]

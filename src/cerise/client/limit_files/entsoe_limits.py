@@ -13,6 +13,7 @@ from cerise.learning.history.formats.entsoe import (
     check_document_status,
     get_curve_type,
     get_time,
+    is_withdrawal,
 )
 from cerise.learning.history.formats.source import Source
 from cerise.learning.history.formats.timezones import load_timezone
@@ -30,6 +31,7 @@ _MARKET_TIMEZONES = ("Europe/Brussels", "Europe/Helsinki", "Europe/Lisbon", "UTC
 _SECONDS_BY_UNIT = {"M": 60, "H": 3600}
 # The (months, days) of each unit.
 _CALENDAR_STEP_BY_UNIT = {"D": (0, 1), "W": (0, 7), "M": (1, 0), "Y": (12, 0)}
+_IDENTITY_TAGS = ("mRID", "revisionNumber", "type")
 _LINE_PATH = "connectingLine_RegisteredResource.mRID"
 
 
@@ -41,7 +43,7 @@ def read_entsoe_limits(
     root_tag = next(elements).tag
     for element in elements:
         check_document_status(element)
-        if element.tag in ("mRID", "revisionNumber", "type"):
+        if element.tag in _IDENTITY_TAGS:
             header.append(element)
         elif element.tag == "Reason" and series_count == 0:
             raise InputError(f"ENTSO-E returned no data: {get_text(element, 'text', '')[:200]!r}")
@@ -66,6 +68,16 @@ def read_entsoe_limits(
         )
     if series_count == 0:
         raise InputError("the document has no TimeSeries; request documentType=A61 from ENTSO-E")
+
+
+def find_withdrawal(source: Source) -> tuple[str, int] | None:
+    """Return the ID and revision of the document, if it is cancelled or withdrawn."""
+    header, is_withdrawn = Element("document"), False
+    for element in read_elements(source):
+        is_withdrawn |= is_withdrawal(element)
+        if element.tag in _IDENTITY_TAGS:
+            header.append(element)
+    return _read_identity(header) if is_withdrawn else None
 
 
 def _read_identity(header: Element) -> tuple[str, int]:

@@ -1,5 +1,6 @@
 """Turns a file of limits into one schedule for each line direction."""
 
+import contextlib
 import itertools
 import time
 import zipfile
@@ -9,19 +10,20 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 
 from cerise.client.limit_files.csv_limits import read_csv_limits
-from cerise.client.limit_files.entsoe_limits import read_entsoe_limits
+from cerise.client.limit_files.entsoe_limits import find_withdrawal, read_entsoe_limits
 from cerise.client.limit_files.rows import MAX_ROW_COUNT, FileOptions, FileRow
 from cerise.config.topology import Topology
 from cerise.config.units import format_power, format_time
 from cerise.errors import InputError
 from cerise.learning.history.formats.source import list_sources
 from cerise.paths import is_regular_file
-from cerise.protocol.changes import LimitStep, ScheduleChange
+from cerise.protocol.changes import MAX_REVISION, WITHDRAWAL_END_INTERVAL, LimitStep, ScheduleChange
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.control import MAX_SCHEDULE_DOCUMENT_COUNT, MAX_SCHEDULE_STEP_COUNT
 from cerise.protocol.lines import get_direction_names
 from cerise.protocol.shifts import MAX_INTERVAL, get_interval_start
 
+_READ_ERRORS = (OSError, EOFError, zipfile.BadZipFile, zlib.error)
 # Older rows are left out. The region decides about later ones, because this clock may be ahead.
 _PAST_SECONDS = 3600
 
@@ -49,8 +51,25 @@ def read_limit_file(
         raise type(error)(f"{path}: {error}") from None
     except UnicodeDecodeError:
         raise InputError(f"{path}: the file is not UTF-8 text; save it as CSV UTF-8") from None
-    except (OSError, EOFError, zipfile.BadZipFile, zlib.error) as error:
+    except _READ_ERRORS as error:
         raise InputError(f"{path}: cannot read the file ({error}); get a new copy") from None
+
+
+def list_withdrawals(path: Path) -> list[ScheduleChange]:
+    """Return the change that records each withdrawn document in the readable part of `path`."""
+    revisions: dict[str, int] = {}
+    with contextlib.suppress(InputError, *_READ_ERRORS):
+        for source in list_sources(path) if is_regular_file(path) else ():
+            with contextlib.suppress(InputError, UnicodeDecodeError):
+                document, revision = find_withdrawal(source) or ("", 0)
+                if document:
+                    revisions[document] = max(revision, revisions.get(document, 0))
+    step = LimitStep(get_interval_start(0), get_interval_start(WITHDRAWAL_END_INTERVAL), 0)
+    # A withdrawal may keep the number of the revision that it withdraws.
+    return [
+        ScheduleChange(steps=[step], document=document, revision=min(revision + 1, MAX_REVISION))
+        for document, revision in revisions.items()
+    ]
 
 
 def _read_rows(path: Path, topology: Topology, options: FileOptions) -> Iterator[FileRow]:

@@ -8,6 +8,7 @@ from operator import attrgetter
 import numpy as np
 
 from cerise.config.version_rules import applies_version_7_rules
+from cerise.protocol.changes import WITHDRAWAL_END_INTERVAL
 from cerise.protocol.codes import (
     HORIZON_INTERVAL_COUNT,
     INTERVAL_MS,
@@ -118,6 +119,15 @@ def create_document_tombstones(
         Tombstone(kind, direction, document.encode(), end_interval, record.timestamp, (revision,))
         for document, revision in revisions
     ]
+
+
+def create_withdrawal_tombstones(change: LineChange, timestamp: int) -> list[Tombstone]:
+    """Return the tombstone of the document that the summarized, invalid `change` withdraws."""
+    if get_end_interval(change) != WITHDRAWAL_END_INTERVAL:
+        return []
+    record = ChangeRecord(change, timestamp)
+    tombstones = create_document_tombstones(record, _list_revisions(record))
+    return [each._replace(end_interval=None) for each in tombstones]
 
 
 class AuditTrail:

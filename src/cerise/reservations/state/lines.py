@@ -32,6 +32,7 @@ from cerise.reservations.capacity.site_usage import (
 from cerise.reservations.state.audit_trail import (
     VersionedRecord,
     create_document_tombstones,
+    create_withdrawal_tombstones,
     get_range,
 )
 from cerise.reservations.state.batch import Configuration
@@ -443,7 +444,10 @@ class OwnedLines:
         if excess != INVALID_EXCESS:
             # The reply awaits receipts of this version.
             self.settings.take_version(self.get_recovery_epoch(), timestamp)
-        tables = encode_tombstones([create_refusal_tombstone(change, excess, timestamp)])
+        tombstones = [create_refusal_tombstone(change, excess, timestamp)]
+        if change.direction in self.initial_limits_kw:
+            tombstones += create_withdrawal_tombstones(change, timestamp)
+        tables = encode_tombstones(tombstones)
         self.settings.trail.tombstones.merge_tables(tables)
         if self.is_replicated:
             self.unsent_updates.append(LineUpdate(self.settings.version, tombstones=tables))

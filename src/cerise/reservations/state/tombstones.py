@@ -115,7 +115,7 @@ class Tombstones:
     def find_values(
         self, kind: TombstoneKind, owner: int, names: Iterable[bytes]
     ) -> dict[bytes, list[int]]:
-        """Return the values of those `names` that have a tombstone."""
+        """Return the highest values of those `names` that have a tombstone."""
         names = list(names)
         digests, values_by_name = np.frombuffer(b"".join(map(compute_digest, names)), "<u8"), {}
         for has_end in (False, True):
@@ -123,7 +123,8 @@ class Tombstones:
                 rows = _view_rows(kind, data)
                 rows = rows.take(np.searchsorted(rows["digest"], digests), mode="clip")
                 for index in np.flatnonzero(rows["digest"] == digests).tolist():
-                    values_by_name[names[index]] = rows["values"][index].tolist()
+                    values = rows["values"][index].tolist()
+                    values_by_name[names[index]] = max(values, values_by_name.get(names[index], []))
         return values_by_name
 
     def merge_tables(self, tables: Iterable[TombstoneTable]) -> None:

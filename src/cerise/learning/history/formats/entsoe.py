@@ -50,6 +50,11 @@ def read_entsoe(elements: Iterable[Element], options: ReadOptions) -> Iterator[S
                 yield series
 
 
+def is_withdrawal(element: Element) -> bool:
+    """Return whether `element`, a child of the root, cancels or withdraws the document."""
+    return element.tag == "docStatus" and get_text(element, "value") in _INVALID_STATUS_NAMES
+
+
 def check_document_status(element: Element) -> None:
     """Raise InputError if `element`, a child of the root, says that the values do not apply."""
     if element.tag == "docStatus" and (code := get_text(element, "value")) not in _VALID_STATUSES:

@@ -1,0 +1,79 @@
+"""After `line load` has seen a withdrawn document, no earlier revision of it sets a limit."""
+
+import asyncio
+from functools import partial
+
+import pytest
+from msgspec.structs import replace
+
+from cerise.client.line_changes import load_limit_file, read_schedules
+from cerise.errors import AuthorizationError, InputError, UnavailableError
+from cerise.protocol.changes import encode_change
+from cerise.protocol.control import SetLimit, SetSchedule
+from cerise.protocol.lines import select_directions
+from tests.client.test_limit_files import create_archive, format_document, format_status
+from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
+from tests.reservations.simulation.test_dependent_answers import copy_first_disk
+from tests.reservations.simulation.test_line_changes import call_leader, get_line_status
+from tests.reservations.support import CENTRAL, create_change
+
+WITHDRAWAL = format_document(format_status("A13"), revision=2).encode()
+
+
+class CentralClient:
+    """Its calls to the other regions raise `error_type`."""
+
+    def __init__(self, grid, error_type):
+        self._grid, self._error_type = grid, error_type
+
+    async def change_line(self, line, source, change):
+        topology = self._grid.alliance.topology
+        if source != topology.regions[CENTRAL].name:
+            raise self._error_type("another region")
+        (direction,) = select_directions(topology, line, source)
+        call = encode_change(topology, direction, change)
+        raise call_leader(self._grid, replace(call, caller_time_ms=0))
+
+
+def load_file(grid, path, content, error_type=AuthorizationError, preview=False):
+    path.write_bytes(content)
+    read_file = partial(read_schedules, path, on_excess="cap", preview=preview, reason="", actor="")
+    client = CentralClient(grid, error_type)
+    asyncio.run(load_limit_file(read_file, lambda: grid.alliance.topology, lambda _: client))
+
+
+def load_revision(grid, revision):
+    steps = [(START_INTERVAL, START_INTERVAL + 9, 900_000)]
+    change = create_change(SetSchedule, steps=steps, document="ntc-1", revision=revision)
+    return call_leader(grid, change)
+
+
+@pytest.mark.parametrize(
+    "content", [WITHDRAWAL, create_archive("no table", WITHDRAWAL)], ids=["document", "archive"]
+)
+def test_withdrawn_revisions_raise_no_limit_even_after_a_recovery(tmp_path, content):
+    grid = SimulatedGrid(0)
+    backup = copy_first_disk(grid, CENTRAL)
+    assert load_revision(grid, 1).status == "applied"
+    assert call_leader(grid, create_change(SetLimit, limit_kw=50)).status == "applied"
+
+    with pytest.raises(InputError):
+        load_file(grid, tmp_path / "limits", content)
+    grid.simulation.run_for(0.5)
+    grid.force_recovery(*backup)
+    grid.simulation.run_for(5)
+
+    assert all("superseded" in str(load_revision(grid, revision)) for revision in (1, 2))
+    assert get_line_status(grid).intervals[2].limit_kw == 50
+    assert load_revision(grid, 3).status == "applied"
+
+
+def test_preview_records_no_withdrawal_and_an_unavailable_region_is_named(tmp_path):
+    grid = SimulatedGrid(0)
+
+    with pytest.raises(InputError, match="withdrawn"):
+        load_file(grid, tmp_path / "limits", WITHDRAWAL, preview=True)
+    assert load_revision(grid, 1).status == "applied"
+    with pytest.raises(UnavailableError, match="region0, region2 did not record"):
+        load_file(grid, tmp_path / "limits", WITHDRAWAL, UnavailableError)
+    assert "superseded" in str(load_revision(grid, 1))
