@@ -17,7 +17,7 @@ from cerise.protocol.control import AttestStopped, ConfirmLimits, ListLines, Set
 from cerise.protocol.records import RESPONSE_DTYPE
 from cerise.protocol.replica_wire import FrameKind, Leadership
 from tests.reservations.simulation.nodes import get_gateway_name
-from tests.reservations.support import change_fields
+from tests.reservations.support import change_fields, create_timed_id
 
 _RETRY_SECONDS = 0.06
 _DECISIONS = {Status.ACCEPTED, Status.REFUSED}
@@ -316,7 +316,9 @@ class ControlRoom:
     def __init__(self, grid, name="control-room"):
         self._grid = grid
         self._endpoint = grid.simulation.add_endpoint(name, self._handle_message)
-        self._change_ids = (f"{name}-{index}" for index in itertools.count())
+        self._change_ids = (
+            f"{create_timed_id(grid.get_time_ms())}-{name}-{index}" for index in itertools.count()
+        )
         self._requested_limits_kw = {}
         # By `change_id`, the offset of the clock that a limit's first call has read.
         self._clock_offsets_ms = {}
