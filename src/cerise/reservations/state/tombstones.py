@@ -117,7 +117,8 @@ class Tombstones:
     ) -> dict[bytes, list[int]]:
         """Return the highest values of those `names` that have a tombstone."""
         names = list(names)
-        digests, values_by_name = np.frombuffer(b"".join(map(compute_digest, names)), "<u8"), {}
+        digests = np.frombuffer(b"".join(map(compute_digest, names)), "<u8")
+        values_by_name: dict[bytes, list[int]] = {}
         for has_end in (False, True):
             if data := self._tables.get((kind, owner, has_end)):
                 rows = _view_rows(kind, data)
