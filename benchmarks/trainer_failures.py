@@ -56,7 +56,7 @@ class Conditions(NamedTuple):
 
 def generate_history(pattern: str, operator_count: int, spared_count: int) -> Iterator[Conditions]:
     """Yield rounds for ever. Faults affect all operators but the first `spared_count`."""
-    others = range(spared_count, operator_count)
+    everyone, others = range(operator_count), range(spared_count, operator_count)
     if pattern == "phases":
         yield from _generate_phases(others)
     conditions_by_pattern: dict[str, Callable[[int], dict[str, Sequence[int]]]] = {
@@ -67,9 +67,20 @@ def generate_history(pattern: str, operator_count: int, spared_count: int) -> It
         "gaps": lambda index: {"gappy": others} if index % 60 >= 30 else {},
         "pauses": lambda index: {"absent": others[: THRESHOLD - 1]} if index % 4 == 3 else {},
         "restarts": lambda index: {"restarted": others} if index % 7 == 6 else {},
+        "full restarts": lambda index: {"restarted": everyone} if index % 20 == 5 else {},
+        "four absent": lambda _: {"absent": everyone[-4:]},
+        "four leave": lambda index: {"absent": everyone[-4:]} if index % 400 >= 200 else {},
+        "missed rounds": lambda index: {"absent": _list_absent(index, operator_count)},
     }
     for index in itertools.count():
         yield Conditions(index * _ROUNDS.daily_interval, **conditions_by_pattern[pattern](index))
+
+
+def _list_absent(round_index: int, operator_count: int) -> list[int]:
+    """Return up to four operators, each of which is replaced at its own interval."""
+    intervals = (1, 3, 7, 20)[: operator_count - THRESHOLD]
+    generators = (np.random.default_rng([each, round_index // each]) for each in intervals)
+    return [int(each.integers(operator_count)) for each in generators if each.random() < 0.5]
 
 
 def _generate_phases(others: range) -> Iterator[Conditions]:
@@ -144,6 +155,7 @@ class Outcomes:
     # Rounds with a gradient that was not withheld.
     uploaded_count: int = 0
     aborted_count: int = 0
+    max_consecutive_abort_count: int = 0
     learned_count: int = 0
 
     def compute_exposure_rate(self, gradient_count: int) -> float:
@@ -167,6 +179,7 @@ def simulate_rounds(
         for index, site_count in enumerate(site_counts)
     ]
     history = generate_history(pattern, len(operators), spared_count)
+    consecutive_count = 0
     for conditions in itertools.islice(history, round_count):
         reports, sampled_count, gradient_count = {}, 0, 0
         for index, operator in enumerate(operators):
@@ -182,8 +195,11 @@ def simulate_rounds(
         outcomes.sampled_counts[sampled_count] += 1
         outcomes.uploaded_count += gradient_count > 0
         is_decrypted = is_sum_decryptable(reports.values(), len(operators), version)
-        is_published = is_decrypted or applies_version_7_rules(version)
-        outcomes.aborted_count += not is_published
+        outcomes.aborted_count += not is_decrypted
+        consecutive_count = 0 if is_decrypted else consecutive_count + 1
+        outcomes.max_consecutive_abort_count = max(
+            outcomes.max_consecutive_abort_count, consecutive_count
+        )
         if is_decrypted:
             outcomes.decrypted_counts[gradient_count] += 1
             activities = [report.activity for report in reports.values()]
@@ -191,7 +207,7 @@ def simulate_rounds(
         for index, operator in enumerate(operators):
             if index in reports:
                 operator.record_manifest(index, conditions.round_number, reports, len(operators))
-            elif is_published:
+            elif is_decrypted or applies_version_7_rules(version):
                 operator.quorum.discard_outdated_counts(conditions.round_number)
     return outcomes
 
@@ -225,10 +241,28 @@ SITE_COUNTS_BY_NAME = {
 }
 FAULT_PATTERNS = ("isolated", "intermittent", "lasting", "gaps", "phases", "pauses", "restarts")
 
+ABSENCE_PATTERNS = ("four absent", "four leave", "missed rounds", "full restarts")
+# Sizes at which the average score is near the margin that operators require.
+MARGINAL_SITE_COUNTS_BY_NAME = {
+    f"{operator_count} of {site_count}": [site_count] * operator_count
+    for operator_count, site_counts in (
+        (10, range(480, 600, 20)),
+        (14, range(410, 530, 20)),
+        (32, range(280, 340, 10)),
+    )
+    for site_count in site_counts
+}
+PATTERNS_BY_TABLE = {
+    "learning": ("none",),
+    "faults": FAULT_PATTERNS,
+    "absences": ABSENCE_PATTERNS,
+    "marginal": ("none", "missed rounds"),
+}
+
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("table", choices=("worst", "learning", "faults"))
+    parser.add_argument("table", choices=("worst", *PATTERNS_BY_TABLE))
     parser.add_argument("--rounds", type=int, default=10_000)
     parser.add_argument("--spared", type=int, default=1, help="Operators that no fault affects.")
     parser.add_argument("--version", type=int, default=MAX_CLUSTER_VERSION)
@@ -242,10 +276,12 @@ def main() -> None:
             )
             print(f"{member_count} operators:", *(f"{rate:.4%}" for rate in rates), flush=True)
         return
-    patterns = FAULT_PATTERNS if arguments.table == "faults" else ("none",)
-    for (name, site_counts), pattern in itertools.product(SITE_COUNTS_BY_NAME.items(), patterns):
-        # With fewer operators, such a pause leaves no manifest.
-        if pattern == "pauses" and len(site_counts) < 2 * THRESHOLD:
+    patterns = PATTERNS_BY_TABLE[arguments.table]
+    sizes = MARGINAL_SITE_COUNTS_BY_NAME if arguments.table == "marginal" else SITE_COUNTS_BY_NAME
+    # With fewer operators, these leave no manifest.
+    min_count_by_pattern = {"pauses": 2 * THRESHOLD, "four absent": 14, "four leave": 14}
+    for (name, site_counts), pattern in itertools.product(sizes.items(), patterns):
+        if len(site_counts) < min_count_by_pattern.get(pattern, 0):
             continue
         count = arguments.spared
         outcomes = simulate_rounds(
@@ -260,7 +296,8 @@ def main() -> None:
             f"{name}, {pattern}: {outcomes.decrypted_counts[count]} of "
             f"{outcomes.sampled_counts[count]} sums with gradient_count={count} decrypted, "
             f"{outcomes.learned_count / outcomes.round_count:.2%} learned, "
-            f"{outcomes.aborted_count / outcomes.round_count:.2%} aborted",
+            f"{outcomes.aborted_count / outcomes.round_count:.2%} aborted, "
+            f"at most {outcomes.max_consecutive_abort_count} in a row",
             flush=True,
         )
 

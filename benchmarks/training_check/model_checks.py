@@ -11,32 +11,14 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from benchmarks.training_check.decryption_checks import THRESHOLD
-from benchmarks.training_check.record import PARTIAL, Fields, Traffic
-from benchmarks.training_check.secrecy_checks import Violations, create_cipher
+from benchmarks.training_check.record import Fields, Traffic
+from benchmarks.training_check.secrecy_checks import Violations
 from cerise.learning.model.layout import ModelLayout
-from cerise.learning.training.gradient_quorum import is_sum_decryptable
 from cerise.learning.training.optimizer import apply_update_sum, create_initial_state
-from cerise.learning.training.sample_counts import SampleCount
 from cerise.rounds.certificates import decode_certificate
 from cerise.rounds.operator.models import Model, encode_model
 
 _COMMON_ROUND_SECONDS = 3 * 3600
-
-
-class _Report(msgspec.Struct):
-    activity: float = 1.0
-    sample_count: SampleCount | None = None
-
-
-def _is_decryption_skipped(traffic: Traffic, headers: list[Fields]) -> bool:
-    """Return whether the gradient quorum forbids the sum's decryption, and no holder began it."""
-    if traffic.capture.alliance.topology.training.trainer != "policy" or any(
-        (chunk.kind, chunk.round_number) == (PARTIAL, headers[0]["round_number"])
-        for chunk in traffic.chunks.values()
-    ):
-        return False
-    member_count = len(create_cipher(traffic, headers[0]).public_key.members)
-    return not is_sum_decryptable(msgspec.convert(headers, list[_Report]), member_count)
 
 
 def _compute_models(traffic: Traffic) -> dict[bytes, Model]:
@@ -54,8 +36,6 @@ def _compute_models(traffic: Traffic) -> dict[bytes, Model]:
             total = total.astype(np.float32) * np.float32(updates[0]["step"])
             activities = [header.get("activity", 1.0) for header in headers]
             model = encode_model(apply_update_sum(parent.state, total, activities))
-            if _is_decryption_skipped(traffic, headers):
-                model = parent
             model_by_manifest[digest] = model_by_digest.setdefault(
                 model.training_file.digest, model
             )

@@ -99,6 +99,29 @@ def test_only_active_operators_with_a_gradient_make_a_sum_decryptable(version):
     assert not is_sum_decryptable([inactive] + [WITHHELD] * 13, 14, version)
 
 
+def test_round_after_a_refused_sum_has_no_gradient_although_all_counts_are_high():
+    quorum = create_quorum(7)
+
+    record_reports(quorum, 1, [WORKING] * 5 + [WITHHELD] * 9)
+
+    assert not quorum.is_gradient_permitted(2)
+
+
+def test_operators_with_different_histories_decide_alike():
+    marginal = WORKING._replace(sample_count=SampleCount(1.8, 2.5))
+    quorums = create_quorum(7), create_quorum(7)
+    for number in range(1, 20):
+        record_reports(quorums[0], number, [marginal] * 10)
+    for quorum in quorums:
+        record_reports(quorum, 20, [WORKING] * 10)
+
+    activities = [quorum.limit_activity(21, 0.6) for quorum in quorums]
+    assert activities == [0.1, 0.6] and all(each.is_gradient_permitted(21) for each in quorums)
+    for quorum in quorums:
+        record_reports(quorum, 21, [WORKING._replace(activity=each) for each in activities] * 5)
+    assert not any(quorum.is_gradient_permitted(22) for quorum in quorums)
+
+
 def test_withheld_and_missing_counts_add_no_score():
     assert not is_sum_decryptable([WORKING] + [STOPPED] * 5 + [WITHHELD] * 8, 14)
     assert not is_sum_decryptable([WORKING] + [Report(1.0, None)] * 13, 14)
@@ -131,9 +154,10 @@ def test_min_score_is_the_least_within_the_bound(member_count):
         (10**12, [False] * 3),
     ],
 )
-def test_missed_round_ends_the_version_6_quorum_of_its_kind(published_round, expected):
+@pytest.mark.parametrize("version", [6, 7])
+def test_missed_round_ends_the_quorum_of_its_kind(published_round, expected, version):
     schedule = PrivacySchedule(PrivacySettings(backlog_round_count=10**13), 0, 300)
-    quorum = create_quorum(6, schedule)
+    quorum = create_quorum(version, schedule)
     for number in (-36, 0, 1):
         record_reports(quorum, number, [WORKING] * 10)
 
@@ -151,6 +175,7 @@ def test_file_keeps_the_quorum_and_drops_the_kinds_of_earlier_days(tmp_path):
     restarted = GradientQuorum(SCHEDULE, tmp_path / "privacy" / "quorum.json")
 
     assert list(map(restarted.is_gradient_permitted, (576, 72, 290, 2))) == [True] * 3 + [False]
+    assert [restarted.limit_activity(number, 0.6) for number in (576, 2)] == [0.6, 0.1]
 
 
 @pytest.mark.parametrize("content", [b"", b"\xff", b'{"format_version": 2}', None])

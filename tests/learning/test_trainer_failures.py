@@ -15,18 +15,18 @@ SIZES = {
 
 @pytest.mark.parametrize("pattern", ["isolated", "intermittent", "lasting", "gaps", "phases"])
 @pytest.mark.parametrize("size", SIZES)
-def test_single_gradient_is_not_decrypted_and_no_round_aborts(size, pattern):
+def test_single_gradient_is_not_decrypted_and_the_next_round_publishes(size, pattern):
     outcomes = simulate_rounds(SIZES[size], pattern, 480)
 
     assert outcomes.sampled_counts[1] >= 12
-    assert (outcomes.decrypted_counts[1], outcomes.aborted_count) == (0, 0)
+    assert outcomes.decrypted_counts[1] == 0 and outcomes.max_consecutive_abort_count <= 1
 
 
 def test_empty_operators_do_not_stand_in_for_absent_ones():
-    outcomes = simulate_rounds(SIZES["mostly empty"], "pauses", 600)
+    outcomes = simulate_rounds([5000] * 10 + [0] * 22, "pauses", 600)
 
-    assert outcomes.sampled_counts[1] == 150 and outcomes.learned_count > 50
-    assert (outcomes.decrypted_counts[1], outcomes.aborted_count) == (0, 0)
+    assert outcomes.sampled_counts[1] == 150 and outcomes.uploaded_count > 0
+    assert outcomes.decrypted_counts[1] == 0 and outcomes.max_consecutive_abort_count <= 1
 
 
 @pytest.mark.parametrize("member_count", [10, 32])
@@ -44,12 +44,30 @@ def test_small_alliance_withholds_its_gradients_and_aborts_no_round():
     assert outcomes.uploaded_count < 30 and outcomes.aborted_count == 0
 
 
-@pytest.mark.parametrize("version", [6, 7])
-@pytest.mark.parametrize("operator_count", [10, 14])
-def test_working_trainers_learn_and_abort_no_round(operator_count, version):
+@pytest.mark.parametrize("pattern", ["none", "missed rounds"])
+@pytest.mark.parametrize("site_count", [300, 400, 450, 510])
+def test_alliance_near_the_limit_rarely_aborts_a_round(site_count, pattern):
+    outcomes = simulate_rounds([site_count] * 14, pattern, 1000)
+
+    assert outcomes.aborted_count <= 18 and outcomes.max_consecutive_abort_count <= 1
+
+
+@pytest.mark.parametrize(
+    ("operator_count", "version", "max_aborted_count"),
+    [(10, 6, 0), (14, 6, 0), (10, 7, 4), (14, 7, 0)],
+)
+def test_working_trainers_learn(operator_count, version, max_aborted_count):
     outcomes = simulate_rounds([643] * operator_count, "none", 2000, version=version)
 
-    assert outcomes.learned_count > 0.99 * 2000 and outcomes.aborted_count == 0
+    assert outcomes.learned_count > 0.99 * 2000 and outcomes.aborted_count <= max_aborted_count
+
+
+@pytest.mark.parametrize(
+    ("pattern", "round_count", "min_learned_count"),
+    [("none", 10, 6), ("full restarts", 20, 14), ("four absent", 1000, 970), ("lasting", 90, 52)],
+)
+def test_history_does_not_delay_learning(pattern, round_count, min_learned_count):
+    assert simulate_rounds([643] * 14, pattern, round_count).learned_count >= min_learned_count
 
 
 @pytest.mark.parametrize("previous_release_count", [1, 5, 9, 13])

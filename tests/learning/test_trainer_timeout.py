@@ -214,6 +214,7 @@ def test_sample_omits_a_removed_site_and_is_cut_to_the_slots(tmp_path, monkeypat
 
 def test_restart_keeps_the_activity_of_each_round_kind(tmp_path, monkeypatch):
     monkeypatch.setattr(gradient, "update_activity", lambda activity, _: activity + 0.25)
+    monkeypatch.setattr(GradientQuorum, "limit_activity", lambda _self, _round, activity: activity)
 
     def restart_and_train(round_number):
         producer = update.UpdateProducer(tmp_path, create_schedule(), LedgerConfirmation(True))

@@ -2,8 +2,8 @@
 
 import copy
 
-import msgspec
 import pytest
+from msgspec import UNSET
 
 from cerise.config.training import TrainingSettings
 from cerise.rounds.certificates import compute_digest
@@ -72,28 +72,26 @@ def state() -> LogState:
     return state
 
 
-def test_version_7_publishes_without_a_decryption_and_clears_no_suspect(state: LogState) -> None:
-    state.entry_version, state.fault_search.suspects = 7, [3, 4]
-    digest = seal_round(state, 1)
-    assert state.active.opened_version == 7
-    assert_refused(state, certify(0, 1, digest), "not decrypted")
-
-    for step in (endorse, certify):
-        apply_commands(state, *(step(index, 1, digest) for index in range(10)))
-    apply_commands(state, commands.PublishModel(1))
-
-    (summary,) = state.finished
-    assert summary.phase == "published" and state.fault_search.suspects == [3, 4]
-    assert summary.decrypted_ms is None and summary.precision_margin_bits is None
-
-
-def test_version_6_stores_no_opened_version_and_requires_a_decryption(state: LogState) -> None:
-    state.entry_version = 6
+@pytest.mark.parametrize("version", [6, 7])
+def test_certification_requires_a_decryption(state: LogState, version: int) -> None:
+    state.entry_version = version
     digest = seal_round(state, 1)
     apply_commands(state, *(endorse(index, 1, digest) for index in range(10)))
 
     assert_refused(state, certify(0, 1, digest), "not decrypted")
-    assert b"opened_version" not in msgspec.msgpack.encode(state)
+
+
+@pytest.mark.parametrize(("version", "expected"), [(6, (UNSET, UNSET)), (7, (7, 1))])
+def test_version_7_stores_the_opened_version_and_last_sealed_round(
+    state: LogState, version: int, expected: tuple[object, object]
+) -> None:
+    state.entry_version = version
+    seal_round(state, 1)
+    for number in (2, 3):
+        abort = commands.ExpireRound(number - 1)
+        apply_commands(state, abort, commands.OpenRound(number, "hybrid"))
+
+    assert (state.active.opened_version, state.active.last_sealed_round) == expected
 
 
 def test_manifest_does_not_change_after_the_seal(state: LogState) -> None:

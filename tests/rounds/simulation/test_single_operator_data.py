@@ -121,7 +121,7 @@ def test_holders_do_not_decrypt_a_sum_with_one_gradient(gradient_count_by_round,
 
 
 @pytest.mark.parametrize("is_downgraded", [False, True])
-def test_sum_with_one_gradient_is_published_without_decryption(
+def test_sum_with_one_gradient_aborts_its_round(
     gradient_count_by_round, monkeypatch, is_downgraded
 ):
     """In the worst history, all operators look active and expect no count."""
@@ -132,18 +132,22 @@ def test_sum_with_one_gradient_is_published_without_decryption(
     )
     if is_downgraded:
         run_round = process.Operator._run_round
-        monkeypatch.setattr(process.Operator, "_run_round", lambda *each: run_round(*each[:-1], 6))
+
+        def run_downgraded_round(operator, active):
+            return run_round(operator, replace(active, opened_version=6))
+
+        monkeypatch.setattr(process.Operator, "_run_round", run_downgraded_round)
     with start_alliance(1, active_version=7) as alliance:
-        run_rounds(alliance, 6)
+        run_rounds(alliance, 9)
 
         state = alliance.get_leader_state()
         actual = [(each.phase, each.partial_decryption_count) for each in state.finished[-3:]]
-        assert actual == [("published", 0)] * 3 and state.last_learned_round is None
+        assert actual == [("aborted", 0)] * 3 and state.models[-1].round_number == 1
         assert list(gradient_count_by_round.items()) == [(1, pytest.approx(0, abs=0.5))]
 
 
 @pytest.mark.usefixtures("constant_job_delay")
-def test_rounds_publish_when_the_sites_of_all_operators_but_one_stop(gradient_count_by_round):
+def test_one_round_aborts_when_the_sites_of_all_operators_but_one_stop(gradient_count_by_round):
     with start_alliance(10, active_version=7) as alliance:
         run_rounds(alliance, 5)
         assert max(gradient_count_by_round.values()) == pytest.approx(10, abs=1)
@@ -152,9 +156,33 @@ def test_rounds_publish_when_the_sites_of_all_operators_but_one_stop(gradient_co
         run_rounds(alliance, 6)
 
         finished = alliance.get_leader_state().finished[-7:]
-        assert {summary.phase for summary in finished} == {"published"}
-        assert [summary.decrypted_ms for summary in finished].count(None) == 1
+        actual = sorted((each.phase, each.decrypted_ms is not None) for each in finished)
+        assert actual == [("aborted", False)] + [("published", True)] * 6
         assert all(not 0.6 < count < 9 for count in gradient_count_by_round.values())
+
+
+@pytest.mark.usefixtures("constant_job_delay")
+def test_operator_that_missed_a_refused_manifest_withholds(gradient_count_by_round, monkeypatch):
+    participate_in_round = process.participation.participate_in_round
+
+    async def miss_round(session):
+        if session.services.signer.operator_index > 0 or session.round_number != refused_round:
+            await participate_in_round(session)
+
+    def create_low_count(count, *_):
+        is_low = alliance.get_clock_round() == refused_round
+        return SampleCount(0.0 if is_low else min(count, 5.0), 0.0)
+
+    refused_round = 6
+    monkeypatch.setattr(process.participation, "participate_in_round", miss_round)
+    monkeypatch.setattr(gradient, "create_sample_count", create_low_count)
+    with start_alliance(11, active_version=7, operator_count=11) as alliance:
+        run_rounds(alliance, 9)
+
+        finished = alliance.get_leader_state().finished
+        aborted = [each.round_number for each in finished if each.phase == "aborted"]
+        assert [number for number in aborted if number > 0] == [refused_round]
+        assert finished[-1].round_number > refused_round + 1
 
 
 @pytest.mark.usefixtures("constant_job_delay")

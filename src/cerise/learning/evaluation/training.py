@@ -4,7 +4,7 @@ import hashlib
 import sys
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 from numpy.typing import NDArray
@@ -59,7 +59,12 @@ class SimulatedOperator:
         ]
         round_kind = self.schedule.get_round_kind(round_number)
         is_permitted = self.quorum.is_gradient_permitted(round_number)
-        return self._mechanism.compute_update(state, units, self._random, round_kind, is_permitted)
+        update = self._mechanism.compute_update(
+            state, units, self._random, round_kind, is_permitted
+        )
+        if update is None or not self.schedule.settings.has_site_ledger:
+            return update
+        return replace(update, activity=self.quorum.limit_activity(round_number, update.activity))
 
 
 @dataclass(frozen=True)
@@ -98,7 +103,7 @@ class Simulation:
         round_number: int,
         executor: Executor,
     ) -> ModelState:
-        """Return the state that the round publishes."""
+        """Return the state that the round publishes, or `state` if it aborts."""
 
         def contribute(member: SimulatedOperator) -> tuple[NDArray[np.int32], Update] | None:
             update = member.compute_update(state, round_number)

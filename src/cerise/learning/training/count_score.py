@@ -37,7 +37,11 @@ def compute_noise_tail(operator_count: int) -> NDArray[np.float64]:
     return np.cumsum(probabilities[::-1])[::-1]
 
 
+def compute_score(count: SampleCount | None) -> int:
+    """Return the number of SCORE_THRESHOLDS that `count` exceeds."""
+    return sum(count.observed > each for each in SCORE_THRESHOLDS) if count else 0
+
+
 def has_min_score(counts: Iterable[SampleCount | None], member_count: int) -> bool:
     """Return whether `counts`, from any subset of `member_count` operators, pass the test."""
-    score = sum(count.observed > each for count in counts if count for each in SCORE_THRESHOLDS)
-    return score >= compute_min_score(member_count)
+    return sum(map(compute_score, counts)) >= compute_min_score(member_count)

@@ -1,8 +1,8 @@
 """Keeps an operator's gradient out of the decrypted sums in which too few others have one.
 
 An update of pure noise hides no gradient from somebody who averages many sums. The bound rests on
-`is_sum_decryptable` alone, which reads only the sum's own headers. `GradientQuorum` also withholds
-a gradient unless the previous round of the same kind had enough of them. Both read noised values
+`is_sum_decryptable` alone, which reads only the sum's own headers. A sum that it refuses aborts its
+round, so `GradientQuorum` withholds gradients unless a refusal is unlikely. Both read noised values
 that are already released, so they spend no budget and reveal no site.
 """
 
@@ -17,9 +17,10 @@ from cerise.config.cluster_version import MAX_CLUSTER_VERSION
 from cerise.config.training import THRESHOLD
 from cerise.config.version_rules import applies_version_7_rules
 from cerise.learning.privacy.eligibility import PrivacySchedule
-from cerise.learning.training.count_score import has_min_score
+from cerise.learning.training.count_score import compute_min_score, compute_score, has_min_score
 from cerise.learning.training.round_kind_file import RoundKindFile
 from cerise.learning.training.sample_counts import SampleCount, have_counts_collapsed
+from cerise.learning.training.score_history import ScoreHistory
 
 # About 110 sites by default, and two standard deviations of the activity of an empty operator.
 _QUORUM_ACTIVITY = 0.1
@@ -78,21 +79,39 @@ def is_sum_decryptable(
     return not have_counts_collapsed(counts)
 
 
+def _extend_history(
+    history: ScoreHistory, reports: Collection[Report], member_count: int
+) -> ScoreHistory:
+    # The counts of withheld updates show what a sum would score, unless this one has gradients.
+    added = [report for report in reports if not is_gradient_withheld(report.activity)]
+    scores = [compute_score(report.sample_count) for report in added or reports]
+    min_score = compute_min_score(member_count)
+    # This includes the operators whose activity `limit_activity` has lowered.
+    training_count = sum(decode_activity(report.activity) >= _QUORUM_ACTIVITY for report in reports)
+    # Rounds before the sites start, or during a lasting stop, predict nothing about later ones.
+    if sum(scores) < min_score and training_count < THRESHOLD:
+        return ScoreHistory()
+    return history.add_round(scores, min_score)
+
+
 class _ManifestSummary(msgspec.Struct):
     round_number: int = -1
     # The operators above _QUORUM_ACTIVITY.
     activity_by_operator: dict[int, float] = {}
     # Whether the counts would have passed the test, had no gradient been withheld.
     has_min_score: bool = False
-    # Whether this operator adds its next gradient under cluster version 6.
+    # Whether this operator adds its next gradient under cluster version 6, and under later ones.
     is_in_version_6_quorum: bool = False
+    is_in_quorum: bool = False
+    score_history: ScoreHistory = ScoreHistory()
 
 
 class GradientQuorum:
     """What one operator has seen of the alliance's activity. `path` keeps it across restarts.
 
-    Under cluster version 6 a refused sum aborts its round, so all operators must withhold together.
-    This one then follows the rule of that version, and ends the quorum through its own activity.
+    A sum with only some of the gradients may be refused, so all operators must withhold together.
+    They therefore decide by the previous manifest alone. Their histories differ if they missed
+    rounds, so an operator whose history shows too low a score only reports itself as inactive.
     """
 
     def __init__(self, schedule: PrivacySchedule, path: Path | None = None) -> None:
@@ -124,15 +143,18 @@ class GradientQuorum:
         has_score = has_min_score(counts, member_count)
         # The quorum does not rest on an inactive or absent operator, so that one may withhold.
         is_included = own_index in active or (own_index not in reports and has_score)
+        is_refused = not is_sum_decryptable(reports.values(), member_count)
         self._summary_by_round_kind[self._schedule.get_round_kind(round_number)] = _ManifestSummary(
             round_number,
             active,
             has_score,
             len(active) >= THRESHOLD and not has_stopped and is_included,
+            len(active) >= THRESHOLD and has_score and not is_refused,
+            _extend_history(previous.score_history, reports.values(), member_count),
         )
 
-    def discard_outdated_counts(self, published_round: int) -> None:
-        """Leave the version 6 quorum of each kind with an unrecorded round up to `published_round`.
+    def discard_outdated_counts(self, sealed_round: int) -> None:
+        """Leave the quorum of each kind with an unrecorded round up to `sealed_round`.
 
         The other operators may withhold their gradients because of that round's manifest.
         """
@@ -140,10 +162,11 @@ class GradientQuorum:
         last_round, rounds = max(recorded_rounds, default=-1), self._schedule.site_rounds
         # Of two consecutive multiples of an interval, at most one is a multiple of a longer one.
         for interval in (1, rounds.frequent_interval, rounds.daily_interval):
-            latest = published_round - published_round % interval
+            latest = sealed_round - sealed_round % interval
             for number in (latest, latest - interval):
                 if number > last_round:
-                    self._get_summary(number).is_in_version_6_quorum = False
+                    summary = self._get_summary(number)
+                    summary.is_in_quorum = summary.is_in_version_6_quorum = False
 
     def get_active_count(self, round_number: int) -> int:
         """Return the active operators of the latest recorded round of `round_number`'s kind."""
@@ -155,15 +178,19 @@ class GradientQuorum:
         if round_number == self.withheld_round:
             return False
         if applies_version_7_rules(self.version):
-            return summary.has_min_score and self.get_active_count(round_number) >= THRESHOLD
+            return summary.is_in_quorum
         return summary.is_in_version_6_quorum
 
     def limit_activity(self, round_number: int, reported_activity: float) -> float:
-        """Return the activity to report. Under version 6, a low score makes it inactive.
+        """Return the activity to report. Low scores make it inactive.
 
         It still counts for the decryption of this round, and no longer for the next one's quorum.
         """
-        if applies_version_7_rules(self.version) or self._get_summary(round_number).has_min_score:
+        summary = self._get_summary(round_number)
+        has_score = summary.has_min_score
+        if applies_version_7_rules(self.version):
+            has_score = summary.score_history.has_margin()
+        if has_score:
             return reported_activity
         if is_gradient_withheld(reported_activity):
             return min(reported_activity, encode_withheld_activity(_QUORUM_ACTIVITY))

@@ -82,10 +82,7 @@ def _is_latest_key_suspect(state: LogState) -> bool:
         and last.decrypted_ms is not None
         and not any(
             each.epoch == key.epoch
-            # A restored round has no record of its steps. Others can publish without a decryption.
-            and (
-                each.precision_margin_bits is not None or (each.model_digest and not each.sealed_ms)
-            )
+            and (each.model_digest or each.precision_margin_bits is not None)
             for each in reversed(state.finished)
         )
     )

@@ -1,6 +1,5 @@
 """The leader's handling of publications that operators have seen and the round log lacks."""
 
-from cerise.config.version_rules import applies_version_7_rules
 from cerise.rounds.aggregator.replica import LogReplica
 from cerise.rounds.certificates import select_member_lists, verify_model_certificate
 from cerise.rounds.log.commands import RestoreModel
@@ -23,15 +22,13 @@ class ModelReports:
         if state.models and round_number <= state.models[-1].round_number:
             return
         payload = self._payload_by_operator[operator_index] = certificate.payload
-        # A round that this log let holders certify can have a certificate without being published.
-        needs_decryption = not applies_version_7_rules(state.entry_version)
-        was_certifiable = any(
-            summary.round_number == round_number
-            and (summary.decrypted_ms if needs_decryption else summary.endorsed_ms) is not None
+        # A round that this log saw decrypted can have a certificate without being published.
+        is_decrypted = any(
+            summary.round_number == round_number and summary.decrypted_ms is not None
             for summary in state.list_summaries()
         )
         report_count = list(self._payload_by_operator.values()).count(payload)
-        if was_certifiable and report_count <= MAX_DISHONEST_COUNT:
+        if is_decrypted and report_count <= MAX_DISHONEST_COUNT:
             return
         signatures = {
             index: signature

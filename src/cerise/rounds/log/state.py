@@ -46,6 +46,8 @@ class ActiveRound(msgspec.Struct):
     are_member_lists_required: bool = False
     # From cluster version 7: the version of the entry that opened the round.
     opened_version: int | msgspec.UnsetType = msgspec.UNSET
+    # From cluster version 7: the latest earlier round with a manifest, even if it aborted.
+    last_sealed_round: int | msgspec.UnsetType = msgspec.UNSET
 
     def find_certificate(self) -> Certificate | None:
         """Return the certificate of the model that at least 10 holders signed, if there is one."""

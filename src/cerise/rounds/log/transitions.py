@@ -187,6 +187,8 @@ def _open_round(state: LogState, command: commands.OpenRound, time_ms: int) -> N
     )
     if applies_version_7_rules(state.entry_version):
         state.active.opened_version = state.entry_version
+        sealed = (each for each in reversed(state.finished) if each.sealed_ms is not None)
+        state.active.last_sealed_round = next((each.round_number for each in sealed), msgspec.UNSET)
 
 
 def _discard_rounds(state: LogState, last_kept_round: int) -> None:
@@ -297,11 +299,7 @@ def _add_certification(state: LogState, command: commands.AddCertification) -> N
     active = _get_sealed(
         state, statement.round_number, statement.manifest_digest, signed.operator_index
     )
-    # Holders do not decrypt a sum with too few gradients, and certify a model without its step.
-    is_undecrypted = active.summary.phase == "decrypting" and applies_version_7_rules(
-        state.entry_version
-    )
-    if active.summary.phase != "certifying" and not is_undecrypted:
+    if active.summary.phase != "certifying":
         raise RefusedError(f"round {statement.round_number} is not decrypted")
     if signed.operator_index in active.certifications:
         return
@@ -310,8 +308,6 @@ def _add_certification(state: LogState, command: commands.AddCertification) -> N
     active.certifications[signed.operator_index] = signed
     if command.member_list is not None and records_member_lists(state.entry_version):
         active.member_lists[signed.operator_index] = command.member_list
-    if is_undecrypted:
-        return
     margin_bits = command.precision_margin_bits
     if active.summary.precision_margin_bits is not None:
         margin_bits = min(margin_bits, active.summary.precision_margin_bits)
@@ -348,12 +344,10 @@ def _publish_model(state: LogState, active: ActiveRound, time_ms: int) -> None:
         return
     digest = statement.training_file.digest
     _append_model(state, certificate, statement, time_ms)
-    # A sum that was not opened clears no suspect.
-    if active.summary.decrypted_ms is not None:
-        faulty_index = state.fault_search.record_success(
-            round_number, active.headers, state.entry_version
-        )
-        _update_summary(active, faulty_operator_index=faulty_index)
+    faulty_index = state.fault_search.record_success(
+        round_number, active.headers, state.entry_version
+    )
+    _update_summary(active, faulty_operator_index=faulty_index)
     _finish_round(state, active, time_ms, phase="published", model_digest=digest.hex())
 
 

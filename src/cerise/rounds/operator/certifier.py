@@ -52,9 +52,8 @@ class Candidate:
     """A computed model that is not yet published, with the measurements of its sum."""
 
     model: Model
-    # The defaults are for a sum that was not decrypted.
-    precision_margin_bits: float = MAX_MARGIN_BITS
-    saturated_count: int = 0
+    precision_margin_bits: float
+    saturated_count: int
 
 
 async def fetch_body_sums(
@@ -181,11 +180,8 @@ async def _report_failure(session: RoundSession, manifest: VerifiedManifest, rea
 async def compute_candidate(
     session: RoundSession, manifest: VerifiedManifest, body_sums: list[bytes]
 ) -> Candidate:
-    """Open the sum and take the model step, which continues if the round finishes meanwhile.
-
-    A sum that must not be decrypted gives no step.
-    """
-    opened = await open_sum(session, manifest, body_sums) if manifest.is_decryptable else None
+    """Open the sum and take the model step, which continues if the round finishes meanwhile."""
+    opened = await open_sum(session, manifest, body_sums)
     loop = asyncio.get_running_loop()
     if (digest := find_elected_digest(manifest.headers)) is not None:
         # The gradients were computed on the rejected model, so the checkpoint takes no step.
@@ -193,16 +189,11 @@ async def compute_candidate(
         step = loop.run_in_executor(None, encode_model, state)
     elif session.is_parent_substituted:
         raise RefusedError("the parent model is unavailable, and no checkpoint has 10 votes")
-    elif opened is None:
-        _logger.info("too few gradients to decrypt the sum", round=session.round_number)
-        step = loop.run_in_executor(None, encode_model, session.parent.state)
     else:
         activities = [header.activity for header in manifest.headers]
         step = loop.run_in_executor(None, compute_next_model, session.parent, opened, activities)
     session.services.models.offer_candidate(step)
     model = await asyncio.shield(step)
-    if opened is None:
-        return Candidate(model)
     return Candidate(model, opened.precision_margin_bits, opened.saturated_count)
 
 

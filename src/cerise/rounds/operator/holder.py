@@ -6,9 +6,8 @@ from collections.abc import Collection
 from dataclasses import dataclass
 
 from cerise.concurrency import map_concurrently
-from cerise.config.version_rules import applies_version_7_rules
 from cerise.errors import CeriseError
-from cerise.learning.training.gradient_quorum import MIN_GRADIENT_COUNT, is_sum_decryptable
+from cerise.learning.training.gradient_quorum import is_sum_decryptable
 from cerise.rounds.certificates import compute_digest
 from cerise.rounds.chunk_client import WINDOW_CHUNK_COUNT, fetch_chunk, upload_chunks
 from cerise.rounds.log.commands import AddEndorsement, AddPartialDecryption
@@ -133,11 +132,12 @@ def _create_endorsement(session: RoundSession, manifest: VerifiedManifest) -> En
 async def endorse_manifest(session: RoundSession, manifest: VerifiedManifest) -> None:
     """Record the manifest as this round's only one, then sign it."""
     services = session.services
-    # Operators and aggregators of cluster version 6 cannot finish a round without a decryption.
-    if not manifest.is_decryptable and not applies_version_7_rules(session.version):
+    if services.gradient_quorum is not None:
+        await asyncio.to_thread(services.gradient_quorum.file.save_values)
+    if not manifest.is_decryptable:
         raise VerificationError(
-            f"the manifest of round {session.round_number} has gradients, but those of fewer than "
-            f"{MIN_GRADIENT_COUNT} active operators; its sum must not be decrypted"
+            f"the manifest of round {session.round_number} has gradients, but its counts show "
+            "too few active operators; its sum must not be decrypted"
         )
     await session.wait_for_permission()
     receipts = {
@@ -145,15 +145,13 @@ async def endorse_manifest(session: RoundSession, manifest: VerifiedManifest) ->
         for header in manifest.headers
         if header.ledger_signature
     }
-
-    def store_manifest() -> None:
-        services.record.record_choice(
-            "endorsement", session.round_number, manifest.digest, receipts
-        )
-        if services.gradient_quorum is not None:
-            services.gradient_quorum.file.save_values()
-
-    await asyncio.to_thread(store_manifest)
+    await asyncio.to_thread(
+        services.record.record_choice,
+        "endorsement",
+        session.round_number,
+        manifest.digest,
+        receipts,
+    )
     signed = services.signer.sign_statement(_create_endorsement(session, manifest))
     await services.links.submit_command(AddEndorsement(signed))
 

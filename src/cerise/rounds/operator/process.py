@@ -23,6 +23,7 @@ from cerise.rounds.certificates import ModelStatement
 from cerise.rounds.distribution.server import ModelServer
 from cerise.rounds.keys import KeyManager
 from cerise.rounds.links import AggregatorLinks
+from cerise.rounds.log.state import ActiveRound
 from cerise.rounds.operator import participation
 from cerise.rounds.operator.checkpoints import Checkpoint, CheckpointStore
 from cerise.rounds.operator.ledger_backup import LedgerBackup
@@ -226,10 +227,7 @@ class Operator:
                 await mirror.changes.wait_for_change()
                 continue
             round_number = active.summary.round_number
-            await run_until_first(
-                self._run_round(round_number, active.summary.epoch, active.opened_version or 0),
-                self._wait_for_finish(round_number),
-            )
+            await run_until_first(self._run_round(active), self._wait_for_finish(round_number))
             await self._wait_for_finish(round_number)
             with contextlib.suppress(OSError):
                 await asyncio.to_thread(self._services.upload_path.unlink)
@@ -238,7 +236,8 @@ class Operator:
         mirror = self._services.mirror
         await mirror.changes.wait_until(lambda: mirror.find_active(round_number) is None)
 
-    async def _run_round(self, round_number: int, epoch: int, opened_version: int) -> None:
+    async def _run_round(self, active: ActiveRound) -> None:
+        round_number, epoch = active.summary.round_number, active.summary.epoch
         # Aggregators must not be able to spend the privacy budget of future rounds.
         while self._get_clock_round() < round_number:
             remaining_seconds = self._schedule.get_start_seconds(round_number) - time.time()
@@ -248,8 +247,9 @@ class Operator:
         key_share = await self._wait_for_key_share(round_number, epoch)
         parent, parent_digest = await wait_for_parent(self._services, round_number)
         quorum, latest_model = self._services.gradient_quorum, self._services.mirror.latest_model
-        if quorum is not None and latest_model is not None:
-            quorum.discard_outdated_counts(latest_model[1].round_number)
+        if quorum is not None:
+            published_round = 0 if latest_model is None else latest_model[1].round_number
+            quorum.discard_outdated_counts(max(published_round, active.last_sealed_round or 0))
         cipher = RoundCipher(
             key_share.public_key,
             create_update_format(self._context.alliance.topology.training),
@@ -257,7 +257,7 @@ class Operator:
             parent_digest,
         )
         # Aggregators must not be able to select the weaker rules of an earlier version.
-        version = max(opened_version, self._context.alliance.active_version)
+        version = max(active.opened_version or 0, self._context.alliance.active_version)
         await participation.participate_in_round(
             RoundSession(
                 self._services, round_number, key_share, parent, parent_digest, cipher, version
