@@ -16,13 +16,33 @@ All but the last were only considered.
 | A mark in the ID | It misses IDs that the caller supplies. A mark with a machine's digest needs 40 bits or more of the 74 random ones |
 | The gateways know whether the requester is connected | A requester that is cut off still runs its load. It also needs state across gateways, and a new protocol |
 | Locks that last while the requester lives, and otherwise acknowledge | It protects no shift from a program on another machine, or during a restart |
-| **A record of each request on the requester's machine, and a lock while it is open** | Every missing record fails safely: the line stays held. Programs that restart on their machine, or that listen beside `cerise shift request`, need no change |
+| **A record of each request on the requester's machine, and a lock while it is open** | Every missing record fails safely: the line stays held. Programs that restart on their machine need no change |
 
-A program is known by its main module or script name without the directory, which changes with many deployments.
+## The second design
+
+An independent tester (a model) found [nine bugs](bugs/client/request-log-rules.md) in the first one. Most came from an exception or a cache, so these were deleted: the rule that a
+requester without a callback leaves its shifts to any program, the cache of recent requests, the bounded queue for each requester, and the inheritance of locks by `fork`.
+
+| Question | Chosen | Only considered |
+| --- | --- | --- |
+| When does a waiting client forget a shift? | The responsible client appends "stopped" or "disclaimed", so the waiting set has only outstanding shifts, needs no bound, and justifies a warning | A reconnection after an overflow. No waiting with `acknowledges_foreign_shifts`, which frees a local program's running load |
+| How is an entry found? | 64 files for each minute of IDs, by a digest of the key | An index of a few files, which a burst over hours of IDs evicts. SQLite, whose write lock a stopped process keeps |
+| How long is it kept? | A directory for each minute and lifetime, from 70 minutes to 75 hours in powers of two, so that a lookup needs only the ID | Directories by end time, which the acceptance of a replacement does not state for the old shift |
+| What is a program? | The main module or script name, and the top-level module that creates the client | The script's path, or its arguments: a deployment or restart changes them. The callback's module: a polling client has none |
+
+Two scripts named `main.py` still count as one program once the requester has ended. Nothing tells them from two releases of one script.
 
 ## Cost
 
-CPU time on a loaded machine, three runs each: 11 µs to record a single request, and 410 to 420 µs for a batch of 500. A client finds its latest 65,536 requests in memory, in 2 to 3 µs.
-Any other takes 0.54 to 0.58 ms in a file of 30,000 entries, which is a minute at 460 requests a second. Reading and splitting that file took 1.9 ms.
+CPU time on a loaded machine, three runs each, with up to 118,000 entries in a minute:
 
-A program without a persistent home directory, or one that stops loads booked on other machines or over HTTP, must pass `acknowledges_foreign_shifts=True`.
+| | First design | Second design |
+| --- | --- | --- |
+| Recording one request | 11 µs | 8 to 11 µs |
+| Recording a batch of 500 | 0.41 to 0.42 ms | 1.2 to 1.8 ms |
+| Finding a requester | 2 to 3 µs for the latest 65,536, otherwise 0.54 to 0.58 ms among 30,000 | 41 to 52 µs, with the append of "stopped" |
+| Curtailing 60,000 shifts after a restart, one run | 57 s | 4 s, or 19 s while three other clusters shared its four cores |
+| Disk at 1,800 requests a second that end within two hours, calculated | 11 GB | 0.24 GB |
+
+A refused request keeps its entry on disk as long as an accepted one. Without a writable directory, a client keeps its other entries in memory.
+A program without a persistent home directory, or one that stops loads booked by other programs, must pass `acknowledges_foreign_shifts=True`.

@@ -26,7 +26,8 @@ OLD_ID, NEW_ID = create_shift_id(), create_shift_id()
 def credentials(tmp_path_factory):
     cluster = create_cluster(tmp_path_factory.mktemp("grid"))
     # An earlier run of this program requested the shift.
-    RequestLog(cluster.alliance, has_callback=True).record_requests(1, [parse_shift_id(OLD_ID)])
+    fields = *parse_shift_id(OLD_ID), 1, 0, 1, 0, 0, None
+    RequestLog(cluster.alliance, has_callback=True).record_requests(1, [fields])
     return cluster.alliance, issue_test_token(cluster, site_index=1)
 
 

@@ -4,7 +4,10 @@ import asyncio
 import multiprocessing
 import os
 import signal
+import subprocess
+import sys
 import time
+import zipapp
 from datetime import UTC, datetime, timedelta
 from unittest import mock
 
@@ -12,8 +15,8 @@ import pytest
 from msgspec.structs import replace
 
 from cerise.client import AsyncClient, Client, ShiftRequest, create_shift_id
-from cerise.client.request_log import Requester, RequestLog
-from cerise.protocol.codes import Kind
+from cerise.client.request_log import Claim, RequestLog
+from cerise.protocol.codes import INTERVAL_SECONDS, Kind
 from cerise.protocol.shifts import Shift, format_shift_id, parse_shift_id
 from tests.support.clusters import create_cluster, issue_test_token
 from tests.support.event_loop import run_in_loop, wait_until_true
@@ -29,10 +32,11 @@ def credentials(tmp_path_factory):
 
 
 class Site:
-    """The clients of one site, whose gateways accept everything."""
+    """The clients of one site, whose gateways give every request `status`."""
 
     def __init__(self, credentials, monkeypatch, state_path):
         self.credentials, self.acknowledged_ids, self.stopped_ids = credentials, [], []
+        self.status = "accepted"
         self._monkeypatch, self._state_path = monkeypatch, state_path
         monkeypatch.setattr("cerise.client.async_client.RegionChannel", self._create_channel)
         monkeypatch.setattr("cerise.client.revocations._RETRY_SECONDS", 0.01)
@@ -42,7 +46,7 @@ class Site:
             (fields,) = requests
             shift_id, is_request = format_shift_id(*fields[:2]), fields[5] == Kind.RESERVE
             self.acknowledged_ids += [] if is_request else [shift_id]
-            return [Shift(shift_id, "accepted" if is_request else "revoked", source="north")]
+            return [Shift(shift_id, self.status if is_request else "revoked", source="north")]
 
         return mock.Mock(
             maintain_connection=asyncio.Event().wait, resolve_requests=resolve_requests
@@ -92,7 +96,7 @@ async def test_second_client_leaves_a_shift_to_its_requester(
 
         assert not await site.revoke_shift(second, shift.id)
         await requester.close()
-        await wait_until_true(lambda: not second._revocations._keys_by_requester)
+        await wait_until_true(lambda: not second._revocations._awaited)
         await wait_until_true(
             lambda: not second._revocations._unacknowledged_by_source.get("north")
         )
@@ -121,12 +125,114 @@ async def test_stopped_process_keeps_its_shift_and_its_restart_acknowledges(site
         process.join()
 
 
+@pytest.mark.parametrize(
+    ("options", "is_acknowledged"),
+    [
+        ({}, True),
+        ({"program": "monitor"}, False),
+        ({"program": "listener", "acknowledges_foreign_shifts": True}, True),
+    ],
+)
+@pytest.mark.parametrize("has_ended", [False, True])
 @run_in_loop
-async def test_client_without_a_callback_leaves_its_shifts_to_any_program_of_the_machine(site):
-    async with site.create_client(on_revocation=None) as requester:
+async def test_polling_or_ended_program_keeps_its_shift_with_a_warning(
+    site, caplog, options, is_acknowledged, has_ended
+):
+    async with site.create_client(on_revocation=print if has_ended else None) as requester:
         shift = await requester.request_shift(create_request())
-        async with site.create_client("listener") as listener:
-            assert await site.revoke_shift(listener, shift.id)
+        if has_ended:
+            await requester.close()
+        async with site.create_client(**options) as second:
+            assert await site.revoke_shift(second, shift.id) == is_acknowledged
+
+    assert ("acknowledges_foreign_shifts=True" in caplog.text) != is_acknowledged
+
+
+@pytest.mark.parametrize("is_filtered", [False, True])
+@pytest.mark.parametrize("is_restarted", [False, True])
+@run_in_loop
+async def test_listener_warns_and_waits_until_the_open_program_stops_or_disclaims(
+    site, monkeypatch, caplog, is_restarted, is_filtered
+):
+    monkeypatch.setattr("cerise.client.revocations._WAIT_WARNING_SECONDS", 0.02)
+    request = create_request()
+    if is_restarted:
+        async with site.create_client() as earlier:
+            await earlier.request_shift(request)
+    async with (
+        site.create_client(revocation_filter=lambda _: not is_filtered) as requester,
+        site.create_client("listener", acknowledges_foreign_shifts=True) as listener,
+    ):
+        if not is_restarted:
+            await requester.request_shift(request)
+
+        assert not await site.revoke_shift(listener, request.id)
+        await wait_until_true(lambda: "another open client" in caplog.text)
+        assert not site.acknowledged_ids
+        requester._revocations.handle_revocation(Shift(request.id, "revoked", source="north"))
+        await wait_until_true(lambda: site.acknowledged_ids and not listener._revocations._awaited)
+
+
+@run_in_loop
+async def test_takeover_acknowledges_more_shifts_than_a_client_remembers(site, monkeypatch):
+    monkeypatch.setattr("cerise.client.revocations._MAX_KNOWN_COUNT", 2)
+    monkeypatch.setattr("cerise.client.revocations._BATCH_SIZE", 1)
+    async with site.create_client() as old, site.create_client() as new:
+        shift_ids = {(await old.request_shift(create_request())).id for _ in range(5)}
+        for shift_id in shift_ids:
+            assert not await site.revoke_shift(new, shift_id)
+        await old.close()
+
+        await wait_until_true(lambda: set(site.acknowledged_ids) == shift_ids)
+
+
+@run_in_loop
+async def test_forked_worker_that_makes_no_call_does_not_keep_a_closed_client_open(site):
+    worker = multiprocessing.get_context("fork").Process(target=signal.pause)
+    async with site.create_client() as client:
+        shift = await client.request_shift(create_request())
+        worker.start()
+    try:
+        async with site.create_client() as reopened:
+            await site.revoke_shift(reopened, shift.id)
+            await wait_until_true(lambda: site.acknowledged_ids == [shift.id])
+    finally:
+        worker.kill()
+        worker.join()
+
+
+NAME_PROGRAM = "from cerise.client import request_log; print(request_log._get_program_name())"
+
+
+def read_program_name(*arguments, directory):
+    return subprocess.check_output([sys.executable, *arguments], cwd=directory)
+
+
+@pytest.mark.parametrize("form", ["zipapp", "launcher"])
+def test_programs_with_a_common_main_module_have_different_names(tmp_path, form):
+    names = set()
+    (tmp_path / "launcher.py").write_text("import sys; __import__(sys.argv[1] + '.__main__')")
+    for name in ("loads", "monitor"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "__main__.py").write_text(NAME_PROGRAM)
+        zipapp.create_archive(tmp_path / name)
+        arguments = [f"{name}.pyz"] if form == "zipapp" else ["launcher.py", name]
+        names.add(read_program_name(*arguments, directory=tmp_path))
+
+    assert len(names) == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A program's name omits its script's directory"
+)
+def test_scripts_with_one_name_in_different_directories_are_different_programs(tmp_path):
+    names = set()
+    for name in ("loads", "monitor"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "main.py").write_text(f"{NAME_PROGRAM}  # {name}")
+        names.add(read_program_name(f"{name}/main.py", directory=tmp_path))
+
+    assert len(names) == 2
 
 
 @pytest.mark.parametrize("is_responsible", [False, True])
@@ -163,20 +269,74 @@ async def test_client_without_a_writable_directory_acknowledges_its_own_shifts(
     assert "XDG_STATE_HOME" in caplog.text
 
 
-def test_entries_are_by_site_and_outlast_the_horizon_only(credentials, monkeypatch, tmp_path):
-    def create_id(age_hours):
-        with mock.patch("time.time_ns", return_value=time.time_ns() - age_hours * 3600 * 10**9):
-            return create_shift_id()
+@pytest.mark.parametrize(
+    ("status", "options", "expected_count"),
+    [
+        ("accepted", {}, 1),
+        ("unknown", {}, 1),
+        ("refused", {}, 0),
+        ("rejected", {}, 0),
+        ("accepted", {"acknowledges_foreign_shifts": True}, 0),
+        ("accepted", {"on_revocation": None}, 0),
+    ],
+)
+@run_in_loop
+async def test_memory_has_only_the_unwritten_entries_that_a_revocation_needs(
+    site, tmp_path, status, options, expected_count
+):
+    (tmp_path / "first").write_text("")
+    site.status = status
+    async with site.create_client(**options) as client:
+        await client.request_shift(create_request())
 
+        assert sum(map(len, client._request_log._unwritten.values())) == expected_count
+
+
+def test_user_without_a_home_directory_creates_no_file(credentials, monkeypatch, tmp_path, caplog):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.delenv("XDG_STATE_HOME")
+    monkeypatch.delenv("HOME", raising=False)
+    monkeypatch.setattr("pwd.getpwuid", mock.Mock(side_effect=KeyError))
+
+    RequestLog(credentials[0], True).record_requests(7, [create_fields()])
+
+    assert not list(tmp_path.iterdir())
+    assert "XDG_STATE_HOME" in caplog.text
+
+
+def create_fields(age_hours=0, end_hours=1, delay_hours=0):
+    """Return a request whose window ends `end_hours` after its creation, plus `delay_hours`."""
+    time_ns = time.time_ns() - age_hours * 3600 * 10**9
+    with mock.patch("time.time_ns", return_value=time_ns):
+        id_halves = parse_shift_id(create_shift_id())
+    start_interval = (time_ns // 10**9 + end_hours * 3600) // INTERVAL_SECONDS
+    options = delay_hours * 3600 // INTERVAL_SECONDS, 0, 0, b"", 0, 0
+    return *id_halves, 1, start_interval, 1, Kind.RESERVE, 0, options
+
+
+def test_entries_are_by_site_and_outlast_their_window_only(credentials, monkeypatch, tmp_path):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
-    shift_ids = [create_id(48), create_id(50)]
-    RequestLog(credentials[0], False).record_requests(7, map(parse_shift_id, shift_ids))
+    kept = [create_fields(48, 48), create_fields(20, 1, 19)]
+    expired = [create_fields(3, 1), create_fields(75, 48)]
+    RequestLog(credentials[0], False).record_requests(7, kept + expired)
     log = RequestLog(credentials[0], True)
-    log.record_requests(7, [parse_shift_id(create_shift_id())])
+    log.record_requests(7, [create_fields()])
 
-    assert [log.find_requester(7, each) for each in shift_ids] == [Requester(False), None]
-    assert log.find_requester(8, shift_ids[0]) is None
-    assert len(list(log.directory.iterdir())) == 3
+    claims = [log.resolve_claim(7, format_shift_id(*each[:2]), True) for each in kept + expired]
+    assert claims == [Claim.OWN, Claim.OWN, Claim.FOREIGN, Claim.FOREIGN]
+    assert log.resolve_claim(8, format_shift_id(*kept[0][:2]), True) is Claim.FOREIGN
+    assert len(list(log.directory.iterdir())) == 4
+
+
+def test_lookup_reads_a_small_part_of_a_burst(credentials, monkeypatch, tmp_path):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    id_high, _, *fields = create_fields()
+    log = RequestLog(credentials[0], False)
+    log.record_requests(7, [(id_high, id_low, *fields) for id_low in range(10_000)])
+
+    sizes = [path.stat().st_size for path in log.directory.glob("*/*")]
+    assert sum(sizes) == 160_000
+    assert max(sizes) < sum(sizes) / 32
 
 
 @pytest.mark.parametrize("source", ["north", None])

@@ -132,7 +132,7 @@ class AsyncClient:
     other methods raise UnavailableError. `on_revocation` gets each revoked shift at least once.
     The client acknowledges the revocation, which frees the capacity, when the callback returns.
     It leaves that to another program that requested the shift. `acknowledges_foreign_shifts` states
-    that the callback stops every load of the site, except those of this machine's open clients.
+    that the callback stops every load of the site, except those of open clients with a callback.
     A revocation for which `revocation_filter` returns False is left to the site's other clients.
     `on_token_refused` is called when revocations stop because the gateways refuse the token.
     Only the site daemon sets `is_site_daemon`, without which its shifts are not acknowledged,
@@ -177,7 +177,9 @@ class AsyncClient:
             is_site_daemon,
             acknowledges_foreign_shifts,
         )
-        self.share_request_log(RequestLog(self.alliance, on_revocation is not None))
+        # A site daemon's shifts have its mark, so no client waits for its lock.
+        has_callback = on_revocation is not None and not is_site_daemon
+        self.share_request_log(RequestLog(self.alliance, has_callback, acknowledges_foreign_shifts))
         self._owns_request_log = True
         # For a caller in this package that returns shifts later than it gets them.
         self.endings = self._revocations.endings
@@ -208,7 +210,7 @@ class AsyncClient:
             raise InputError(
                 f"the manifest lacks the token's region_index={home_index}; get a new alliance.json"
             )
-        self._request_log.restore_lock()
+        self._request_log.acquire_lock()
         self._subscribe_region(home_index)
         return self
 
@@ -700,8 +702,9 @@ class AsyncClient:
             raise AuthorizationError(
                 f"a token with role={self._principal.role} has no shifts; use the site's token"
             )
+        log, unwritten_entries = self._request_log, {}
         if requests and requests[0][1][5] == Kind.RESERVE:
-            self._request_log.record_requests(self._site_key, [each[:2] for _, each in requests])
+            unwritten_entries = log.record_requests(self._site_key, [each for _, each in requests])
         shifts: list[Shift] = []
         call_number = self._revocations.endings.start_call()
         try:
@@ -718,6 +721,9 @@ class AsyncClient:
             # A pushed revocation does not show that a cancellation or acknowledgement arrived.
             is_release = bool(requests) and requests[0][1][5] in _RELEASE_KINDS
             self._revocations.endings.finish_call(call_number, shifts, keeps_responses=is_release)
+        for index, entry in unwritten_entries.items():
+            if shifts[index].status in ("refused", "rejected"):
+                log.forget_entry(*entry)
         return shifts
 
     def _open_channel(self, region_index: int, fields: RequestFields) -> RegionChannel:

@@ -262,7 +262,9 @@ class Client:
                 client = _ProcessClient(*self._arguments, **self._options)
                 if self._request_log is None:
                     self._request_log = RequestLog(
-                        client.alliance, has_callback=self._ownership_file is not None
+                        client.alliance,
+                        self._ownership_file is not None,
+                        self._options["acknowledges_foreign_shifts"],
                     )
                 client.share_request_log(self._request_log)
                 if parent_thread := next(reversed(self._threads_by_process.values()), None):

@@ -58,7 +58,9 @@ class AsyncFleetClient:
         self._on_token_refused = on_token_refused
         self._timeout_seconds = timeout_seconds
         self._acknowledges_foreign_shifts = acknowledges_foreign_shifts
-        self._request_log = RequestLog(self._tracker.alliance, on_revocation is not None)
+        self._request_log = RequestLog(
+            self._tracker.alliance, on_revocation is not None, acknowledges_foreign_shifts
+        )
         self._clients: dict[int, AsyncClient] = {}
 
     async def __aenter__(self) -> Self:

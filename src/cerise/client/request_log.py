@@ -1,167 +1,235 @@
 """Records on this machine which program requested each shift, since only that one stops its load.
 
-Each request appends an entry to the file for its ID's time. A client with a revocation callback
-also holds a lock on one byte of a shared file, which the kernel releases when its process ends.
-A lost entry only leaves a revocation unacknowledged, so no file is synchronized.
+A request appends an entry to a file that its ID selects, in a directory that is deleted after its
+window. A client with a revocation callback locks two bytes of a shared file, one for itself and one
+for its program, which the kernel releases when its process ends. A lost entry only leaves a
+revocation unacknowledged, so no file is synchronized.
 """
 
 import contextlib
+import enum
 import fcntl
 import hashlib
 import logging
-import mmap
 import os
 import secrets
+import shutil
 import struct
 import sys
 import time
-from collections import OrderedDict, defaultdict
+import weakref
+from collections import defaultdict
 from collections.abc import Iterable
 from pathlib import Path
-from typing import NamedTuple
 
 from cerise.client.ownership import OwnershipFile
 from cerise.config.alliance import Alliance
-from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS
-from cerise.protocol.shifts import DAEMON_ID_MARK, parse_shift_id
+from cerise.protocol.codes import INTERVAL_SECONDS
+from cerise.protocol.shifts import DAEMON_ID_MARK, RequestFields, parse_shift_id
 from cerise.runtime.lock import FLOCK_RECORD
 
-# An entry has its requester first, so that a truncated entry matches no key.
-# The digest of the program's name, and the offset of the client's lock.
-_REQUESTER = struct.Struct("<8sQ")
+# The lock offsets of a program and of a client. An entry is this and then the key's digest, so a
+# truncated entry matches no key.
+_REQUESTER = struct.Struct("<II")
+_PROGRAM_OFFSET_BIT = 1 << 31
+# In place of a requester: its program has stopped the load, or leaves that to another.
+_STOPPED, _DISCLAIMED = _REQUESTER.pack(0, 0), _REQUESTER.pack(0, 1)
 # The halves of the ID, and the site key.
 _KEY = struct.Struct("<QQI")
-# The requester of a client without a callback, which leaves its revocations to any program.
-_NO_REQUESTER = bytes(_REQUESTER.size)
-# A file has the IDs of 2**16 ms.
-_FILE_NUMBER_SHIFT = 32
-_FILE_SECONDS = 2**16 / 1000
-_CLEANUP_INTERVAL_SECONDS = 3600
-_MAX_RECENT_COUNT = 65_536
+# A directory has the IDs of one period of 2**16 ms that have the same lifetime.
+_PERIOD_SHIFT = 32
+_PERIOD_SECONDS = 2**16 / 1000
+# In periods: from 70 minutes to 75 hours, which exceeds the horizon.
+_LIFETIMES = tuple(64 << exponent for exponent in range(7))
+_CLOCK_MARGIN_SECONDS = 600
+# At 1,800 requests a second, a lookup reads 29 kB.
+_SHARD_COUNT = 64
+_MAX_DELETION_COUNT = 16
 _LOCK_FILE_NAME = "lock"
 _DAEMON_MARK = int(DAEMON_ID_MARK, 16)
 _logger = logging.getLogger("cerise.client")
+_locking_logs: weakref.WeakSet["RequestLog"] = weakref.WeakSet()
 
 
-class Requester(NamedTuple):
-    """`lock_offset` is 0 unless the requester is another client that is still open."""
+class Claim(enum.Enum):
+    """Who must stop a shift's load."""
 
-    is_other_program: bool
-    lock_offset: int = 0
+    # This client, or nobody, since the requester has stopped it.
+    OWN = enum.auto()
+    # Another open client with a callback.
+    OPEN_CLIENT = enum.auto()
+    # A program that is unknown, has ended, has no callback or has disclaimed the shift.
+    FOREIGN = enum.auto()
+
+
+def _get_state_directory() -> Path:
+    """For a user without a home directory, return a path that cannot be created."""
+    try:
+        return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state").absolute()
+    except RuntimeError:
+        return Path(os.devnull)
 
 
 def _get_program_name() -> str:
-    """Return the main module's name, or the script's without its directory, which may change."""
+    """Return the names of the main module and of the top-level module that creates the client.
+
+    The latter distinguishes the programs of one launcher. A directory may change with a deployment.
+    """
     module_spec = getattr(sys.modules.get("__main__"), "__spec__", None)
-    return module_spec.name if module_spec else Path("".join(sys.argv[:1])).name
+    if (main_name := module_spec.name if module_spec else "__main__") == "__main__":
+        main_name = Path("".join(sys.argv[:1])).name
+    frame = sys._getframe()
+    while (creator := frame.f_globals.get("__name__", "").partition(".")[0]) == "cerise":
+        if frame.f_back is None:
+            break
+        frame = frame.f_back
+    # That is the main module's name in a process that `multiprocessing` has spawned.
+    return f"{main_name} {creator.replace('__mp_main__', '__main__')}"
+
+
+def _compute_digest(site_key: int, id_high: int, id_low: int) -> bytes:
+    return hashlib.blake2s(_KEY.pack(id_high, id_low, site_key), digest_size=8).digest()
+
+
+def _select_lifetime(request: RequestFields) -> int:
+    """Return the shortest lifetime that outlasts the latest window of `request`."""
+    id_high, _, _, start_interval, interval_count, _, _, options = request
+    end_interval = start_interval + interval_count + (options[0] if options else 0)
+    period_count = (end_interval * INTERVAL_SECONDS + _CLOCK_MARGIN_SECONDS) / _PERIOD_SECONDS
+    period_count -= id_high >> _PERIOD_SHIFT
+    return next((each for each in _LIFETIMES if each >= period_count), _LIFETIMES[-1])
+
+
+def _format_file_name(id_high: int, lifetime: int, digest: bytes) -> str:
+    """The name starts with the period in which the file expires."""
+    return f"{(id_high >> _PERIOD_SHIFT) + lifetime}-{lifetime}/{digest[0] % _SHARD_COUNT}"
+
+
+def _has_expired(name: str) -> bool:
+    period = name.partition("-")[0]
+    return period.isdecimal() and int(period) * _PERIOD_SECONDS < time.time()
 
 
 class RequestLog:
     """The requests of one client, which its forked processes or a fleet's sites share."""
 
-    def __init__(self, alliance: Alliance, has_callback: bool) -> None:
-        # Unlike `Path.home`, it does not raise for a user without a home directory.
-        state_name = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")  # noqa: PTH111
-        self.directory = Path(state_name, "cerise", "requests", alliance.cluster_id).absolute()
-        self._retention_seconds = (
-            alliance.topology.reservations.admission_window_seconds
-            + HORIZON_INTERVAL_COUNT * INTERVAL_SECONDS
-            + _CLEANUP_INTERVAL_SECONDS
-        )
-        self._program = hashlib.blake2s(os.fsencode(_get_program_name()), digest_size=8).digest()
-        self._lock_offset = 1 + secrets.randbits(62)
-        self._requester = _NO_REQUESTER
-        if has_callback:
-            self._requester = _REQUESTER.pack(self._program, self._lock_offset)
+    def __init__(
+        self, alliance: Alliance, has_callback: bool, acknowledges_foreign_shifts: bool = False
+    ) -> None:
+        self.directory = _get_state_directory() / "cerise" / "requests" / alliance.cluster_id
+        digest = hashlib.blake2s(os.fsencode(_get_program_name()), digest_size=4).digest()
+        self._program_offset = int.from_bytes(digest) | _PROGRAM_OFFSET_BIT
+        self._requester = _REQUESTER.pack(self._program_offset, secrets.randbits(31))
+        self._has_callback = has_callback
         self._lock_file: OwnershipFile | None = None
-        self._has_requests = False
         self._cleanup_seconds = 0.0
-        # They spare a fleet's burst of revocations a search of a large file for each shift.
-        self._recent_keys: OrderedDict[bytes, None] = OrderedDict()
-        # The entries that could not be written, by file number.
-        self._unwritten: defaultdict[int, bytearray] = defaultdict(bytearray)
+        self._has_warned = False
+        self._keeps_unwritten = has_callback and not acknowledges_foreign_shifts
+        # The digests that could not be written, by file name.
+        self._unwritten: dict[str, set[bytes]] = {}
 
-    def record_requests(self, site_key: int, ids: Iterable[tuple[int, int]]) -> None:
-        """Call this with the halves of each ID before its request is sent."""
-        entries_by_file: defaultdict[int, bytearray] = defaultdict(bytearray)
-        for id_high, id_low in ids:
+    def record_requests(
+        self, site_key: int, requests: Iterable[RequestFields]
+    ) -> dict[int, tuple[str, bytes]]:
+        """Call this before sending. Return the entries that it adds to memory, by request index."""
+        entries_by_file: defaultdict[str, dict[int, bytes]] = defaultdict(dict)
+        for index, request in enumerate(requests):
+            id_high, id_low = request[:2]
             # Only a version 7 UUID has a time, and a site daemon's mark already names its program.
             if id_high >> 12 & 0xF == 7 and id_low >> 16 & 0xFFFF_FFFF != _DAEMON_MARK:
-                key = _KEY.pack(id_high, id_low, site_key)
-                entries_by_file[id_high >> _FILE_NUMBER_SHIFT] += self._requester + key
-                if self._requester != _NO_REQUESTER:
-                    self._recent_keys[key] = None
-        while len(self._recent_keys) > _MAX_RECENT_COUNT:
-            self._recent_keys.popitem(last=False)
-        for file_number, entries in entries_by_file.items():
-            self._has_requests = True
-            try:
-                self._append_entries(file_number, entries)
-            except OSError as error:
-                if not self._unwritten:
-                    _logger.warning(
-                        "cannot record requests in %s (%s), so no later process will acknowledge "
-                        "their revocations; set XDG_STATE_HOME to a writable directory",
-                        self.directory,
-                        error,
-                    )
-                self._unwritten[file_number] += entries
+                digest = _compute_digest(site_key, id_high, id_low)
+                name = _format_file_name(id_high, _select_lifetime(request), digest)
+                entries_by_file[name][index] = digest
+        if not entries_by_file:
+            return {}
+        if time.monotonic() >= self._cleanup_seconds:
+            self._delete_expired_entries()
+        unwritten_entries: dict[int, tuple[str, bytes]] = {}
+        # Without the lock, an entry would read as that of a client that has ended.
+        is_locked = self.acquire_lock()
+        for name, digests in entries_by_file.items():
+            is_written = is_locked and self._append_entries(name, self._requester, digests.values())
+            if not is_written and self._keeps_unwritten:
+                known = self._unwritten.setdefault(name, set())
+                unwritten_entries |= {
+                    index: (name, digest)
+                    for index, digest in digests.items()
+                    if digest not in known
+                }
+                known.update(digests.values())
+        return unwritten_entries
 
-    def find_requester(self, site_key: int, shift_id: str) -> Requester | None:
-        """Return who requested the shift, or None if this machine has no record of it."""
+    def forget_entry(self, name: str, digest: bytes) -> None:
+        """Free the memory of an entry from `record_requests` whose request has booked nothing."""
+        self._unwritten.get(name, set()).discard(digest)
+
+    def resolve_claim(self, site_key: int, shift_id: str, has_stopped: bool) -> Claim:
+        """Return whose shift it is. If OWN, record whether this client stops or disclaims it."""
         id_high, id_low = parse_shift_id(shift_id)
-        file_number, key = id_high >> _FILE_NUMBER_SHIFT, _KEY.pack(id_high, id_low, site_key)
-        if key in self._recent_keys or key in self._unwritten.get(file_number, b""):
-            return Requester(is_other_program=False)
-        requesters = self._read_requesters(file_number, key)
-        if not requesters:
-            return None
-        requesters.discard(_NO_REQUESTER)
-        if not requesters or self._requester in requesters:
-            return Requester(is_other_program=False)
-        programs, lock_offsets = zip(*map(_REQUESTER.unpack, requesters), strict=True)
-        return Requester(self._program not in programs, next(filter(self.is_open, lock_offsets), 0))
+        digest = _compute_digest(site_key, id_high, id_low)
+        for lifetime in _LIFETIMES:
+            name = _format_file_name(id_high, lifetime, digest)
+            if digest in self._unwritten.get(name, ()):
+                return Claim.OWN
+            if requesters := self._read_requesters(name, digest):
+                claim, mark = self._find_claim(requesters), _STOPPED if has_stopped else _DISCLAIMED
+                if claim is Claim.OWN and requesters.isdisjoint((mark, _STOPPED)):
+                    self._append_entries(name, mark, [digest])
+                return claim
+        return Claim.FOREIGN
 
-    def is_open(self, lock_offset: int) -> bool:
-        """Return whether another client holds its lock, or may hold it."""
-        try:
-            with (self.directory / _LOCK_FILE_NAME).open("rb") as file:
-                query = FLOCK_RECORD.pack(fcntl.F_WRLCK, os.SEEK_SET, lock_offset, 1, 0)
-                lock_type, *_ = FLOCK_RECORD.unpack(fcntl.fcntl(file, fcntl.F_OFD_GETLK, query))
-        except OSError:
-            return True
-        return bool(lock_type != fcntl.F_UNLCK)
-
-    def restore_lock(self) -> None:
-        """Lock again after `release_lock`, or after a daemon has closed its descriptors."""
-        if self._has_requests:
-            with contextlib.suppress(OSError):
-                self._acquire_lock()
+    def acquire_lock(self) -> bool:
+        """Lock unless already locked or without a callback. Return False if that fails."""
+        if self._has_callback and not (self._lock_file and self._lock_file.is_open):
+            try:
+                file = OwnershipFile(self._open_file(_LOCK_FILE_NAME, os.O_RDONLY))
+                for offset in _REQUESTER.unpack(self._requester):
+                    lock = FLOCK_RECORD.pack(fcntl.F_RDLCK, os.SEEK_SET, offset, 1, 0)
+                    fcntl.fcntl(file.descriptor, fcntl.F_OFD_SETLK, lock)
+            except OSError as error:
+                self._warn_unwritable(error)
+                return False
+            self._lock_file = file
+            _locking_logs.add(self)
+        return True
 
     def release_lock(self) -> None:
-        """The lock lasts while a forked process has not released it too."""
+        """The bytes stay locked while a forked process that has made a call is open."""
         self._lock_file = None
 
-    def _read_requesters(self, file_number: int, key: bytes) -> set[bytes]:
-        requesters = set()
-        # An empty file cannot be mapped, which raises ValueError.
-        with (
-            contextlib.suppress(OSError, ValueError),
-            (self.directory / str(file_number)).open("rb") as file,
-            mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content,
-        ):
-            offset = content.find(key, _REQUESTER.size)
-            while offset >= 0:
-                requesters.add(content[offset - _REQUESTER.size : offset])
-                offset = content.find(key, offset + _KEY.size)
-        return requesters
+    def _find_claim(self, requesters: set[bytes]) -> Claim:
+        if self._requester in requesters or _STOPPED in requesters:
+            return Claim.OWN
+        pairs = [_REQUESTER.unpack(each) for each in requesters - {_DISCLAIMED}]
+        is_own = any(program == self._program_offset for program, _ in pairs)
+        # Another program may have been restarted since its request.
+        offsets = [offset for pair in pairs for offset in (pair[1:] if is_own else pair)]
+        if _DISCLAIMED not in requesters and any(map(self._is_locked, offsets)):
+            return Claim.OPEN_CLIENT
+        return Claim.OWN if is_own else Claim.FOREIGN
 
-    def _acquire_lock(self) -> None:
-        if self._requester != _NO_REQUESTER and not (self._lock_file and self._lock_file.is_open):
-            file = OwnershipFile(self._open_file(_LOCK_FILE_NAME, os.O_RDONLY))
-            lock = FLOCK_RECORD.pack(fcntl.F_RDLCK, os.SEEK_SET, self._lock_offset, 1, 0)
-            fcntl.fcntl(file.descriptor, fcntl.F_OFD_SETLK, lock)
-            self._lock_file = file
+    def _is_locked(self, offset: int) -> bool:
+        """Return whether a client holds the lock at `offset`, or may hold it."""
+        try:
+            with (self.directory / _LOCK_FILE_NAME).open("rb", buffering=0) as file:
+                query = FLOCK_RECORD.pack(fcntl.F_WRLCK, os.SEEK_SET, offset, 1, 0)
+                lock_type, *_ = FLOCK_RECORD.unpack(fcntl.fcntl(file, fcntl.F_OFD_GETLK, query))
+        except OSError as error:
+            return not isinstance(error, FileNotFoundError)
+        return bool(lock_type != fcntl.F_UNLCK)
+
+    def _read_requesters(self, name: str, digest: bytes) -> set[bytes]:
+        requesters: set[bytes] = set()
+        try:
+            with open(f"{self.directory}/{name}", "rb", buffering=0) as file:  # noqa: PTH123
+                content = file.read()
+        except OSError:
+            return requesters
+        offset = content.find(digest, _REQUESTER.size)
+        while offset >= 0:
+            requesters.add(content[offset - _REQUESTER.size : offset])
+            offset = content.find(digest, offset + len(digest))
+        return requesters
 
     def _open_file(self, name: str, flags: int) -> int:
         path = f"{self.directory}/{name}"
@@ -169,26 +237,50 @@ class RequestLog:
             return os.open(path, flags | os.O_CREAT, 0o600)
         except FileNotFoundError:
             self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            Path(path).parent.mkdir(exist_ok=True)
             return os.open(path, flags | os.O_CREAT, 0o600)
 
-    def _append_entries(self, file_number: int, entries: bytearray) -> None:
-        if time.monotonic() >= self._cleanup_seconds:
-            self._cleanup_seconds = time.monotonic() + _CLEANUP_INTERVAL_SECONDS
-            self._delete_old_entries()
-        # Without the lock, an entry would read as that of a client that has ended.
-        self._acquire_lock()
-        descriptor = self._open_file(str(file_number), os.O_WRONLY | os.O_APPEND)
+    def _append_entries(self, name: str, requester: bytes, digests: Iterable[bytes]) -> bool:
+        entries = requester + requester.join(digests)
         try:
-            if os.write(descriptor, entries) < len(entries):
-                raise OSError("the disk is full")
-        finally:
-            os.close(descriptor)
+            descriptor = self._open_file(name, os.O_WRONLY | os.O_APPEND)
+            try:
+                if os.write(descriptor, entries) < len(entries):
+                    raise OSError("the disk is full")
+            finally:
+                os.close(descriptor)
+        except OSError as error:
+            self._warn_unwritable(error)
+            return False
+        return True
 
-    def _delete_old_entries(self) -> None:
-        first_number = (time.time() - self._retention_seconds) // _FILE_SECONDS
-        for file_number in [each for each in self._unwritten if each < first_number]:
-            del self._unwritten[file_number]
-        with contextlib.suppress(FileNotFoundError):
-            for path in self.directory.iterdir():
-                if path.name.isdecimal() and int(path.name) < first_number:
-                    path.unlink()
+    def _warn_unwritable(self, error: OSError) -> None:
+        if not self._has_warned:
+            self._has_warned = True
+            _logger.warning(
+                "cannot record requests in %s (%s), so no later process will acknowledge "
+                "their revocations; set XDG_STATE_HOME to a writable directory",
+                self.directory,
+                error,
+            )
+
+    def _delete_expired_entries(self) -> None:
+        """Delete a bounded number of directories, since the event loop waits meanwhile."""
+        for name in list(filter(_has_expired, self._unwritten)):
+            del self._unwritten[name]
+        names = []
+        with contextlib.suppress(OSError):
+            names = list(filter(_has_expired, os.listdir(self.directory)))  # noqa: PTH208
+        for name in names[:_MAX_DELETION_COUNT]:
+            shutil.rmtree(self.directory / name, ignore_errors=True)
+        delay_seconds = 1 if len(names) > _MAX_DELETION_COUNT else _PERIOD_SECONDS
+        self._cleanup_seconds = time.monotonic() + delay_seconds
+
+
+def _release_inherited_locks() -> None:
+    """A forked process receives no revocation until its first call, which locks again."""
+    for log in _locking_logs:
+        log.release_lock()
+
+
+os.register_at_fork(after_in_child=_release_inherited_locks)

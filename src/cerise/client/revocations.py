@@ -5,7 +5,8 @@ import contextlib
 import inspect
 import itertools
 import logging
-from collections import Counter, OrderedDict, deque
+import time
+from collections import Counter, OrderedDict
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Iterator, Sequence
 from contextvars import ContextVar
 from typing import Any
@@ -13,7 +14,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from cerise.client.callbacks import start_callback
-from cerise.client.request_log import RequestLog
+from cerise.client.request_log import Claim, RequestLog
 from cerise.concurrency import ChangeSignal, cancel_tasks
 from cerise.errors import AuthorizationError
 from cerise.protocol.shifts import Shift, has_daemon_mark
@@ -25,6 +26,7 @@ ShiftKey = tuple[str | None, str]
 
 _RETRY_SECONDS = 1.0
 _DELIVERY_POLL_SECONDS = 0.001
+_WAIT_WARNING_SECONDS = 30.0
 _BATCH_SIZE = 500
 # With more, a burst of revocations keeps the event loop from reading its connections in time.
 _MAX_CALLBACK_COUNT = 128
@@ -114,8 +116,9 @@ class RevocationHandler:
         self._acknowledges_foreign_shifts = acknowledges_foreign_shifts or is_site_daemon
         # The log of requests, and the site's key in it.
         self.requests: tuple[RequestLog, int] | None = None
-        # The latest shifts that are left to each other open client, by its `lock_offset`.
-        self._keys_by_requester: dict[int, deque[ShiftKey]] = {}
+        # The shifts whose load another open client must stop: since when, and if this one has
+        # replaced them.
+        self._awaited: dict[ShiftKey, tuple[float, bool]] = {}
         self._is_site_daemon = is_site_daemon
         # While it returns False, a shift's acknowledgement waits after its callback.
         # The second argument is whether this process has replaced the shift.
@@ -147,7 +150,11 @@ class RevocationHandler:
         """Process a pushed revocation, which may be a repetition."""
         key = (shift.source, shift.id)
         self.endings.record_ending(shift)
-        if key in self._known_keys or key in self._unacknowledged_by_source.get(key[0], ()):
+        if (
+            key in self._known_keys
+            or key in self._awaited
+            or key in self._unacknowledged_by_source.get(key[0], ())
+        ):
             self._queue_acknowledgement(key)
         elif shift.reason == "replaced" and key in self._replacement_counts:
             self._withheld[key] = shift
@@ -159,8 +166,8 @@ class RevocationHandler:
         ):
             if inspect.isawaitable(result := self._revocation_filter(shift)):
                 self.start_task(key, lambda: self._await_filter(result, callback, shift))
-            elif result:
-                self._queue_callback(callback, shift)
+            else:
+                self._apply_filter_result(result, callback, shift)
 
     @contextlib.contextmanager
     def expect_replacements(self, keys: Collection[ShiftKey]) -> Iterator[None]:
@@ -281,14 +288,22 @@ class RevocationHandler:
         while True:
             try:
                 # In this task, a failing TaskGroup would look like a cancellation by `close`.
-                if await asyncio.ensure_future(result):
-                    self._queue_callback(callback, shift)
+                self._apply_filter_result(await asyncio.ensure_future(result), callback, shift)
                 return
             except (Exception, asyncio.CancelledError):
                 if (task := asyncio.current_task()) and task.cancelling():
                     raise
                 _logger.exception("revocation_filter failed for shift %s; retrying", shift.id)
                 result = self._repeat_filter(shift)
+
+    def _apply_filter_result(
+        self, result: bool, callback: RevocationCallback, shift: Shift
+    ) -> None:
+        if result:
+            self._queue_callback(callback, shift)
+        elif self.requests is not None and not self._is_site_daemon:
+            log, site_key = self.requests
+            log.resolve_claim(site_key, shift.id, has_stopped=False)
 
     async def _repeat_filter(self, shift: Shift) -> bool:
         await asyncio.sleep(_RETRY_SECONDS)
@@ -355,6 +370,9 @@ class RevocationHandler:
         self._known_keys[key] = None
         if len(self._known_keys) > _MAX_KNOWN_COUNT:
             self._known_keys.popitem(last=False)
+        self._acknowledge_unless_left(key, is_repetition)
+
+    def _acknowledge_unless_left(self, key: ShiftKey, is_repetition: bool) -> None:
         if self._is_left_to_other_client(key, is_repetition):
             self._successors.pop(key, None)
             self._signal.notify_waiters()
@@ -377,34 +395,47 @@ class RevocationHandler:
         if self.requests is None or key in self._unacknowledged_by_source.get(key[0], ()):
             return False
         log, site_key = self.requests
-        requester = log.find_requester(site_key, key[1])
-        if requester is not None and requester.lock_offset:
-            keys = self._keys_by_requester.setdefault(
-                requester.lock_offset, deque(maxlen=_MAX_KNOWN_COUNT)
-            )
-            keys.append(key)
-            self.start_task(log, lambda: self._await_requesters(log))
+        claim = log.resolve_claim(site_key, key[1], has_stopped=True)
+        start_seconds, had_replaced = self._awaited.get(key, (time.monotonic(), False))
+        has_replaced |= had_replaced
+        if claim is Claim.OPEN_CLIENT:
+            self._awaited[key] = start_seconds, has_replaced
+            self.start_task(log, self._poll_awaited_shifts)
             return True
-        if has_replaced or self._acknowledges_foreign_shifts:
+        was_awaited = self._awaited.pop(key, None) is not None
+        if claim is Claim.OWN or has_replaced or self._acknowledges_foreign_shifts:
             return False
-        if requester is None and not is_repetition:
+        if was_awaited or not is_repetition:
             _logger.warning(
                 "the revoked shift %s is left to the program that requested it, since %s has no "
-                "record of it; if on_revocation stops every load of the site, pass "
+                "record that this one did; if on_revocation stops every load of the site, pass "
                 "acknowledges_foreign_shifts=True",
                 key[1],
                 log.directory,
             )
-        return requester is None or requester.is_other_program
+        return True
 
-    async def _await_requesters(self, log: RequestLog) -> None:
-        """Take over from each client that ends, since it may not have acknowledged."""
-        while self._keys_by_requester:
-            await asyncio.sleep(_RETRY_SECONDS)
-            for offset in list(itertools.filterfalse(log.is_open, self._keys_by_requester)):
-                for key in self._keys_by_requester.pop(offset):
-                    self._queue_acknowledgement(key)
-                    await asyncio.sleep(0)
+    async def _poll_awaited_shifts(self) -> None:
+        """Follow each shift until its client has stopped the load, disclaimed it or ended."""
+        warning_seconds = busy_seconds = 0.0
+        while self._awaited:
+            # Many shifts take at most a quarter of the event loop's time.
+            await asyncio.sleep(_RETRY_SECONDS + min(3 * busy_seconds, _WAIT_WARNING_SECONDS))
+            now_seconds = time.monotonic()
+            for key in list(self._awaited):
+                if key in self._awaited:
+                    self._acknowledge_unless_left(key, is_repetition=True)
+                await asyncio.sleep(0)
+            busy_seconds = time.monotonic() - now_seconds
+            for (_, shift_id), (start_seconds, _) in itertools.islice(self._awaited.items(), 1):
+                if now_seconds - max(start_seconds, warning_seconds) >= _WAIT_WARNING_SECONDS:
+                    warning_seconds = now_seconds
+                    _logger.warning(
+                        "%d revoked shifts, such as %s, hold capacity until on_revocation returns "
+                        "in another open client on this machine, or that client ends",
+                        len(self._awaited),
+                        shift_id,
+                    )
 
     async def _send_acknowledgements(self, keys: dict[ShiftKey, None]) -> None:
         while batch := list(itertools.islice(keys, _BATCH_SIZE)):
