@@ -5,7 +5,7 @@ import random
 import pytest
 
 from cerise.gateway.kernels.merging import MAX_MERGE_SECONDS
-from cerise.protocol.codes import Flag, Kind, Reason, Status
+from cerise.protocol.codes import NO_DIRECTION, Flag, Kind, Reason, Status
 from cerise.protocol.wire import REQUEST_RECORD
 from tests.gateway.test_dispatcher import SITE_KEY, Harness
 
@@ -100,6 +100,32 @@ def test_repeat_is_sent_once_the_first_copy_has_ended_without_a_decision(status,
     harness.send_responses(harness.sent[1], Status.CANCELLED)
 
     assert harness.list_outcomes() == [(Status.CANCELLED, Reason.NONE)]
+
+
+@pytest.mark.parametrize(
+    ("first_direction", "has_leader_change", "expected"),
+    [
+        (NO_DIRECTION, False, (Status.REJECTED, Reason.REGION_UNREACHABLE)),
+        (NO_DIRECTION, True, (Status.UNKNOWN, Reason.NONE)),
+        (0, False, (Status.UNKNOWN, Reason.NONE)),
+    ],
+)
+def test_repeat_is_rejected_only_if_no_copy_was_stored(
+    first_direction, has_leader_change, expected
+):
+    """A `pending` response without a route is that of a leader that awaits its lease."""
+    harness = Harness()
+    harness.submit_requests(range(1))
+    if has_leader_change:
+        harness.elect_leader()
+    for direction in (first_direction, NO_DIRECTION):
+        harness.send_responses(harness.sent[-1], Status.PENDING, flags=Flag.REPEAT, route=direction)
+        harness.advance_time(0.03)
+
+    harness.send_responses(harness.sent[-1], Status.REJECTED, Reason.REGION_UNREACHABLE)
+    harness.advance_time(0.2)
+
+    assert harness.list_outcomes() == [expected]
 
 
 @pytest.mark.parametrize("cause", ["decision", "leader change", "age"])

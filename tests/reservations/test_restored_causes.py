@@ -3,7 +3,7 @@
 import pytest
 
 from cerise.protocol import wire
-from cerise.protocol.codes import Kind
+from cerise.protocol.codes import Kind, Reason, Status
 from cerise.protocol.control import SetLimit
 from cerise.protocol.shifts import ShiftCodec
 from tests.reservations.recovery import force_recovery, resend_records
@@ -26,6 +26,18 @@ def look_up_across_recovery(grid, request):
     after = get_shift(grid, request)
     assert (after.status, after.reason) == (before.status, before.reason)
     return before, after
+
+
+@pytest.mark.parametrize(
+    ("status", "advice"), [(Status.REJECTED, "the same id"), (Status.REFUSED, "a new id")]
+)
+def test_only_a_refusal_by_an_unreachable_region_advises_a_new_id(grid, status, advice):
+    response = grid.regions[0].submit(book_sink(grid, 700), Kind.LOOKUP).copy()
+    response["status"], response["reason"] = status, Reason.REGION_UNREACHABLE
+
+    (shift,) = ShiftCodec(grid.alliance.topology).decode_responses(response.tobytes())
+
+    assert shift.detail.endswith(advice)
 
 
 def withdraw_booked_sink(grid):

@@ -481,6 +481,9 @@ class ShiftCodec:
             return "the window has passed, so the shift can no longer be cancelled"
         if response.reason == Reason.INVALID:
             return _DETAIL_BY_FIELD.get(cast(InvalidField, response.validation_error))
+        if response.status == Status.REJECTED and response.reason == Reason.REGION_UNREACHABLE:
+            # Another group or an earlier copy may have booked the ID, so a new one is not safe.
+            return "the region reaches no other and did nothing; retry later with the same id"
         interface = self._get_interface_name(response.validation_error)
         # Only the source stores which limit it was, so its recovery loses that.
         is_limit_known = response.limiting_direction != NO_DIRECTION

@@ -55,6 +55,7 @@ KIND_OFFSET = _get_offset("kind")
 REASON_OFFSET = _get_offset("reason")
 STATUS_OFFSET = _get_offset("status")
 FLAGS_OFFSET = _get_offset("flags")
+ROUTE_OFFSET = _get_offset("route")
 VALIDATION_ERROR_OFFSET = _get_offset("validation_error")
 # The two bytes before it, in the word after the tag, are set by the replica.
 OPTIONS_OFFSET = _get_offset("max_delay_intervals", REQUEST_DTYPE)
@@ -105,6 +106,8 @@ _REQUEST_DTYPE = np.dtype(
         # The number of leaders that it was sent to, and of repeats that it was given.
         ("send_count", "<u2"),
         ("repeat_count", "<u2"),
+        # Whether it was repeated although the previous copy may have taken effect.
+        ("has_other_copy", "?"),
         ("has_cancelling_response", "?"),
         # Whether it was not sent, because it repeats an expired request.
         ("is_merged", "?"),

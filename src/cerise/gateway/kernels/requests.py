@@ -68,7 +68,7 @@ def _admit_request(state: State, sender_index: int, record: Words, now: float) -
     request.arrival_time, request.repeat_time = now, math.inf
     request.sender_index, request.client_tag = sender_index, record[REQUEST_TAG_WORD]
     request.send_count = request.repeat_count = request.expired_sequence = 0
-    request.has_cancelling_response = request.is_merged = False
+    request.has_other_copy = request.has_cancelling_response = request.is_merged = False
     for index in range(REQUEST_WORD_COUNT):
         forwarded[index] = record[index] if index < len(record) else 0
     forwarded[SITE_KEY_WORD], forwarded[TAG_WORD] = sender.site_key, sequence & TAG_MASK

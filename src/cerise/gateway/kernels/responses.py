@@ -15,6 +15,7 @@ from cerise.gateway.kernels.layout import (
     REASON_OFFSET,
     RECEIPT_HEADER,
     RESPONSE_WORD_COUNT,
+    ROUTE_OFFSET,
     SLOT_MASK,
     STATUS_OFFSET,
     TAG_MASK,
@@ -32,7 +33,7 @@ from cerise.gateway.kernels.outputs import (
     get_byte,
 )
 from cerise.gateway.kernels.window import URGENT_PRIORITY, record_responses
-from cerise.protocol.codes import Flag, Kind, Reason, Status
+from cerise.protocol.codes import NO_DIRECTION, Flag, Kind, Reason, Status
 from cerise.protocol.health import LATENCY_BOUNDS_SECONDS
 from cerise.protocol.outcomes import DECISIONS, is_final
 from cerise.protocol.overload import PAUSE_OFFSET
@@ -125,7 +126,7 @@ def _handle_response(state: State, response: Words, now: float) -> None:
     if _IS_DECISION[status] or (
         is_rejection
         and (
-            request.send_count + request.repeat_count <= 1
+            (request.send_count <= 1 and not request.has_other_copy)
             or _HOLDS_FOR_ALL_COPIES[reason, get_byte(response, int64(VALIDATION_ERROR_OFFSET))]
         )
     ):
@@ -147,6 +148,9 @@ def _handle_response(state: State, response: Words, now: float) -> None:
         for index in range(RESPONSE_WORD_COUNT):
             state.cancelling_responses[slot, index] = response[index]
     if needs_repeat or (is_rejection and reason != Reason.OVERLOADED.value):
+        # A leader that awaits its lease stores nothing, so its `pending` has no route.
+        has_route = get_byte(response, int64(ROUTE_OFFSET)) != NO_DIRECTION
+        request.has_other_copy |= has_route or status != Status.PENDING.value
         _schedule_repeat(state, slot, now)
 
 
