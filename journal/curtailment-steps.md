@@ -6,7 +6,7 @@ for 16 to 19 s. Another line waited 20 s for each million. A new leader, or a me
 
 ## What the selection is
 The [earlier two passes](curtailment.md#which-shifts-to-revoke) equal one rule: from the oldest shift on, keep each that fits beside the kept ones.
-Only kept shifts decide, so revoking a victim changes no other verdict. Victims can therefore go in any order, and a new leader needs no state to find exactly the rest.
+Only kept shifts decide, so revoking a victim changes no other verdict. Revoking them in any order is therefore right while no kept shift goes, and a new leader needs no state to find exactly the rest.
 
 ## Options
 | Option | Result |
@@ -49,11 +49,13 @@ The figures are its thread's CPU time, from one run each on a busy machine.
 The process peaked at 232 MiB. The early stop gains nothing unless every interval fills, and it did not occur in the last two rows.
 
 ## Wrong guesses
+- **That the order of the victims, and of overlapping counters, does not matter.** A tester showed both: [order](bugs/limits/curtailment-revokes-older-shifts-first.md), [counters](bugs/limits/interface-revokes-fitting-shifts.md).
 - **That undecided shifts can stay in the table's order.** They share one rank, and one of 600 seeds of the model test differed. They are now in key order, as before.
 - **That the next scan can start 100 ms after the last command was taken.** Its slices were still entering the log, and 44 of 300 keys were sent twice.
 - **That every running curtailment can be checked at once.** Sinks start faster than their commands drain, so hundreds were read in one tick. They now share the 32 checks.
 
 ## Left
 - A limit above 0 revokes nothing until the first two passes have ended.
-- A line and its interface still select separately, so one may revoke a shift that fits once the other's victims are gone.
+- A sink and an import interface select separately, so one may revoke a shift that fits once the other's victims are gone.
+- Victims go newest first only within a band. After a cancellation, an old victim of an early band may still be revoked for a later interval whose newer victims have not gone yet (by reading).
 - The second pass holds the shifts whose IDs are out of order with their decisions: up to an admission window of them, if a site's clock is that far ahead.

@@ -7,6 +7,7 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
+from cerise.config.topology import Interface
 from cerise.protocol.codes import Kind, Status
 from cerise.protocol.control import SetLimit
 from cerise.reservations.leader import curtailment, curtailment_scheduler
@@ -18,6 +19,7 @@ from cerise.reservations.store.sealed_file import SealedFile
 from cerise.reservations.table.scanning import Selection
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import (
+    CENTRAL,
     CENTRAL_TO_NORTH,
     CENTRAL_TO_SOUTH,
     NORTH,
@@ -29,6 +31,7 @@ from tests.reservations.test_curtailment import StubLeader
 from tests.reservations.test_sinks import send_offer
 
 PAGE_ROW_COUNT = 4
+INTERFACE_COUNTER = 253
 
 
 @pytest.fixture(autouse=True)
@@ -187,6 +190,68 @@ def test_cancellation_during_the_scan_spares_no_newer_shift_than_it_must():
 
     assert selected_ids <= set(map(get_id, shifts[50:]))
     assert central.machine.lines.list_exceeded_directions() == []
+
+
+@pytest.mark.parametrize("tick_count", [1, 5])
+def test_cancellation_between_revocations_spares_the_oldest_victims(tick_count):
+    grid = ScriptedGrid()
+    _, central, south = grid.regions
+    large = grid.book_shift(central, south, 100)
+    shifts = book_shifts(grid, central, south, 200)
+    set_limit(central, 110)
+    leader, selected_ids = TickedLeader(central), []
+    while not selected_ids:
+        selected_ids += leader.run_tick()
+    selected_ids += [each for _ in range(tick_count) for each in leader.run_tick()]
+
+    grid.decide(central, large, Kind.CANCEL)
+    for _ in range(200):
+        leader.run_tick()
+
+    statuses = [central.get_status(request) for request in shifts]
+    assert statuses == [Status.ACCEPTED] * 110 + [Status.REVOKED] * 90
+
+
+def create_grid_with_interface():
+    """Return a grid with 100 shifts on each line of central's interface, and the newer hundred."""
+    directions = CENTRAL_TO_NORTH, CENTRAL_TO_SOUTH
+    grid = ScriptedGrid(interfaces=(Interface("exports", CENTRAL, directions, (1000, 1000), 999),))
+    north, central, south = grid.regions
+    book_shifts(grid, central, south, 100)
+    return grid, book_shifts(grid, central, north, 100)
+
+
+@pytest.mark.parametrize("tick_count", [0, 2])
+def test_interface_keeps_what_fits_once_the_victims_of_its_line_are_gone(monkeypatch, tick_count):
+    monkeypatch.setattr(curtailment_scheduler, "MAX_SCAN_KEY_COUNT", 1)
+    monkeypatch.setattr(curtailment, "_STEP_ROW_COUNT", 1000)
+    grid, shifts = create_grid_with_interface()
+    central = grid.regions[CENTRAL]
+    leader = TickedLeader(central)
+    set_limit(central, 0)
+    for _ in range(tick_count):
+        leader.run_tick()
+
+    set_limit(central, 90, direction=INTERFACE_COUNTER)
+    for _ in range(300):
+        leader.run_tick()
+
+    statuses = [central.get_status(request) for request in shifts]
+    assert statuses == [Status.ACCEPTED] * 90 + [Status.REVOKED] * 10
+
+
+def test_interface_at_zero_waits_for_no_line():
+    grid, shifts = create_grid_with_interface()
+    central = grid.regions[CENTRAL]
+    leader = TickedLeader(central)
+    set_limit(central, 0)
+    set_limit(central, 0, direction=INTERFACE_COUNTER)
+
+    for _ in range(6):
+        leader.run_tick()
+
+    assert central.get_status(shifts[-1]) == Status.REVOKED
+    assert CENTRAL_TO_SOUTH in central.machine.lines.list_exceeded_directions()
 
 
 @pytest.mark.parametrize("limit_kw", [0, 150, 395])

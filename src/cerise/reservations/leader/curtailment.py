@@ -1,6 +1,6 @@
 """Selects what a lower limit revokes: from the oldest shift on, each one that no longer fits.
 
-Only the kept shifts decide whether a later one fits. So the victims can be revoked in any order,
+Only the kept shifts decide whether a later one fits. So revoking a victim changes no other verdict,
 and a new scan finds exactly the remaining ones. journal/curtailment-steps.md has the design.
 """
 
@@ -159,8 +159,23 @@ class VictimScan:
             if len(band_intervals) > 0:
                 yield self._select_victims(select_overlapping_shifts(pending, band_intervals), band)
                 for span in spans:
-                    for shifts in self._read_candidates(span, band_intervals):
-                        yield self._select_victims(shifts, band)
+                    yield from self._read_span_victims(span, band_intervals, band)
+
+    def _read_span_victims(
+        self, span: Selection, intervals: _Intervals, band: int
+    ) -> Iterator[Records]:
+        """Yield them from the newest, so that capacity freed meanwhile spares the oldest."""
+        pages = []
+        for shifts in self._read_candidates(span, intervals):
+            if len(victims := self._select_victims(shifts, band)) > 0:
+                pages.append(victims)
+            yield _NO_VICTIMS
+        victims = join_records(pages, VICTIM_DTYPE)
+        order = np.argsort(~victims["rank"], kind="stable")
+        for start in range(0, len(order), _STEP_ROW_COUNT):
+            page = victims.take(order[start : start + _STEP_ROW_COUNT])
+            self._row_budget -= len(page)
+            yield page
 
     def _select_victims(self, shifts: Records, band: int) -> Records:
         is_marked = mark_ranks_from_cutoff(shifts, self._first_interval, self._cutoff_ranks)

@@ -52,7 +52,7 @@ class _Curtailment:
         self.scan = VictimScan(machine, counter, excess_kw, is_by_start=True)
         weakref.finalize(self, self.scan.close)
         self.commands: deque[LeaderCommand] = deque()
-        self.has_read_all = self.was_drained = False
+        self.has_read_all = self.was_drained = self.has_victims = False
         # When a failed read is repeated.
         self.resume_seconds = -math.inf
 
@@ -82,6 +82,9 @@ class CurtailmentScheduler:
         self._unchecked_sinks: dict[int, None] = {}
         self._has_listed_sinks = False
         self._rotating_sinks: list[int] = []
+        # The exceeded lines and interfaces at the last check, and those of them without a victim.
+        self._exceeded_counters: set[int] = set()
+        self._victimless_counters: set[int] = set()
 
     def get_due_seconds(self) -> float:
         is_busy = self._new_counters or self._curtailments or self._unchecked_sinks
@@ -102,7 +105,9 @@ class CurtailmentScheduler:
             lines = self._machine.lines
             counters = {*lines.list_exceeded_directions(), *self._curtailments}
             sinks = counters & lines.settings.sinks.keys()
-            for counter in sorted(counters - sinks):
+            self._exceeded_counters = counters - sinks
+            self._victimless_counters &= self._exceeded_counters
+            for counter in sorted(self._exceeded_counters):
                 self._check_counter(counter)
             self._unchecked_sinks |= dict.fromkeys([*self._take_due_sinks(), *sorted(sinks)])
         for counter in list(islice(self._unchecked_sinks, _SINK_COUNT_PER_TICK)):
@@ -131,8 +136,34 @@ class CurtailmentScheduler:
         del self._rotating_sinks[-_ROTATING_SINK_COUNT:]
         return counters
 
-    def _check_counter(self, counter: int) -> None:
+    def _compute_due_excess_kw(self, counter: int) -> NDArray[np.int64]:
+        """Return the excess that can be curtailed now, which is always that over a limit of 0."""
         excess_kw = self._machine.lines.compute_excess_kw(counter)
+        if self._follows_other_curtailment(counter):
+            excess_kw[read_retained_kw(self._machine, counter) > excess_kw] = 0
+        return excess_kw
+
+    def _follows_other_curtailment(self, counter: int) -> bool:
+        """Return whether `counter` is an interface in which another's victims may leave room."""
+        configuration, region = self._machine.configuration, self._machine.region
+        interfaces = configuration.list_interfaces(region)
+        if counter not in interfaces:
+            return False
+
+        def list_directions(each: int) -> set[int]:
+            return set(interfaces[each].directions) if each in interfaces else {each}
+
+        def may_share_shifts(other: int) -> bool:
+            own, others = list_directions(counter), list_directions(other)
+            # A shift in transit uses one direction that enters the region, and one that leaves it.
+            sides = {configuration.directions[each][0] == region for each in own | others}
+            return bool(own & others) or len(sides) > 1
+
+        counters = self._exceeded_counters - self._victimless_counters
+        return any(other < counter and may_share_shifts(other) for other in counters)
+
+    def _check_counter(self, counter: int) -> None:
+        excess_kw = self._compute_due_excess_kw(counter)
         is_exceeded = bool((excess_kw > 0).any())
         if curtailment := self._curtailments.get(counter):
             # The next scan starts one check later, so that it sees the last command's effect.
@@ -156,7 +187,7 @@ class CurtailmentScheduler:
         if counter is None or (counter in sinks and not has_room):
             return None
         del self._new_counters[counter]
-        excess_kw = self._machine.lines.compute_excess_kw(counter)
+        excess_kw = self._compute_due_excess_kw(counter)
         if not (excess_kw > 0).any():
             return None
         self._curtailments[counter] = _Curtailment(self._machine, counter, excess_kw)
@@ -190,6 +221,11 @@ class CurtailmentScheduler:
             curtailment.has_read_all = curtailment.scan.is_finished
             if curtailment.scan.read_error:
                 curtailment.resume_seconds = now + RESCAN_SECONDS
+            curtailment.has_victims |= bool(commands)
+            if curtailment.has_victims:
+                self._victimless_counters.discard(counter)
+            elif curtailment.has_read_all:
+                self._victimless_counters.add(counter)
             if curtailment.has_read_all:
                 self._scan_order.pop(counter, None)
 
