@@ -38,6 +38,11 @@ def test_counts_of_small_operators_show_that_most_sites_have_stopped():
     assert simulate_rounds([200] * 10, "isolated", 4000).compute_exposure_rate(1) == 0
 
 
+@pytest.mark.parametrize("pattern", ["isolated", "intermittent"])
+def test_counts_show_that_most_sites_have_stopped_under_version_6(pattern):
+    assert simulate_rounds([643] * 14, pattern, 4000, version=6).compute_exposure_rate(1) < 0.02
+
+
 def test_small_alliance_withholds_its_gradients_and_aborts_no_round():
     outcomes = simulate_rounds([200] * 10, "none", 1000)
 

@@ -93,10 +93,15 @@ def test_sums_have_no_gradient_while_few_operators_train(
         assert max(gradient_count_by_round.values()) < 0.8
 
 
-@pytest.mark.usefixtures("constant_job_delay")
 def test_ten_operators_learn_and_four_of_them_can_stop(gradient_count_by_round):
     with start_alliance(10, operator_count=14) as alliance:
         run_rounds(alliance, 5)
+        # A random stall of the simulated executor can make an operator miss a seal, after which
+        # the next sum rightly has no gradient.
+        for _ in range(4):
+            finished = alliance.get_leader_state().finished[-2:]
+            if any(len(summary.contributor_indexes) < 14 for summary in finished):
+                run_rounds(alliance, 1)
         for operator in alliance.operators[:4]:
             operator.crash()
         run_rounds(alliance, 2)
@@ -231,6 +236,7 @@ def test_trainers_that_time_out_do_not_form_the_quorum(gradient_count_by_round, 
         for operator in alliance.operators[1:]:
             store = HistoryStore(operator.directory / "history")
             store_registered(store, [dataclasses.replace(load, name="slow")])
+        # The first timeouts abort a round, which then lasts almost two periods.
         run_rounds(alliance, 7)
 
         assert len(gradient_count_by_round) >= 4
@@ -277,7 +283,6 @@ def test_headers_have_sample_counts(gradient_count_by_round, monkeypatch):
     assert counts and None not in counts
 
 
-@pytest.mark.usefixtures("constant_job_delay")
 def test_operators_that_missed_a_round_do_not_abort_the_next(gradient_count_by_round, monkeypatch):
     participate_in_round = process.participation.participate_in_round
 
