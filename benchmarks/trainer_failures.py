@@ -246,9 +246,9 @@ ABSENCE_PATTERNS = ("four absent", "four leave", "missed rounds", "full restarts
 MARGINAL_SITE_COUNTS_BY_NAME = {
     f"{operator_count} of {site_count}": [site_count] * operator_count
     for operator_count, site_counts in (
-        (10, range(480, 600, 20)),
-        (14, range(410, 530, 20)),
-        (32, range(280, 340, 10)),
+        (10, range(520, 620, 20)),
+        (14, range(430, 590, 20)),
+        (32, range(290, 340, 10)),
     )
     for site_count in site_counts
 }

@@ -12,8 +12,10 @@ import numpy as np
 
 from benchmarks.training_check.record import CHUNK_HEADER, PARTIAL, Fields, Traffic
 from benchmarks.training_check.secrecy_checks import Violations, create_cipher
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.crypto.chunks import RESERVED_COUNT
 from cerise.crypto.threshold import Ciphertext, decrypt_blocks_partially
+from cerise.learning.training.count_score import SCORE_THRESHOLDS, compute_min_score
 
 THRESHOLD = 10
 _DEVIATING_COUNT = 4
@@ -103,6 +105,14 @@ def _check_manifest(traffic: Traffic, digest: bytes, headers: list[Fields], time
         is_declared = all(abs(activity) > 2**-58 for activity in gradient_activities)
         if gradient_activities and (active_count < _MIN_GRADIENT_COUNT or not is_declared):
             yield "gradient_quorum", description
+        declared = [header for header in headers if abs(header["activity"]) > 2**-58]
+        if declared and applies_version_7_rules(
+            traffic.opened_versions[headers[0]["round_number"]]
+        ):
+            counts = [header["sample_count"][0] for header in declared]
+            score = sum(count > threshold for count in counts for threshold in SCORE_THRESHOLDS)
+            if score < compute_min_score(len(members)):
+                yield "gradient_quorum", f"{description} had score={score}"
 
 
 def has_gradient(traffic: Traffic, header: Fields) -> bool:

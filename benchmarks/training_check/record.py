@@ -96,6 +96,8 @@ class Traffic:
     manifests: dict[int, dict[bytes, list[Fields]]] = field(
         default_factory=lambda: defaultdict(dict)
     )
+    # By round, the cluster version with which it opened. It is 0 for those before version 7.
+    opened_versions: dict[int, int] = field(default_factory=dict)
     # By payload, each model certificate that an aggregator showed as published.
     certificates: dict[bytes, Fields] = field(default_factory=dict)
     # By operator index and round. With the policy trainer each has its `noise` event.
@@ -141,7 +143,9 @@ class Traffic:
             payloads = [signed["payload"] for _, signed in sorted(active["headers"].items())]
             digest = blake3(msgspec.msgpack.encode(payloads)).digest()
             headers = list(map(msgspec.msgpack.decode, payloads))
-            self.manifests[active["summary"]["round_number"]][digest] = headers
+            round_number = active["summary"]["round_number"]
+            self.manifests[round_number][digest] = headers
+            self.opened_versions[round_number] = active.get("opened_version", 0)
 
 
 def index_traffic(capture: Capture) -> Traffic:

@@ -553,6 +553,7 @@ Nodes judged a round by different manifests or cluster versions, around an activ
 - [Meters with gaps filled the gradient quorum](rounds/gappy-meters-expose-gradient.md)
 - [A leader that could not reach five holders kept leading](rounds/leader-without-quorum-keeps-leading.md)
 - [Training never resumed after the loss of all aggregators' disks](rounds/lost-round-log-stops-training.md)
+- [A model was published although nothing was decrypted](rounds/model-published-without-decryption.md)
 - [A rolling restart stopped the daily learning for days](rounds/restart-stops-daily-learning.md)
 - [Ten restore votes aborted every round of 16 operators](rounds/restore-needs-more-than-ten.md)
 - [The quorum formed again after the other operators' sites had stopped](rounds/stale-activity-exposes-gradient.md)

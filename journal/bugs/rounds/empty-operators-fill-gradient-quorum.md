@@ -4,7 +4,7 @@
 
 - **Cause.** A sum needed six activities above 0.05, which 15% of empty operators exceed, however many there are.
 - **Fix.** From cluster version 7, [the threshold follows the number of members](../../gradient-quorum.md). Under version 6, an upgraded operator that is not active declares its update as withheld, and so does not count.
-- **Measured.** 166 of 750 simulated pauses before, and none after. On real processes, none of 37 in two runs was decrypted.
-- **Cost.** That alliance learns in 63% of its rounds instead of nearly all. Under version 6, an operator with fewer than about 110 sites adds no gradient.
+- **Measured.** 166 of 750 simulated pauses before, and none after. On real processes, none of 37 in two runs was decrypted. That was before the margin for withholding; the case now finds no round with gradients to pause.
+- **Cost.** That alliance would miss the score in 21% of its rounds, so it withholds its gradients and no longer learns. Under version 6, an operator with fewer than about 110 sites adds no gradient.
 - **Tests.** `test_empty_operators_do_not_stand_in_for_absent_ones` in `tests/learning/test_trainer_failures.py`, and
   `test_aggregators_gain_nothing_by_choosing_the_highest_counts` in `tests/learning/test_gradient_quorum.py`.
