@@ -72,9 +72,9 @@ class TickedLeader:
     def restart(self):
         self._scans = BackgroundScans(self.region.machine, self.region)
 
-    def run_tick(self):
+    def run_tick(self, elapsed_seconds=0.11):
         """Commit the tick's command, and return the `id_low` of its shifts."""
-        self._seconds += 0.11
+        self._seconds += elapsed_seconds
         if (command := self._scans.take_command(self._seconds)) is None:
             return []
         self.region.commit(commands=[command])
@@ -210,6 +210,29 @@ def test_cancellation_between_revocations_spares_the_oldest_victims(tick_count):
 
     statuses = [central.get_status(request) for request in shifts]
     assert statuses == [Status.ACCEPTED] * 110 + [Status.REVOKED] * 90
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a scan is compared with the limits only every 100 ms",
+)
+def test_withdrawn_limit_revokes_nothing_more(monkeypatch):
+    """The case `withdrawn_limit_revokes_for_100_ms`."""
+    monkeypatch.setattr(curtailment_scheduler, "MAX_SCAN_KEY_COUNT", 1)
+    grid, first = ScriptedGrid(), START_INTERVAL + 2
+    _, central, south = grid.regions
+    book_shifts(grid, central, south, 20, interval_count=2)
+    newer = book_shifts(grid, central, south, 20, start_interval=first + 1)
+    set_limit(central, 0, start_interval=first, end_interval=first + 1)
+    set_limit(central, 20, start_interval=first + 1, end_interval=first + 2)
+    leader = TickedLeader(central)
+    while not leader.run_tick():
+        pass
+
+    set_limit(central, 1000, start_interval=first, end_interval=first + 1)
+
+    assert set(leader.run_tick(0.01)) <= set(map(get_id, newer))
 
 
 def create_grid_with_interface():
