@@ -119,6 +119,7 @@ Nearly all have one cause: the lost log alone had an answer, a limit or a time, 
 - [An acknowledgement after a recovery revokes an accepted shift](recovery/acknowledgement-revokes-shift-after-recovery.md) (superseded)
 - [An `applied` acknowledgement or attestation was lost with the leader](recovery/applied-declaration-is-uncommitted.md)
 - [A corrupt sole survivor lost all of its line changes](recovery/corrupt-sole-survivor-loses-log.md)
+- [A request that was deferred for a lease ended as `unknown`](recovery/deferred-request-ends-unknown.md)
 - [A transit export billed a cancelled shift while its source rebuilt](recovery/export-beside-rebuilding-source.md)
 - [A forced recovery refused or moved an accepted shift](recovery/forced-recovery-refuses-accepted-shift.md)
 - [A line's listing omitted shifts during a rebuild](recovery/line-listing-omits-shifts-during-rebuild.md)
@@ -165,6 +166,7 @@ Nearly all have one cause: the lost log alone had an answer, a limit or a time, 
 - [A recovery drops the line and interval of a revocation](recovery/recovery-changes-revocation-cause.md)
 - [A recovery turned a revoked shift back into an accepted one](recovery/recovery-undoes-revocation.md)
 - [A replaced group refused an ID that its successor had accepted](recovery/replaced-group-refuses-accepted-shift.md)
+- [Two replaced groups that hear each other keep refusing and accepting](recovery/replaced-groups-grant-each-other-leases.md) (open)
 - [A rollback beside a lost region overloaded a line](recovery/rollback-beside-loss-overloads-line.md)
 - [A transit line's event feed silently lacked a revocation](recovery/transit-feed-misses-revocation.md)
 

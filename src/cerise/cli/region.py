@@ -92,7 +92,8 @@ def recover_region(
     if status["unconfirmed_lines"]:
         lines.append(
             f"Changes to {', '.join(status['unconfirmed_lines'])} may be lost. These lines take no "
-            "new shifts until their owners check them and run `cerise line confirm`."
+            "new shifts until their owners check them and run `cerise line confirm`. Before that, "
+            "the old replicas of every recovered region must be stopped."
         )
     if rows:
         header = [key.upper() for key in rows[0]]
@@ -166,6 +167,10 @@ def _format_plan(region_name: str, plan: RecoveryPlan) -> str:
         lines.append(
             f"Region {region_name} restarts from {source}, and gets the rest from the other "
             "regions. Each replica keeps its old log in data/raft-before-*."
+        )
+        lines.append(
+            "Old replicas that still run behind a partition must be stopped. Together with those "
+            "of another recovered region, they keep accepting shifts, and can overload a line."
         )
     if plan.unreachable_names:
         lines.append(
