@@ -17,10 +17,22 @@ It [drained a battery](bugs/sites/failing-confirmation-drains-battery.md), and [
 A job is credited the lowest power. So is the peak of a demand charge: the planner never exceeds the recorded peak for free, so too low a value is the safe one.
 A bank is credited the confirmed setpoints, and has an error in each direction.
 
+## Calls that take time
+
+At first, a call that succeeded at its first try added no error, and the planner made a failing bank idle. Both let a bank leave its bounds:
+[after a slow confirmation](bugs/sites/slow-confirmation-drains-battery.md), and [whenever the revision did not come](bugs/sites/failure-after-199-keeps-battery-running.md).
+
+| Option | Outcome |
+| --- | --- |
+| Request a revision after each kind of outcome (considered) | The call before that revision is still unsafe, and the revision's own call can fail |
+| **Restrict the setpoints before each call** (`site/bank_bounds.py`) | Safe for a change at any time, and needs no planner. It lowers a power only if the old setpoints could use energy that the new ones count on |
+| Count the errors only of calls over a second (considered) | Calls of 1 to 5 s would shrink the range with each revision |
+| **Count the errors of every call, and keep the old power for its expected duration** | A call of that duration adds no error. A revision takes effect 1 to 2 s later, or after twice the longest recent call |
+
 ## What remains
 
-A call that succeeds at its first try adds no error to a bank, although the bank changed its power at an unknown time during it. Otherwise each revision would shrink the range of a bank that
-never reports its energy, until it stood idle. Its energy can therefore be off by the call's duration times the change of power.
+Energy is counted in whole seconds, so a change of power that cannot be delayed can be off by up to a second of that change.
+A bank that never reports its energy loses range with each call that is longer than expected.
 
 ## A wrong first version
 

@@ -43,7 +43,9 @@ def test_revisions_of_all_sites_use_half_of_the_event_loop():
 @run_in_loop
 async def test_loop_time_omits_waits_and_passes_on_a_cancellation(monkeypatch):
     now, results = 0, []
-    monkeypatch.setattr("cerise.site.pacing.time", mock.Mock(perf_counter=lambda: now))
+    monkeypatch.setattr(
+        "cerise.site.pacing.time", mock.Mock(perf_counter=lambda: now, thread_time=lambda: now)
+    )
 
     def advance_time(seconds):
         nonlocal now
@@ -59,6 +61,38 @@ async def test_loop_time_omits_waits_and_passes_on_a_cancellation(monkeypatch):
         return "plan"
 
     assert (await measure_loop_time(plan(), results.append), results) == ("plan", [3])
+
+
+@run_in_loop
+async def test_pause_during_a_plan_delays_no_later_revision(monkeypatch):
+    now = 0
+    clocks = mock.Mock(perf_counter=lambda: now, thread_time=lambda: 0)
+    monkeypatch.setattr("cerise.site.pacing.time", clocks)
+    pacer = Pacer(lambda: now)
+
+    async def plan():
+        nonlocal now
+        now += 20
+
+    assert pacer.try_start_revision(0)
+    await measure_loop_time(plan(), lambda seconds: pacer.record_plan(0, seconds))
+
+    assert [pacer.try_start_revision(index) for index in (0, 1)] == [True, True]
+
+
+@pytest.mark.parametrize(("earlier_seconds", "seconds"), [(30, 0.01), (0.01, 5), (5, 5)])
+def test_revision_delays_others_by_its_own_time(earlier_seconds, seconds):
+    now = 0.0
+    pacer = Pacer(lambda: now)
+    pacer.record_plan(0, earlier_seconds)
+    assert pacer.try_start_revision(0)
+
+    pacer.record_plan(0, seconds)
+
+    now = 2 * seconds - 2.1
+    assert not pacer.try_start_revision(1)
+    now += 0.2
+    assert pacer.try_start_revision(1)
 
 
 def test_site_decides_earlier_by_the_time_of_the_sites_after_it(depot):

@@ -1,8 +1,8 @@
 """The energy that a site's jobs or battery have received. Times are Unix seconds.
 
 A commitment is credited when it is decided, so that plans can build on it. As its time passes, that
-credit is replaced by the energy of what the equipment had confirmed by then. A call without a
-confirmation may or may not have run: a job gets the lower power, and a bank an error range.
+credit is replaced by the energy of what the equipment had confirmed by then. Until it is
+confirmed, a call may or may not have run: a job gets the lower power, and a bank an error range.
 """
 
 import copy
@@ -17,6 +17,7 @@ import structlog
 
 from cerise.errors import InputError
 from cerise.learning import sites
+from cerise.site.bank_bounds import restrict_powers
 from cerise.site.billing import record_home_energy
 from cerise.site.clock import CLOCK_TOLERANCE_SECONDS
 from cerise.site.power_range import extend_range
@@ -87,12 +88,6 @@ class Accounts:
         self._own_start: UnconfirmedStart | None = None
         # The values of `state` without the running call.
         self._earlier_range, self._earlier_errors_kwh = state.unconfirmed, state.stored_errors_kwh
-
-    @property
-    def is_bank_suspended(self) -> bool:
-        """Whether a bank must stay idle, because it may or may not follow the failing calls."""
-        is_failing = self._state.failing_since is not None
-        return self._bank is not None and is_failing and self._earlier_range is not None
 
     def compute_pending_kwh(self, start: float) -> defaultdict[int, float]:
         """Return by job ID the credit for the commitments after `start`."""
@@ -204,13 +199,38 @@ class Accounts:
         state.applied, state.accounted_until = [], now
         state.unconfirmed = self._earlier_range = None
 
+    def restrict_commitments(self, now: float) -> bool:
+        """Lower a bank's powers until a call from `now` is safe. Return whether any has changed.
+
+        A bank that may or may not follow failing calls stays idle, which limits its errors.
+        """
+        if (bank := self._bank) is None:
+            return False
+        self.settle_energy(now)
+        state, start = self._state, self._state.accounted_until
+        pending = _slice_commitments(state.commitments, start)
+        if state.failing_since is not None and state.unconfirmed is not None:
+            restricted = [msgspec.structs.replace(each, power_kw=0.0) for each in pending]
+        else:
+            stored_kwh, (low_kwh, high_kwh) = (
+                self.compute_stored_kwh(start),
+                state.stored_errors_kwh,
+            )
+            range_kwh = stored_kwh + low_kwh, stored_kwh + high_kwh
+            restricted = restrict_powers(bank, pending, self._get_followed(), range_kwh, start)
+        if restricted == pending:
+            return False
+        self._add_credit(state.commitments, -1)
+        state.commitments = _truncate_commitments(state.commitments, start) + restricted
+        self._add_credit(state.commitments, 1)
+        return True
+
     def record_attempt(self, attempted: list[Commitment], now: float) -> bool:
         """Record that the equipment may follow `attempted` from `now`. Return if that is new."""
         state = self._state
         self.settle_energy(now)
         self._earlier_range, self._earlier_errors_kwh = state.unconfirmed, state.stored_errors_kwh
-        earlier = state.unconfirmed or PowerRange(state.applied, state.applied)
-        state.unconfirmed = extend_range(earlier, attempted, state.accounted_until)
+        state.unconfirmed = extend_range(self._get_followed(), attempted, state.accounted_until)
         return state.unconfirmed != self._earlier_range
 
     def record_failure(self, *, is_unchanged: bool) -> None:
@@ -226,10 +246,8 @@ class Accounts:
         """Record that the equipment follows `applied` from `now`."""
         state = self._state
         self.settle_energy(now)
-        if self._earlier_range is None:
-            # If the duration of each successful call counted, the errors would only ever grow.
-            state.stored_errors_kwh = self._earlier_errors_kwh
-        elif any(state.stored_errors_kwh):
+        has_grown = state.stored_errors_kwh != self._earlier_errors_kwh
+        if any(state.stored_errors_kwh) and (has_grown or self._earlier_range is not None):
             _logger.warning("stored_energy_uncertain", errors_kwh=state.stored_errors_kwh)
         state.applied, state.unknown_until = applied, 0
         state.unconfirmed = self._earlier_range = None
@@ -257,6 +275,10 @@ class Accounts:
             for parts in (decided, applied)
         )
         return _have_equal_values(decided_kwh, applied_kwh)
+
+    def _get_followed(self) -> PowerRange:
+        state = self._state
+        return state.unconfirmed or PowerRange(state.applied, state.applied)
 
     def _get_credited(self) -> list[Commitment]:
         state = self._state

@@ -86,7 +86,7 @@ class Admissions:
             # The equipment cannot follow an earlier change, so a plan must not rely on one.
             new_ids = {each.job_id for each in state.jobs} - admitted.keys()
             reasons = workload.repeat_admissions(new_ids, plan_start) | reasons
-            if any(each.is_admitted and each.is_active for each in state.jobs):
+            if workload.is_bank or any(each.is_admitted and each.is_active for each in state.jobs):
                 self.catch_up_start = max(self.catch_up_start, plan_start)
         for progress in state.jobs:
             if progress.is_admitted and progress.job != admitted.get(progress.job_id):

@@ -227,6 +227,11 @@ class Site:
         return self._state.failing_since is not None
 
     @property
+    def has_call_failed(self) -> bool:
+        """Like `is_equipment_failing`, but a call of a former process does not count."""
+        return self._equipment.has_call_failed
+
+    @property
     def is_equipment_current(self) -> bool:
         """Whether the equipment has confirmed the present setpoints."""
         return self._equipment.is_current

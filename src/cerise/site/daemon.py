@@ -45,6 +45,8 @@ _POLL_SECONDS = 0.25
 _WARM_UP_SECONDS = 2.0
 # Bounds the revisions that make up for a late `apply_command`, since each of them is late too.
 _MAX_CATCH_UP_COUNT = 2
+# Covers a plan and a fast call of `apply_command`.
+_MIN_BANK_DELAY_SECONDS = 1.0
 _LISTING_RETRY_SECONDS = 10.0
 # Spreads the retries of 1,500 sites whose listings have failed together to 60 a second.
 _MAX_LISTING_RETRY_SECONDS = 30.0
@@ -249,9 +251,12 @@ class SiteDaemon:
     def _get_apply_delay(self) -> float:
         """Return how long a slow `apply_command` may take to follow a change, or 0 if it is fast.
 
-        One call may be in progress, so it is twice the longest recent duration.
+        One call may be in progress, so it is twice the longest recent duration. A bank always has
+        a delay, because a change of its power during a call makes its energy uncertain.
         """
         duration_seconds = max(self._apply_durations, default=0)
+        if self.settings.kind == "battery_bank" and self.settings.apply_command:
+            return max(2 * duration_seconds, _MIN_BANK_DELAY_SECONDS)
         return 2 * duration_seconds if duration_seconds > FAST_APPLY_SECONDS else 0
 
     def _is_plan_urgent(self) -> bool:
@@ -315,6 +320,9 @@ class SiteDaemon:
                         return
                     continue
                 has_new_inputs = not has_setpoint or change_count > self._planned_change_count
+                if site.is_equipment_failing:
+                    # The next success needs a revision, which ends a bank's idle setpoints.
+                    catch_up_count = 0
                 is_catch_up = site.is_behind_plan and catch_up_count < _MAX_CATCH_UP_COUNT
                 is_due = has_new_inputs or is_catch_up or site.has_improved_plan
                 if not (is_due and self._may_start_revision()):
@@ -348,11 +356,14 @@ class SiteDaemon:
     async def _finish_single_run(self) -> None:
         """Raise CeriseError unless the equipment confirms the setpoints."""
         site = self.site
-        if not site.is_equipment_failing:
+        if not site.has_call_failed:
             if site.has_unconfirmed_shifts:
                 # A single run has no later listing.
                 await site.reconcile_shifts()
-            await asyncio.wait([site.start_synchronization()], timeout=APPLY_TIMEOUT_SECONDS)
+            synchronization = site.start_synchronization()
+            # The call for these setpoints may follow another. Each has its own timeout.
+            while not (synchronization.done() or site.has_call_failed):
+                await asyncio.wait([synchronization], timeout=APPLY_TIMEOUT_SECONDS)
         if site.is_equipment_failing:
             await site.suspend_shifts()
         # After the decision, which an unreachable operator must not delay.

@@ -19,6 +19,8 @@ _BURST_SECONDS = 2.0
 # One fast plan lowers a site's expected time by at most this factor.
 _DECAY_FACTOR = 0.8
 _LEAD_UPDATE_SECONDS = 1.0
+# Covers a plan's writes. More time without the CPU is a pause or a stall, not that plan's cost.
+_MAX_BLOCKED_SECONDS = 0.25
 
 _Result = TypeVar("_Result")
 
@@ -28,20 +30,24 @@ def measure_loop_time(
     coroutine: Coroutine[Any, Any, _Result], on_end: Callable[[float], None]
 ) -> Generator[Any, Any, _Result]:
     """Await `coroutine`, and give `on_end` the seconds for which it has occupied the event loop."""
-    total_seconds, resume = 0.0, functools.partial(coroutine.send, None)
+    wall_seconds = cpu_seconds = 0.0
+    resume = functools.partial(coroutine.send, None)
     while True:
-        start_seconds = time.perf_counter()
+        wall_start, cpu_start = time.perf_counter(), time.thread_time()
         try:
             future = resume()
         except StopIteration as stop:
-            on_end(total_seconds + time.perf_counter() - start_seconds)
             result: _Result = stop.value
-            return result
-        total_seconds += time.perf_counter() - start_seconds
+            break
+        finally:
+            wall_seconds += time.perf_counter() - wall_start
+            cpu_seconds += time.thread_time() - cpu_start
         try:
             resume = functools.partial(coroutine.send, (yield future))
         except BaseException as error:
             resume = functools.partial(coroutine.throw, error)
+    on_end(min(wall_seconds, cpu_seconds + _MAX_BLOCKED_SECONDS))
+    return result
 
 
 class Pacer:
@@ -52,14 +58,19 @@ class Pacer:
         # By site index, the time that is reserved for a plan, and the lead that results.
         self._plan_seconds: dict[int, float] = {}
         self._lead_seconds: dict[int, float] = {}
+        # By site index, the estimate for a running revision. Its measured time replaces it.
+        self._reserved_seconds: dict[int, float] = {}
         self._next_update_time = self._next_revision_time = -float("inf")
 
     def record_plan(self, site_index: int, loop_seconds: float) -> None:
         earlier_seconds = _DECAY_FACTOR * self._plan_seconds.get(site_index, 0)
         self._plan_seconds[site_index] = max(_TIME_FACTOR * loop_seconds, earlier_seconds)
+        if (reserved_seconds := self._reserved_seconds.pop(site_index, None)) is not None:
+            self._next_revision_time += _TIME_FACTOR * loop_seconds - reserved_seconds
 
     def remove_site(self, site_index: int) -> None:
         self._plan_seconds.pop(site_index, None)
+        self._reserved_seconds.pop(site_index, None)
 
     def get_lead_seconds(self, site_index: int) -> float:
         """Return the time beyond their spacing that the sites below `site_index` need to decide."""
@@ -77,5 +88,7 @@ class Pacer:
         if (now := self._get_time()) < self._next_revision_time:
             return False
         start_time = max(self._next_revision_time, now - _BURST_SECONDS)
-        self._next_revision_time = start_time + self._plan_seconds.get(site_index, 0)
+        reserved_seconds = min(self._plan_seconds.get(site_index, 0), _BURST_SECONDS)
+        self._reserved_seconds[site_index] = reserved_seconds
+        self._next_revision_time = start_time + reserved_seconds
         return True

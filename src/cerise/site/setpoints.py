@@ -75,6 +75,7 @@ class Equipment:
         on_failed: Callable[[bool], None],
         unknown_until: int,
         before_retry: Callable[[], Awaitable[None]] | None = None,
+        restrict_update: Callable[[Update], Update] = lambda update: update,
     ) -> None:
         self._apply_setpoints = apply_setpoints
         self._create_update = create_update
@@ -82,6 +83,9 @@ class Equipment:
         self._on_applied = on_applied
         self._on_failed = on_failed
         self._before_retry = before_retry
+        self._restrict_update = restrict_update
+        # Whether the last call that has ended in this process raised.
+        self.has_call_failed = False
         self._unknown_until = unknown_until
         # The shifts that this process booked before its first success. No former one ran them.
         self._new_shift_ids: set[str] = set()
@@ -152,6 +156,7 @@ class Equipment:
         """Call `apply_setpoints` until it has succeeded with setpoints that are still current."""
         async with self._lock:
             while (update := self._create_update()) != self._applied:
+                update = self._restrict_update(update)
                 for shift_id in self._attempt_load_ends:
                     self._load_ends[shift_id] = self._get_known_load_end(shift_id)
                 self._attempt_load_ends = {
@@ -168,11 +173,13 @@ class Equipment:
                     _logger.error("setpoints_not_applied", reason=repr(error))
                     if is_unchanged := isinstance(error, EquipmentUnchangedError):
                         self._attempt_load_ends = {}
+                    self.has_call_failed = True
                     self._on_failed(is_unchanged)
                     await asyncio.sleep(_RETRY_SECONDS)
                     if self._before_retry is not None:
                         await self._before_retry()
                     continue
+                self.has_call_failed = False
                 if step_count == self._step_count:
                     self._applied_step_count = step_count
                     self._applied, self._load_ends, self._unknown_until = update, {}, 0

@@ -57,6 +57,7 @@ class Synchronizer:
             self._record_failure,
             unknown_until=state.unknown_until,
             before_retry=self.verify_shifts,
+            restrict_update=self._restrict_update,
         )
         self.admissions = Admissions(state, workload, self.equipment, clock)
         self.requester = create_requester(self.equipment)
@@ -68,7 +69,7 @@ class Synchronizer:
         self.changes = ChangeSignal()
         # Whether setpoints were applied late or a shift was split. The caller resets it.
         self.is_behind_plan = False
-        # Whether an attempt since the last success has settled other powers than the decided ones.
+        # Whether an attempt since the last success has settled or sent other than planned powers.
         self._is_late = False
         self._synchronization: asyncio.Task[None] | None = None
         self._suspension: asyncio.Task[None] | None = None
@@ -136,13 +137,20 @@ class Synchronizer:
         shift_ids = [key for key, each in self._state.bookings.items() if each.status == "accepted"]
         await asyncio.gather(*map(self.requester.verify_booking, shift_ids))
 
+    def _restrict_update(self, update: Update) -> Update:
+        """Return what a call may send now. A plan assumes that the equipment follows at once."""
+        now = self._get_time()
+        self._is_late |= not self._accounts.is_applied_as_decided(now)
+        if not self._accounts.restrict_commitments(now):
+            return update
+        self._is_late = True
+        return self._timeline.create_update()
+
     def _record_attempt(self, update: Update) -> None:
         """Store the setpoints before the call, which may outlast this process."""
         self._timeline.record_publication(update)
-        now = self._get_time()
-        self._is_late |= not self._accounts.is_applied_as_decided(now)
         attempted = [record_remote_power(*each) for each in update]
-        if self._accounts.record_attempt(attempted, now):
+        if self._accounts.record_attempt(attempted, self._get_time()):
             self._save_state()
 
     def _record_application(self, applied: list[Commitment]) -> None:
@@ -153,7 +161,7 @@ class Synchronizer:
         if self._state.failing_since is not None:
             # These admissions have been reported.
             self.admissions.provisional.clear()
-        self.is_behind_plan |= self._bookings.is_suspended or self._accounts.is_bank_suspended
+        self.is_behind_plan |= self._bookings.is_suspended
         self._state.failing_since, self._bookings.is_suspended = None, False
         self._accounts.record_application(applied, now)
         if self.admissions.provisional:
@@ -166,7 +174,6 @@ class Synchronizer:
         self._accounts.record_failure(is_unchanged=is_unchanged)
         if self._state.failing_since is None:
             self._state.failing_since = int(self._get_time())
-            self.is_behind_plan |= self._accounts.is_bank_suspended
             self._save_state()
             self.changes.notify_waiters()
         elif self._is_failure_persistent():

@@ -86,6 +86,7 @@ class Workload:
         self._settings = settings
         self._state = state
         self._interval_hours = settings.interval_seconds / 3600
+        self.is_bank = settings.kind == "battery_bank"
         self.accounts = Accounts(settings, state)
         self.job_list = JobList(settings, state)
         # The jobs that were admitted until they were withdrawn, as by a half-written `jobs.toml`.
@@ -116,7 +117,7 @@ class Workload:
     def encode_inputs(self) -> object:
         """Return a value that is equal for two workloads only if their plans are."""
         errors_kwh = self.accounts.compute_stored_errors(self._state.decided_until)
-        return encode_solver_inputs(self._state), errors_kwh, self.accounts.is_bank_suspended
+        return encode_solver_inputs(self._state), errors_kwh
 
     @contextlib.asynccontextmanager
     async def precompute_change(
@@ -446,8 +447,6 @@ class Workload:
     def _create_bank(self, bank: sites.BatteryBank, start: int, count: int) -> sites.BatteryBank:
         """Return `bank` under its limits, and within its bounds whichever setpoints it has run."""
         bank = narrow_bank_bounds(bank, self.accounts.compute_stored_errors(start))
-        if self.accounts.is_bank_suspended:
-            bank = replace(bank, power_cap_kw=0)
         return apply_bank_limits(bank, self._state, start, self._settings.interval_seconds, count)
 
     def _is_finished(self, progress: Progress, time: float) -> bool:
