@@ -84,6 +84,12 @@ Most said `applied`, or gave a count, from what one region or one call had seen.
 - [Withdrawing a misspelled sink said `applied`](limits/withdrawal-creates-sink.md)
 - [A withdrawn curtailment kept revoking under a cap](limits/withdrawn-curtailment-keeps-revoking.md)
 - [A withdrawn document set its limits](limits/withdrawn-document-raises-limit.md)
+- [A large curtailment revoked older shifts before newer ones](limits/curtailment-revokes-older-shifts-first.md)
+- [Curtailing a line and its interface revoked another line's shifts that fitted](limits/interface-revokes-fitting-shifts.md)
+- [A limit that 0.5.0 refused was applied under cluster version 7](limits/old-refusal-applied-after-upgrade.md)
+- [`line show` did not mark an overwritten curtailment as pending](limits/overwritten-limit-listed-in-force.md)
+- [A rebuilding region recorded valid limits as invalid](limits/rebuild-marks-valid-limit-invalid.md)
+- [A rolled-back region committed old changes, and its recovery kept them](limits/rolled-back-region-applies-old-change.md)
 
 ## Exports and event feeds
 
@@ -111,6 +117,7 @@ A transit region served a period whose terminations it had not received, or a cu
 - [A caller could fill another operator's queue of queries](exports/filter-selects-foreign-queue.md)
 - [A listing's cursor was the key of another operator's shift](exports/listing-cursor-names-foreign-shifts.md)
 - [A sink's owner read the terms of a competitor's job](exports/sink-owner-reads-job-terms.md)
+- [A sink's owner read the power of a replacement in a competitor's sink](exports/sink-owner-reads-replacement.md)
 
 ## Recovering a region
 
@@ -301,6 +308,7 @@ A subscription or an acknowledgement belonged to a task, event loop or process t
 - [A second program of a site freed a running shift](client/second-program-frees-running-shift.md)
 - [`line acknowledge` missed a line that its manifest lacked](client/stale-manifest-hides-revocation.md)
 - [The first load after a parallel line was added limited one line](client/stale-manifest-limits-wrong-counter.md)
+- [The first request log freed running shifts, and kept stopped ones](client/request-log-rules.md)
 
 ## The site daemon
 
@@ -400,6 +408,10 @@ The plan, the bookings and the equipment followed different clocks or different 
 - [HiGHS could corrupt `--format json`](sites/solver-output-corrupts-json.md)
 - [With 1,000 vehicles, a limit and the next decision were late](sites/thousand-jobs-delay-limit-and-decision.md)
 - [Without training, one wrong clock stopped an admitted job](sites/wrong-clock-at-start-drops-job.md)
+- [A failure after exit code 199 did not idle a bank](sites/failure-after-199-keeps-battery-running.md)
+- [One pause blocked a fleet's revisions repeatedly](sites/pause-blocks-fleet-revisions.md)
+- [After one failure, `site run --once` killed every slow call](sites/single-run-never-recovers.md)
+- [A slow confirmation took a bank below `min_kwh`](sites/slow-confirmation-drains-battery.md)
 
 ## Importing history
 
@@ -458,6 +470,8 @@ The importer inferred a column's meaning from its header or its values, and each
 - [A title before each day's block refused an export](import/title-before-each-day.md)
 - [Rows with one separator fewer refused an export](import/uneven-rows-refuse-export.md)
 - [`Verbrauch (in kWh)` had no unit](import/unit-after-in.md)
+- [Meters whose titles differed only in a number were merged](import/numbered-title-merges-meters.md)
+- [Feed-in or another unit was ignored beside other words of a title](import/title-phrase-is-ignored.md)
 
 ## Privacy budgets and trainers
 
