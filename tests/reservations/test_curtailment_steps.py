@@ -263,6 +263,21 @@ def test_interface_keeps_what_fits_once_the_victims_of_its_line_are_gone(monkeyp
     assert statuses == [Status.ACCEPTED] * 90 + [Status.REVOKED] * 10
 
 
+def test_interface_waits_for_no_line_that_is_empty_in_its_interval():
+    grid, _ = create_grid_with_interface()
+    north, central, _ = grid.regions
+    later = book_shifts(grid, central, north, 2, start_interval=START_INTERVAL + 9)
+    leader = TickedLeader(central)
+    set_limit(central, 0)
+    set_limit(central, 1, direction=INTERFACE_COUNTER, start_interval=START_INTERVAL + 9)
+
+    for _ in range(10):
+        leader.run_tick()
+
+    assert central.get_status(later[1]) == Status.REVOKED
+    assert CENTRAL_TO_SOUTH in central.machine.lines.list_exceeded_directions()
+
+
 def test_interface_at_zero_waits_for_no_line():
     grid, shifts = create_grid_with_interface()
     central = grid.regions[CENTRAL]

@@ -8,6 +8,9 @@ One file set a line to 0 and lowered its interface. About 12,000 of the other li
 **Fix.** An interface waits for the curtailments of the lines and earlier interfaces with which it may share shifts. Its intervals with a limit of 0 do not wait, since their victims are certain.
 A counter whose scan found no victim blocks nothing. Lines never wait. Considered only: one scan for all overlapping counters.
 
-**Tests.** `test_interface_keeps_what_fits_once_the_victims_of_its_line_are_gone` and `test_interface_at_zero_waits_for_no_line`. The first passed without the fix at first, because its line finished before the interface's scan did.
+**The first fix waited too often,** which a second tester (a model) found as `interface_waits_for_unrelated_curtailment`: an interval with ten shifts waited 10.8 s for a line that had none in it.
+Now only the intervals in which the other counter has load wait.
 
-**Cost.** An interface's limit above 0 applies only after those curtailments, at about 50,000 shifts a second.
+**Tests.** `test_interface_waits_for_no_line_that_is_empty_in_its_interval`, `test_interface_keeps_what_fits_once_the_victims_of_its_line_are_gone` and `test_interface_at_zero_waits_for_no_line`. The first passed without the fix at first, because its line finished before the interface's scan did.
+
+**Cost.** An interface's limit above 0 applies in those intervals only after the other curtailments, even if they are for other hours, at about 50,000 shifts a second.

@@ -139,16 +139,17 @@ class CurtailmentScheduler:
     def _compute_due_excess_kw(self, counter: int) -> NDArray[np.int64]:
         """Return the excess that can be curtailed now, which is always that over a limit of 0."""
         excess_kw = self._machine.lines.compute_excess_kw(counter)
-        if self._follows_other_curtailment(counter):
-            excess_kw[read_retained_kw(self._machine, counter) > excess_kw] = 0
+        if others := self._list_preceding_counters(counter):
+            is_shared = np.any([read_retained_kw(self._machine, x) > 0 for x in others], axis=0)
+            excess_kw[is_shared & (read_retained_kw(self._machine, counter) > excess_kw)] = 0
         return excess_kw
 
-    def _follows_other_curtailment(self, counter: int) -> bool:
-        """Return whether `counter` is an interface in which another's victims may leave room."""
+    def _list_preceding_counters(self, counter: int) -> list[int]:
+        """Return the counters whose victims may leave room in `counter`, if it is an interface."""
         configuration, region = self._machine.configuration, self._machine.region
         interfaces = configuration.list_interfaces(region)
         if counter not in interfaces:
-            return False
+            return []
 
         def list_directions(each: int) -> set[int]:
             return set(interfaces[each].directions) if each in interfaces else {each}
@@ -160,7 +161,7 @@ class CurtailmentScheduler:
             return bool(own & others) or len(sides) > 1
 
         counters = self._exceeded_counters - self._victimless_counters
-        return any(other < counter and may_share_shifts(other) for other in counters)
+        return [other for other in counters if other < counter and may_share_shifts(other)]
 
     def _check_counter(self, counter: int) -> None:
         excess_kw = self._compute_due_excess_kw(counter)
