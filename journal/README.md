@@ -59,6 +59,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Throughput of a replica in batches](batch-throughput.md)
 - [The runs behind the figures of 0.3.0](measurements-0.3.0.md)
 - [The runs behind the figures of 0.5.0](measurements-0.5.0.md)
+- [What cluster version 7 costs on the request path](cost-of-version-7.md)
 - [Figures of earlier releases](earlier-figures.md)
 - [The slowest requests at 25,000 a second](latency.md)
 - [The leader's cost for each request](leader-cost.md)
