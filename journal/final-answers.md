@@ -56,3 +56,14 @@ so that both groups get the same IDs. `test_scenario_fails_without_a_rule` remov
 | `region-loss` | 160 | 0 | 369 recoveries, 62 beside a replaced group that kept running, 63 IDs that the new group answered with `expired` after another group had answered, 31 resumptions, 4 rollbacks beside a loss |
 | `region-loss-counters`, `region-loss-schedules` | 60 each | 0 | 254 recoveries |
 | `reservations`, `flexible` | 300, 80 | 0 | |
+
+An independent tester (a model) found seven exemptions of the checkers wider than this rule. Each now needs its cause, and has a test with a planted error.
+
+| Exemption | Now needs |
+| --- | --- |
+| `rejected` with `region_unreachable`, in `bench` | The activation has begun, and the source has not requested and accepted a shift in the last half of `prepare_timeout_ms`. Requiring an injected fault (considered only) would fail whenever a region is starved |
+| The same in the simulator | An outage of the source, or of each peer or its link |
+| An `expired` without a record, in the simulator and in `benchmarks/region_loss` | A recovery of the source. In the latter also `refused`, no route, and an ID from before its end |
+| `region_recovered` after `curtailed` | A loss of the source between them |
+| A region asks for an administrator | A peer's recovery that has not ended |
+| A rolled-back group decides again | No peer has contradicted it |

@@ -50,13 +50,14 @@ def activate_release(run: LocalRun, checkout: Path, seed: int) -> None:
     command = [sys.executable, "-m", "cerise", "member", "activate", "--cluster", run.cluster.path]
     version = run.cluster.alliance.active_version
     kinds = "kill", "pause", "isolate-node", "cut-regions", "kill-gateway"
+    observations = run.session.observations
+    observations.details["activation_start_time"] = time.monotonic()
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
         # The command requires an answer from every node before it signs.
         while run.cluster.alliance.active_version == version and process.poll() is None:
             time.sleep(0.002)
         run.injector.inject_faults(kinds, len(kinds), 0.02, seed)
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-    observations = run.session.observations
     observations.active_version = run.cluster.alliance.active_version
     observations.details["activation_time"] = time.monotonic()
     if not protects_outcomes(version):

@@ -55,7 +55,13 @@ class RecordIndex:
 
     def is_lost_later(self, region: str, time: float) -> bool:
         """Whether `time` lies between the first fault of a loss of `region` and its recovery."""
-        return any(x.region == region and x.start < time < x.end for x in self.record.losses)
+        return self.has_loss(region, time, time)
+
+    def has_loss(self, region: str, start: float, end: float) -> bool:
+        """Whether `region` was being lost or recovered at some time from `start` to `end`."""
+        return any(
+            x.region == region and start < x.end and x.start < end for x in self.record.losses
+        )
 
     def is_in_overlap(self, start: float, end: float) -> bool:
         """Whether two regions were being lost at once at some time from `start` to `end`."""

@@ -10,6 +10,7 @@ from benchmarks.region_loss.index import (
     get_grant,
 )
 from benchmarks.region_loss.record import Exchange, ShiftHistory
+from cerise.protocol.shifts import parse_id_time_seconds
 
 # The log time of an entry is that of its leader's last pass.
 _TIME_TOLERANCE_SECONDS = 0.25
@@ -53,7 +54,9 @@ def _name_change(
     is_denial = second.shift.status == "refused" or second.shift.reason == "not_found"
     if index.is_from_replaced_group(second) and not (is_denial and status in BOOKED_STATUSES):
         return "_stale_answer"
-    if reason == "expired" and is_denial:
+    is_unrecorded = (status, reason) == ("refused", "expired") and not first.shift.route
+    id_time = parse_id_time_seconds(history.request.id)
+    if is_unrecorded and is_denial and index.has_loss(source, id_time, first.received):
         return "_unrecorded_refusal"
     if first.sent < index.record.activated and source in lost_regions and not first.shift.route:
         return "_lost_answer_of_version_5"
@@ -93,10 +96,15 @@ def _check_answers(index: RecordIndex, history: ShiftHistory) -> Violations:
                 changes.setdefault(name, f"{_describe(first)} {_describe(second)}")
     yield from changes.items()
     # The acknowledgement of a lost curtailment restores it as `region_recovered`.
-    was_curtailed = any(each.shift.reason == "curtailed" for each in answers)
+    curtailed_time = min(
+        (each.sent for each in answers if each.shift.reason == "curtailed"), default=math.inf
+    )
     for each in answers:
+        may_be_restored = curtailed_time < each.received and index.has_loss(
+            history.request.source, curtailed_time, each.received
+        )
         is_unexpected = each.shift.reason == "line_unconfirmed" or (
-            each.shift.reason == "region_recovered" and not was_curtailed
+            each.shift.reason == "region_recovered" and not may_be_restored
         )
         if is_unexpected and not index.is_in_overlap(history.exchanges[0].sent, each.received):
             yield each.shift.reason, _describe(each)

@@ -4,7 +4,13 @@ import pytest
 
 from cerise.bench.load.record import Action, Fault, LineUpdate, get_row_bytes
 from cerise.protocol.codes import NO_DIRECTION, TIMESTAMP_COUNTER_BITS, Reason, Status
-from tests.bench.histories import CENTRAL_TO_SOUTH, NORTH_TO_CENTRAL, create_record, create_request
+from tests.bench.histories import (
+    CENTRAL_TO_SOUTH,
+    NORTH_TO_CENTRAL,
+    TOPOLOGY,
+    create_record,
+    create_request,
+)
 from tests.bench.test_recovery_exemptions import (
     CENTRAL,
     NORTH,
@@ -125,6 +131,29 @@ def test_isolated_region_rejects_only_from_version_7():
 
     assert check_loss(record) == {"answer_status": 1}
     assert check_loss(record, active_version=7) == {}
+
+    record.observations.details["activation_start_time"] = 5
+    assert check_loss(record, active_version=7) == {"answer_status": 1}
+
+
+@pytest.mark.parametrize(
+    ("send_ms", "fields", "is_excused"),
+    [
+        (1020, {}, False),
+        (1020, {"source": CENTRAL}, True),
+        # The peer may have been silent since, or until, that acceptance.
+        (1000 + TOPOLOGY.reservations.prepare_timeout_ms, {}, True),
+        (1020, {"latency_ms": TOPOLOGY.reservations.prepare_timeout_ms}, True),
+        (1005, {}, True),
+    ],
+)
+def test_source_that_has_just_got_a_vote_is_not_isolated(send_ms, fields, is_excused):
+    fields = {"reason": Reason.REGION_UNREACHABLE, "latency_ms": 1} | fields
+    record = create_record(
+        create_request(1000, latency_ms=10), create_request(send_ms, Status.REJECTED, **fields)
+    )
+
+    assert check_loss(record, active_version=7) == ({} if is_excused else {"answer_status": 1})
 
 
 @pytest.mark.parametrize(

@@ -83,6 +83,7 @@ class History:
         self.load_kw = Counter()
         self.initial_limit_kw = limit_kw
         self.limits_kw = {}
+        self.recovered_regions = set()
 
     def get_limit_kw(self, direction):
         return self.limits_kw.get(direction, self.initial_limit_kw)
@@ -152,6 +153,7 @@ class History:
 
         Every region of the route has released a granted shift that was reported as `cancelled`.
         """
+        self.recovered_regions.add(region)
         for shift in self.shifts.values():
             is_released = {Status.ACCEPTED, Status.CANCELLED} <= shift.statuses
             if shift.source == region and not shift.is_running and not is_released:
@@ -167,8 +169,13 @@ class History:
                 assert shift.last_status in (Status.ACCEPTED, Status.REVOKED), (
                     "an accepted shift is lost"
                 )
-            if shift.statuses == {Status.REFUSED} and _is_expired(shift.first_response):
-                # That refusal has no record, so a lookup finds nothing.
+            may_be_expired = shift.source in self.recovered_regions
+            if (
+                may_be_expired
+                and shift.statuses == {Status.REFUSED}
+                and _is_expired(shift.first_response)
+            ):
+                # A recovery refuses earlier IDs without a record, so a lookup finds nothing.
                 assert shift.last_status == Status.REJECTED, "an expired ID has a record"
             elif shift.statuses & (_TERMINATIONS | {Status.REFUSED}):
                 assert shift.last_status in shift.statuses - {Status.ACCEPTED}, (

@@ -162,6 +162,7 @@ class SimulatedGrid:
         """Lose every disk of the region but an old copy of one, and recover from that."""
         machines = self.list_newest_machines()
         is_exact = takes_epochs_from_manifest(self.alliance.active_version)
+        self.history.recovered_regions.add(region)
         for id_low in self._settlement.record_exports(machines, region):
             self.history.shifts[id_low].is_acceptance_lost = not is_exact
         for id_low, shift in self.history.shifts.items():

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from cerise.protocol.codes import Status
+from cerise.protocol.codes import NO_DIRECTION, Reason, Status
 from tests.reservations.simulation.clients import History, SiteShift
 
 
@@ -16,3 +16,17 @@ def test_recovery_does_not_excuse_a_cancelled_shift_that_is_booked_again():
 
     with pytest.raises(AssertionError, match="an ended shift is booked"):
         history.check_final_responses()
+
+
+def test_only_a_recovered_source_expires_an_id_without_a_record():
+    history = History(1000, lambda: 0)
+    response = {"reason": Reason.EXPIRED, "route": [NO_DIRECTION]}
+    history.shifts[1] = SiteShift(
+        0, np.empty(0), 0, {Status.REFUSED}, response, last_status=Status.REJECTED
+    )
+    history.recovered_regions.add(1)
+    with pytest.raises(AssertionError, match="an ended shift is booked"):
+        history.check_final_responses()
+
+    history.recovered_regions.add(0)
+    history.check_final_responses()

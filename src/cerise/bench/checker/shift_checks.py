@@ -50,9 +50,6 @@ def check_responses(history: ShiftHistory) -> Iterator[Violation]:
         (responses["status"] == Status.REJECTED)
         & (is_invalid | is_any(responses["reason"], *_TEMPORARY_REASONS))
     )
-    if applies_version_7_rules(history.observations.active_version):
-        # Like that refusal, it needs a fault (`Timeline.check_response_times`).
-        is_expected |= responses["reason"] == Reason.REGION_UNREACHABLE
     for fault in history.recoveries:
         is_expected |= (
             (responses["reason"] == Reason.REBUILDING)
@@ -62,7 +59,9 @@ def check_responses(history: ShiftHistory) -> Iterator[Violation]:
     rows = select_rows(responses, ~is_expected)
     is_cold = (rows["status"] == Status.REJECTED) & (rows["reason"] == Reason.REBUILDING)
     is_cold &= _may_follow_restart(history, rows)
-    rows = select_rows(rows, ~is_cold)
+    is_isolated = rows["status"] == Status.REJECTED
+    is_isolated &= (rows["reason"] == Reason.REGION_UNREACHABLE) & _may_be_isolated(history, rows)
+    rows = select_rows(rows, ~(is_cold | is_isolated))
     for violation in report_shifts("answer_status", rows["number"]):
         yield replace(violation, detail=f"{violation.detail}; {_format_status_counts(rows)}")
 
@@ -76,6 +75,35 @@ def _format_status_counts(rows: Rows) -> str:
         f"{count} " + "/".join(x.get(code, str(code)) for x, code in zip(names, codes, strict=True))
         for codes, count in counts.most_common()
     )
+
+
+def _may_be_isolated(history: ShiftHistory, rows: Rows) -> Rows:
+    """Return which responses may come from a source that reaches no region, under version 7.
+
+    A starved region is isolated without a fault, so the evidence is the source's acceptances. One
+    that was requested and answered just before an exchange proves that a peer had voted within
+    `prepare_timeout_ms`, however late the responses were read.
+    """
+    observations = history.observations
+    requests = history.record.requests.take(rows["request"], mode="clip")
+    may_be_isolated = rows["time"] > observations.details.get("activation_start_time", -np.inf)
+    may_be_isolated &= applies_version_7_rules(observations.active_version)
+    # The other half is a margin for the leader's timers.
+    silence_seconds = observations.topology.reservations.prepare_timeout_ms / 1000 / 2
+    has_peer = np.zeros(len(rows), bool)
+    for region in np.unique(requests["source"]).tolist():
+        is_accepted = (history.shifts["source"] == region) & np.isfinite(history.accept_time)
+        numbers = np.flatnonzero(is_accepted)
+        numbers = numbers[np.argsort(history.accept_time[numbers])]
+        # By the number of acceptances so far, the latest time at which one was requested.
+        reserve_times = np.maximum.accumulate(np.append(-np.inf, history.reserve_time[numbers]))
+        counts = np.searchsorted(history.accept_time[numbers], requests["time"])
+        is_recent = reserve_times[counts] > rows["time"] - silence_seconds
+        has_peer |= (requests["source"] == region) & is_recent
+    for fault in history.recoveries:
+        # A replaced group is isolated while its successor accepts.
+        has_peer &= (requests["source"] != fault.regions[0]) | (rows["time"] < fault.start)
+    return np.asarray(may_be_isolated & ~has_peer)
 
 
 def _may_follow_restart(history: ShiftHistory, rows: Rows) -> Rows:

@@ -40,6 +40,8 @@ from tests.simulation.node import START_WALL_TIME_MS
 
 # The deadline, and one slow read of a sealed row.
 _MAX_LATENCY_SECONDS = 0.33
+# After an outage, a stream is rewound and its backlog applied within this time.
+_RECONNECTION_SECONDS = 0.5
 _GRANTS = Status.ACCEPTED, Status.REVOKED
 
 
@@ -105,6 +107,22 @@ class Checker:
                 assert any(self._faults.has_outage(link, *period) for link in links), (
                     f"no answer beside a reachable peer: shift {shift.id_low}, {sent_seconds:.3f} s"
                 )
+
+    def check_rejections(self, regions):
+        """Only a source that has lost contact with every peer rejects with `region_unreachable`."""
+        for shift in self._record.shifts.values():
+            source = shift.source
+            for answer in shift.answers:
+                if (answer.status, answer.reason) != (Status.REJECTED, Reason.REGION_UNREACHABLE):
+                    continue
+                period = answer.sent_seconds - _RECONNECTION_SECONDS, answer.received_seconds
+                if self._faults.is_lost(answer.group, period[1]):
+                    continue
+                for peer in (each for each in regions if each != source):
+                    subjects = source, peer, (source, peer), (peer, source)
+                    assert any(self._faults.has_outage(each, *period) for each in subjects), (
+                        f"rejected beside a reachable peer: shift {shift.id_low}, {answer}"
+                    )
 
     def check_answers(self):
         """Call once every shift has had a final lookup."""

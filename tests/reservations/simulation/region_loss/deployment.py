@@ -51,7 +51,7 @@ class FaultLog:
         # By region or by (sender, receiver), the [start, end] of each outage or partition.
         self.outages = defaultdict(list)
         self.rolled_back_regions = set()
-        # The groups that started from old copies.
+        # The groups that started from old copies, and that no peer has contradicted.
         self.rolled_back_groups = set()
         # The `id_low` of each shift against which a region has voted.
         self.opposed_ids = set()
@@ -147,6 +147,8 @@ class Deployment:
         # By region, a replaced group that also gets the frames for its successor.
         self.listeners = {}
         self.gateways = defaultdict(list)
+        # The groups that a recovery has started since all regions last served.
+        self.rebuilding_groups = set()
         self.fault_log = FaultLog()
         self.groups.extend(self._add_group(region) for region in self.regions)
 
@@ -189,6 +191,7 @@ class Deployment:
 
     def end_outages(self):
         """Call when every region serves."""
+        self.rebuilding_groups.clear()
         for outage in (each for region in self.regions for each in self.fault_log.outages[region]):
             if outage[1] == math.inf:
                 outage[1] = self.simulation.now
@@ -207,6 +210,8 @@ class Deployment:
         time_seconds = self.simulation.get_true_time_ms() / 1000
         epoch = choose_next_epoch(alliance.get_region_epoch(region), time_seconds)
         is_rolled_back = self.get_cause(region) in ("rolled_back", "cold_start")
+        if self.get_cause(region) == "rolled_back":
+            self.fault_log.rolled_back_groups.discard(self.groups[region])
         source_index = 0 if is_rolled_back else source.log_index
         recovery = RegionRecovery(region, epoch, "", source.epoch, source_index)
         alliance = replace(
@@ -215,6 +220,7 @@ class Deployment:
         images = [DiskImage([LogWrite(HardState(epoch=epoch))]) for _ in self.groups[region].nodes]
         images[self.generator.randrange(len(images))] = copy.create_founder_image(epoch)
         self._replace_group(region, alliance, images, copy.committed_entries[: source.log_index])
+        self.rebuilding_groups.add(self.groups[region])
         for node in self.groups[region].nodes:
             node.has_lost_data = True
         for other in self.regions:
@@ -250,6 +256,12 @@ class Deployment:
         leader = self.groups[region].get_leader()
         return self.get_cause(region) == "cold_start" and bool(
             describe_replica(leader.application)["needs_recovery"]
+        )
+
+    def has_recovering_peer(self, region):
+        """Return whether another region has got a new epoch, and has not served since."""
+        return any(
+            self.groups[peer] in self.rebuilding_groups for peer in self.regions if peer != region
         )
 
     def resume_region(self, region):

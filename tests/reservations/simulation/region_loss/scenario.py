@@ -133,6 +133,7 @@ class RegionLossScenario:
     def check_run(self):
         """End the faults, and check the record. Return counts of what happened."""
         self.checker.check_latencies(self.regions)
+        self.checker.check_rejections(self.regions)
         self._stop_faults()
         if self.counts["overlapping_losses"]:
             self.audit_type(self).confirm_lines()
@@ -150,6 +151,9 @@ class RegionLossScenario:
                 f"no progress: {subject}, {list(map(self.deployment.get_cause, self.regions))}"
             )
             for region in filter(self.deployment.needs_administrator, self.regions):
+                assert self.deployment.has_recovering_peer(region), (
+                    f"region {region} asks for an administrator although no peer is recovering"
+                )
                 if region not in self.regions_with_old_disks:
                     self.counts["resumptions"] += 1
                     self.deployment.resume_region(region)
