@@ -4,10 +4,13 @@ No other region stores a refusal by the source's own line, or a rejection that i
 
 - A leader gives those answers only under a *lease*: some peer has echoed a time of this leader
   that is under LEASE_SECONDS old. A peer echoes no group that it knows to be replaced.
-- A rebuild needs every peer, so all leases of the old group end within LEASE_SECONDS of its end.
+- A rebuild needs every peer's current group, so their leases end within LEASE_SECONDS of its end.
   The new group admits only the IDs from ADMISSION_DELAY_MS after that end.
 
 A hold needs no lease, since its answer awaits a vote or a witness.
+
+This fails if a peer's group has been replaced too. Two old groups that hear each other grant each
+other leases, votes and witnesses without end, so they must be stopped (README.md, known issues).
 """
 
 from cerise.config.topology import MAX_REGION_COUNT

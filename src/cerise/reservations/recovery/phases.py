@@ -11,7 +11,8 @@
 
 A new epoch of either end restarts a stream, and both ends then resend their records. Each end drops
 the other's old epoch first, so a replaced group that still runs gets no further vote or
-acknowledgement. Once every peer has reported, the region decides the shifts in doubt.
+acknowledgement, except from another replaced group (`leases.py`). Once every peer has reported, the
+region decides the shifts in doubt.
 
 A rebuild is *exact* if the peers have every answer of the lost log: it started from a manifest
 revision and from a committed prefix, and no peer had lost entries too. Only then can it derive the
