@@ -3,11 +3,13 @@
 import sqlite3
 from contextlib import closing
 from datetime import datetime, timedelta
+from itertools import permutations
 
 import numpy as np
 import pytest
 
 from cerise.errors import InputError
+from cerise.learning.history.formats.sections import list_title_words
 from cerise.learning.history.importer import import_files
 from cerise.learning.history.mappings import Column, ColumnMapping, MappingRequiredError
 from cerise.learning.history.options import ReadOptions
@@ -73,6 +75,7 @@ def importer(tmp_path):
         ("Store 2014 (Leeds)", "Store 3310 (Leeds)"),
         ("Hall 2.1", "Hall 2.2"),
         ("Lastgang Depot", "Lastgang Einspeisung Depot"),
+        ("Unit: kWh Meter: 60123456", "Unit: kWh Meter: 60987654"),
     ],
 )
 def test_title_of_another_meter_needs_a_name(importer, first, second, is_mapped):
@@ -86,6 +89,36 @@ def test_title_of_another_meter_needs_a_name(importer, first, second, is_mapped)
     importer.import_lines(second, HEADER, *format_rows(3), name="Verbrauch")
     for day, title in enumerate((first, second), 4):
         assert importer.import_lines(title, HEADER, *format_rows(day)) == {"Verbrauch": 4}
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "Lastgang [kWh] Zähler: {}",
+        "Lastgang [kWh];{}",
+        "15-Minuten-Werte;{}",
+        "Gesamtzähler: {}",
+        "Mittelspannungszähler;{}",
+        "Unit: kWh, NMI: {}",
+        "Consumption (kWh) for MPAN: {}",
+        "Total consumption meter: {}",
+        "Total consumption of store: {}",
+        "High Peak;{}",
+        "Filiale;{}",
+        "Halle {} Werte",
+        "Building {} kWh",
+        "{} Main Street",
+        "Ladepunkt: {}.1",
+        "Halle W{}",
+        "Feeder Q{}",
+    ],
+)
+def test_number_that_may_be_an_id_is_not_masked(template):
+    numbers = (1, 2, 2014, 2031, 4711, 4712, 20250117, 20250118, 60123456, 60987654)
+
+    word_sets = [set(list_title_words([template.format(each).split(";")])) for each in numbers]
+
+    assert all(first - second for first, second in permutations(word_sets, 2))
 
 
 @pytest.mark.parametrize(
@@ -111,6 +144,17 @@ def test_title_of_another_meter_needs_a_name(importer, first, second, is_mapped)
         ("Page 1 of 2", "Page 2 of 3"),
         ("Maximum;12,5 kW", "Maximum;1.013 kW"),
         ("Verbrauch [kWh];1234", "Verbrauch [kWh];99,5"),
+        ("Verbrauch;1.234,5", "Verbrauch;1.300,1"),
+        ("Consumption: 999.5", "Consumption: 1,234.5"),
+        ("Total 1234.5", "Total 99.5"),
+        ("Cost: £123.45", "Cost: £99"),
+        ("Energy report by site - 2026-06-01", "Energy report by site - 2026-06-02"),
+        ("Lastgang für Zähler;01.06.2025", "Lastgang für Zähler;01.07.2025"),
+        ("Downloaded 2 June 2026", "Downloaded 3 June 2026"),
+        ("June 1 - 30, 2025", "July 1 - 31, 2025"),
+        ("UTC+1", "UTC+2"),
+        ("Erstellt 02.07.2025 10.15 Uhr", "Erstellt 02.08.2025 9.40 Uhr"),
+        ("Datum;20250602", "Datum;20250702"),
     ],
 )
 def test_title_of_another_period_needs_no_option(importer, first, second):

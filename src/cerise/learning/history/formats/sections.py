@@ -17,8 +17,8 @@ _PERIOD_WORD = (
 )
 # After these, a number may be a day or a year. After any other word it may be a part of a name.
 _DATE_PREFIX = (
-    rf"^|[,;:(]|\b({_WEEKDAY}|from|to|until|for|on|of|vo[mn]|bis|am|für|period|zeitraum"
-    r"|generated|created|exported|erstellt)\b\W?|\s[-\u2013]"
+    rf"\b({_WEEKDAY}|from|to|until|for|on|of|vo[mn]|bis|am|für|period|zeitraum|date|datum|beginn"
+    r"|start|ende?|generated|created|exported|downloaded|printed|updated|erstellt)\b\W? ?"
 )
 _DAY, _MONTH_NUMBER, _YEAR = r"([0-2]?\d|3[01])", r"(0?[1-9]|1[0-2])", r"(19|20)\d\d"
 _ORDINAL = r"(st|nd|rd|th|\.)"
@@ -26,33 +26,54 @@ _FIRST_DAY = rf"({_DAY}\.? ?([-\u2013]|to|bis) ?)?"
 _YEAR_SUFFIX = rf"(\W{{1,3}}{_YEAR}\b)?"
 _NAMED_MONTH = rf"[ -]?(of )?({_MONTH})\b(-\d\d\b)?{_YEAR_SUFFIX}"
 _TIME = r"\d\d?:\d\d(:\d\d(\.\d+)?)?(z| ?[-+]\d\d:?\d\d)?"
-_NUMBER = r"\d{1,12}([.,']\d{1,9}){0,4}"
+_COMPACT_DATE = rf"{_YEAR}(0[1-9]|1[0-2])[0-3]\d"
+_FULL_DATE = rf"({_YEAR}[-./]{_MONTH_NUMBER}[-./]{_DAY}|{_DAY}[-./]{_DAY}[-./]{_YEAR})(?![\d/-])"
+_DECIMAL = r"(\d{1,3}([.,']\d{3}){1,4}|\d{1,12})[.,]\d{1,9}(?![.,]?\d)"
+_NUMBER = rf"({_DECIMAL}|\d{{1,12}})"
+_UNIT = r"([kmg]?wh?\b|%|€|eur\b)"
 _TOTAL_WORD = (
-    r"total|sum|summe|gesamt\w*|max\w*|min(im\w+)?|average|mittel\w*|peak|anzahl|count|rows|zeilen"
-    r"|values|werte|records|[kmg]?wh|[kmg]w"
+    r"total|sum|summe|gesamt(verbrauch|energie|summe)?|(max|min)(imum)?|average|mittelwert|peak"
+    r"|anzahl|count|rows|zeilen|records"
 )
-# The number after such a label names the meter, even if it looks like a date.
+_QUANTITY_WORD = (
+    r"consumption|usage|energy|power|demand|import|export|costs?|readings?|values"
+    r"|\w{0,12}(verbrauch|bezug|leistung)|energie|arbeit|einspeisung|kosten|zählerstand|werte"
+)
+_QUANTITY_LABEL = rf"({_TOTAL_WORD}|{_QUANTITY_WORD})\b"
+_UNIT_SUFFIX = rf"( in)?[ \[(]{{1,2}}{_UNIT}[\])]?"
+# The number after such a label names the meter, even if it looks like a date. Only a `_FULL_DATE`
+# is a date there, unless the label says that an ID follows.
 _IDENTIFIER = (
-    r"(\b(meter|site|nmi|mpan|ean|customer|account|zähler|register|channel|id|no|nr)|number|nummer)"
+    r"(\b(meter|site|nmi|mpan|ean|customer|account|zähler|register|channel)"
+    rf"(?!\W{{1,3}}{_FULL_DATE})|\b(id|no|nr)|number|nummer)"
     r"(\W{1,3}(id|no|nr|number|nummer))?\W{1,3}[\w./-]+"
 )
-# Only what is recognized as a date, time, period or total. Every other number is kept.
+# Only what certainly is a date, time, period or total. Every other number is kept.
 _VARIABLE_PARTS = (
-    rf"(?<!\d){_YEAR}[-./]{_MONTH_NUMBER}([-./]{_DAY}([t_]\d\d(:?\d\d){{0,2}}(\.\d+)?z?)?)?(?!\d)",
-    rf"(?<!\d){_YEAR}(0[1-9]|1[0-2])[0-3]\d([t_-]\d{{4}}(\d\d)?z?)?(?!\d)",
+    rf"(?<!\d){_YEAR}[-./]{_MONTH_NUMBER}[-./]{_DAY}([t_]\d\d(:?\d\d){{0,2}}(\.\d+)?z?)?(?!\d)",
+    rf"(?<!\d){_YEAR}[-./](0[1-9]|1[0-2])(?!\d)",
+    rf"(?<!\d){_COMPACT_DATE}([t_-]\d{{4}}(\d\d)?z?|[-_ ]{{1,3}}{_COMPACT_DATE})(?!\d)",
     rf"(?<!\d){_DAY}[-./]{_DAY}[-./]({_YEAR}|\d\d)(?!\d)",
     rf"(?<!\d){_MONTH_NUMBER}[-./]{_YEAR}(?!\d)",
     rf"(?<![\d.]){_DAY}\.{_MONTH_NUMBER}\.(?!\d)",
-    rf"(?<!\d){_TIME}(?!\d)",
+    rf"(?<!\d){_TIME}(?!\d)|\b\d\d?\.\d\d(?= uhr\b)|(?<=\butc|\bgmt) ?[-+]\d\d?(:?\d\d)?\b",
     rf"\b{_FIRST_DAY}{_DAY}({_ORDINAL}|(?=-)){_NAMED_MONTH}",
-    rf"({_DATE_PREFIX}) ?({_FIRST_DAY}{_DAY}{_NAMED_MONTH}|{_YEAR}\b(?![-./]?\d))",
-    rf"\b({_MONTH})\b(\.? {_DAY}{_ORDINAL}?(-{_DAY})?\b(?![:.]\d))?{_YEAR_SUFFIX}",
-    rf"\b(q[1-4]|[kc]?w\d\d?)\b{_YEAR_SUFFIX}",
-    rf"\b({_PERIOD_WORD})\W{{1,3}}\d{{1,4}}(( of | von |/)\d{{1,4}})?\b(?![-./:,]\d){_YEAR_SUFFIX}",
+    rf"({_DATE_PREFIX}|(^|[,;:(]|\s[-\u2013]) ?){_FIRST_DAY}{_DAY}{_NAMED_MONTH}",
+    rf"{_DATE_PREFIX}({_YEAR}|{_COMPACT_DATE})\b(?![-./]?\d)",
+    rf"\b({_MONTH})\b(\.? {_DAY}{_ORDINAL}?( ?[-\u2013] ?{_DAY})?\b(?![:.]\d))?{_YEAR_SUFFIX}",
+    rf"\b[kc]w\d\d?\b{_YEAR_SUFFIX}",
+    rf"\b(q[1-4]|w\d\d?)[ /-]{_YEAR}\b|\b{_YEAR}[ /-](q[1-4]|w\d\d?)\b",
+    rf"\b({_PERIOD_WORD})\W{{1,3}}({_YEAR}|\d{{1,3}})(( of | von |/)\d{{1,4}})?\b(?![-./:,]\d)"
+    + _YEAR_SUFFIX,
     rf"\b({_WEEKDAY}|[ap]m|ces?t|mes?z)\b",
-    rf"\b({_TOTAL_WORD})\b[^\d:;=]{{0,20}}[:;=] ?-?{_NUMBER}(?![\d:/-])",
-    rf"\b{_NUMBER}(?= ?([kmg]?wh|days|tage|rows|values|werte)\b)",
-    rf"\b\d{{1,12}}[.,]{_NUMBER}(?= ?([kmg]?w\b|%|€|eur\b))|[:;=] ?-?\d{{1,12}}[.,]\d+(?=;|$)",
+    # No other word stands between a label and its amount, since that word may label an ID.
+    rf"(?P<amount_label>\b{_QUANTITY_LABEL}({_UNIT_SUFFIX})? ?[:;=]? ?)-?"
+    rf"({_DECIMAL}(?![:/-])|{_NUMBER}(?= ?{_UNIT}))",
+    # An integer without a unit is a total only if it is short, and its label is a whole cell.
+    rf"(?P<integer_label>(^|[,;] )(({_TOTAL_WORD})( {_QUANTITY_LABEL})?({_UNIT_SUFFIX})?"
+    rf"|({_QUANTITY_WORD}){_UNIT_SUFFIX}) ?[:;=] ?)-?\d{{1,4}}(?=;|, |$)",
+    r"(^|[,;(] ?)\d{1,4}(?= ?([kmg]?wh|days|tage|rows|values|werte)\b)",
+    rf"\b{_DECIMAL}(?= ?{_UNIT})|[€£$] ?{_NUMBER}",
 )
 _VARIABLE_PART = re.compile("|".join([f"(?P<identifier>{_IDENTIFIER})", *_VARIABLE_PARTS]))
 # It stands for each variable part. A title's own `#` is a number sign.
@@ -63,10 +84,14 @@ _CREATION_WORD = re.compile(
 )
 
 
+def _mask_match(match: re.Match[str]) -> str:
+    return match["identifier"] or (match["amount_label"] or match["integer_label"] or "") + _MASK
+
+
 def mask_title(cells: Iterable[str]) -> str:
     """Return the text of a row with a placeholder for each date, time, period and total."""
     text = " ".join("; ".join(filter(None, map(str.strip, cells))).lower().split())
-    return _VARIABLE_PART.sub(lambda match: match["identifier"] or _MASK, text)
+    return _VARIABLE_PART.sub(_mask_match, text)
 
 
 def is_period_title(cells: Sequence[str]) -> bool:
