@@ -33,6 +33,7 @@ At first, a call that succeeded at its first try added no error, and the planner
 
 Energy is counted in whole seconds, so a change of power that cannot be delayed can be off by up to a second of that change.
 A bank that never reports its energy loses range with each call that is longer than expected.
+If a measurement shows that the running setpoints pass a bound, no other power in that direction is safe for every time of the change. The bank then gets 0 kW for one call, and a revision resumes it.
 
 ## A wrong first version
 

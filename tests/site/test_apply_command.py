@@ -5,6 +5,7 @@ import contextlib
 import sys
 import threading
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -101,3 +102,27 @@ async def test_failed_calls_share_scans_off_the_event_loop(tmp_path, monkeypatch
 
     assert all("code 1" in str(each) for each in await calls)
     assert 1 <= len(threads) <= 2 and threading.current_thread() not in threads
+
+
+@run_in_loop
+async def test_repeated_scans_use_a_tenth_of_the_time(monkeypatch):
+    now, cpu_seconds = 100.0, 0.0
+
+    def advance_time(seconds):
+        nonlocal now
+        now += seconds
+
+    def read_process_table():
+        nonlocal cpu_seconds
+        cpu_seconds += 0.05
+        advance_time(0.05)
+
+    clocks = mock.Mock(monotonic=lambda: now, thread_time=lambda: cpu_seconds, sleep=advance_time)
+    monkeypatch.setattr(apply_command, "time", clocks)
+    monkeypatch.setattr(apply_command, "_read_process_table", read_process_table)
+    scanner = apply_command._ProcessScanner()
+
+    for _ in range(100):
+        await scanner.scan_processes()
+
+    assert now - 100 == pytest.approx(10 * cpu_seconds - 2, abs=0.5)

@@ -6,12 +6,13 @@ from unittest import mock
 
 import pytest
 
+from cerise.concurrency import cancel_tasks
 from cerise.site.daemon import FleetMembership, SiteDaemon
 from cerise.site.pacing import SPACING_SECONDS, Pacer, measure_loop_time
 from cerise.site.view import AllianceView
-from tests.site.test_accounts import START, stopped_cluster
+from tests.site.test_accounts import START, create_job, stopped_cluster
 from tests.site.test_daemon_faults import depot
-from tests.support.event_loop import run_in_loop
+from tests.support.event_loop import run_in_loop, wait_until_true
 
 __all__ = ["depot", "stopped_cluster"]
 
@@ -93,6 +94,32 @@ def test_revision_delays_others_by_its_own_time(earlier_seconds, seconds):
     assert not pacer.try_start_revision(1)
     now += 0.2
     assert pacer.try_start_revision(1)
+
+
+@run_in_loop
+async def test_repeated_retries_wait_for_other_sites_unless_the_setpoints_change(
+    depot, monkeypatch
+):
+    monkeypatch.setattr("cerise.site.setpoints._RETRY_SECONDS", 0.001)
+    command = mock.AsyncMock(side_effect=OSError())
+    monkeypatch.setattr("cerise.site.daemon.ApplyCommand.run_command", command)
+    depot.create_files(apply_command=("false",))
+    pacer, view = Pacer(), AllianceView(depot.cluster.alliance)
+    renewer = mock.Mock()
+    membership = FleetMembership(view, depot.directory.load_token(), renewer, 0, pacer, 1)
+    daemon = SiteDaemon(depot.directory, depot.clocks, membership)
+    task = asyncio.create_task(daemon.run(lambda _: None))
+
+    async with pacer._retry_lock:
+        await wait_until_true(lambda: command.call_count >= 2)
+        await asyncio.sleep(0.1)
+        assert command.call_count == 2
+        daemon.replace_posted_jobs({"van"}, [create_job(10, 600, 0, 110)])
+        await wait_until_true(lambda: command.call_count >= 3)
+    command.side_effect = None
+
+    await wait_until_true(lambda: daemon.site.is_equipment_current)
+    await cancel_tasks([task])
 
 
 def test_site_decides_earlier_by_the_time_of_the_sites_after_it(depot):

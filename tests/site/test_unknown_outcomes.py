@@ -261,6 +261,19 @@ async def test_bank_loses_no_range_to_calls_of_the_expected_duration(depot, monk
         assert site._state.stored_errors_kwh == (0, 0)
 
 
+@run_in_loop
+async def test_bank_resumes_after_a_measurement_has_made_its_setpoints_unsafe(depot):
+    depot.create_files("battery_bank", capacity_kwh=58)
+    depot.import_series("north", SeriesKind.PRICE, "EUR/MWh", [900] + [50] * 300, "north")
+    async with depot.run_daemon() as site:
+        await depot.wait_for_power(200, -360)
+
+        site.record_stored_energy(14.5)
+        depot.daemon.request_plan()
+
+        await depot.wait_for_power(200, -180)
+
+
 @pytest.mark.parametrize("has_earlier_failure", [False, True])
 @run_in_loop
 async def test_single_run_waits_for_its_own_slow_call(depot, monkeypatch, has_earlier_failure):

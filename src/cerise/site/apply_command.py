@@ -13,6 +13,7 @@ import secrets
 import signal
 import subprocess
 import sys
+import time
 from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
@@ -32,6 +33,9 @@ _CALL_ID_VARIABLE = "CERISE_APPLY_ID"
 _CALL_ID_BYTES = 16
 _FIRST_POLL_SECONDS = 0.002
 _POLL_SECONDS = 0.05
+# Scans of /proc use this share of the CPU, averaged over the window. They contend for the GIL.
+_SCAN_CPU_SHARE = 0.1
+_SCAN_WINDOW_SECONDS = 2.0
 
 
 class _ProcessTable(NamedTuple):
@@ -54,17 +58,29 @@ def _read_process_table() -> _ProcessTable:
 
 
 class _ProcessScanner:
-    """Reads /proc in a thread. The sites of a fleet that ask during one scan share the next."""
+    """Reads /proc in a thread. The sites of a fleet that ask before a scan starts share it."""
 
     def __init__(self) -> None:
         self._executor = ThreadPoolExecutor(1, "process-scanner")
         self._scan: Future[_ProcessTable] | None = None
+        self._next_scan_time = 0.0
 
     async def scan_processes(self) -> _ProcessTable:
         """Return the result of a scan that starts after this call."""
         if self._scan is None or self._scan.running() or self._scan.done():
-            self._scan = self._executor.submit(_read_process_table)
+            self._executor.submit(self._wait_until_due)
+            self._scan = self._executor.submit(self._read_table)
         return await asyncio.shield(asyncio.wrap_future(self._scan))
+
+    def _wait_until_due(self) -> None:
+        time.sleep(max(self._next_scan_time - time.monotonic(), 0))
+
+    def _read_table(self) -> _ProcessTable:
+        start_time = max(self._next_scan_time, time.monotonic() - _SCAN_WINDOW_SECONDS)
+        cpu_start = time.thread_time()
+        table = _read_process_table()
+        self._next_scan_time = start_time + (time.thread_time() - cpu_start) / _SCAN_CPU_SHARE
+        return table
 
 
 _process_scanner = _ProcessScanner()

@@ -29,6 +29,7 @@ from cerise.site.setpoints import (
     Decision,
     Setpoint,
     SitePlan,
+    WaitForRetry,
     record_remote_power,
 )
 from cerise.site.settings import Job, Limit, SiteSettings
@@ -75,6 +76,7 @@ class Site:
     the site gives up its shifts, except those that a failed call may have started. Raising
     EquipmentUnchangedError rules that out. `on_shift` gets the answer to each request, each adopted
     shift and each revocation. Without `data_directory`, only the shifts survive a restart.
+    After two failed calls in a row, a call with the same setpoints first awaits `wait_for_retry`.
     """
 
     def __init__(
@@ -89,6 +91,7 @@ class Site:
         on_shift: Callable[[Shift], None] = lambda _: None,
         data_directory: Path | None = None,
         clocks: Clocks | None = None,
+        wait_for_retry: WaitForRetry | None = None,
     ) -> None:
         token = token.strip()
         self.settings = settings
@@ -131,6 +134,7 @@ class Site:
             clock=self.clock,
             tasks=self._tasks,
             apply_setpoints=apply_setpoints,
+            wait_for_retry=wait_for_retry,
             create_requester=lambda equipment: ShiftRequester(
                 client,
                 self._bookings,

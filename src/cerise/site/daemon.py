@@ -143,6 +143,7 @@ class SiteDaemon:
             on_shift=lambda shift: _logger.info("shift", **msgspec.to_builtins(shift)),
             data_directory=directory.data_directory,
             clocks=clocks,
+            wait_for_retry=None if membership is None else membership.pacer.wait_for_retry,
         )
         self.site.restore_jobs(self._posted_jobs + (self._saved_file_jobs or []))
         self.forwarder = ReadingForwarder(view, token, directory.history)

@@ -1,5 +1,6 @@
-"""Shares a fleet worker's event loop among its sites' plans, by their measured times."""
+"""Shares a fleet worker's event loop among its sites' plans and retries."""
 
+import asyncio
 import functools
 import itertools
 import time
@@ -61,6 +62,12 @@ class Pacer:
         # By site index, the estimate for a running revision. Its measured time replaces it.
         self._reserved_seconds: dict[int, float] = {}
         self._next_update_time = self._next_revision_time = -float("inf")
+        self._retry_lock = asyncio.Lock()
+
+    async def wait_for_retry(self) -> None:
+        """Space the retries of all sites' failing commands, in the order of their requests."""
+        async with self._retry_lock:
+            await asyncio.sleep(SPACING_SECONDS)
 
     def record_plan(self, site_index: int, loop_seconds: float) -> None:
         earlier_seconds = _DECAY_FACTOR * self._plan_seconds.get(site_index, 0)

@@ -3,19 +3,22 @@
 import asyncio
 import sys
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from datetime import datetime
+from typing import Any
 
 import msgspec
 import structlog
 
-from cerise.concurrency import ChangeSignal
+from cerise.concurrency import ChangeSignal, run_until_first
 from cerise.errors import CeriseError
 from cerise.site.freshness import FallbackReason
 from cerise.site.state import Booking, Commitment, RemoteLoad
 
 _RETRY_SECONDS = 1.0
 _logger = structlog.get_logger(__name__)
+
+WaitForRetry = Callable[[], Coroutine[Any, Any, None]]
 
 
 class EquipmentUnchangedError(CeriseError):
@@ -76,6 +79,7 @@ class Equipment:
         unknown_until: int,
         before_retry: Callable[[], Awaitable[None]] | None = None,
         restrict_update: Callable[[Update], Update] = lambda update: update,
+        wait_for_retry: WaitForRetry | None = None,
     ) -> None:
         self._apply_setpoints = apply_setpoints
         self._create_update = create_update
@@ -84,6 +88,7 @@ class Equipment:
         self._on_failed = on_failed
         self._before_retry = before_retry
         self._restrict_update = restrict_update
+        self._wait_for_retry = wait_for_retry
         # Whether the last call that has ended in this process raised.
         self.has_call_failed = False
         self._unknown_until = unknown_until
@@ -173,9 +178,11 @@ class Equipment:
                     _logger.error("setpoints_not_applied", reason=repr(error))
                     if is_unchanged := isinstance(error, EquipmentUnchangedError):
                         self._attempt_load_ends = {}
-                    self.has_call_failed = True
+                    is_repeated, self.has_call_failed = self.has_call_failed, True
                     self._on_failed(is_unchanged)
                     await asyncio.sleep(_RETRY_SECONDS)
+                    if is_repeated and self._wait_for_retry is not None:
+                        await run_until_first(self._wait_for_retry(), self._wait_for_change(update))
                     if self._before_retry is not None:
                         await self._before_retry()
                     continue
@@ -187,6 +194,10 @@ class Equipment:
                     self._applied_attempt_number = self._attempt_count
                     self._signal.notify_waiters()
             self._signal.notify_waiters()
+
+    async def _wait_for_change(self, update: Update) -> None:
+        while self._create_update() == update:
+            await asyncio.sleep(_RETRY_SECONDS)
 
     def _get_unknown_until(self, shift_id: str) -> int:
         return 0 if shift_id in self._new_shift_ids else self._unknown_until

@@ -10,7 +10,13 @@ from cerise.site.apply_command import APPLY_TIMEOUT_SECONDS, FAST_APPLY_SECONDS
 from cerise.site.bookings import Bookings
 from cerise.site.clock import SchedulingClock
 from cerise.site.schedule import Schedule
-from cerise.site.setpoints import ApplySetpoints, Equipment, Update, record_remote_power
+from cerise.site.setpoints import (
+    ApplySetpoints,
+    Equipment,
+    Update,
+    WaitForRetry,
+    record_remote_power,
+)
 from cerise.site.shift_requests import ShiftRequester
 from cerise.site.state import Commitment, SiteState
 from cerise.site.tasks import BackgroundTasks
@@ -37,6 +43,7 @@ class Synchronizer:
         clock: SchedulingClock,
         tasks: BackgroundTasks,
         apply_setpoints: ApplySetpoints,
+        wait_for_retry: WaitForRetry | None,
         create_requester: Callable[[Equipment], ShiftRequester],
         save_state: Callable[[], None],
     ) -> None:
@@ -58,6 +65,7 @@ class Synchronizer:
             unknown_until=state.unknown_until,
             before_retry=self.verify_shifts,
             restrict_update=self._restrict_update,
+            wait_for_retry=wait_for_retry,
         )
         self.admissions = Admissions(state, workload, self.equipment, clock)
         self.requester = create_requester(self.equipment)
