@@ -25,10 +25,15 @@ from tests.support.event_loop import run_in_loop
 __all__ = ["depot", "stopped_cluster"]
 
 
+# A site that waits for a blocked solver would otherwise never end its test.
+_BLOCK_TIMEOUT_SECONDS = 120
+
+
 class FaultySolver:
     """Replaces HiGHS. While `fault` is set, each call blocks or raises."""
 
     def __init__(self, monkeypatch):
+        self.has_timed_out = False
         self.fault, self.release_event = None, threading.Event()
         self._solve = program.milp
         monkeypatch.setattr(program, "milp", self._solve_program)
@@ -38,8 +43,9 @@ class FaultySolver:
     def _solve_program(self, *arguments, **options):
         if self.fault == "raises":
             raise RuntimeError("the solver has failed")
-        if self.fault == "blocks":
-            self.release_event.wait()
+        if self.fault == "blocks" and not self.release_event.wait(_BLOCK_TIMEOUT_SECONDS):
+            self.has_timed_out = True
+            self.release_event.set()
         return self._solve(*arguments, **options)
 
 
@@ -48,6 +54,7 @@ def solver(monkeypatch):
     solver = FaultySolver(monkeypatch)
     yield solver
     solver.release_event.set()
+    assert not solver.has_timed_out
 
 
 def create_site_limit(start, end, **powers):

@@ -1,6 +1,7 @@
 """Mixed-integer programs run beside the event loop, and give the same plans there."""
 
 import asyncio
+import itertools
 import threading
 import time
 from datetime import UTC, datetime
@@ -67,10 +68,10 @@ async def test_daemon_solves_admissions_plans_and_limits_off_the_event_loop(
     assert threading.current_thread() not in solver_threads
 
 
-@pytest.mark.parametrize("is_limited", [False, True])
+@pytest.mark.parametrize("limit_count", [0, 1, 3])
 @run_in_loop
-async def test_plan_obeys_a_limit_that_arrives_during_its_solve(
-    stopped_cluster, solver_threads, monkeypatch, is_limited
+async def test_plan_obeys_the_limits_that_arrive_during_its_solves(
+    stopped_cluster, solver_threads, monkeypatch, limit_count
 ):
     settings = SiteSettings(
         kind="charging_depot", power_cap_kw=20, interval_minutes=60, efficiency=1
@@ -79,18 +80,21 @@ async def test_plan_obeys_a_limit_that_arrives_during_its_solve(
     site, start = harness.site, test_accounts.START
     vans = [test_accounts.create_job(22, 11, 0, 12 * 3600, name) for name in ("a", "b")]
     site.replace_jobs([replace(each, min_power_kw=11, min_run_minutes=60) for each in vans], start)
-    limit = Limit(start=convert_time(start), end=convert_time(start + 3600), import_kw=0)
+    times = [convert_time(start + 3600 * hour) for hour in range(limit_count + 1)]
+    limits = [Limit(start=a, end=b, import_kw=0) for a, b in itertools.pairwise(times)]
     create_schedule = Workload.create_schedule
 
     def create_after_limit(*arguments):
-        if is_limited:
-            asyncio.run_coroutine_threadsafe(site.set_limits([limit]), loop).result()
+        if limits:
+            asyncio.run_coroutine_threadsafe(site.set_limits([limits.pop(0)]), loop).result()
         return create_schedule(*arguments)
 
     monkeypatch.setattr(Workload, "create_schedule", create_after_limit)
     decision = await site.decide_interval(start)
+    while limits:
+        await site.revise_setpoints(start)
 
     powers_kw = [each.home_kw for each in (decision.setpoint, *site.get_plan().intervals)]
-    assert np.flatnonzero(powers_kw).tolist() == [is_limited + hour for hour in range(4)]
+    assert np.flatnonzero(powers_kw).tolist() == [limit_count + hour for hour in range(4)]
     assert not decision.missed_kwh
     assert solver_threads and threading.current_thread() not in solver_threads
