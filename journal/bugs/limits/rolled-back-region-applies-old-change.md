@@ -15,5 +15,5 @@ After the recovery all three replaced curtailments to 50 MW, and a shift of 250 
 | Commit what is new by its ID | Chosen |
 
 - **Cost.** Until the confirmation or `node resume`, a program with its own IDs or release 0.5.0's client can only close, or curtail to 0, and nobody can load a document. A change from before the election needs a new ID.
-- **What remains.** An old closure or curtailment to 0 can be applied a second time. A client's clock that is ahead by more than the whole outage makes its old ID look new.
+- **What remains.** An old closure or curtailment to 0 can be applied a second time. A client's clock that is ahead by more than the whole outage [makes its old ID look new](rolled-back-region-raises-limit.md).
 - **Test.** `tests/reservations/simulation/test_refused_changes.py::test_rolled_back_region_commits_no_change_that_its_lost_entries_decided`, and the two after it. The simulated control rooms now create such IDs too.

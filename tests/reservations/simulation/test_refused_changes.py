@@ -28,7 +28,15 @@ from tests.reservations.simulation.test_line_changes import (
     get_line_status,
 )
 from tests.reservations.simulation.test_stale_reads import isolate_replicas
-from tests.reservations.support import CENTRAL, NORTH, SOUTH, create_change, create_new_change
+from tests.reservations.support import (
+    CENTRAL,
+    NORTH,
+    SOUTH,
+    create_change,
+    create_new_change,
+    create_timed_id,
+)
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 
 @pytest.mark.parametrize("cap", [False, True])
@@ -262,6 +270,53 @@ def test_rolled_back_region_commits_no_change_that_its_lost_entries_decided(vers
     grid.simulation.run_for(5)
 
     assert [each.limit_kw for each in get_line_status(grid, first).intervals] == [50, 50, 7]
+
+
+@pytest.mark.parametrize(("start_offset", "end_offset"), [(0.5, 2), (-1, 0.5)])
+def test_rolled_back_region_rounds_no_limit_against_its_old_limits(start_offset, end_offset):
+    grid, first = SimulatedGrid(0), START_INTERVAL + 3
+    disks = copy_disks(grid)
+    assert call_leader(grid, create_change(SetLimit, limit_kw=50, curtail=True)).status == "applied"
+    isolate_replicas(grid, CENTRAL)
+    roll_back_central(grid, disks)
+
+    def send_limit(start, end):
+        change_id = create_timed_id(grid.get_time_ms())
+        fields = {"limit_kw": 300_000, "curtail": True, "change_id": change_id}
+        change = create_range_change(grid, LimitChange, start, end, **fields)
+        return call_leader(grid, replace(change, caller_time_ms=0))
+
+    error = send_limit(first + start_offset, first + end_offset)
+
+    assert isinstance(error, UnavailableError) and "multiples of 5 minutes" in str(error)
+    assert send_limit(START_INTERVAL - 0.5, first).status == "pending"
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="the ID looks newer than the term")
+def test_rolled_back_region_commits_no_refused_change_from_a_clock_that_is_ahead():
+    grid, first = SimulatedGrid(0), START_INTERVAL + 2
+    disks = copy_disks(grid)
+    shift = grid.request_shift(NORTH, SOUTH, 350_000, first)
+    grid.simulation.run_for(0.5)
+    change = create_new_change(grid.get_time_ms() + 25_000, SetLimit, limit_kw=300_000)
+    assert call_leader(grid, change).status == "refused"
+    grid.submit(shift, Kind.CANCEL)
+    grid.simulation.run_for(1)
+    assert call_leader(grid, create_change(SetLimit, limit_kw=50, cap=True)).stored
+    isolate_replicas(grid, CENTRAL)
+    roll_back_central(grid, disks)
+
+    call_leader(grid, change)
+    grid.simulation.run_for(0.5)
+    backup = copy_first_disk(grid, CENTRAL)
+    grid.simulation.network.heal()
+    grid.simulation.run_for(2)
+    grid.force_recovery(*backup)
+    grid.simulation.run_for(5)
+
+    limit_kw = get_line_status(grid, first).intervals[0].limit_kw
+    with check_required_behavior():
+        assert limit_kw == 50
 
 
 def test_restarted_region_takes_what_relaxes_nothing_and_repeats_its_records():

@@ -2,20 +2,32 @@
 
 import asyncio
 from functools import partial
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
 from cerise.client.line_changes import load_limit_file, read_schedules
+from cerise.config.topology_file import parse_topology
 from cerise.errors import AuthorizationError, InputError, UnavailableError
-from cerise.protocol.changes import encode_change
+from cerise.protocol.changes import WITHDRAWAL_END_INTERVAL, encode_change
 from cerise.protocol.control import SetLimit, SetSchedule
 from cerise.protocol.lines import select_directions
-from tests.client.test_limit_files import create_archive, format_document, format_status
+from tests.client.test_limit_files import (
+    FRANCE,
+    SPAIN,
+    TOPOLOGY_TEXT,
+    create_archive,
+    format_document,
+    format_hour,
+    format_status,
+)
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
 from tests.reservations.simulation.test_dependent_answers import copy_first_disk
 from tests.reservations.simulation.test_line_changes import call_leader, get_line_status
+from tests.reservations.simulation.test_stale_reads import isolate_replicas
 from tests.reservations.support import CENTRAL, create_change
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 WITHDRAWAL = format_document(format_status("A13"), revision=2).encode()
 
@@ -77,3 +89,43 @@ def test_preview_records_no_withdrawal_and_an_unavailable_region_is_named(tmp_pa
     with pytest.raises(UnavailableError, match="region0, region2 did not record"):
         load_file(grid, tmp_path / "limits", WITHDRAWAL, UnavailableError)
     assert "superseded" in str(load_revision(grid, 1))
+
+
+def test_withdrawal_and_its_repetition_are_unavailable_until_a_peer_stores_it():
+    grid = SimulatedGrid(0)
+    assert load_revision(grid, 1).status == "applied"
+    steps = [(0, WITHDRAWAL_END_INTERVAL, 0)]
+    withdrawal = create_change(SetSchedule, steps=steps, document="ntc-1", revision=3)
+    isolate_replicas(grid, CENTRAL)
+
+    for _ in range(2):
+        error = call_leader(grid, withdrawal)
+        assert isinstance(error, UnavailableError) and "store the withdrawal" in str(error)
+    grid.simulation.network.heal()
+    grid.simulation.run_for(5)
+
+    assert isinstance(call_leader(grid, withdrawal), InputError)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a document's key has no sender")
+def test_withdrawal_supersedes_no_document_of_another_sender_and_direction(tmp_path):
+    topology, path, withdrawn_keys = parse_topology(TOPOLOGY_TEXT), tmp_path / "limits", set()
+    read_file = partial(read_schedules, path, on_excess="cap", preview=False, reason="", actor="")
+
+    def write_document(sender, *elements):
+        tag = "sender_MarketParticipant.mRID"
+        path.write_text(format_document(f"<{tag}>{sender}</{tag}>", *elements))
+
+    async def record_change(line, source, change):
+        withdrawn_keys.add((*select_directions(topology, line, source), change.document))
+
+    client = SimpleNamespace(change_line=record_change)
+    write_document("A", format_status("A13"), format_hour(areas=(FRANCE, SPAIN)))
+    with pytest.raises(InputError, match="withdrawn"):
+        asyncio.run(load_limit_file(read_file, lambda: topology, lambda _: client))
+    write_document("B", format_hour(areas=(SPAIN, FRANCE)))
+    ((direction, schedule),) = read_file(topology).items()
+
+    assert withdrawn_keys and schedule.document
+    with check_required_behavior():
+        assert (direction, schedule.document) not in withdrawn_keys

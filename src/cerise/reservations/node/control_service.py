@@ -254,7 +254,8 @@ def _serve_call(replica: Replica, leader: RegionLeader, call: LeaderCall, reply:
             if not is_safe_before_confirmation(change, machine.lines, leader):
                 raise UnavailableError(
                     f"{describe_cold_start(replica)}; until then it takes no document, and a "
-                    "change only with a new default change_id, so run the command again"
+                    "change only with a new default change_id, so run the command again; a limit's "
+                    "future start and its end must be multiples of 5 minutes"
                 )
             reply = partial(_reply_before_confirmation, reply)
         check_not_invalid(machine, leader, change)
@@ -264,7 +265,7 @@ def _serve_call(replica: Replica, leader: RegionLeader, call: LeaderCall, reply:
             if leader.status.is_unconfirmed() and not change.preview:
                 # An old copy of the log may lack the settings that make the change valid.
                 raise UnavailableError(f"{error}; {describe_cold_start(replica)}") from None
-            report_invalid_change(leader, change, error, reply)
+            report_invalid_change(machine, leader, change, error, reply)
             return
         serve_change(machine, leader, change, reply)
 

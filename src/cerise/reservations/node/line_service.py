@@ -25,6 +25,7 @@ from cerise.reservations.node.stopped_loads import acknowledge_for_site, attest_
 from cerise.reservations.node.victim_counts import VictimCount
 from cerise.reservations.queries.curtailed_sites import UNREADABLE_REVOCATIONS
 from cerise.reservations.queries.scheduler import Reply, Result
+from cerise.reservations.state.audit_trail import is_withdrawal
 from cerise.reservations.state.limit_rows import identify_change, is_cap, is_refusable
 from cerise.reservations.state.refused_limits import INVALID_EXCESS
 from cerise.reservations.state.state_machine import StateMachine
@@ -40,7 +41,8 @@ def check_not_invalid(
 ) -> None:
     """Raise unless `change` is small enough for the log, and no copy of it was invalid."""
     check_texts(change)
-    if machine.lines.find_refusal(change) == INVALID_EXCESS:
+    # A withdrawal is always invalid, and its repetition must await receipts too.
+    if machine.lines.find_refusal(change) == INVALID_EXCESS and not is_withdrawal(change):
         raise InputError(
             f"change_id={change.change_id!r} names a change that was invalid; use a new ID"
         )

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.errors import InputError, UnavailableError
 from cerise.protocol import control
 from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Flag, Kind, Status
@@ -29,8 +30,10 @@ from cerise.reservations.node.protected_replies import wait_for_protection
 from cerise.reservations.queries.protection import create_protection_check
 from cerise.reservations.queries.scheduler import Caller, Job, Reply, Result
 from cerise.reservations.records import join_rows
+from cerise.reservations.state.audit_trail import is_withdrawal
 from cerise.reservations.state.batch import LeaderCommand
 from cerise.reservations.state.outcome_queue import mark_unprotected_rows
+from cerise.reservations.state.refused_limits import INVALID_EXCESS
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.table.layout import OUTCOME_DTYPE
 from cerise.reservations.table.scanning import ANY, Selection
@@ -38,6 +41,7 @@ from cerise.reservations.table.scanning import ANY, Selection
 # A call commits commands for at most this many shifts, and is `pending` if more remain.
 _MAX_COMMAND_KEY_COUNT = 2**17
 LISTED_SHIFT_COUNT = 10_000
+_UNSTORED_WITHDRAWAL = "too few other regions store the withdrawal; repeat the call"
 
 _Declaration = control.AcknowledgeSite | control.AttestStopped
 
@@ -62,15 +66,36 @@ def describe_shifts(shifts: Records) -> tuple[control.Victim, ...]:
 
 
 def report_invalid_change(
-    leader: RegionLeader, change: control.LineChange, error: InputError, reply: Reply
+    machine: StateMachine,
+    leader: RegionLeader,
+    change: control.LineChange,
+    error: InputError,
+    reply: Reply,
 ) -> None:
-    """Reply with `error` once no later state of the region can admit a copy of `change`."""
+    """Reply with `error` once no later state of the region can admit a copy of `change`.
+
+    A withdrawal also supersedes other changes, so it is unavailable until enough peers store it.
+    """
+
+    def handle_commit(is_committed: bool) -> None:
+        if not is_committed:
+            reply(UnavailableError(LEADER_CHANGED))
+        elif is_withdrawal(change) and applies_version_7_rules(machine.entry_version):
+            result = control.ChangeResult("applied")
+            reply_after_receipts(machine, leader, change, handle_receipts, result)
+        else:
+            reply(error)
+
+    def handle_receipts(result: Result) -> None:
+        is_stored = isinstance(result, control.ChangeResult) and result.status == "applied"
+        reply(error if is_stored else UnavailableError(_UNSTORED_WITHDRAWAL))
+
     if change.preview:
         reply(error)
+    elif machine.lines.find_refusal(change) == INVALID_EXCESS:
+        handle_commit(is_committed=True)
     else:
-        leader.commands.submit_invalid_change(
-            change, lambda is_done: reply(error if is_done else UnavailableError(LEADER_CHANGED))
-        )
+        leader.commands.submit_invalid_change(change, handle_commit)
 
 
 def acknowledge_for_site(

@@ -7,6 +7,7 @@ the highest version, and so override their limits in the recovery. See journal/c
 import re
 
 from cerise.protocol import control
+from cerise.protocol.codes import INTERVAL_MS
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.state.lines import OwnedLines
@@ -38,11 +39,21 @@ def _is_created_in_term(change_id: str, leader: RegionLeader) -> bool:
     return -MAX_TIME_ERROR_MS <= age_ms < term_age_ms
 
 
+def _is_rounded_by_limits(change: control.LineChange, time_ms: int) -> bool:
+    """Return whether `round_range` compares `change` with limits that a lost entry may have set."""
+    if not isinstance(change, control.SetLimit) or change.limit_kw == 0:
+        return False
+    start_ms = (change.start_interval or 0) * INTERVAL_MS + change.start_offset_ms
+    return change.has_partial_end or (change.start_offset_ms > 0 and start_ms > time_ms)
+
+
 def is_safe_before_confirmation(
     change: control.LineChange, lines: OwnedLines, leader: RegionLeader
 ) -> bool:
     """Return whether committing `change` can raise no limit against a lost entry's decision."""
     if change.change_id in lines.records or _relaxes_nothing(change):
         return True
+    if _is_rounded_by_limits(change, leader.status.get_time_ms()):
+        return False
     has_documents = isinstance(change, control.SetSchedule) and bool(change.list_revisions())
     return not has_documents and _is_created_in_term(change.change_id, leader)

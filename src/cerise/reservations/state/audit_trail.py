@@ -121,9 +121,14 @@ def create_document_tombstones(
     ]
 
 
+def is_withdrawal(change: LineChange) -> bool:
+    """Return whether `change` has the invalid end that records a withdrawn document."""
+    return get_end_interval(change) == WITHDRAWAL_END_INTERVAL
+
+
 def create_withdrawal_tombstones(change: LineChange, timestamp: int) -> list[Tombstone]:
     """Return the tombstone of the document that the summarized, invalid `change` withdraws."""
-    if get_end_interval(change) != WITHDRAWAL_END_INTERVAL:
+    if not is_withdrawal(change):
         return []
     record = ChangeRecord(change, timestamp)
     tombstones = create_document_tombstones(record, _list_revisions(record))

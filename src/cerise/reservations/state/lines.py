@@ -34,6 +34,7 @@ from cerise.reservations.state.audit_trail import (
     create_document_tombstones,
     create_withdrawal_tombstones,
     get_range,
+    is_withdrawal,
 )
 from cerise.reservations.state.batch import Configuration
 from cerise.reservations.state.ledger_arrays import create_ledger, resize_ledger
@@ -441,7 +442,7 @@ class OwnedLines:
         if not applies_version_7_rules(self.entry_version):
             self.refused_limits.add_refusal(change, excess)
             return
-        if excess != INVALID_EXCESS:
+        if excess != INVALID_EXCESS or is_withdrawal(change):
             # The reply awaits receipts of this version.
             self.settings.take_version(self.get_recovery_epoch(), timestamp)
         tombstones = [create_refusal_tombstone(change, excess, timestamp)]
