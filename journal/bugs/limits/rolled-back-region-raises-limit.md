@@ -21,3 +21,5 @@ A refused change had a default ID from a clock that was 25 s ahead. The region e
 | A margin of `MAX_TIME_ERROR_MS` | No curtailment above 0 for 30 s after each election on an unconfirmed log |
 | Measure the ID's age by `caller_time_ms` | The ID may come from another clock than that field |
 | The recovery drops a record that has a refusal's tombstone | A new merge rule, and a change that was applied or superseded has no such tombstone |
+
+The same comparison with the caller's clock has a second effect, which is also open. In the case `cold_start_blocks_curtailment`, a caller whose clock is 120 s ahead cannot curtail above 0 until the log is confirmed: the command exits with 4.
