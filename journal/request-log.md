@@ -27,7 +27,7 @@ requester without a callback leaves its shifts to any program, the cache of rece
 | --- | --- | --- |
 | When does a waiting client forget a shift? | The responsible client appends "stopped" or "disclaimed", so the waiting set has only outstanding shifts, needs no bound, and justifies a warning | A reconnection after an overflow. No waiting with `acknowledges_foreign_shifts`, which frees a local program's running load |
 | How is an entry found? | 64 files for each minute of IDs, by a digest of the key | An index of a few files, which a burst over hours of IDs evicts. SQLite, whose write lock a stopped process keeps |
-| How long is it kept? | A directory for each minute and lifetime, from 70 minutes to 75 hours in powers of two, so that a lookup needs only the ID | Directories by end time, which the acceptance of a replacement does not state for the old shift |
+| How long is it kept? | A directory for each minute and lifetime, from 70 minutes to 12 days in powers of two, so that a lookup needs only the ID | Directories by end time, which the acceptance of a replacement does not state for the old shift |
 | What is a program? | The main module or script name, and the top-level module that creates the client | The script's path, or its arguments: a deployment or restart changes them. The callback's module: a polling client has none |
 
 Two scripts named `main.py` still count as one program once the requester has ended. Nothing tells them from two releases of one script.

@@ -1,8 +1,10 @@
 """Only the program that requested a shift acknowledges its revocation, also after a restart."""
 
 import asyncio
+import errno
 import multiprocessing
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -20,6 +22,7 @@ from cerise.protocol.codes import INTERVAL_SECONDS, Kind
 from cerise.protocol.shifts import Shift, format_shift_id, parse_shift_id
 from tests.support.clusters import create_cluster, issue_test_token
 from tests.support.event_loop import run_in_loop, wait_until_true
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*multi-threaded.*:DeprecationWarning")
 START = datetime.now(UTC) + timedelta(hours=1)
@@ -246,7 +249,7 @@ async def test_unrecorded_shift_is_acknowledged_only_on_request(site, caplog, is
 
 @pytest.mark.parametrize("is_open", [False, True])
 @run_in_loop
-async def test_replacement_leaves_the_old_shift_to_its_open_requester(site, is_open):
+async def test_replacement_leaves_the_old_shift_to_its_open_requester(site, caplog, is_open):
     async with site.create_client() as requester:
         shift = await requester.request_shift(create_request())
         if not is_open:
@@ -255,6 +258,7 @@ async def test_replacement_leaves_the_old_shift_to_its_open_requester(site, is_o
             await other.request_shift(create_request(replaces=shift.id))
 
     assert site.acknowledged_ids == ([] if is_open else [shift.id])
+    assert (f"{shift.id} may still hold capacity" in caplog.text) == is_open
 
 
 @run_in_loop
@@ -316,16 +320,133 @@ def create_fields(age_hours=0, end_hours=1, delay_hours=0):
 
 def test_entries_are_by_site_and_outlast_their_window_only(credentials, monkeypatch, tmp_path):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
-    kept = [create_fields(48, 48), create_fields(20, 1, 19)]
+    kept = [create_fields(48, 48), create_fields(20, 1, 19), create_fields(168, 216)]
     expired = [create_fields(3, 1), create_fields(75, 48)]
     RequestLog(credentials[0], False).record_requests(7, kept + expired)
     log = RequestLog(credentials[0], True)
     log.record_requests(7, [create_fields()])
 
     claims = [log.resolve_claim(7, format_shift_id(*each[:2]), True) for each in kept + expired]
-    assert claims == [Claim.OWN, Claim.OWN, Claim.FOREIGN, Claim.FOREIGN]
+    assert claims == [Claim.OWN] * 3 + [Claim.FOREIGN] * 2
     assert log.resolve_claim(8, format_shift_id(*kept[0][:2]), True) is Claim.FOREIGN
-    assert len(list(log.directory.iterdir())) == 4
+    assert len(list(log.directory.iterdir())) == 5
+
+
+@pytest.fixture
+def create_log(credentials, monkeypatch, tmp_path):
+    def create_log(program="scheduler"):
+        monkeypatch.setattr("cerise.client.request_log._get_program_name", lambda: program)
+        return RequestLog(credentials[0], True)
+
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    return create_log
+
+
+def record_shift(log, site_key=7):
+    fields = create_fields()
+    log.record_requests(site_key, [fields])
+    return format_shift_id(*fields[:2])
+
+
+def test_program_is_open_only_for_the_sites_of_its_open_clients(create_log):
+    ended, fleet, listener = create_log(), create_log(), create_log("listener")
+    shift_ids = {site_key: record_shift(ended, site_key) for site_key in (7, 8, 9)}
+    ended.release_lock()
+    fleet.acquire_lock(8)
+    fleet.acquire_lock(9)
+
+    claims = [listener.resolve_claim(*each, True) for each in shift_ids.items()]
+    assert claims == [Claim.FOREIGN, Claim.OPEN_CLIENT, Claim.OPEN_CLIENT]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("order", [(0, 1), (1, 0)])
+def test_listener_waits_until_every_open_client_has_disclaimed(create_log, is_restarted, order):
+    logs, listener = [create_log(), create_log()], create_log("listener")
+    shift_id = record_shift(requester := create_log() if is_restarted else logs[0])
+    requester.release_lock()
+    for log in logs:
+        log.acquire_lock(7)
+
+    for index in order:
+        assert listener.resolve_claim(7, shift_id, True) is Claim.OPEN_CLIENT
+        logs[index].resolve_claim(7, shift_id, False)
+    assert listener.resolve_claim(7, shift_id, True) is Claim.FOREIGN
+
+
+@pytest.mark.parametrize("error_number", [errno.EMFILE, errno.EIO, errno.EACCES])
+@pytest.mark.parametrize("is_listener", [False, True])
+@run_in_loop
+async def test_client_retries_after_a_read_error(site, caplog, error_number, is_listener):
+    error = OSError(error_number, os.strerror(error_number))
+    async with (
+        site.create_client() as requester,
+        site.create_client("listener", acknowledges_foreign_shifts=True) as listener,
+    ):
+        shift = await requester.request_shift(create_request())
+        with mock.patch("cerise.client.request_log.open", side_effect=error, create=True):
+            assert not await site.revoke_shift(listener if is_listener else requester, shift.id)
+        if is_listener:
+            await requester.close()
+
+        await wait_until_true(lambda: site.acknowledged_ids == [shift.id])
+    assert "cannot read" in caplog.text
+
+
+def test_directory_of_another_user_has_no_record(create_log):
+    with mock.patch("cerise.client.request_log.open", side_effect=PermissionError, create=True):
+        assert create_log().resolve_claim(7, create_shift_id(), True) is Claim.FOREIGN
+
+
+def test_request_locks_every_site_again_after_the_directory_is_deleted(create_log):
+    requester, listener = create_log(), create_log("listener")
+    requester.acquire_lock(7)
+    requester.acquire_lock(8)
+    shutil.rmtree(requester.directory)
+
+    for site_key in (7, 8):
+        shift_id = record_shift(requester, site_key)
+        assert listener.resolve_claim(site_key, shift_id, True) is Claim.OPEN_CLIENT
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="Only a request renews a deleted lock")
+def test_idle_requester_keeps_its_shift_after_the_lock_file_is_deleted(create_log):
+    requester, listener = create_log(), create_log("listener")
+    shift_id = record_shift(requester)
+    (requester.directory / "lock").unlink()
+
+    with check_required_behavior():
+        assert listener.resolve_claim(7, shift_id, True) is Claim.OPEN_CLIENT
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="The log has 64 shards at any rate")
+def test_entries_share_files_at_a_low_request_rate(create_log):
+    log, (id_high, _, *fields) = create_log(), create_fields()
+    log.record_requests(7, [(id_high, id_low, *fields) for id_low in range(64)])
+
+    with check_required_behavior():
+        assert len(list(log.directory.glob("*/*"))) <= 4
+
+
+SPAWNING_PROGRAM = """
+import multiprocessing, sys
+from cerise.client import request_log
+def get_name():
+    return request_log._get_program_name()
+def main():
+    with multiprocessing.get_context(sys.argv[1]).Pool(1) as pool:
+        print(get_name(), pool.apply(get_name), sep="\\n")
+"""
+
+
+@pytest.mark.parametrize("start_method", ["spawn", "forkserver"])
+def test_spawned_worker_of_a_package_has_its_program_name(tmp_path, start_method):
+    (package := tmp_path / "site_tools" / "agent").mkdir(parents=True)
+    (package / "service.py").write_text(SPAWNING_PROGRAM)
+    (package / "__main__.py").write_text("from .service import main; main()")
+
+    output = read_program_name("-m", "site_tools.agent", start_method, directory=tmp_path)
+    assert output.splitlines() == [b"site_tools.agent.__main__ site_tools"] * 2
 
 
 def test_lookup_reads_a_small_part_of_a_burst(credentials, monkeypatch, tmp_path):

@@ -210,7 +210,7 @@ class AsyncClient:
             raise InputError(
                 f"the manifest lacks the token's region_index={home_index}; get a new alliance.json"
             )
-        self._request_log.acquire_lock()
+        self._request_log.acquire_lock(self._site_key)
         self._subscribe_region(home_index)
         return self
 

@@ -1,9 +1,9 @@
 """Records on this machine which program requested each shift, since only that one stops its load.
 
 A request appends an entry to a file that its ID selects, in a directory that is deleted after its
-window. A client with a revocation callback locks two bytes of a shared file, one for itself and one
-for its program, which the kernel releases when its process ends. A lost entry only leaves a
-revocation unacknowledged, so no file is synchronized.
+window. For each of its sites, a client with a revocation callback locks its own byte in the range
+that a shared file has for its program and that site. The kernel releases it when its process ends.
+A lost entry only leaves a revocation unacknowledged, so no file is synchronized.
 """
 
 import contextlib
@@ -28,19 +28,22 @@ from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.shifts import DAEMON_ID_MARK, RequestFields, parse_shift_id
 from cerise.runtime.lock import FLOCK_RECORD
 
-# The lock offsets of a program and of a client. An entry is this and then the key's digest, so a
+# The numbers of a program and of a client. An entry is this and then the key's digest, so a
 # truncated entry matches no key.
 _REQUESTER = struct.Struct("<II")
-_PROGRAM_OFFSET_BIT = 1 << 31
-# In place of a requester: its program has stopped the load, or leaves that to another.
-_STOPPED, _DISCLAIMED = _REQUESTER.pack(0, 0), _REQUESTER.pack(0, 1)
+_PROGRAM_BIT = 1 << 31
+_CLIENT_NUMBER_COUNT = 1 << 31
+# In place of a requester: its program has stopped the load.
+_STOPPED = _REQUESTER.pack(0, 0)
+# In place of a program's number: the client's filter has rejected the revocation.
+_DISCLAIMED = 1
 # The halves of the ID, and the site key.
 _KEY = struct.Struct("<QQI")
 # A directory has the IDs of one period of 2**16 ms that have the same lifetime.
 _PERIOD_SHIFT = 32
 _PERIOD_SECONDS = 2**16 / 1000
-# In periods: from 70 minutes to 75 hours, which exceeds the horizon.
-_LIFETIMES = tuple(64 << exponent for exponent in range(7))
+# In periods: from 70 minutes to 12 days, which exceeds the admission window plus the horizon.
+_LIFETIMES = tuple(64 << exponent for exponent in range(9))
 _CLOCK_MARGIN_SECONDS = 600
 # At 1,800 requests a second, a lookup reads 29 kB.
 _SHARD_COUNT = 64
@@ -60,6 +63,8 @@ class Claim(enum.Enum):
     OPEN_CLIENT = enum.auto()
     # A program that is unknown, has ended, has no callback or has disclaimed the shift.
     FOREIGN = enum.auto()
+    # Undetermined until a later attempt can read the log.
+    UNREADABLE = enum.auto()
 
 
 def _get_state_directory() -> Path:
@@ -70,6 +75,16 @@ def _get_state_directory() -> Path:
         return Path(os.devnull)
 
 
+def _get_script_name() -> str:
+    """`multiprocessing` spawns the child of `python -m package` without the main module's name."""
+    path = Path("".join(sys.argv[:1]))
+    if path.name == "__main__.py":
+        paths = [path.relative_to(root) for root in sys.path if root and path.is_relative_to(root)]
+        if package_parts := min((each.parent.parts for each in paths), key=len, default=()):
+            return ".".join((*package_parts, "__main__"))
+    return path.name
+
+
 def _get_program_name() -> str:
     """Return the names of the main module and of the top-level module that creates the client.
 
@@ -77,7 +92,7 @@ def _get_program_name() -> str:
     """
     module_spec = getattr(sys.modules.get("__main__"), "__spec__", None)
     if (main_name := module_spec.name if module_spec else "__main__") == "__main__":
-        main_name = Path("".join(sys.argv[:1])).name
+        main_name = _get_script_name()
     frame = sys._getframe()
     while (creator := frame.f_globals.get("__name__", "").partition(".")[0]) == "cerise":
         if frame.f_back is None:
@@ -89,6 +104,12 @@ def _get_program_name() -> str:
 
 def _compute_digest(site_key: int, id_high: int, id_low: int) -> bytes:
     return hashlib.blake2s(_KEY.pack(id_high, id_low, site_key), digest_size=8).digest()
+
+
+def _compute_lock_offset(site_key: int, program_number: int) -> int:
+    """Return the start of the range that has one byte for each client number."""
+    digest = hashlib.blake2s(_REQUESTER.pack(program_number, site_key), digest_size=4).digest()
+    return (int.from_bytes(digest) >> 1) * _CLIENT_NUMBER_COUNT
 
 
 def _select_lifetime(request: RequestFields) -> int:
@@ -118,10 +139,14 @@ class RequestLog:
     ) -> None:
         self.directory = _get_state_directory() / "cerise" / "requests" / alliance.cluster_id
         digest = hashlib.blake2s(os.fsencode(_get_program_name()), digest_size=4).digest()
-        self._program_offset = int.from_bytes(digest) | _PROGRAM_OFFSET_BIT
-        self._requester = _REQUESTER.pack(self._program_offset, secrets.randbits(31))
+        self._program_number = int.from_bytes(digest) | _PROGRAM_BIT
+        self._client_number = secrets.randbelow(_CLIENT_NUMBER_COUNT)
+        self._requester = _REQUESTER.pack(self._program_number, self._client_number)
         self._has_callback = has_callback
         self._lock_file: OwnershipFile | None = None
+        self._site_keys: set[int] = set()
+        self._locked_site_keys: set[int] = set()
+        self._has_opened_file = False
         self._cleanup_seconds = 0.0
         self._has_warned = False
         self._keeps_unwritten = has_callback and not acknowledges_foreign_shifts
@@ -146,7 +171,7 @@ class RequestLog:
             self._delete_expired_entries()
         unwritten_entries: dict[int, tuple[str, bytes]] = {}
         # Without the lock, an entry would read as that of a client that has ended.
-        is_locked = self.acquire_lock()
+        is_locked = self.acquire_lock(site_key)
         for name, digests in entries_by_file.items():
             is_written = is_locked and self._append_entries(name, self._requester, digests.values())
             if not is_written and self._keeps_unwritten:
@@ -164,55 +189,84 @@ class RequestLog:
         self._unwritten.get(name, set()).discard(digest)
 
     def resolve_claim(self, site_key: int, shift_id: str, has_stopped: bool) -> Claim:
-        """Return whose shift it is. If OWN, record whether this client stops or disclaims it."""
+        """Return whose shift it is, and record whether this client stops or disclaims it."""
         id_high, id_low = parse_shift_id(shift_id)
         digest = _compute_digest(site_key, id_high, id_low)
-        for lifetime in _LIFETIMES:
-            name = _format_file_name(id_high, lifetime, digest)
-            if digest in self._unwritten.get(name, ()):
-                return Claim.OWN
-            if requesters := self._read_requesters(name, digest):
-                claim, mark = self._find_claim(requesters), _STOPPED if has_stopped else _DISCLAIMED
-                if claim is Claim.OWN and requesters.isdisjoint((mark, _STOPPED)):
+        names = [_format_file_name(id_high, lifetime, digest) for lifetime in _LIFETIMES]
+        if any(digest in self._unwritten.get(name, ()) for name in names):
+            return Claim.OWN
+        for name in names:
+            try:
+                requesters = self._read_requesters(name, digest)
+                claim = self._find_claim(site_key, requesters)
+            except OSError as error:
+                # A directory to which this client never had access is another user's.
+                if isinstance(error, PermissionError) and not self._has_opened_file:
+                    continue
+                return Claim.UNREADABLE
+            if requesters:
+                if has_stopped:
+                    mark, needs_mark = _STOPPED, claim is Claim.OWN
+                else:
+                    mark = _REQUESTER.pack(_DISCLAIMED, self._client_number)
+                    needs_mark = claim is not Claim.FOREIGN
+                if needs_mark and requesters.isdisjoint((mark, _STOPPED)):
                     self._append_entries(name, mark, [digest])
                 return claim
         return Claim.FOREIGN
 
-    def acquire_lock(self) -> bool:
+    def acquire_lock(self, site_key: int) -> bool:
         """Lock unless already locked or without a callback. Return False if that fails."""
-        if self._has_callback and not (self._lock_file and self._lock_file.is_open):
-            try:
+        if not self._has_callback:
+            return True
+        self._site_keys.add(site_key)
+        try:
+            file = self._lock_file
+            if file is None or not file.is_open or not os.fstat(file.descriptor).st_nlink:
                 file = OwnershipFile(self._open_file(_LOCK_FILE_NAME, os.O_RDONLY))
-                for offset in _REQUESTER.unpack(self._requester):
+                self._lock_file, self._locked_site_keys = file, set()
+                _locking_logs.add(self)
+            if site_key not in self._locked_site_keys:
+                for key in self._site_keys - self._locked_site_keys:
+                    offset = _compute_lock_offset(key, self._program_number) + self._client_number
                     lock = FLOCK_RECORD.pack(fcntl.F_RDLCK, os.SEEK_SET, offset, 1, 0)
                     fcntl.fcntl(file.descriptor, fcntl.F_OFD_SETLK, lock)
-            except OSError as error:
-                self._warn_unwritable(error)
-                return False
-            self._lock_file = file
-            _locking_logs.add(self)
+                    self._locked_site_keys.add(key)
+        except OSError as error:
+            self._warn_unwritable(error)
+            return False
         return True
 
     def release_lock(self) -> None:
         """The bytes stay locked while a forked process that has made a call is open."""
-        self._lock_file = None
+        self._lock_file, self._site_keys = None, set()
 
-    def _find_claim(self, requesters: set[bytes]) -> Claim:
+    def _find_claim(self, site_key: int, requesters: set[bytes]) -> Claim:
         if self._requester in requesters or _STOPPED in requesters:
             return Claim.OWN
-        pairs = [_REQUESTER.unpack(each) for each in requesters - {_DISCLAIMED}]
-        is_own = any(program == self._program_offset for program, _ in pairs)
-        # Another program may have been restarted since its request.
-        offsets = [offset for pair in pairs for offset in (pair[1:] if is_own else pair)]
-        if _DISCLAIMED not in requesters and any(map(self._is_locked, offsets)):
-            return Claim.OPEN_CLIENT
+        pairs = [_REQUESTER.unpack(each) for each in requesters]
+        disclaimers = sorted(client for program, client in pairs if program == _DISCLAIMED)
+        is_own = any(program == self._program_number for program, _ in pairs)
+        for program, client in pairs:
+            if program == _DISCLAIMED:
+                continue
+            if is_own:
+                ranges = [] if client in disclaimers else [(client, client + 1)]
+            else:
+                # Another program may have been restarted, so any of its clients may stop the load.
+                starts = [0, *(each + 1 for each in disclaimers)]
+                ranges = list(zip(starts, [*disclaimers, _CLIENT_NUMBER_COUNT], strict=True))
+            offset = _compute_lock_offset(site_key, program)
+            for start, end in ranges:
+                if start < end and self._is_locked(offset + start, end - start):
+                    return Claim.OPEN_CLIENT
         return Claim.OWN if is_own else Claim.FOREIGN
 
-    def _is_locked(self, offset: int) -> bool:
-        """Return whether a client holds the lock at `offset`, or may hold it."""
+    def _is_locked(self, offset: int, length: int) -> bool:
+        """Return whether a client holds a lock in the `length` bytes at `offset`, or may."""
         try:
             with (self.directory / _LOCK_FILE_NAME).open("rb", buffering=0) as file:
-                query = FLOCK_RECORD.pack(fcntl.F_WRLCK, os.SEEK_SET, offset, 1, 0)
+                query = FLOCK_RECORD.pack(fcntl.F_WRLCK, os.SEEK_SET, offset, length, 0)
                 lock_type, *_ = FLOCK_RECORD.unpack(fcntl.fcntl(file, fcntl.F_OFD_GETLK, query))
         except OSError as error:
             return not isinstance(error, FileNotFoundError)
@@ -223,7 +277,7 @@ class RequestLog:
         try:
             with open(f"{self.directory}/{name}", "rb", buffering=0) as file:  # noqa: PTH123
                 content = file.read()
-        except OSError:
+        except (FileNotFoundError, NotADirectoryError):
             return requesters
         offset = content.find(digest, _REQUESTER.size)
         while offset >= 0:
@@ -234,11 +288,13 @@ class RequestLog:
     def _open_file(self, name: str, flags: int) -> int:
         path = f"{self.directory}/{name}"
         try:
-            return os.open(path, flags | os.O_CREAT, 0o600)
+            descriptor = os.open(path, flags | os.O_CREAT, 0o600)
         except FileNotFoundError:
             self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             Path(path).parent.mkdir(exist_ok=True)
-            return os.open(path, flags | os.O_CREAT, 0o600)
+            descriptor = os.open(path, flags | os.O_CREAT, 0o600)
+        self._has_opened_file = True
+        return descriptor
 
     def _append_entries(self, name: str, requester: bytes, digests: Iterable[bytes]) -> bool:
         entries = requester + requester.join(digests)

@@ -116,8 +116,8 @@ class RevocationHandler:
         self._acknowledges_foreign_shifts = acknowledges_foreign_shifts or is_site_daemon
         # The log of requests, and the site's key in it.
         self.requests: tuple[RequestLog, int] | None = None
-        # The shifts whose load another open client must stop: since when, and if this one has
-        # replaced them.
+        # The shifts whose load another open client must stop, or whose entry is unreadable: since
+        # when, and if this one has replaced them.
         self._awaited: dict[ShiftKey, tuple[float, bool]] = {}
         self._is_site_daemon = is_site_daemon
         # While it returns False, a shift's acknowledgement waits after its callback.
@@ -228,7 +228,8 @@ class RevocationHandler:
         self.callback = None
         self._follow_event_loop()
         await self.wait_for_replacements(timeout_seconds, includes_postponed=True)
-        for _, shift_id in self._successors:
+        awaited_keys = [key for key, (_, has_replaced) in self._awaited.items() if has_replaced]
+        for _, shift_id in dict.fromkeys([*self._successors, *awaited_keys]):
             _logger.warning("the replaced shift %s may still hold capacity; cancel it", shift_id)
         await cancel_tasks([*self._tasks.values(), *self._workers])
         self.callback = None
@@ -398,7 +399,9 @@ class RevocationHandler:
         claim = log.resolve_claim(site_key, key[1], has_stopped=True)
         start_seconds, had_replaced = self._awaited.get(key, (time.monotonic(), False))
         has_replaced |= had_replaced
-        if claim is Claim.OPEN_CLIENT:
+        if claim is Claim.UNREADABLE and key not in self._awaited:
+            _logger.warning("cannot read %s for the shift %s; retrying", log.directory, key[1])
+        if claim in (Claim.OPEN_CLIENT, Claim.UNREADABLE):
             self._awaited[key] = start_seconds, has_replaced
             self.start_task(log, self._poll_awaited_shifts)
             return True
@@ -432,7 +435,8 @@ class RevocationHandler:
                     warning_seconds = now_seconds
                     _logger.warning(
                         "%d revoked shifts, such as %s, hold capacity until on_revocation returns "
-                        "in another open client on this machine, or that client ends",
+                        "in another open client on this machine, that client ends, or the request "
+                        "log is readable again",
                         len(self._awaited),
                         shift_id,
                     )
