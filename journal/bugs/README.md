@@ -90,6 +90,9 @@ Most said `applied`, or gave a count, from what one region or one call had seen.
 - [`line show` did not mark an overwritten curtailment as pending](limits/overwritten-limit-listed-in-force.md)
 - [A rebuilding region recorded valid limits as invalid](limits/rebuild-marks-valid-limit-invalid.md)
 - [A rolled-back region committed old changes, and its recovery kept them](limits/rolled-back-region-applies-old-change.md)
+- [A withdrawal that no peer had stored was reported as recorded](limits/recovery-forgets-withdrawal.md)
+- [A region on old disks still raised a curtailed limit](limits/rolled-back-region-raises-limit.md)
+- [A withdrawal blocks another sender's document with the same mRID (open)](limits/withdrawal-blocks-other-border.md)
 
 ## Exports and event feeds
 
@@ -309,6 +312,13 @@ A subscription or an acknowledgement belonged to a task, event loop or process t
 - [`line acknowledge` missed a line that its manifest lacked](client/stale-manifest-hides-revocation.md)
 - [The first load after a parallel line was added limited one line](client/stale-manifest-limits-wrong-counter.md)
 - [The first request log freed running shifts, and kept stopped ones](client/request-log-rules.md)
+- [An open client kept its lock on a deleted file](client/deleted-lock-frees-running-shift.md)
+- [The entry of an old ID expired before its window](client/old-id-entry-expires-early.md)
+- [A script that was open for one site blocked acknowledgements for another](client/other-site-blocks-acknowledgement.md)
+- [A read error in the request log counted as no record](client/read-error-misassigns-shift.md)
+- [The request log takes a disk block for each request at low rates](client/request-log-disk-overhead.md)
+- [One client's filter disclaimed the shift of another client of its program](client/sibling-filter-frees-running-shift.md)
+- [The spawned workers of `python -m package` counted as another program](client/spawned-worker-is-another-program.md)
 
 ## The site daemon
 
@@ -412,6 +422,7 @@ The plan, the bookings and the equipment followed different clocks or different 
 - [One pause blocked a fleet's revisions repeatedly](sites/pause-blocks-fleet-revisions.md)
 - [After one failure, `site run --once` killed every slow call](sites/single-run-never-recovers.md)
 - [A slow confirmation took a bank below `min_kwh`](sites/slow-confirmation-drains-battery.md)
+- [Commands that failed at once stalled a fleet's healthy sites](sites/failing-commands-stall-fleet.md)
 
 ## Importing history
 
@@ -472,6 +483,7 @@ The importer inferred a column's meaning from its header or its values, and each
 - [`Verbrauch (in kWh)` had no unit](import/unit-after-in.md)
 - [Meters whose titles differed only in a number were merged](import/numbered-title-merges-meters.md)
 - [Feed-in or another unit was ignored beside other words of a title](import/title-phrase-is-ignored.md)
+- [A unit before a meter's ID hid the ID, and other totals counted as IDs](import/total-word-masks-meter-id.md)
 
 ## Privacy budgets and trainers
 
