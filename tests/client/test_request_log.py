@@ -398,6 +398,18 @@ def test_directory_of_another_user_has_no_record(create_log):
         assert create_log().resolve_claim(7, create_shift_id(), True) is Claim.FOREIGN
 
 
+def test_file_of_another_user_has_no_record(create_log, monkeypatch):
+    log = create_log()
+    shift_id = record_shift(log, 7)
+    monkeypatch.setattr("os.geteuid", lambda: os.getuid() + 1)
+
+    def open_file(path, *_arguments, **_options):
+        raise PermissionError if os.access(path, os.F_OK) else FileNotFoundError
+
+    with mock.patch("cerise.client.request_log.open", open_file, create=True):
+        assert log.resolve_claim(7, shift_id, True) is Claim.FOREIGN
+
+
 def test_request_locks_every_site_again_after_the_directory_is_deleted(create_log):
     requester, listener = create_log(), create_log("listener")
     requester.acquire_lock(7)

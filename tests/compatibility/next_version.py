@@ -35,7 +35,7 @@ def resize_records(data, old_size, new_size):
     return memoryview(resized.tobytes())
 
 """
-_ENCODE_BATCH = "\n    return encode_message(_convert_records("
+_ENCODE_BATCH = "\n    return encode_message(astuple(_convert_records("
 _ENCODE_REQUESTS = f"""
     if batch.format_version >= {NEXT_VERSION} and batch.requests:
         size = REQUEST_DTYPE.itemsize

@@ -200,8 +200,7 @@ class RequestLog:
                 requesters = self._read_requesters(name, digest)
                 claim = self._find_claim(site_key, requesters)
             except OSError as error:
-                # A directory to which this client never had access is another user's.
-                if isinstance(error, PermissionError) and not self._has_opened_file:
+                if isinstance(error, PermissionError) and self._belongs_to_other_user(name):
                     continue
                 return Claim.UNREADABLE
             if requesters:
@@ -214,6 +213,15 @@ class RequestLog:
                     self._append_entries(name, mark, [digest])
                 return claim
         return Claim.FOREIGN
+
+    def _belongs_to_other_user(self, name: str) -> bool:
+        # So does a directory to which this client never had access.
+        if not self._has_opened_file:
+            return True
+        try:
+            return (self.directory / name).stat().st_uid != os.geteuid()
+        except OSError:
+            return False
 
     def acquire_lock(self, site_key: int) -> bool:
         """Lock unless already locked or without a callback. Return False if that fails."""

@@ -169,14 +169,10 @@ class History:
                 assert shift.last_status in (Status.ACCEPTED, Status.REVOKED), (
                     "an accepted shift is lost"
                 )
-            may_be_expired = shift.source in self.recovered_regions
-            if (
-                may_be_expired
-                and shift.statuses == {Status.REFUSED}
-                and _is_expired(shift.first_response)
-            ):
+            if shift.statuses == {Status.REFUSED} and _is_expired(shift.first_response):
                 # A recovery refuses earlier IDs without a record, so a lookup finds nothing.
                 assert shift.last_status == Status.REJECTED, "an expired ID has a record"
+                assert shift.source in self.recovered_regions, "an ID expired without a recovery"
             elif shift.statuses & (_TERMINATIONS | {Status.REFUSED}):
                 assert shift.last_status in shift.statuses - {Status.ACCEPTED}, (
                     "an ended shift is booked"

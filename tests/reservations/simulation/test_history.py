@@ -25,7 +25,7 @@ def test_only_a_recovered_source_expires_an_id_without_a_record():
         0, np.empty(0), 0, {Status.REFUSED}, response, last_status=Status.REJECTED
     )
     history.recovered_regions.add(1)
-    with pytest.raises(AssertionError, match="an ended shift is booked"):
+    with pytest.raises(AssertionError, match="an ID expired without a recovery"):
         history.check_final_responses()
 
     history.recovered_regions.add(0)
