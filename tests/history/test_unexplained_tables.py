@@ -15,6 +15,7 @@ from cerise.learning.history.mappings import Column, ColumnMapping, MappingRequi
 from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.store import HistoryStore
 from tests.history.support import describe_series, parse_time, read_text, write_text
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 HEADER = "start_utc;Verbrauch [kW]"
 ROW = "{time:%Y-%m-%d %H:%M};{value}"
@@ -76,6 +77,13 @@ def importer(tmp_path):
         ("Hall 2.1", "Hall 2.2"),
         ("Lastgang Depot", "Lastgang Einspeisung Depot"),
         ("Unit: kWh Meter: 60123456", "Unit: kWh Meter: 60987654"),
+        ("Stromverbrauch 1.01", "Stromverbrauch 2.04"),
+        ("Consumption 4711.1", "Consumption 4711.2"),
+        ("High Peak 1.1", "High Peak 1.2"),
+        ("Meter: 12-03-2001", "Meter: 12-04-2001"),
+        ("Meter;12-03-2001", "Meter;12-04-2001"),
+        ("Main meter 12-03-2001", "Main meter 12-04-2001"),
+        ("Filiale;4711 kWh", "Filiale;4712 kWh"),
     ],
 )
 def test_title_of_another_meter_needs_a_name(importer, first, second, is_mapped):
@@ -162,6 +170,25 @@ def test_title_of_another_period_needs_no_option(importer, first, second):
     importer.import_lines(meter, first, HEADER, *format_rows(1), accept_mapping=True)
 
     assert importer.import_lines(meter, second, HEADER, *format_rows(2)) == {"Verbrauch": 4}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="a total with an unlisted label counts as an ID"
+)
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        ("Peak load: 512 kW", "Peak load: 498 kW"),
+        ("Total for period: 512 kWh", "Total for period: 498 kWh"),
+        ("Number of records: 2880", "Number of records: 2976"),
+        ("Summe Wirkarbeit;512,5", "Summe Wirkarbeit;498,1"),
+    ],
+)
+def test_labelled_total_is_masked(first, second):
+    first_words, second_words = (list_title_words([each.split(";")]) for each in (first, second))
+
+    with check_required_behavior():
+        assert first_words == second_words
 
 
 @pytest.mark.parametrize("name", [None, "Hall"])

@@ -41,11 +41,12 @@ _QUANTITY_WORD = (
 )
 _QUANTITY_LABEL = rf"({_TOTAL_WORD}|{_QUANTITY_WORD})\b"
 _UNIT_SUFFIX = rf"( in)?[ \[(]{{1,2}}{_UNIT}[\])]?"
-# The number after such a label names the meter, even if it looks like a date. Only a `_FULL_DATE`
-# is a date there, unless the label says that an ID follows.
+_METER_WORD = r"(meter|site|nmi|mpan|ean|customer|account|zähler|register|channel)"
+# The number after such a label names the meter, even if it looks like a date. The exception is a
+# `_FULL_DATE` after a phrase that ends in a `_METER_WORD`, as in `Report by site - 2026-06-01`.
 _IDENTIFIER = (
-    r"(\b(meter|site|nmi|mpan|ean|customer|account|zähler|register|channel)"
-    rf"(?!\W{{1,3}}{_FULL_DATE})|\b(id|no|nr)|number|nummer)"
+    rf"((^|(?<=; )){_METER_WORD}|\b{_METER_WORD}(?!( [-\u2013]|[,;]) {_FULL_DATE})"
+    r"|\b(id|no|nr)|number|nummer)"
     r"(\W{1,3}(id|no|nr|number|nummer))?\W{1,3}[\w./-]+"
 )
 # Only what certainly is a date, time, period or total. Every other number is kept.
@@ -67,12 +68,13 @@ _VARIABLE_PARTS = (
     + _YEAR_SUFFIX,
     rf"\b({_WEEKDAY}|[ap]m|ces?t|mes?z)\b",
     # No other word stands between a label and its amount, since that word may label an ID.
-    rf"(?P<amount_label>\b{_QUANTITY_LABEL}({_UNIT_SUFFIX})? ?[:;=]? ?)-?"
-    rf"({_DECIMAL}(?![:/-])|{_NUMBER}(?= ?{_UNIT}))",
+    # A decimal without a unit needs a separator, or a `_TOTAL_WORD` that starts the cell.
+    rf"(?P<amount_label>\b{_QUANTITY_LABEL}({_UNIT_SUFFIX})? ?([:;=] ?|(?=-?{_NUMBER} ?{_UNIT}))"
+    rf"|(^|(?<=; ))({_TOTAL_WORD}) )-?({_DECIMAL}(?![:/-])|{_NUMBER}(?= ?{_UNIT}))",
     # An integer without a unit is a total only if it is short, and its label is a whole cell.
     rf"(?P<integer_label>(^|[,;] )(({_TOTAL_WORD})( {_QUANTITY_LABEL})?({_UNIT_SUFFIX})?"
     rf"|({_QUANTITY_WORD}){_UNIT_SUFFIX}) ?[:;=] ?)-?\d{{1,4}}(?=;|, |$)",
-    r"(^|[,;(] ?)\d{1,4}(?= ?([kmg]?wh|days|tage|rows|values|werte)\b)",
+    r"(^|[,;(] ?)\d{1,4}(?= ?(days|tage|rows|values|werte)\b)",
     rf"\b{_DECIMAL}(?= ?{_UNIT})|[€£$] ?{_NUMBER}",
 )
 _VARIABLE_PART = re.compile("|".join([f"(?P<identifier>{_IDENTIFIER})", *_VARIABLE_PARTS]))
