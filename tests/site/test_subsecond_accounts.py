@@ -1,0 +1,48 @@
+"""A bank's account covers setpoints that the equipment applies within a second."""
+
+import pytest
+
+from cerise.site.accounts import Accounts
+from cerise.site.settings import SiteSettings
+from cerise.site.state import FORMAT_VERSION, Commitment, SiteState
+from tests.support.known_bugs import KnownBugError, check_required_behavior
+
+SETTINGS = SiteSettings(kind="battery_bank", power_cap_kw=4000, capacity_kwh=400, min_kwh=60)
+BANK = SETTINGS.create_planner_site([], 0)
+INITIAL_KWH, END, POWER_KW = 200, 300, -4000
+ROUNDING_BUG = pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="record_application rounds `now` down to a second"
+)
+
+
+def compute_stored_change(commitments, start, end):
+    return sum(
+        BANK.compute_stored_change(each.power_kw, seconds / 3600)
+        for each in commitments
+        if (seconds := min(each.end, end) - max(each.start, start)) > 0
+    )
+
+
+@pytest.mark.parametrize("delay_seconds", [0, pytest.param(0.5, marks=ROUNDING_BUG)])
+def test_repeated_limits_keep_a_bank_above_min_kwh(delay_seconds):
+    state = SiteState(FORMAT_VERSION, stored_kwh=INITIAL_KWH)
+    accounts = Accounts(SETTINGS, state)
+    # Each tuple has the time of the call, and the start and power of its new commitment.
+    revisions = [(0, 0, POWER_KW)]
+    for second in range(3, 39, 3):
+        revisions += [(second + delay_seconds, second, 0), (second + 1, second + 2, POWER_KW)]
+    actual_kwh, previous_time = INITIAL_KWH, 0
+
+    for now, start, power_kw in revisions:
+        actual_kwh += compute_stored_change(state.applied, previous_time, now)
+        accounts.settle_energy(now)
+        accounts.replace_commitments([Commitment(start, END, power_kw, {})])
+        accounts.restrict_commitments(now)
+        accounts.record_attempt(state.commitments, now)
+        accounts.record_application(list(state.commitments), now)
+        previous_time = now
+    actual_kwh += compute_stored_change(state.applied, previous_time, END)
+
+    assert actual_kwh < SETTINGS.min_kwh + 10
+    with check_required_behavior():
+        assert actual_kwh >= SETTINGS.min_kwh - 0.01
