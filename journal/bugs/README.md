@@ -319,6 +319,7 @@ A subscription or an acknowledgement belonged to a task, event loop or process t
 - [The request log takes a disk block for each request at low rates](client/request-log-disk-overhead.md)
 - [One client's filter disclaimed the shift of another client of its program](client/sibling-filter-frees-running-shift.md)
 - [The spawned workers of `python -m package` counted as another program](client/spawned-worker-is-another-program.md)
+- [Another user's file in the request log blocked an acknowledgement for good](client/other-user-entry-blocks-acknowledgement.md)
 
 ## The site daemon
 
@@ -423,6 +424,9 @@ The plan, the bookings and the equipment followed different clocks or different 
 - [After one failure, `site run --once` killed every slow call](sites/single-run-never-recovers.md)
 - [A slow confirmation took a bank below `min_kwh`](sites/slow-confirmation-drains-battery.md)
 - [Commands that failed at once stalled a fleet's healthy sites](sites/failing-commands-stall-fleet.md)
+- [Each binding limit takes a bank a little further below `min_kwh` (open)](sites/limits-drain-bank.md)
+- [Regular `stored_kwh` reports switched a healthy bank off and on](sites/reports-idle-bank.md)
+- [One failed call idles a bank for the interval of a single run (open)](sites/single-run-idles-bank.md)
 
 ## Importing history
 
@@ -484,6 +488,8 @@ The importer inferred a column's meaning from its header or its values, and each
 - [Meters whose titles differed only in a number were merged](import/numbered-title-merges-meters.md)
 - [Feed-in or another unit was ignored beside other words of a title](import/title-phrase-is-ignored.md)
 - [A unit before a meter's ID hid the ID, and other totals counted as IDs](import/total-word-masks-meter-id.md)
+- [A dotted or date-like ID in a title merged two meters](import/decimal-id-merges-meters.md)
+- [A clearly labelled total refuses the next export (open)](import/labelled-total-refuses-next-export.md)
 
 ## Privacy budgets and trainers
 
@@ -586,6 +592,7 @@ Nodes judged a round by different manifests or cluster versions, around an activ
 - [Ten restore votes aborted every round of 16 operators](rounds/restore-needs-more-than-ten.md)
 - [The quorum formed again after the other operators' sites had stopped](rounds/stale-activity-exposes-gradient.md)
 - [Dishonest aggregators got two certified models for one round](rounds/two-models-for-one-round.md)
+- [Rounds abort while different operators miss consecutive rounds (open)](rounds/alternating-pauses-abort-rounds.md)
 
 ## Tokens, keys and the manifest
 

@@ -51,3 +51,11 @@ def test_discharge_counts_only_on_a_confirmed_charge(previous_kw, expected_kw):
     restricted = restrict_commitments(planned, [Commitment(0, 100, previous_kw, {})])
 
     assert [each.power_kw for each in restricted] == pytest.approx([240, expected_kw])
+
+
+def test_slightly_lower_measurement_only_reduces_a_running_discharge():
+    running = restrict_commitments([Commitment(0, 300, -500, {})], [])
+
+    (restricted,) = restrict_powers(BANK, running, PowerRange(running, running), (98.95, 98.95), 0)
+
+    assert restricted.power_kw == pytest.approx(running[0].power_kw * 8.95 / 9)

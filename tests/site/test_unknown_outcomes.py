@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import json
 import random
 
 import numpy as np
@@ -15,6 +16,7 @@ from cerise.site.settings import SiteSettings
 from tests.site.test_accounts import DEPOT, START, Harness, create_job, stopped_cluster
 from tests.site.test_daemon_faults import depot, follow_operator
 from tests.support.event_loop import run_in_loop, wait_until_true
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 __all__ = ["depot", "stopped_cluster"]
 
@@ -331,3 +333,36 @@ async def test_single_run_fails_with_its_equipment(depot, monkeypatch, command):
 
     with pytest.raises(CeriseError, match=command):
         await daemon.run(lambda _: None, is_single=True)
+
+
+@pytest.mark.parametrize(
+    "failure_count",
+    [
+        0,
+        pytest.param(
+            1,
+            marks=pytest.mark.xfail(
+                strict=True, raises=KnownBugError, reason="a single run makes no catch-up revision"
+            ),
+        ),
+    ],
+)
+@run_in_loop
+async def test_single_run_resumes_a_bank_after_a_failed_call(depot, monkeypatch, failure_count):
+    """The case `single_run_idles_bank`."""
+    calls = []
+
+    async def run_command(_command, path):
+        calls.append(json.loads(path.read_text()))
+        if len(calls) <= failure_count:
+            raise OSError
+
+    monkeypatch.setattr("cerise.site.apply_command.ApplyCommand.run_command", run_command)
+    depot.create_files("battery_bank", capacity_kwh=400, apply_command=("true",))
+    depot.import_series("north", SeriesKind.PRICE, "EUR/MWh", [900] * 2 + [50] * 300, "north")
+
+    await SiteDaemon(depot.directory, depot.clocks).run(lambda _: None, is_single=True)
+
+    assert len(calls) > failure_count
+    with check_required_behavior():
+        assert calls[-1]["setpoints"][-1]["home_kw"] < 0

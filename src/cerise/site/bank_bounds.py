@@ -38,7 +38,7 @@ def restrict_powers(
         hours = (each.end - times.clip(each.start, each.end)) / 3600
         changes_kwh = bank.compute_stored_change(each.power_kw, 1) * hours
         margins_kwh = max_kwh - highest_kwh if each.power_kw > 0 else lowest_kwh - bank.min_kwh
-        is_exceeded = (times <= each.end) & (
+        is_exceeded = (times < each.end) & (
             np.abs(changes_kwh) > margins_kwh + _ENERGY_TOLERANCE * bank.capacity_kwh
         )
         shares = np.zeros(len(times))
