@@ -3,7 +3,8 @@
 Usage: python -m benchmarks.stored_shifts --shifts 20000000 --days 2 idle lookups at wipe
 
 Three regions, 30 ms apart. TMPDIR must be on a disk, with 80 bytes free for each shift. The last
-two scenarios use up the shifts, so each needs its own run.
+two scenarios use up the shifts, so each needs its own run. With --template and no scenario, the
+store is only generated.
 """
 
 import argparse
@@ -21,7 +22,13 @@ from pathlib import Path
 import numpy as np
 import pyarrow.parquet
 
-from benchmarks.stored_shifts.generation import NORTH, OPERATOR_COUNT, SOUTH, generate_history
+from benchmarks.stored_shifts.generation import (
+    NORTH,
+    OPERATOR_COUNT,
+    SOUTH,
+    copy_cluster,
+    generate_history,
+)
 from benchmarks.stored_shifts.load import StoredSites, run_ordinary_load, use_server_cores
 from cerise.bench.network import WideAreaNetwork
 from cerise.bench.shifts.eviction import evict_files
@@ -254,20 +261,29 @@ SCENARIOS: dict[str, Callable[[Run], None]] = {
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenarios", nargs="+", choices=SCENARIOS)
+    parser.add_argument("scenarios", nargs="*", help=", ".join(SCENARIOS))
     parser.add_argument("--shifts", type=int, default=3_075_000)
     parser.add_argument("--days", type=float, help=f"default: {HISTORY_RATE} shifts a second")
     parser.add_argument("--seconds", type=float, default=15, help="duration of each phase")
     parser.add_argument("--directory", type=Path, help="keep the cluster here, or reuse it")
+    parser.add_argument("--template", type=Path, help="generate the store here, or reuse it")
     arguments = parser.parse_args()
     retain_freed_memory()
     with tempfile.TemporaryDirectory() as directory_name:
         directory = arguments.directory or Path(directory_name)
+        template_directory = arguments.template or directory
+        if not (template_directory / "sample.npy").exists():
+            initialize_cluster(template_directory, parse_topology(TOPOLOGY))
+            span_seconds = 86_400 * (arguments.days or 0) or arguments.shifts / HISTORY_RATE
+            sample = generate_history(
+                LocalCluster(template_directory), arguments.shifts, span_seconds
+            )
+            np.save(template_directory / "sample.npy", sample)
+        if not arguments.scenarios:
+            return
         cluster, sample_path = LocalCluster(directory), directory / "sample.npy"
         if not sample_path.exists():
-            initialize_cluster(directory, parse_topology(TOPOLOGY))
-            span_seconds = 86_400 * (arguments.days or 0) or arguments.shifts / HISTORY_RATE
-            np.save(sample_path, generate_history(cluster, arguments.shifts, span_seconds))
+            copy_cluster(template_directory, directory)
         run = Run(cluster, np.load(sample_path), arguments.seconds)
         sizes = [path.stat().st_size for path in run.list_files(run.list_names(NORTH)[0])]
         with ExitStack() as stack:

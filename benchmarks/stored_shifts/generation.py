@@ -3,10 +3,12 @@
 Each core books one slice of the period. The slices' ledgers are added up, and their files merged.
 """
 
+import math
 import multiprocessing
 import os
 import shutil
 import time
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -16,8 +18,10 @@ import numpy as np
 
 from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import Role
-from cerise.protocol.codes import INTERVAL_MS, SITE_INDEX_BITS, Kind
+from cerise.protocol.codes import INTERVAL_MS, MAX_POWER_KW, SITE_INDEX_BITS, Kind
+from cerise.protocol.control import OfferSink, SetLimit
 from cerise.protocol.records import REQUEST_DTYPE, Records, join_records
+from cerise.protocol.sink_names import compute_counter, encode_name
 from cerise.raft.core.log import HardState
 from cerise.raft.core.messages import DiskState, LogPosition
 from cerise.raft.interface import Snapshot
@@ -32,16 +36,24 @@ from cerise.reservations.store.file_set import FileSet
 from cerise.reservations.store.sealed_file import FileWriter, SealedFile
 from cerise.reservations.store.shift_store import ShiftStore
 from tests.reservations.scripted import ScriptedGrid, ScriptedRegion
+from tests.reservations.support import create_change
 
 NORTH, SOUTH, EAST = range(3)
 OPERATOR_COUNT = 14
 SITES_PER_OPERATOR = 543
 SHIFTS_PER_SNAPSHOT = 75_000
-_CANCELLED_SHARE = 0.02
+SINK_NAME, SINK_OWNER_INDEX = "hall", 1
+_SINK_SHARE = 0.1
+_NORTH_TO_SOUTH = 0
+_CANCELLED_SHARE = 0.1
+# The limit of one interval, this far ahead, is lowered by the power of about this many shifts.
+_CURTAILED_LEAD_INTERVAL_COUNT = 480
+_OPEN_REVOCATION_COUNT = 20_000
+_MEAN_POWER_KW = 20
 _MAX_SAMPLE_COUNT = 3_200_000
 _LOG_INDEX = 1000
-# After its slice, a process sends the cancellations that are still due in this many steps.
-_LATER_STEP_COUNT = 8
+# After its slice, a process sends the cancellations that are still due in this share of steps.
+_LATER_STEP_SHARE = 0.25
 
 
 class _Slice(NamedTuple):
@@ -108,15 +120,46 @@ def seal_region(region: ScriptedRegion) -> Snapshot:
     return snapshot
 
 
+def _offer_sink(grid: ScriptedGrid) -> None:
+    fields = {"name": SINK_NAME, "owner_index": SINK_OWNER_INDEX, "limit_kw": MAX_POWER_KW}
+    offer = create_change(OfferSink, compute_counter(SINK_NAME), price=425_000, **fields)
+    grid.regions[SOUTH].commit(changes=[offer])
+    grid.exchange_messages()
+
+
+def _add_sink(requests: Records, generator: np.random.Generator) -> None:
+    indexes = np.flatnonzero(generator.random(len(requests)) < _SINK_SHARE)
+    requests["alternative_count"][indexes], *code = encode_name(SINK_NAME)
+    requests["alternative_destinations"][indexes] = code
+
+
+def _revoke_shifts(grid: ScriptedGrid) -> None:
+    """Curtail one interval. No site acknowledges, so its revocations stay open."""
+    north = grid.regions[NORTH]
+    interval = grid.time_ms // INTERVAL_MS + _CURTAILED_LEAD_INTERVAL_COUNT
+    excess_kw = _OPEN_REVOCATION_COUNT * _MEAN_POWER_KW
+    limit_kw = max(north.get_reserved_kw(_NORTH_TO_SOUTH, interval) - excess_kw, 0)
+    fields = {"limit_kw": limit_kw, "start_interval": interval, "end_interval": interval + 1}
+    north.commit(changes=[create_change(SetLimit, _NORTH_TO_SOUTH, curtail=True, **fields)])
+    previous_count = None
+    while previous_count != (previous_count := north.machine.get_register("open_count")) or (
+        previous_count == 0 and north.get_reserved_kw(_NORTH_TO_SOUTH, interval) > limit_kw
+    ):
+        north.run_bulk_work()
+        grid.exchange_messages()
+
+
 def _generate_slice(plan: _Slice) -> tuple[list[Snapshot], Records]:
     """Return each region's snapshot at `plan.end_ms`, and a sample of the shifts that stand."""
     retain_freed_memory()
     times_ms, generator = plan.times_ms, np.random.default_rng(plan.times_ms.start)
     grid = _create_grid(LocalCluster(plan.cluster_path), times_ms.start - times_ms.step)
     north, south, _ = grid.regions
+    _offer_sink(grid)
     cancelled_count = int(_CANCELLED_SHARE * SHIFTS_PER_SNAPSHOT)
     samples, cancellations = [], join_records([], REQUEST_DTYPE)
-    later_times_ms = np.linspace(times_ms[-1], plan.end_ms, _LATER_STEP_COUNT + 1, dtype=int)[1:]
+    later_step_count = math.ceil(_LATER_STEP_SHARE * len(times_ms))
+    later_times_ms = np.linspace(times_ms[-1], plan.end_ms, later_step_count + 1, dtype=int)[1:]
     for step_index, time_ms in enumerate([*times_ms, *later_times_ms.tolist()]):
         step_ms, grid.time_ms = time_ms - grid.time_ms, time_ms
         # Each of these is cancelled at a random time before its start.
@@ -125,6 +168,7 @@ def _generate_slice(plan: _Slice) -> tuple[list[Snapshot], Records]:
         parts, cancellations = [cancellations.compress(is_due)], cancellations.compress(~is_due)
         if step_index < len(times_ms):
             parts.append(requests := create_requests(generator, time_ms, step_ms))
+            _add_sink(requests, generator)
             count = cancelled_count + plan.sample_count_per_step
             requests = requests.take(generator.permutation(len(requests))[:count])
             requests["kind"][:cancelled_count] = Kind.CANCEL
@@ -142,7 +186,7 @@ def _generate_slice(plan: _Slice) -> tuple[list[Snapshot], Records]:
     return list(map(seal_region, grid.regions)), join_records(samples, REQUEST_DTYPE)
 
 
-def _join_slices(region: ScriptedRegion, snapshots: list[Snapshot]) -> None:
+def _join_slices(region: ScriptedRegion, snapshots: Sequence[Snapshot]) -> None:
     """Give `region` the state of all `snapshots`, with the files that a replica would have."""
     region.restore_snapshot(snapshots[-1])
     machine = region.machine
@@ -178,6 +222,16 @@ def _join_slices(region: ScriptedRegion, snapshots: list[Snapshot]) -> None:
     machine.refresh_arrays()
 
 
+def copy_cluster(template_directory: Path, directory: Path) -> None:
+    """Copy a stopped cluster. Sealed files never change, so they are hard-linked."""
+
+    def copy_file(source: str, destination: str) -> None:
+        is_sealed = source.endswith((".shifts", ".records"))
+        (os.link if is_sealed else shutil.copy2)(source, destination)
+
+    shutil.copytree(template_directory, directory, copy_function=copy_file, dirs_exist_ok=True)
+
+
 def generate_history(cluster: LocalCluster, shift_count: int, span_seconds: float) -> Records:
     """Book shifts from north to south until now. Return a sample of those that stand."""
     step_count = max(shift_count // SHIFTS_PER_SNAPSHOT, 1)
@@ -194,11 +248,11 @@ def generate_history(cluster: LocalCluster, shift_count: int, span_seconds: floa
     with multiprocessing.get_context("spawn").Pool(len(plans)) as pool:
         snapshot_lists, samples = zip(*pool.map(_generate_slice, plans), strict=True)
 
-    def install_region(region: ScriptedRegion) -> None:
-        _join_slices(region, [snapshots[region.index] for snapshots in snapshot_lists])
-        _install_snapshot(cluster, region, _get_directory(cluster, region.index))
-
+    grid = _create_grid(cluster, end_ms)
     with ThreadPoolExecutor() as executor:
-        list(executor.map(install_region, _create_grid(cluster, end_ms).regions))
+        list(executor.map(_join_slices, grid.regions, zip(*snapshot_lists, strict=True)))
+    _revoke_shifts(grid)
+    for region in grid.regions:
+        _install_snapshot(cluster, region, _get_directory(cluster, region.index))
     sample = join_records(samples, REQUEST_DTYPE)
     return sample.take(np.random.default_rng(0).permutation(len(sample)))
