@@ -44,3 +44,28 @@ A leader also waits for a core 15% of the time on a machine that is half idle. L
 | Machines | 30 servers and 19 load machines, 90,000 sites | More gateways help only until that loop is full. The benchmark checks at most 100 million requests, so ten minutes at 250,000 were not run |
 | Data | 37.5 million requests in a run, and 1.7 GB on the fullest disk | Nothing at this size: latency at the rated load was flat for 15 minutes. [Two days of files](row-search.md) cost 28 µs for a row, against 11 here, so at five times the load threads would have to take some (calculated) |
 | Bad traffic | Full lines at the rated load: none late. Twice what 30 servers carry: no wrong answer | Rejections are timely only while gateways and senders have cores. At 250,000, 28% were rejected, and a further 37% were late |
+
+## Ten times the load, on one machine
+`benchmarks/leader_age.py --period 20 --duration 185 --rate 250000` on a dedicated 32-core machine: 20 cores for the 18 replicas and the gateways, 10 for load generators and 2 for proxies.
+- **C:** de03cabd. Its host withheld 2.9 cores, so it was disturbed. It had no violation. It had collapsed after 30 s, so five minutes were not run. Its columns are seconds 0 to 20, and 80 to 100.
+
+| What | C, young | C, aged | Limit, and how it was counted |
+| --- | --- | --- | --- |
+| **Decided a second;** late, in the whole run | 138,000; 63% | | 520,000 by [the cost of the TLS messages](single-requests.md#roofline) |
+| **An acceptance:** typical; slowest 1%, ms | | 161; 47,000 in the whole run | 32: the round trip of 30, and three writes of 0.7 |
+| **Phases:** typical; slowest 1%, ms | The median region, and the slowest | | |
+| A batch waits for its entry | 0.1; 2, and 0.1; 11 | 0.1; 13, and 0.1; 46 | 0 |
+| A commit | 3.0; 24, and 3.9; 28 | 4.7; 37, and 7.7; 62 | 0.7 |
+| Until another region acknowledges | 40; 98, and 42; 96 | 52; 196, and 59; 193 | 30.7 |
+| All of a request inside its gateway | 59; 170, and 68; 170 | 113; 200, and 118; 199 | 32 |
+| **The 32 cores:** computing; sending and other work in Linux | 12.9; 11.9 | 15.3; 8.6 | |
+| Waiting for the disk; idle; withheld by the host | 0.4; 5.1; 1.3 | 0.4; 5.2; 3.1 | |
+| **South's leader,** the busiest source: running; waiting for a core; searching rows | 0.57; 0.29; 0.06 | 0.61; 0.30; 0.22 | |
+| **Central's leader,** the busiest transit region: the same | 0.54; 0.32; 0.07 | 0.61; 0.31; 0.32 | |
+| Central's rows a second; µs for each, in wall time | 10,000; 7.0 | 27,000; 11.7 | |
+| The busiest gateway; the busiest load generator | 0.63; 0.91 | 0.51; 0.97 | |
+| Rejections a second | 2,800 | 25,000 | 0 |
+| **Why the last were last** | Faults of the host, and a burst of rejections in the first 8 s | Waiting for others. 57% of the late requests left their generator late, and 24% were rejected. Every burst began in south | |
+
+The two busiest loops are runnable 0.9 of the time, and wait for a core for a third of that, although about three of the servers' cores are idle. So they have no slack, and searching takes a third to half of the time that they run.
+The generators have none either: once rejections begin, they fall behind and do not recover.
