@@ -71,6 +71,10 @@ def generate_history(pattern: str, operator_count: int, spared_count: int) -> It
         "four absent": lambda _: {"absent": everyone[-4:]},
         "four leave": lambda index: {"absent": everyone[-4:]} if index % 400 >= 200 else {},
         "missed rounds": lambda index: {"absent": _list_absent(index, operator_count)},
+        "alternating": lambda index: {"absent": everyone[4 * (index % 2) :][:4]},
+        "random four": lambda index: {
+            "absent": np.random.default_rng(index).choice(operator_count, 4, False).tolist()
+        },
     }
     for index in itertools.count():
         yield Conditions(index * _ROUNDS.daily_interval, **conditions_by_pattern[pattern](index))
@@ -180,10 +184,14 @@ def simulate_rounds(
     ]
     history = generate_history(pattern, len(operators), spared_count)
     consecutive_count = 0
+    manifest_by_round_kind: dict[int, tuple[int, dict[int, Report]]] = {}
     for conditions in itertools.islice(history, round_count):
         reports, sampled_count, gradient_count = {}, 0, 0
+        kind = max(SCHEDULE.get_round_kind(conditions.round_number), 0)
         for index, operator in enumerate(operators):
             if index not in conditions.absent:
+                if applies_version_7_rules(version) and kind in manifest_by_round_kind:
+                    operator.record_manifest(index, *manifest_by_round_kind[kind], len(operators))
                 reports[index], has_gradient = operator.create_report(
                     index, conditions, rate, generator
                 )
@@ -192,6 +200,7 @@ def simulate_rounds(
         if len(reports) < THRESHOLD:
             outcomes.aborted_count += 1
             continue
+        manifest_by_round_kind[kind] = conditions.round_number, reports
         outcomes.sampled_counts[sampled_count] += 1
         outcomes.uploaded_count += gradient_count > 0
         is_decrypted = is_sum_decryptable(reports.values(), len(operators), version)
@@ -207,7 +216,7 @@ def simulate_rounds(
         for index, operator in enumerate(operators):
             if index in reports:
                 operator.record_manifest(index, conditions.round_number, reports, len(operators))
-            elif is_decrypted or applies_version_7_rules(version):
+            elif is_decrypted:
                 operator.quorum.discard_outdated_counts(conditions.round_number)
     return outcomes
 
@@ -241,7 +250,8 @@ SITE_COUNTS_BY_NAME = {
 }
 FAULT_PATTERNS = ("isolated", "intermittent", "lasting", "gaps", "phases", "pauses", "restarts")
 
-ABSENCE_PATTERNS = ("four absent", "four leave", "missed rounds", "full restarts")
+FOUR_ABSENT_PATTERNS = ("four absent", "four leave", "alternating", "random four")
+ABSENCE_PATTERNS = (*FOUR_ABSENT_PATTERNS, "missed rounds", "full restarts")
 # Sizes at which the average score is near the margin that operators require.
 MARGINAL_SITE_COUNTS_BY_NAME = {
     f"{operator_count} of {site_count}": [site_count] * operator_count
@@ -279,7 +289,7 @@ def main() -> None:
     patterns = PATTERNS_BY_TABLE[arguments.table]
     sizes = MARGINAL_SITE_COUNTS_BY_NAME if arguments.table == "marginal" else SITE_COUNTS_BY_NAME
     # With fewer operators, these leave no manifest.
-    min_count_by_pattern = {"pauses": 2 * THRESHOLD, "four absent": 14, "four leave": 14}
+    min_count_by_pattern = {"pauses": 2 * THRESHOLD} | dict.fromkeys(FOUR_ABSENT_PATTERNS, 14)
     for (name, site_counts), pattern in itertools.product(sizes.items(), patterns):
         if len(site_counts) < min_count_by_pattern.get(pattern, 0):
             continue

@@ -70,7 +70,7 @@ over the operators' scores s, which is about proportional to the total's varianc
 
 - An operator whose margin is below 2.4 reports an activity of at most 0.1, as under version 6.
 - All operators add gradients only if the previous manifest of the kind had the score and 10 activities above 0.1, and was not refused. So those with different histories still decide alike.
-- One that missed the previous manifest withholds, even if that round aborted. So a refused sum is followed by a sum of noise, unless the kind of round changes.
+- One that missed the previous manifest [gets it from the log](bugs/rounds/alternating-pauses-abort-rounds.md), even if that round aborted, and withholds without it. So a refused sum is followed by a sum of noise, unless the kind of round changes.
 
 **Options** (`experiments/gradient_withholding_options.py`: 47 alliances of 10 to 32 operators, each 200 times for 3,000 rounds). The first row is the first design's rule. The aborts are those of the worst alliance.
 The last four columns are for 10 operators of 643 sites, and for 14 of which four are absent. With all 14 present, every rule with a window learns in 99.91% of rounds, and in 7.39 of the first ten.

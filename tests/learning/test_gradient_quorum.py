@@ -166,6 +166,15 @@ def test_missed_round_ends_the_quorum_of_its_kind(published_round, expected, ver
     assert list(map(quorum.is_gradient_permitted, (3, 72, 576))) == expected
 
 
+def test_earlier_manifest_does_not_restore_the_quorum():
+    quorum = GradientQuorum(SCHEDULE)
+    record_reports(quorum, 2, [WORKING] * 9)
+
+    record_reports(quorum, 1, [WORKING] * 10)
+
+    assert not quorum.is_gradient_permitted(3)
+
+
 def test_file_keeps_the_quorum_and_drops_the_kinds_of_earlier_days(tmp_path):
     quorum = GradientQuorum(SCHEDULE, tmp_path / "privacy" / "quorum.json")
     for number in (0, 1, 36, 289):

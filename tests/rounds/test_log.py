@@ -81,17 +81,22 @@ def test_certification_requires_a_decryption(state: LogState, version: int) -> N
     assert_refused(state, certify(0, 1, digest), "not decrypted")
 
 
-@pytest.mark.parametrize(("version", "expected"), [(6, (UNSET, UNSET)), (7, (7, 1))])
-def test_version_7_stores_the_opened_version_and_last_sealed_round(
-    state: LogState, version: int, expected: tuple[object, object]
+@pytest.mark.parametrize("version", [6, 7])
+def test_version_7_stores_the_opened_version_and_previous_manifest(
+    state: LogState, version: int
 ) -> None:
     state.entry_version = version
-    seal_round(state, 1)
-    for number in (2, 3):
-        abort = commands.ExpireRound(number - 1)
-        apply_commands(state, abort, commands.OpenRound(number, "hybrid"))
+    for number, kind in enumerate((1, 0), 1):
+        contributions = [contribute(index, number) for index in range(10)]
+        apply_commands(state, commands.OpenRound(number, "hybrid", kind), *contributions)
+        apply_commands(state, commands.SealRound(number), commands.ExpireRound(number))
+    apply_commands(state, commands.OpenRound(3, "hybrid", 1), commands.SealRound(3))
+    apply_commands(state, commands.OpenRound(4, "hybrid", 1))
 
-    assert (state.active.opened_version, state.active.last_sealed_round) == expected
+    headers = [contribute(index, 1).signed for index in range(10)]
+    expected = (7, headers) if version == 7 else (UNSET, UNSET)
+    assert (state.active.opened_version, state.active.previous_headers) == expected
+    assert (state.headers_by_round_kind is UNSET) == (version == 6)
 
 
 def test_manifest_does_not_change_after_the_seal(state: LogState) -> None:

@@ -52,7 +52,7 @@ def opt_in(directory: NodeDirectory, preview: bool) -> None:
     from msgspec.structs import replace
 
     from cerise.learning.privacy.ledger import get_opt_in_path
-    from cerise.rounds.operator.trainers import create_privacy_schedule
+    from cerise.rounds.schedule import create_privacy_schedule
 
     schedule = create_privacy_schedule(load_alliance(directory.path))
     settings = schedule.settings

@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass
 
 from cerise.config.alliance import Alliance
+from cerise.learning.privacy.eligibility import PrivacySchedule
 from cerise.learning.privacy.site_rounds import SiteRounds
 
 
@@ -30,3 +31,11 @@ def create_schedule(alliance: Alliance) -> RoundSchedule:
     daily_interval = SiteRounds(alliance.topology.privacy, training.period_seconds).daily_interval
     offset_seconds = training.round_offset_days * daily_interval * training.period_seconds
     return RoundSchedule(alliance.start_time_seconds - offset_seconds, training.period_seconds)
+
+
+def create_privacy_schedule(alliance: Alliance) -> PrivacySchedule:
+    """Return the schedule of an operator whose ledger is empty."""
+    topology = alliance.topology
+    return PrivacySchedule(
+        topology.privacy, alliance.start_time_seconds, topology.training.period_seconds
+    )

@@ -302,3 +302,25 @@ def test_operators_that_missed_a_round_do_not_abort_the_next(gradient_count_by_r
         finished = alliance.get_leader_state().finished[-3:]
         assert [summary.phase for summary in finished] == ["published"] * 3
         assert list(gradient_count_by_round.values())[-3:] == pytest.approx([9, 0, 11], abs=0.7)
+
+
+@pytest.mark.usefixtures("constant_job_delay")
+def test_rounds_learn_while_different_operators_miss_each_round(
+    gradient_count_by_round, monkeypatch
+):
+    participate_in_round = process.participation.participate_in_round
+
+    async def participate_unless_paused(session):
+        if session.services.signer.operator_index // 4 != session.round_number % 2:
+            await participate_in_round(session)
+
+    with start_alliance(14, active_version=7, operator_count=14) as alliance:
+        run_rounds(alliance, 5)
+        monkeypatch.setattr(
+            process.participation, "participate_in_round", participate_unless_paused
+        )
+        run_rounds(alliance, 5)
+
+        finished = alliance.get_leader_state().finished[-4:]
+        assert [summary.phase for summary in finished] == ["published"] * 4
+        assert list(gradient_count_by_round.values())[-4:] == pytest.approx([10] * 4, abs=0.7)

@@ -126,9 +126,12 @@ class GradientQuorum:
     def record_manifest(
         self, round_number: int, reports: Mapping[int, Report], member_count: int, own_index: int
     ) -> None:
-        """Record the `reports`, by operator index, in the verified manifest of `round_number`."""
+        """Record the `reports`, by operator index, in the verified manifest of `round_number`.
+
+        A manifest that is not its kind's latest has no effect.
+        """
         previous = self._get_summary(round_number)
-        if round_number == previous.round_number:
+        if previous.round_number >= 0 and round_number <= previous.round_number:
             return
         current = {index: decode_activity(each.activity) for index, each in reports.items()}
         active = {index: each for index, each in current.items() if each > _QUORUM_ACTIVITY}

@@ -3,17 +3,21 @@
 import contextlib
 import time
 
+import msgspec
+
 from cerise.concurrency import run_all
+from cerise.config.alliance import Alliance
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.errors import UnavailableError
 from cerise.rounds.aggregator.replica import LogReplica
 from cerise.rounds.certificates import ModelStatement
 from cerise.rounds.chunk_client import inspect_replicated_chunks
 from cerise.rounds.links import AggregatorLinks
-from cerise.rounds.log.commands import Command, PublishModel
+from cerise.rounds.log.commands import Command, OpenRound, PublishModel
 from cerise.rounds.log.deadlines import find_next_deadline
 from cerise.rounds.protocol import Bucket
 from cerise.rounds.refusals import RefusedError
-from cerise.rounds.schedule import create_schedule
+from cerise.rounds.schedule import create_privacy_schedule, create_schedule
 from cerise.rounds.signing import decode_statement
 
 # Timers use the monotonic clock, so a step of the wall clock is noticed within this time.
@@ -46,7 +50,15 @@ async def _enforce_deadlines(replica: LogReplica) -> None:
             sleep_seconds = min(deadline.due_seconds - now_seconds, _MAX_SLEEP_SECONDS)
             await replica.changes.wait_for_change(sleep_seconds)
         else:
-            await _commit_or_skip(replica, deadline.command)
+            await _commit_or_skip(replica, _add_round_kind(deadline.command, alliance))
+
+
+def _add_round_kind(command: Command, alliance: Alliance) -> Command:
+    if not isinstance(command, OpenRound) or not applies_version_7_rules(alliance.active_version):
+        return command
+    # A kind below 1 never recurs after the next one, so those share one stored manifest.
+    kind = create_privacy_schedule(alliance).get_round_kind(command.round_number)
+    return msgspec.structs.replace(command, round_kind=max(kind, 0))
 
 
 async def _publish_models(replica: LogReplica, links: AggregatorLinks) -> None:

@@ -104,6 +104,8 @@ class OpenRound(_Command, frozen=True):
 
     round_number: int
     layout: str
+    # From cluster version 7: `PrivacySchedule.get_round_kind`, but at least 0.
+    round_kind: int | msgspec.UnsetType = msgspec.UNSET
 
 
 class RecordAdmission(_Command, frozen=True):

@@ -46,8 +46,10 @@ class ActiveRound(msgspec.Struct):
     are_member_lists_required: bool = False
     # From cluster version 7: the version of the entry that opened the round.
     opened_version: int | msgspec.UnsetType = msgspec.UNSET
-    # From cluster version 7: the latest earlier round with a manifest, even if it aborted.
-    last_sealed_round: int | msgspec.UnsetType = msgspec.UNSET
+    # From cluster version 7: that of `OpenRound`.
+    round_kind: int | msgspec.UnsetType = msgspec.UNSET
+    # From cluster version 7, until the seal: the previous manifest of the kind, even if it aborted.
+    previous_headers: list[Signed] | msgspec.UnsetType = msgspec.UNSET
 
     def find_certificate(self) -> Certificate | None:
         """Return the certificate of the model that at least 10 holders signed, if there is one."""
@@ -105,6 +107,8 @@ class LogState(msgspec.Struct):
     # The latest round whose model differs from its parent, and when it was published.
     last_learned_round: int | None = None
     last_learned_ms: int | None = None
+    # From cluster version 7: the latest manifest of each kind of round.
+    headers_by_round_kind: dict[int, list[Signed]] | msgspec.UnsetType = msgspec.UNSET
     # The version of the entry that is being applied, which selects the rules.
     entry_version: int = 0
 

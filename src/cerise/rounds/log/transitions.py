@@ -187,8 +187,9 @@ def _open_round(state: LogState, command: commands.OpenRound, time_ms: int) -> N
     )
     if applies_version_7_rules(state.entry_version):
         state.active.opened_version = state.entry_version
-        sealed = (each for each in reversed(state.finished) if each.sealed_ms is not None)
-        state.active.last_sealed_round = next((each.round_number for each in sealed), msgspec.UNSET)
+        if (kind := command.round_kind) is not msgspec.UNSET:
+            state.active.round_kind = kind
+            state.active.previous_headers = (state.headers_by_round_kind or {}).get(kind, [])
 
 
 def _discard_rounds(state: LogState, last_kept_round: int) -> None:
@@ -247,6 +248,10 @@ def _seal_round(state: LogState, active: ActiveRound, time_ms: int) -> None:
     active.headers = headers
     active.manifest_digest = compute_manifest_digest(headers)
     active.resumed_ms = time_ms
+    if active.round_kind is not msgspec.UNSET:
+        active.previous_headers = msgspec.UNSET
+        manifests = state.headers_by_round_kind or {}
+        state.headers_by_round_kind = manifests | {active.round_kind: list(headers.values())}
     votes = {
         operator_index: digest.hex()
         for operator_index, signed in headers.items()

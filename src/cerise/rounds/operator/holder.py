@@ -13,9 +13,9 @@ from cerise.rounds.chunk_client import WINDOW_CHUNK_COUNT, fetch_chunk, upload_c
 from cerise.rounds.log.commands import AddEndorsement, AddPartialDecryption
 from cerise.rounds.log.state import ActiveRound
 from cerise.rounds.operator.checks import select_statements, verify_header, verify_manifest
-from cerise.rounds.operator.services import RoundSession
+from cerise.rounds.operator.services import OperatorServices, RoundSession
 from cerise.rounds.quorum import is_roster_quorum
-from cerise.rounds.signing import Signed, Statement, VerificationError
+from cerise.rounds.signing import THRESHOLD, Signed, Statement, VerificationError
 from cerise.rounds.statements import (
     Endorsement,
     Header,
@@ -119,6 +119,24 @@ async def check_manifest(
         [await add_chunks(chunk_index) for chunk_index in range(cipher.threshold_chunk_count)],
         is_decryptable,
     )
+
+
+def record_missed_rounds(
+    services: OperatorServices, active: ActiveRound, member_indexes: tuple[int, ...]
+) -> None:
+    """Before training, let the gradient quorum decide as if this operator had missed no round."""
+    quorum, mirror = services.gradient_quorum, services.mirror
+    if quorum is None:
+        return
+    signed_headers = active.previous_headers or ()
+    headers = select_statements(signed_headers, Header, mirror.roster, member_indexes)
+    round_numbers = {header.round_number for header in headers.values()}
+    is_manifest = len(headers) >= THRESHOLD and len(round_numbers) == 1
+    if is_manifest and (round_number := min(round_numbers)) < active.summary.round_number:
+        own_index = services.signer.operator_index
+        quorum.record_manifest(round_number, headers, len(member_indexes), own_index)
+    latest_model = mirror.latest_model
+    quorum.discard_outdated_counts(0 if latest_model is None else latest_model[1].round_number)
 
 
 def _create_endorsement(session: RoundSession, manifest: VerifiedManifest) -> Endorsement:

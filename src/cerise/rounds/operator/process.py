@@ -24,7 +24,7 @@ from cerise.rounds.distribution.server import ModelServer
 from cerise.rounds.keys import KeyManager
 from cerise.rounds.links import AggregatorLinks
 from cerise.rounds.log.state import ActiveRound
-from cerise.rounds.operator import participation
+from cerise.rounds.operator import holder, participation
 from cerise.rounds.operator.checkpoints import Checkpoint, CheckpointStore
 from cerise.rounds.operator.ledger_backup import LedgerBackup
 from cerise.rounds.operator.mirror import LogMirror
@@ -36,9 +36,9 @@ from cerise.rounds.operator.quality_monitor import monitor_model_quality
 from cerise.rounds.operator.restart_rule import RestartRule
 from cerise.rounds.operator.services import OperatorServices, RoundSession
 from cerise.rounds.operator.signing_record import SigningRecord
-from cerise.rounds.operator.trainers import create_privacy_schedule, create_trainer
+from cerise.rounds.operator.trainers import create_trainer
 from cerise.rounds.roster import create_roster, create_signer
-from cerise.rounds.schedule import create_schedule
+from cerise.rounds.schedule import create_privacy_schedule, create_schedule
 from cerise.rounds.signing import Certificate, Signer, decode_statement
 from cerise.rounds.update_format import create_update_format
 from cerise.runtime.context import NodeContext
@@ -246,10 +246,7 @@ class Operator:
             await asyncio.to_thread(self._keys.erase_finished_epochs, round_number)
         key_share = await self._wait_for_key_share(round_number, epoch)
         parent, parent_digest = await wait_for_parent(self._services, round_number)
-        quorum, latest_model = self._services.gradient_quorum, self._services.mirror.latest_model
-        if quorum is not None:
-            published_round = 0 if latest_model is None else latest_model[1].round_number
-            quorum.discard_outdated_counts(max(published_round, active.last_sealed_round or 0))
+        holder.record_missed_rounds(self._services, active, key_share.public_key.members)
         cipher = RoundCipher(
             key_share.public_key,
             create_update_format(self._context.alliance.topology.training),

@@ -9,12 +9,12 @@ from cerise.config.alliance import LOCAL_HOSTS, NEVER_TRAINED_ROUND, Alliance, R
 from cerise.errors import InputError
 from cerise.learning.model.layout import FloatArray
 from cerise.learning.privacy.accounts import Membership
-from cerise.learning.privacy.eligibility import PrivacySchedule
 from cerise.learning.privacy.ledger import LedgerConfirmation
 from cerise.learning.training.bounds import UPDATE_NORM_BOUND
 from cerise.learning.training.gradient import Update
 from cerise.learning.training.optimizer import ModelState
 from cerise.learning.training.update import UpdateProducer
+from cerise.rounds.schedule import create_privacy_schedule
 
 # Each operator's observations deviate from the true parameters by this much, relatively.
 _OBSERVATION_NOISE = 0.5
@@ -56,14 +56,6 @@ def create_true_parameters(parameter_count: int) -> FloatArray:
     """Return the vector that RegressionTrainer estimates."""
     uniform = np.random.default_rng(0).random(parameter_count, np.float32)
     return (uniform * 2 - 1) * np.float32(_TRUE_PARAMETER_BOUND)
-
-
-def create_privacy_schedule(alliance: Alliance) -> PrivacySchedule:
-    """Return the schedule of an operator whose ledger is empty."""
-    topology = alliance.topology
-    return PrivacySchedule(
-        topology.privacy, alliance.start_time_seconds, topology.training.period_seconds
-    )
 
 
 def create_trainer(

@@ -5,7 +5,6 @@ import itertools
 import pytest
 
 from benchmarks import trainer_failures
-from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 WARMUP_ROUND_COUNT = 20
 ABSENCE_ROUND_COUNT = 100
@@ -15,15 +14,7 @@ ABSENCE_ROUND_COUNT = 100
     "absent_groups",
     [
         pytest.param([range(4)], id="same four"),
-        pytest.param(
-            [range(4), range(4, 8)],
-            id="alternating fours",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=KnownBugError,
-                reason="Returning operators withhold, and six gradients cannot reach the score",
-            ),
-        ),
+        pytest.param([range(4), range(4, 8)], id="alternating fours"),
     ],
 )
 def test_rounds_learn_while_four_operators_are_absent(monkeypatch, absent_groups):
@@ -41,6 +32,5 @@ def test_rounds_learn_while_four_operators_are_absent(monkeypatch, absent_groups
 
     assert outcomes.learned_count >= WARMUP_ROUND_COUNT // 2
     assert outcomes.max_consecutive_abort_count <= 1
-    with check_required_behavior():
-        assert outcomes.aborted_count <= 0.05 * ABSENCE_ROUND_COUNT
-        assert outcomes.learned_count >= 0.9 * outcomes.round_count
+    assert outcomes.aborted_count <= 0.05 * ABSENCE_ROUND_COUNT
+    assert outcomes.learned_count >= 0.9 * outcomes.round_count
