@@ -5,14 +5,10 @@ import pytest
 from cerise.site.accounts import Accounts
 from cerise.site.settings import SiteSettings
 from cerise.site.state import FORMAT_VERSION, Commitment, SiteState
-from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 SETTINGS = SiteSettings(kind="battery_bank", power_cap_kw=4000, capacity_kwh=400, min_kwh=60)
 BANK = SETTINGS.create_planner_site([], 0)
 INITIAL_KWH, END, POWER_KW = 200, 300, -4000
-ROUNDING_BUG = pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="record_application rounds `now` down to a second"
-)
 
 
 def compute_stored_change(commitments, start, end):
@@ -23,7 +19,7 @@ def compute_stored_change(commitments, start, end):
     )
 
 
-@pytest.mark.parametrize("delay_seconds", [0, pytest.param(0.5, marks=ROUNDING_BUG)])
+@pytest.mark.parametrize("delay_seconds", [0, 0.5, 0.9])
 def test_repeated_limits_keep_a_bank_above_min_kwh(delay_seconds):
     state = SiteState(FORMAT_VERSION, stored_kwh=INITIAL_KWH)
     accounts = Accounts(SETTINGS, state)
@@ -44,5 +40,6 @@ def test_repeated_limits_keep_a_bank_above_min_kwh(delay_seconds):
     actual_kwh += compute_stored_change(state.applied, previous_time, END)
 
     assert actual_kwh < SETTINGS.min_kwh + 10
-    with check_required_behavior():
-        assert actual_kwh >= SETTINGS.min_kwh - 0.01
+    assert actual_kwh >= SETTINGS.min_kwh - 0.01
+    accounts.settle_energy(END)
+    assert accounts.compute_stored_kwh(END) == pytest.approx(actual_kwh)

@@ -16,7 +16,6 @@ from cerise.site.settings import SiteSettings
 from tests.site.test_accounts import DEPOT, START, Harness, create_job, stopped_cluster
 from tests.site.test_daemon_faults import depot, follow_operator
 from tests.support.event_loop import run_in_loop, wait_until_true
-from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 __all__ = ["depot", "stopped_cluster"]
 
@@ -335,18 +334,7 @@ async def test_single_run_fails_with_its_equipment(depot, monkeypatch, command):
         await daemon.run(lambda _: None, is_single=True)
 
 
-@pytest.mark.parametrize(
-    "failure_count",
-    [
-        0,
-        pytest.param(
-            1,
-            marks=pytest.mark.xfail(
-                strict=True, raises=KnownBugError, reason="a single run makes no catch-up revision"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("failure_count", [0, 1])
 @run_in_loop
 async def test_single_run_resumes_a_bank_after_a_failed_call(depot, monkeypatch, failure_count):
     """The case `single_run_idles_bank`."""
@@ -364,5 +352,4 @@ async def test_single_run_resumes_a_bank_after_a_failed_call(depot, monkeypatch,
     await SiteDaemon(depot.directory, depot.clocks).run(lambda _: None, is_single=True)
 
     assert len(calls) > failure_count
-    with check_required_behavior():
-        assert calls[-1]["setpoints"][-1]["home_kw"] < 0
+    assert calls[-1]["setpoints"][-1]["home_kw"] < 0

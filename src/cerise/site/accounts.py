@@ -249,6 +249,14 @@ class Accounts:
         has_grown = state.stored_errors_kwh != self._earlier_errors_kwh
         if any(state.stored_errors_kwh) and (has_grown or self._earlier_range is not None):
             _logger.warning("stored_energy_uncertain", errors_kwh=state.stored_errors_kwh)
+        if self._bank is not None:
+            # Settlement is by whole seconds, so it will credit `applied` for all of this one.
+            start = state.accounted_until
+            previous_kwh, applied_kwh = (
+                self._sum_charge(_iterate_hours(each, start, min(now, start + 1)))
+                for each in (state.applied, applied)
+            )
+            state.stored_kwh = self._get_final_kwh() + (previous_kwh - applied_kwh)
         state.applied, state.unknown_until = applied, 0
         state.unconfirmed = self._earlier_range = None
         self._earlier_errors_kwh = state.stored_errors_kwh

@@ -361,10 +361,11 @@ class SiteDaemon:
             if site.has_unconfirmed_shifts:
                 # A single run has no later listing.
                 await site.reconcile_shifts()
-            synchronization = site.start_synchronization()
-            # The call for these setpoints may follow another. Each has its own timeout.
-            while not (synchronization.done() or site.has_call_failed):
-                await asyncio.wait([synchronization], timeout=APPLY_TIMEOUT_SECONDS)
+            await self._wait_for_equipment()
+        if site.is_behind_plan and site.is_equipment_current:
+            # A bank is idle after a failed call, and a single run has no later revision.
+            await self._make_revision(has_new_inputs=False)
+            await self._wait_for_equipment()
         if site.is_equipment_failing:
             await site.suspend_shifts()
         # After the decision, which an unreachable operator must not delay.
@@ -374,6 +375,12 @@ class SiteDaemon:
                 f"the equipment has not confirmed {self.directory.setpoints_path}; see the log, "
                 f"and check apply_command={list(self.settings.apply_command)}"
             )
+
+    async def _wait_for_equipment(self) -> None:
+        synchronization = self.site.start_synchronization()
+        # The call for these setpoints may follow another. Each has its own timeout.
+        while not (synchronization.done() or self.site.has_call_failed):
+            await asyncio.wait([synchronization], timeout=APPLY_TIMEOUT_SECONDS)
 
     async def _watch_inputs(self) -> None:
         """Request a plan once a changed `jobs.toml` has stayed the same for one poll.
