@@ -30,7 +30,9 @@ requester without a callback leaves its shifts to any program, the cache of rece
 | How long is it kept? | A directory for each minute and lifetime, from 70 minutes to 12 days in powers of two, so that a lookup needs only the ID | Directories by end time, which the acceptance of a replacement does not state for the old shift |
 | What is a program? | The main module or script name, and the top-level module that creates the client | The script's path, or its arguments: a deployment or restart changes them. The callback's module: a polling client has none |
 
-Two scripts named `main.py` still count as one program once the requester has ended. Nothing tells them from two releases of one script.
+Two scripts named `main.py` then counted as one program, so a monitor could free the lines of a load that had outlived its requester. Nothing tells them from two releases of one script,
+so the safe reading won: a script is now known by its absolute path, without resolving links. After a deployment to another path, revocations of the earlier shifts keep their lines, with a warning.
+A registry that also matches a script by its content was only considered: two programs can have the same two-line `main.py`.
 
 ## Cost
 

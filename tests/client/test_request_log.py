@@ -225,9 +225,6 @@ def test_programs_with_a_common_main_module_have_different_names(tmp_path, form)
     assert len(names) == 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A program's name omits its script's directory"
-)
 def test_scripts_with_one_name_in_different_directories_are_different_programs(tmp_path):
     names = set()
     for name in ("loads", "monitor"):
@@ -236,6 +233,19 @@ def test_scripts_with_one_name_in_different_directories_are_different_programs(t
         names.add(read_program_name(f"{name}/main.py", directory=tmp_path))
 
     assert len(names) == 2
+
+
+def test_script_keeps_its_name_behind_a_link_and_in_any_working_directory(tmp_path):
+    names, link = set(), tmp_path / "current"
+    for release in ("first", "second"):
+        (tmp_path / release).mkdir()
+        (tmp_path / release / "main.py").write_text(f"import os; os.chdir('/'); {NAME_PROGRAM}")
+        link.unlink(missing_ok=True)
+        link.symlink_to(release)
+        names.add(read_program_name("current/main.py", directory=tmp_path))
+        names.add(read_program_name("../current/main.py", directory=tmp_path / release))
+
+    assert len(names) == 1
 
 
 @pytest.mark.parametrize("is_responsible", [False, True])
@@ -421,14 +431,12 @@ def test_request_locks_every_site_again_after_the_directory_is_deleted(create_lo
         assert listener.resolve_claim(site_key, shift_id, True) is Claim.OPEN_CLIENT
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="Only a request renews a deleted lock")
 def test_idle_requester_keeps_its_shift_after_the_lock_file_is_deleted(create_log):
     requester, listener = create_log(), create_log("listener")
     shift_id = record_shift(requester)
     (requester.directory / "lock").unlink()
 
-    with check_required_behavior():
-        assert listener.resolve_claim(7, shift_id, True) is Claim.OPEN_CLIENT
+    assert listener.resolve_claim(7, shift_id, True) is Claim.OPEN_CLIENT
 
 
 @pytest.mark.xfail(strict=True, raises=KnownBugError, reason="The log has 64 shards at any rate")

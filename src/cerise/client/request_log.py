@@ -2,7 +2,7 @@
 
 A request appends an entry to a file that its ID selects, in a directory that is deleted after its
 window. For each of its sites, a client with a revocation callback locks its own byte in the range
-that a shared file has for its program and that site. The kernel releases it when its process ends.
+that each lock file has for its program and that site. The kernel releases it at the exit.
 A lost entry only leaves a revocation unacknowledged, so no file is synchronized.
 """
 
@@ -48,7 +48,8 @@ _CLOCK_MARGIN_SECONDS = 600
 # At 1,800 requests a second, a lookup reads 29 kB.
 _SHARD_COUNT = 64
 _MAX_DELETION_COUNT = 16
-_LOCK_FILE_NAME = "lock"
+# Network file systems share only a file's locks, and only the directory's last as long as entries.
+_LOCK_NAMES = ("lock", ".")
 _DAEMON_MARK = int(DAEMON_ID_MARK, 16)
 _logger = logging.getLogger("cerise.client")
 _locking_logs: weakref.WeakSet["RequestLog"] = weakref.WeakSet()
@@ -76,19 +77,28 @@ def _get_state_directory() -> Path:
 
 
 def _get_script_name() -> str:
-    """`multiprocessing` spawns the child of `python -m package` without the main module's name."""
-    path = Path("".join(sys.argv[:1]))
+    """`multiprocessing` spawns the child of `python -m package` without the main module's name.
+
+    Symbolic links stay unresolved, so that a link to the current release keeps a program's name.
+    """
+    script = getattr(sys.modules.get("__main__"), "__file__", None) or "".join(sys.argv[:1])
+    try:
+        path = Path(os.path.normpath(Path(script).absolute()))
+    except FileNotFoundError:
+        # The working directory was deleted.
+        return script
     if path.name == "__main__.py":
         paths = [path.relative_to(root) for root in sys.path if root and path.is_relative_to(root)]
         if package_parts := min((each.parent.parts for each in paths), key=len, default=()):
             return ".".join((*package_parts, "__main__"))
-    return path.name
+        path = path.parent
+    return str(path)
 
 
 def _get_program_name() -> str:
-    """Return the names of the main module and of the top-level module that creates the client.
+    """Return the main module's name or path, and the top-level module that creates the client.
 
-    The latter distinguishes the programs of one launcher. A directory may change with a deployment.
+    The latter distinguishes the programs of one launcher.
     """
     module_spec = getattr(sys.modules.get("__main__"), "__spec__", None)
     if (main_name := module_spec.name if module_spec else "__main__") == "__main__":
@@ -143,7 +153,7 @@ class RequestLog:
         self._client_number = secrets.randbelow(_CLIENT_NUMBER_COUNT)
         self._requester = _REQUESTER.pack(self._program_number, self._client_number)
         self._has_callback = has_callback
-        self._lock_file: OwnershipFile | None = None
+        self._lock_files: list[OwnershipFile] = []
         self._site_keys: set[int] = set()
         self._locked_site_keys: set[int] = set()
         self._has_opened_file = False
@@ -229,16 +239,20 @@ class RequestLog:
             return True
         self._site_keys.add(site_key)
         try:
-            file = self._lock_file
-            if file is None or not file.is_open or not os.fstat(file.descriptor).st_nlink:
-                file = OwnershipFile(self._open_file(_LOCK_FILE_NAME, os.O_RDONLY))
-                self._lock_file, self._locked_site_keys = file, set()
+            files = self._lock_files
+            if not (files and files[0].is_open and os.fstat(files[0].descriptor).st_nlink):
+                files = [
+                    OwnershipFile(self._open_file(_LOCK_NAMES[0], os.O_RDONLY)),
+                    OwnershipFile(os.open(self.directory, os.O_RDONLY)),
+                ]
+                self._lock_files, self._locked_site_keys = files, set()
                 _locking_logs.add(self)
             if site_key not in self._locked_site_keys:
                 for key in self._site_keys - self._locked_site_keys:
                     offset = _compute_lock_offset(key, self._program_number) + self._client_number
                     lock = FLOCK_RECORD.pack(fcntl.F_RDLCK, os.SEEK_SET, offset, 1, 0)
-                    fcntl.fcntl(file.descriptor, fcntl.F_OFD_SETLK, lock)
+                    for file in files:
+                        fcntl.fcntl(file.descriptor, fcntl.F_OFD_SETLK, lock)
                     self._locked_site_keys.add(key)
         except OSError as error:
             self._warn_unwritable(error)
@@ -247,7 +261,7 @@ class RequestLog:
 
     def release_lock(self) -> None:
         """The bytes stay locked while a forked process that has made a call is open."""
-        self._lock_file, self._site_keys = None, set()
+        self._lock_files, self._site_keys = [], set()
 
     def _find_claim(self, site_key: int, requesters: set[bytes]) -> Claim:
         if self._requester in requesters or _STOPPED in requesters:
@@ -266,19 +280,24 @@ class RequestLog:
                 ranges = list(zip(starts, [*disclaimers, _CLIENT_NUMBER_COUNT], strict=True))
             offset = _compute_lock_offset(site_key, program)
             for start, end in ranges:
-                if start < end and self._is_locked(offset + start, end - start):
+                if start < end and any(
+                    self._is_locked(name, offset + start, end - start) for name in _LOCK_NAMES
+                ):
                     return Claim.OPEN_CLIENT
         return Claim.OWN if is_own else Claim.FOREIGN
 
-    def _is_locked(self, offset: int, length: int) -> bool:
+    def _is_locked(self, name: str, offset: int, length: int) -> bool:
         """Return whether a client holds a lock in the `length` bytes at `offset`, or may."""
         try:
-            with (self.directory / _LOCK_FILE_NAME).open("rb", buffering=0) as file:
+            descriptor = os.open(self.directory / name, os.O_RDONLY)
+            try:
                 query = FLOCK_RECORD.pack(fcntl.F_WRLCK, os.SEEK_SET, offset, length, 0)
-                lock_type, *_ = FLOCK_RECORD.unpack(fcntl.fcntl(file, fcntl.F_OFD_GETLK, query))
+                record = fcntl.fcntl(descriptor, fcntl.F_OFD_GETLK, query)
+            finally:
+                os.close(descriptor)
         except OSError as error:
             return not isinstance(error, FileNotFoundError)
-        return bool(lock_type != fcntl.F_UNLCK)
+        return bool(FLOCK_RECORD.unpack(record)[0] != fcntl.F_UNLCK)
 
     def _read_requesters(self, name: str, digest: bytes) -> set[bytes]:
         requesters: set[bytes] = set()
