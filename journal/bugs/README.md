@@ -424,9 +424,9 @@ The plan, the bookings and the equipment followed different clocks or different 
 - [After one failure, `site run --once` killed every slow call](sites/single-run-never-recovers.md)
 - [A slow confirmation took a bank below `min_kwh`](sites/slow-confirmation-drains-battery.md)
 - [Commands that failed at once stalled a fleet's healthy sites](sites/failing-commands-stall-fleet.md)
-- [Each binding limit takes a bank a little further below `min_kwh` (open)](sites/limits-drain-bank.md)
+- [Each binding limit takes a bank a little further below `min_kwh`](sites/limits-drain-bank.md)
 - [Regular `stored_kwh` reports switched a healthy bank off and on](sites/reports-idle-bank.md)
-- [One failed call idles a bank for the interval of a single run (open)](sites/single-run-idles-bank.md)
+- [One failed call idles a bank for the interval of a single run](sites/single-run-idles-bank.md)
 
 ## Importing history
 
@@ -592,7 +592,7 @@ Nodes judged a round by different manifests or cluster versions, around an activ
 - [Ten restore votes aborted every round of 16 operators](rounds/restore-needs-more-than-ten.md)
 - [The quorum formed again after the other operators' sites had stopped](rounds/stale-activity-exposes-gradient.md)
 - [Dishonest aggregators got two certified models for one round](rounds/two-models-for-one-round.md)
-- [Rounds abort while different operators miss consecutive rounds (open)](rounds/alternating-pauses-abort-rounds.md)
+- [Rounds abort while different operators miss consecutive rounds](rounds/alternating-pauses-abort-rounds.md)
 
 ## Tokens, keys and the manifest
 

@@ -84,6 +84,8 @@ def importer(tmp_path):
         ("Meter;12-03-2001", "Meter;12-04-2001"),
         ("Main meter 12-03-2001", "Main meter 12-04-2001"),
         ("Filiale;4711 kWh", "Filiale;4712 kWh"),
+        ("Verbrauch;1.01", "Verbrauch;2.04"),
+        ("Consumption;1.01;Hall", "Consumption;1.02;Hall"),
     ],
 )
 def test_title_of_another_meter_needs_a_name(importer, first, second, is_mapped):

@@ -7,5 +7,6 @@ Found by an independent tester (a model) as `decimal_id_merges_meters`, a regres
 - **Fix.** A decimal without a unit needs `:`, `;` or `=` after its label, or a word such as `Total` at the start of its cell. A date directly after `meter` is an ID,
   unless that word ends a longer phrase and a dash, comma or cell boundary follows. An integer with a unit needs a total's label, so `Filiale;4711 kWh` and `Filiale;4712 kWh` differ.
 - **Cost.** `Consumption 999.5`, `Site;2026-06-01` and a cell `512 kWh` without a known label ask for `--name` when they change.
-- **Still masked.** An ID that has exactly the form of a total, such as `Verbrauch;1.01` or `Filiale;47.11 kWh`.
+- **Still masked.** An ID that has exactly the form of a total, such as `Verbrauch: 1.01` or `Filiale;47.11 kWh`. A later change keeps the number in `Verbrauch;1.01`, where nothing says that it is an amount.
+  So a total in that form, without a unit or a thousands separator, asks for `--name`.
 - **Test.** `tests/history/test_unexplained_tables.py::test_title_of_another_meter_needs_a_name`

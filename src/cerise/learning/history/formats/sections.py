@@ -48,6 +48,8 @@ _IDENTIFIER = (
     rf"((^|(?<=; )){_METER_WORD}|\b{_METER_WORD}(?!( [-\u2013]|[,;]) {_FULL_DATE})"
     r"|\b(id|no|nr)|number|nummer)"
     r"(\W{1,3}(id|no|nr|number|nummer))?\W{1,3}[\w./-]+"
+    # Without a unit or a `_TOTAL_WORD`, `Verbrauch;1.01` may name a room.
+    rf"|(^|(?<=; ))(?!({_TOTAL_WORD})\b)({_QUANTITY_WORD}); \d+[.,]\d+(?=$|; (?!{_UNIT}))"
 )
 # Only what certainly is a date, time, period or total. Every other number is kept.
 _VARIABLE_PARTS = (
