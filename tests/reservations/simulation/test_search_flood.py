@@ -42,8 +42,8 @@ class Flood:
 
         def record_entry(batch, time_ms):
             requests = np.frombuffer(bytearray(batch.requests), REQUEST_DTYPE)
-            routes = replica.machine.routing.routes
-            self.entry_work_ns.append(sum(estimate_work_ns(routes, each) for each in requests))
+            state = replica.machine.arrays
+            self.entry_work_ns.append(sum(estimate_work_ns(state, each) for each in requests))
             self.logged_ids += requests["id_low"].tolist()
             return apply_batch(batch, time_ms)
 

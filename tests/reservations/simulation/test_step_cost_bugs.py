@@ -5,9 +5,11 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from cerise.config.topology import FULL_WEIGHT, Interface
 from cerise.protocol.codes import Kind, Status
 from cerise.protocol.records import REQUEST_DTYPE
 from cerise.reservations.peers import peer_streams
+from cerise.reservations.peers.frame import MESSAGE_SIZE
 from cerise.reservations.state.batch import create_configuration
 from tests.reservations.peers.support import Endpoint
 from tests.reservations.scripted import ScriptedGrid
@@ -27,44 +29,80 @@ from tests.reservations.test_schedules import commit_change, create_schedule
 from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 
-def book_shifts(grid, shift_count, interval_count=1):
+def book_shifts(grid, shift_count, interval_count=1, batch_size=500):
     """Return north's leader and the requests that it has accepted. It sends them no response."""
     replica = grid.groups[NORTH].get_leader().application
     replica.host.send_to_gateway = mock.Mock()
     start_interval = grid.get_current_interval() + 2
     request = create_request(grid.get_time_ms(), CENTRAL, 1, start_interval, interval_count)
     requests = change_fields(request.repeat(shift_count), id_low=np.arange(shift_count))
-    for first_index in range(0, shift_count, 500):
-        replica.handle_requests(0, requests[first_index : first_index + 500].tobytes())
+    for first_index in range(0, shift_count, batch_size):
+        replica.handle_requests(0, requests[first_index : first_index + batch_size].tobytes())
         grid.simulation.run_for(0.1)
     assert replica.machine.get_register("accepted_count") == shift_count
     return replica, requests
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="cancellations are charged no work")
 def test_entry_takes_no_more_long_cancellations_than_long_reservations(monkeypatch):
     """Case `cancellation_batch_stalls_region`. Both change every interval of every counter."""
     disable_apply_stage(monkeypatch)
     grid = SimulatedGrid(0)
-    machine, kinds_by_entry = grid.get_machine(NORTH), []
-    apply_batch = machine.apply_batch
-
-    def record_entry(batch, time_ms):
-        kinds_by_entry.append(np.frombuffer(bytes(batch.requests), REQUEST_DTYPE)["kind"].tolist())
-        return apply_batch(batch, time_ms)
-
-    machine.apply_batch = record_entry
+    batches = record_batches(grid.get_machine(NORTH))
     replica, requests = book_shifts(grid, 4000, interval_count=570)
 
     replica.handle_requests(0, change_fields(requests, kind=Kind.CANCEL).tobytes())
     grid.simulation.run_for(1)
 
+    kinds_by_entry = [np.frombuffer(x.requests, REQUEST_DTYPE)["kind"].tolist() for x in batches]
     reservation_count, cancellation_count = (
         max(kinds.count(kind) for kinds in kinds_by_entry) for kind in (Kind.RESERVE, Kind.CANCEL)
     )
     assert 0 < reservation_count < 500 and cancellation_count > 0
-    with check_required_behavior():
-        assert cancellation_count <= 2 * reservation_count
+    assert cancellation_count <= 2 * reservation_count
+
+
+def create_interface_grid():
+    """Return a grid in which the line from north to central is in 32 interfaces."""
+    interfaces = [
+        Interface(f"corridor{index}", NORTH, (0,), (FULL_WEIGHT,), 10**6) for index in range(32)
+    ]
+    return SimulatedGrid(0, interfaces=interfaces)
+
+
+def record_batches(machine):
+    """Return a list that gets each batch that `machine` applies."""
+    batches, apply_batch = [], machine.apply_batch
+
+    def record_batch(batch, time_ms):
+        batches.append(batch)
+        return apply_batch(batch, time_ms)
+
+    machine.apply_batch = record_batch
+    return batches
+
+
+def test_entries_take_few_releases_of_long_shifts_in_many_interfaces(monkeypatch):
+    """The peer gets them at once, as after a partition."""
+    disable_apply_stage(monkeypatch)
+    grid = create_interface_grid()
+    replica, requests = book_shifts(grid, 300, interval_count=570, batch_size=10)
+    source_batches, peer_batches = (record_batches(grid.get_machine(x)) for x in (NORTH, CENTRAL))
+    network = grid.simulation.network
+    network.partition(grid.groups[NORTH].node_names, grid.groups[CENTRAL].node_names)
+
+    for part in np.split(change_fields(requests, kind=Kind.CANCEL), 5):
+        replica.handle_requests(0, part.tobytes())
+        grid.simulation.run_for(0.1)
+    network.heal()
+    grid.simulation.run_for(1)
+
+    request_counts = [len(batch.requests) // REQUEST_DTYPE.itemsize for batch in source_batches]
+    message_counts = [
+        sum(len(chunk.messages) for chunk in batch.chunks if chunk.sender == NORTH) // MESSAGE_SIZE
+        for batch in peer_batches
+    ]
+    assert sum(request_counts) == 300 and max(request_counts) <= 15
+    assert sum(message_counts) >= 300 and max(message_counts) <= 50
 
 
 def count_messages_for_added_line(step_count):
@@ -88,7 +126,6 @@ def test_entry_that_adds_a_line_sends_no_schedule_of_another_line():
         assert large_count <= 2 * small_count
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="one tick encodes every counter")
 def test_tick_of_an_idle_leader_encodes_a_bounded_number_of_hints():
     """Case `many_lines_stall_leader`."""
     grid = ScriptedGrid(lines=[(NORTH, CENTRAL)] * 127)
@@ -98,16 +135,22 @@ def test_tick_of_an_idle_leader_encodes_a_bounded_number_of_hints():
     with mock.patch.object(peer_streams, "encode_hints", wraps=peer_streams.encode_hints) as encode:
         leader.run_tick(1.0)
 
-    with check_required_behavior():
-        assert sum(len(call.args[1]) for call in encode.call_args_list) <= 32
+    assert sum(len(call.args[1]) for call in encode.call_args_list) <= 32
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="prepares queue behind a backlog")
-def test_shift_is_decided_in_time_while_a_backlog_drains():
-    """Case `old_backlog_refuses_for_minutes`. Each round trip takes 384 old messages."""
-    grid = SimulatedGrid(0)
-    simulation, shift_count = grid.simulation, 12_000
-    replica, requests = book_shifts(grid, shift_count)
+def test_every_counter_gets_its_hint_within_a_few_ticks():
+    grid = ScriptedGrid(lines=[(NORTH, CENTRAL)] * 127)
+    leader = Endpoint(grid.regions[NORTH].machine, grid.alliance)
+
+    for index in range(10):
+        leader.run_tick(index / 100)
+
+    assert leader.peers.copy_hints().keys() == set(range(0, 254, 2))
+
+
+def create_backlog(grid, replica, requests):
+    """Cancel `requests` in a partition, and return once their releases have begun to drain."""
+    simulation, shift_count = grid.simulation, len(requests)
     simulation.network.partition(grid.groups[NORTH].node_names, grid.groups[CENTRAL].node_names)
     for part in np.split(change_fields(requests, kind=Kind.CANCEL), 12):
         replica.handle_requests(0, part.tobytes())
@@ -115,6 +158,14 @@ def test_shift_is_decided_in_time_while_a_backlog_drains():
     assert replica.peers.count_backlog(CENTRAL) >= shift_count
     simulation.network.heal()
     simulation.run_until(lambda: replica.peers.count_backlog(CENTRAL) < shift_count - 1000)
+
+
+def test_shift_is_decided_in_time_while_a_backlog_drains():
+    """Case `old_backlog_refuses_for_minutes`."""
+    grid = SimulatedGrid(0)
+    simulation, shift_count = grid.simulation, 12_000
+    replica, requests = book_shifts(grid, shift_count)
+    create_backlog(grid, replica, requests)
     responses = record_responses(replica)
     request = create_request(
         grid.get_time_ms(), CENTRAL, 1, grid.get_current_interval() + 2, id_low=2**40
@@ -125,5 +176,16 @@ def test_shift_is_decided_in_time_while_a_backlog_drains():
 
     statuses = {Status(each["status"]) for each in responses if each["id_low"] == 2**40}
     backlog_count = replica.peers.count_backlog(CENTRAL)
-    with check_required_behavior():
-        assert statuses & {Status.ACCEPTED, Status.REFUSED}, f"backlog_count={backlog_count}"
+    assert statuses & {Status.ACCEPTED, Status.REFUSED}, f"backlog_count={backlog_count}"
+
+
+def test_old_backlog_drains_at_a_rate_that_the_round_trip_does_not_limit():
+    grid, shift_count = SimulatedGrid(0), 12_000
+    replica, requests = book_shifts(grid, shift_count)
+    create_backlog(grid, replica, requests)
+    start_seconds, start_count = grid.simulation.now, replica.peers.count_backlog(CENTRAL)
+
+    grid.simulation.run_until(lambda: replica.peers.is_reachable(CENTRAL))
+
+    drained_count = start_count - replica.peers.count_backlog(CENTRAL)
+    assert drained_count / (grid.simulation.now - start_seconds) > 25_000

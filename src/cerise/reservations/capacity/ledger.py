@@ -229,6 +229,13 @@ def _add_usage(
 
 
 @compile_subroutine
+def _split_at_overlap(start: Any, end: Any, overlap_start: Any, overlap_end: Any) -> Any:
+    """Return the bounds of the intervals before, within and after an overlap that may be empty."""
+    first = min(max(np.int64(overlap_start), start), end)
+    return start + 0, first, min(max(np.int64(overlap_end), first), end), end + 0
+
+
+@compile_subroutine
 def load_paired_index(state: State, shift: Record) -> Any:
     key = Key(shift.paired_id_high, shift.paired_id_low, shift.site_key)
     return load_row(state, key, np.int64(shift.source))
@@ -272,10 +279,12 @@ def add_outcome_usage(state: State, outcome: Record, charge: Charge, sign: Any) 
     held_kw = apply_weight(outcome.held_kw, charge.weight)
     overlap_kw = max(held_kw - apply_weight(outcome.paired_kw, paired_weight), 0)
     start, end = clip_to_ring(state, outcome.start_interval, get_end_interval(outcome))
-    for interval in range(start, end):
-        is_overlap = outcome.overlap_start_interval <= interval < outcome.overlap_end_interval
-        change = Usage(sign * (overlap_kw if is_overlap else held_kw), 0, 0, 0, 0)
-        _add_usage(state.ledger, outcome, charge.counter, interval, interval + 1, change)
+    bounds = _split_at_overlap(
+        start, end, outcome.overlap_start_interval, outcome.overlap_end_interval
+    )
+    for part in range(3):
+        change = Usage(sign * (overlap_kw if part == 1 else held_kw), 0, 0, 0, 0)
+        _add_usage(state.ledger, outcome, charge.counter, bounds[part], bounds[part + 1], change)
 
 
 @compile_cold_subroutine
@@ -313,11 +322,13 @@ def _update_shared_usage(state: State, shift: Record, direction: int, old_usage:
     if site_row < 0 and usage.site_kw > old_usage.site_kw:
         site_row = allocate_site_row(state.ledger, shift, direction)
     start, end = clip_to_ring(state, shift.start_interval, get_end_interval(shift))
-    for interval in range(start, end):
-        step = overlap_change if overlap_start <= interval < overlap_end else change
-        _add_usage(state.ledger, shift, direction, interval, interval + 1, step)
+    bounds = _split_at_overlap(start, end, overlap_start, overlap_end)
+    for part in range(3):
+        step = overlap_change if part == 1 else change
+        _add_usage(state.ledger, shift, direction, bounds[part], bounds[part + 1], step)
         if site_row >= 0:
-            state.ledger.site_kw[site_row, interval & RING_MASK] += step.site_kw
+            for interval in range(bounds[part], bounds[part + 1]):
+                state.ledger.site_kw[site_row, interval & RING_MASK] += step.site_kw
 
 
 @compile_cold_subroutine

@@ -67,6 +67,12 @@ def count_site_rows(ledger: CapacityLedger) -> int:
     return int(ledger.site_entries.searchsorted(UNUSED_ENTRY))
 
 
+def count_rows_by_direction(ledger: CapacityLedger) -> list[int]:
+    directions = ledger.site_entries[: count_site_rows(ledger)] >> _ROW_BITS & 0xFF
+    counts: list[int] = np.bincount(directions, minlength=0x100).tolist()
+    return counts
+
+
 def dump_site_rows(ledger: CapacityLedger) -> tuple[bytes, bytes]:
     """Return the used entries and rows."""
     count = count_site_rows(ledger)

@@ -15,6 +15,11 @@ from cerise.reservations.table.memory import Record
 MIN_SILENCE_SECONDS = 3 * HEARTBEAT_SECONDS
 # New shifts avoid a peer that has this many unacknowledged messages, which bounds the outbox.
 _MAX_BACKLOG_COUNT = 2**19
+# The messages of an old backlog that are in flight: a base, plus a rate for the round trip. Reading
+# their rows must leave the two leaders time for their other requests.
+_MIN_OLD_WINDOW_COUNT = 384
+_MAX_OLD_WINDOW_COUNT = 8192
+_OLD_MESSAGES_PER_SECOND = 50_000
 # The estimate of a round trip is the least sample, and rises by at most this at each tick.
 _ROUND_TRIP_RISE_SECONDS = 0.001
 
@@ -39,6 +44,14 @@ def count_backlog(peers: Peers, peer: int) -> int:
 
 
 @compile_subroutine
+def get_old_window_count(peers: Peers, peer: int) -> int:
+    """Return how many messages may be in flight until `old_end_sequence` is acknowledged."""
+    seconds = peers.channels[peer].round_trip_seconds
+    count = int(_OLD_MESSAGES_PER_SECOND * seconds) if 0 < seconds < math.inf else 0
+    return min(_MIN_OLD_WINDOW_COUNT + count, _MAX_OLD_WINDOW_COUNT)
+
+
+@compile_subroutine
 def record_positions(peers: Peers, peer: int, header: Record, now: float) -> None:
     """Note what a frame of any of the peer's leaders acknowledges."""
     if not is_channel_frame(peers, peer, header):
@@ -60,11 +73,13 @@ def is_reachable(peers: Peers, peer: int, now: float) -> bool:
     """Return whether a prepare sent now can be expected to get its vote in time."""
     control, channel = peers.control, peers.channels[peer]
     silence_seconds = now - get_contact_seconds(peers, peer)
+    old_count = channel.old_end_sequence - channel.acknowledged_sequence
     return bool(
         (silence_seconds < control.timeout_seconds or is_failing_over(peers, peer, now))
         and now - channel.progress_seconds < control.failover_timeout_seconds
         and peers.state.outboxes.halted_mask[0] >> peer & 1 == 0
         and count_backlog(peers, peer) < _MAX_BACKLOG_COUNT
+        and old_count <= get_old_window_count(peers, peer)
     )
 
 

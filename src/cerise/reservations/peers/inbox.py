@@ -9,6 +9,7 @@ from typing import Any
 from cerise.jit import compile_subroutine
 from cerise.native.buffers import copy_bytes, view_bytes
 from cerise.protocol.records import Records
+from cerise.reservations.capacity.work import compute_message_cost
 from cerise.reservations.peers.frame import MAX_FRAME_MESSAGE_COUNT, MESSAGE_SIZE
 from cerise.reservations.peers.layout import INBOX_CAPACITY, Peers
 from cerise.reservations.table.memory import Record, copy_prefix
@@ -74,16 +75,17 @@ def has_message(peers: Peers, peer: int, sequence: int) -> Any:
 
 
 @compile_subroutine
-def count_frame_messages(peers: Peers, peer: int, first_sequence: int, max_count: int) -> int:
-    """Count the messages from `first_sequence` to the last frame end within `max_count`.
+def count_frame_messages(peers: Peers, peer: int, first_sequence: int, max_cost: int) -> int:
+    """Count the messages from `first_sequence` to the last frame end within `max_cost`.
 
     If the first frame ends later, count to its end.
     """
-    count = 0
+    count = cost = 0
     for index in range(MAX_FRAME_MESSAGE_COUNT):
         sequence = first_sequence + index
-        if not has_message(peers, peer, sequence) or (count > 0 and index >= max_count):
+        if not has_message(peers, peer, sequence) or (count > 0 and cost >= max_cost):
             break
+        cost += compute_message_cost(peers.state, peers.inbox_messages[peer, sequence & _RING_MASK])
         if peers.inbox_marks[peer, sequence & _RING_MASK].is_frame_end:
             count = index + 1
     return count

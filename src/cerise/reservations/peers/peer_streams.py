@@ -35,7 +35,7 @@ from cerise.reservations.peers.frame import (
 )
 from cerise.reservations.peers.layout import NO_SLOT, PREFETCH_STAGE, Control
 from cerise.reservations.peers.validation import FrameError
-from cerise.reservations.state.hints import encode_hints
+from cerise.reservations.state.hints import encode_hints, group_counters
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.outbox_files import OutboxSegment
 from cerise.reservations.table.packing import Bytes
@@ -81,6 +81,8 @@ class PeerStreams:
         self._unverified_by_peer: dict[int, _Acknowledgement] = {}
         self._handle_new_channel: Callable[[int], None] = lambda _peer: None
         self._own_hints: dict[int, bytes] = {}
+        # The counters whose hints are due, in one group for each tick.
+        self._hint_groups: list[list[int]] = []
         self._next_hint_seconds = self._next_notice_seconds = 0.0
         self.update_alliance(alliance)
 
@@ -121,7 +123,7 @@ class PeerStreams:
         control.is_leading, control.epoch, control.term = True, epoch, term
         control.is_cold_start = self._machine.recovery.cold_region_count > 0
         self._handle_new_channel, self._next_hint_seconds = handle_new_channel, 0.0
-        self._own_hints = {}
+        self._own_hints, self._hint_groups = {}, []
         reset_term(self._arrays)
         self._open_channels()
 
@@ -162,14 +164,20 @@ class PeerStreams:
             for peer in self.channel_peers:
                 self._compare_spilled_hash(peer)
                 self._send_spilled_messages(peer, now)
-        if now >= self._next_hint_seconds:
-            self._next_hint_seconds, machine = now + _HINT_SECONDS, self._machine
-            operator_count = len(self._alliance.topology.operators)
-            hints = encode_hints(machine.arrays, machine.lines.initial_limits_kw, operator_count)
-            self._own_hints = hints
-            sending.send_hints(self.arrays, copy_to_array(join_hints(hints)), now)
+        self._send_due_hints(now)
         self._flush_frames()
-        return now if has_spilled else self._next_hint_seconds
+        return now if has_spilled or self._hint_groups else self._next_hint_seconds
+
+    def _send_due_hints(self, now: float) -> None:
+        lines, operator_count = self._machine.lines, len(self._alliance.topology.operators)
+        if not self._hint_groups and now >= self._next_hint_seconds:
+            self._next_hint_seconds = now + _HINT_SECONDS
+            groups = group_counters(lines.ledger, lines.initial_limits_kw, operator_count)
+            self._hint_groups = groups or [[]]
+        if self._hint_groups:
+            hints = encode_hints(self._machine.arrays, self._hint_groups.pop(0), operator_count)
+            self._own_hints |= hints
+            sending.send_hints(self.arrays, copy_to_array(join_hints(hints)), now)
 
     def copy_hints(self) -> dict[int, bytes]:
         """Return the latest hint of each counter that has had one in this term, in any region."""

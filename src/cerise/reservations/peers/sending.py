@@ -15,8 +15,9 @@ from cerise.native.buffers import copy_bytes, view_bytes
 from cerise.native.frames import append_frame
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import Records
+from cerise.reservations.capacity.work import compute_message_cost
 from cerise.reservations.destinations import get_peer_destination, get_spare_destination
-from cerise.reservations.peers.channels import has_channel
+from cerise.reservations.peers.channels import get_old_window_count, has_channel
 from cerise.reservations.peers.frame import (
     FIRST_FIXED_HEADER_VERSION,
     FRAME_MARKER,
@@ -34,10 +35,8 @@ from cerise.reservations.table.packing import Bytes, pack_into
 
 # It bounds the time that one burst of sends can block the loop.
 _MAX_BURST_COUNT = 2**14
-# The shifts of a backlog this old are in files at both ends. Few of its messages are in flight, so
-# that reading them leaves the two leaders time for their other requests.
+# The shifts of a backlog this old are in files at both ends.
 _OLD_BACKLOG_SECONDS = 3.0
-_MAX_OLD_IN_FLIGHT_COUNT = 384
 # A connection with this many unsent bytes is congested.
 _MAX_UNSENT_SIZE = 4 << 20
 
@@ -114,7 +113,7 @@ def find_unsent_range(peers: Peers, peer: int, slot: int, now: float) -> tuple[i
     if now - channel.progress_seconds > _OLD_BACKLOG_SECONDS:
         channel.old_end_sequence = next_sequence
     is_old = channel.acknowledged_sequence < channel.old_end_sequence
-    window_count = _MAX_OLD_IN_FLIGHT_COUNT if is_old else INBOX_CAPACITY
+    window_count = get_old_window_count(peers, peer) if is_old else INBOX_CAPACITY
     end = min(next_sequence, channel.acknowledged_sequence + window_count, start + _MAX_BURST_COUNT)
     return start, end
 
@@ -124,6 +123,17 @@ def _get_frame_count(peers: Peers, peer: int, slot: int) -> Any:
     """Return how many messages one frame for `slot` may have."""
     max_size = peers.frames.destinations[get_peer_destination(peer, slot)].max_payload_size
     return min(max((max_size - HEADER_SIZE) // MESSAGE_SIZE, 1), peers.control.max_frame_count)
+
+
+@compile_subroutine
+def _count_affordable_messages(peers: Peers, messages: Records) -> int:
+    """Return how many of `messages` one frame takes. Its receiver must apply them in one entry."""
+    cost = 0
+    for index, message in enumerate(messages):
+        if cost >= peers.control.max_frame_count:
+            return index
+        cost += compute_message_cost(peers.state, message)
+    return len(messages)
 
 
 @compile_loop_kernel
@@ -138,8 +148,9 @@ def send_messages(
 ) -> bool:
     """Send `messages`, with the running hash after each. Return whether all were sent."""
     channel, frame_count = peers.channels[peer], _get_frame_count(peers, peer, slot)
-    for start in range(0, len(messages), frame_count):
-        end = min(start + frame_count, len(messages))
+    start = 0
+    while start < len(messages):
+        end = start + _count_affordable_messages(peers, messages[start : start + frame_count])
         _start_frame(peers, peer, first_sequence + start, now)
         header, data = get_header(peers.outgoing), view_bytes(messages[start:end])
         header.message_size = pack_into(data, MESSAGE_SIZE, peers.outgoing[HEADER_SIZE:])
@@ -151,6 +162,7 @@ def send_messages(
             channel.send_seconds = now
             if channel.timed_sequence == 0:
                 channel.timed_sequence, channel.timed_seconds = first_sequence + end, now
+        start = end
     return True
 
 

@@ -13,9 +13,13 @@ from cerise.protocol.records import view_bytes
 from cerise.reservations.capacity import received_hints
 from cerise.reservations.capacity.hints import MAX_RUN_COUNT, encode_runs
 from cerise.reservations.capacity.site_hints import MAX_SITE_RANGE_COUNT, encode_site_ranges
-from cerise.reservations.table.layout import RING_LENGTH, Hints, State
+from cerise.reservations.capacity.site_usage import count_rows_by_direction
+from cerise.reservations.table.layout import RING_LENGTH, CapacityLedger, Hints, State
 
 _FIRST_RUN_LENGTH_FORMAT = 4
+# In rows of an operator or site: what a group of hints may cost, and a hint's cost without them.
+_MAX_GROUP_COST = 320
+_HINT_COST = 10
 
 
 def create_hints(direction_count: int) -> Hints:
@@ -39,6 +43,26 @@ def encode_hints(state: State, directions: Iterable[int], operator_count: int) -
         if range_count := encode_site_ranges(state, direction, ranges):
             hints[direction] += received_hints.SEPARATOR + ranges[:range_count].tobytes()
     return hints
+
+
+def group_counters(
+    ledger: CapacityLedger, counters: Iterable[int], operator_count: int
+) -> list[list[int]]:
+    """Split the owned `counters` into groups whose hints take about a millisecond to encode.
+
+    Interfaces come first, so whoever has the hints of a region's lines has theirs too.
+    """
+    site_counts = count_rows_by_direction(ledger)
+    groups: list[list[int]] = []
+    group_cost = _MAX_GROUP_COST
+    for counter in sorted(counters, reverse=True):
+        cost = _HINT_COST + operator_count + site_counts[counter]
+        group_cost += cost
+        if group_cost > _MAX_GROUP_COST:
+            groups.append([])
+            group_cost = cost
+        groups[-1].append(counter)
+    return groups
 
 
 def is_valid_hint(hint: bytes, format_version: int = MIN_CLUSTER_VERSION) -> bool:

@@ -12,6 +12,7 @@ from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_sub
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import Records
 from cerise.reservations.capacity.counters import may_use_further_counters
+from cerise.reservations.capacity.work import compute_message_cost
 from cerise.reservations.leader.cold.deferred_keys import add_key, find_key_slot, remove_key
 from cerise.reservations.leader.cold.layout import (
     ANYWHERE,
@@ -179,16 +180,16 @@ def _remove_resumed_units(cold: Cold, peer: int, end_index: int) -> None:
 def resume_messages(cold: Cold, state: State, peer: int, sequences: Words) -> int:
     """Attach the rows of the deferred messages that the entry applies, and return their count.
 
-    Their sequences go to `sequences`, in ascending order.
+    Their sequences go to `sequences`, in ascending order. Its length also limits their cost.
     """
     header, extent = cold.header[0], cold.messages.ranges[peer]
     if _count_units(cold, peer) == 0 or header.due_peer_mask >> peer & 1 == 0:
         return 0
     header.due_peer_mask &= ~(1 << peer)
     extent.scan_number += 1
-    index, count, reading_count = extent.first_index + 0, 0, 0
+    index, count, cost, reading_count = extent.first_index + 0, 0, 0, 0
     while index < extent.end_index and reading_count < _MAX_READING_COUNT:
-        if count == len(sequences):
+        if cost >= len(sequences):
             header.due_peer_mask |= 1 << peer
             header.is_entry_due = 1
             break
@@ -203,6 +204,7 @@ def resume_messages(cold: Cold, state: State, peer: int, sequences: Words) -> in
         if is_resumed:
             sequences[count], unit.sequence = unit.sequence, _RESUMED_SEQUENCE
             count += 1
+            cost += compute_message_cost(state, unit.message)
         else:
             header.row_count = row_count
         index += 1

@@ -11,6 +11,7 @@ from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.native.buffers import view_bytes
 from cerise.protocol.codes import Kind
 from cerise.protocol.records import Records
+from cerise.reservations.capacity.work import compute_key_cost
 from cerise.reservations.entry import writer
 from cerise.reservations.leader.cold.layout import ON_THREAD, READY, Cold
 from cerise.reservations.leader.cold.reads import attach_shift
@@ -21,7 +22,7 @@ from cerise.reservations.leader.stages.queues import (
     pop_items,
     view_items,
 )
-from cerise.reservations.leader.stages.state import LeaderState
+from cerise.reservations.leader.stages.state import MAX_RECORD_COUNT, LeaderState
 from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.table.packing import Bytes
 
@@ -57,6 +58,17 @@ def _attach_ready_keys(leader: LeaderState, cold: Cold, keys: Records, source: A
     return len(keys)
 
 
+@compile_subroutine
+def _count_affordable_keys(leader: LeaderState, keys: Records, source: Any) -> int:
+    """Return how many of the first `keys` cost no more than a full entry, but at least one."""
+    cost = 0
+    for index, key in enumerate(keys):
+        if cost >= MAX_RECORD_COUNT:
+            return index
+        cost += compute_key_cost(leader.machine, key, source)
+    return len(keys)
+
+
 @compile_cold_subroutine
 def _add_slice(
     leader: LeaderState,
@@ -68,8 +80,9 @@ def _add_slice(
     max_count: Any,
 ) -> None:
     keys = view_items(queue)
-    count = _attach_ready_keys(leader, cold, keys[:max_count], source)
-    if count < min(len(keys), max_count):
+    slice_count = _count_affordable_keys(leader, keys[:max_count], source)
+    count = _attach_ready_keys(leader, cold, keys[:slice_count], source)
+    if count < slice_count:
         # This only starts the later keys' reads, whose end requests an entry.
         row_count = cold.header[0].row_count
         for key in keys[count + 1 : count + MAX_SCAN_KEY_COUNT]:

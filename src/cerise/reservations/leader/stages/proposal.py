@@ -15,6 +15,7 @@ from cerise.native.stages import NEEDS_PYTHON
 from cerise.protocol.codes import NO_DIRECTION, Kind
 from cerise.protocol.records import Records
 from cerise.reservations.capacity.hints import appears_to_fit
+from cerise.reservations.capacity.work import compute_message_cost
 from cerise.reservations.entry import writer
 from cerise.reservations.entry.layout import get_entry_header
 from cerise.reservations.leader.cold.layout import MAX_ENTRY_ROW_COUNT, Cold
@@ -69,26 +70,32 @@ def _check_room(is_added: bool) -> None:
 
 @compile_subroutine
 def _add_peer_messages(
-    sources: Sources, entry: Bytes, peer: int, max_count: int, include_empty: bool
-) -> None:
-    """Add the peer's resumed messages and its next chunk, about `max_count` in all."""
+    sources: Sources, entry: Bytes, peer: int, max_cost: int, include_empty: bool
+) -> Any:
+    """Add the peer's resumed messages and its next chunk, about `max_cost` records in all.
+
+    Return by how much the chunk's cost exceeds its count.
+    """
     peers, cold, machine = sources.peers, sources.cold, sources.leader.machine
-    channel, sequences = peers.channels[peer], sources.sequences
-    count = resume_messages(cold, machine, peer, sequences[:max_count])
+    channel, sequences, extra_cost = peers.channels[peer], sources.sequences, 0
+    count = resume_messages(cold, machine, peer, sequences[:max_cost])
     if count > 0:
         epochs = channel.peer_epoch, channel.own_epoch
         _check_room(writer.add_resumption(entry, peer, epochs[0], epochs[1], sequences[:count]))
     can_take = can_take_messages(cold, peer)
-    count = take_chunk(peers, peer, max_count - count if can_take else 0, include_empty)
+    count = take_chunk(peers, peer, max_cost - count if can_take else 0, include_empty)
     if count != NO_CHUNK:
         chunk, messages = peers.chunk[0], peers.messages[:count]
         _check_room(writer.add_chunk(entry, peer, chunk, view_bytes(messages)))
     if count > 0:
+        for message in messages:
+            extra_cost += compute_message_cost(machine, message) - 1
         count = defer_messages(cold, machine, peer, chunk.first_sequence, messages, sequences)
         if count > 0:
             _check_room(writer.add_deferrals(entry, peer, sequences[:count]))
     if can_take and has_messages(peers, peer):
         sources.leader.raft.status.is_proposal_requested = True
+    return extra_cost
 
 
 @compile_loop_kernel
@@ -118,7 +125,8 @@ def begin_proposal(sources: Sources, entry: Bytes, now: float) -> None:
             count = max(max_count - header.record_count, 0)
             # Without storage the streams stall, so the peers refuse the shifts that need them.
             if registers.has_storage:
-                _add_peer_messages(sources, entry, peer, count, registers.is_periodic_entry_due)
+                is_due = registers.is_periodic_entry_due
+                max_count -= _add_peer_messages(sources, entry, peer, count, is_due)
             elif take_chunk(peers, peer, 0, False) != NO_CHUNK:
                 _check_room(writer.add_chunk(entry, peer, peers.chunk[0], entry[:0]))
 

@@ -13,6 +13,7 @@ from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_sub
 from cerise.native.buffers import copy_bytes, view_bytes
 from cerise.protocol.codes import MAX_DESTINATION_COUNT, NO_DIRECTION, SITE_INDEX_BITS, Kind
 from cerise.protocol.records import Records
+from cerise.reservations.capacity.work import BOOKING_NS, count_route_counters, estimate_release_ns
 from cerise.reservations.leader.stages.queues import (
     count_free_items,
     count_items,
@@ -23,7 +24,7 @@ from cerise.reservations.leader.stages.queues import (
 )
 from cerise.reservations.leader.stages.responses import reject_queued_request
 from cerise.reservations.leader.stages.state import MAX_SEARCH_COUNT, LeaderState
-from cerise.reservations.table.layout import RING_LENGTH
+from cerise.reservations.table.layout import RING_LENGTH, Key, State
 from cerise.reservations.table.memory import Record, copy_prefix, fill_slice, mix_word
 from cerise.reservations.transitions.options import count_alternatives, get_destination
 
@@ -32,23 +33,34 @@ MAX_WORK_NS = 3_000_000
 _WORK_NS_PER_SECOND = 300_000_000
 # A request up to this costs little more than its row, so the size of an entry bounds its work.
 _MAX_FREE_WORK_NS = 400
-# Rough CPU times for each interval: to search one route, and to check, hold and book a shift.
-_ROUTE_SEARCH_NS = 2
-_BOOKING_NS = 12
+# The rough CPU time to search one interval of one counter.
+_SEARCH_NS = 2
 
 
 @compile_loop_kernel
-def estimate_work_ns(routes: NDArray[np.uint8], request: Record) -> Any:
+def estimate_work_ns(state: State, request: Record) -> Any:
     """Return the most CPU time that the intervals of `request`, which is not validated, cost."""
-    route_count = 0
+    region, routes = state.registers[0].region, state.routing.routes
+    if request.kind == Kind.CANCEL or request.kind == Kind.ACKNOWLEDGE_REVOCATION:
+        key = Key(request.id_high, request.id_low, request.site_key)
+        return estimate_release_ns(state, key, region)
+    if request.kind != Kind.RESERVE:
+        return 0
+    searched_counter_count = booked_counter_count = 0
     for rank in range(min(count_alternatives(request) + 1, MAX_DESTINATION_COUNT)):
         destination = get_destination(request, rank)
-        if request.kind == Kind.RESERVE and destination < len(routes):
-            for route_index in range(routes.shape[1]):
-                route_count += routes[destination, route_index, 0] != NO_DIRECTION
-    duration = min(request.interval_count, RING_LENGTH) if route_count > 0 else 0
+        for route_index in range(routes.shape[1] if destination < len(routes) else 0):
+            if routes[destination, route_index, 0] != NO_DIRECTION:
+                counter_count = count_route_counters(state, routes[destination, route_index])
+                searched_counter_count += counter_count
+                booked_counter_count = max(booked_counter_count, counter_count)
+    duration = min(request.interval_count, RING_LENGTH)
     searched_count = min(duration + max(request.max_delay_intervals, 0), RING_LENGTH)
-    return _ROUTE_SEARCH_NS * route_count * searched_count + _BOOKING_NS * duration
+    work_ns = _SEARCH_NS * searched_counter_count * searched_count
+    if request.replaced_id_high != 0:
+        key = Key(request.replaced_id_high, request.replaced_id_low, request.site_key)
+        work_ns += estimate_release_ns(state, key, region)
+    return work_ns + BOOKING_NS * booked_counter_count * duration
 
 
 @compile_subroutine
@@ -61,19 +73,21 @@ def _get_site_index(leader: LeaderState, request: Record) -> Any:
 def _queue_expensive_requests(leader: LeaderState, requests: Records, now: float) -> int:
     """Move the others to the start of `requests`, and return their count.
 
-    A site's cheap reservation must not overtake its expensive ones, nor the reverse.
+    A site's cheap reservation must not overtake its expensive requests, nor the reverse. Its
+    lookups, and its releases that cost nothing, do not wait.
     """
-    registers, searches, routes = leader.registers, leader.searches, leader.machine.routing.routes
+    registers, searches, state = leader.registers, leader.searches, leader.machine
     registers.search_round += 1
     for search in view_items(searches.queue):
         searches.site_rounds[_get_site_index(leader, search)] = registers.search_round
     for request in requests:
-        if estimate_work_ns(routes, request) > _MAX_FREE_WORK_NS:
+        if estimate_work_ns(state, request) > _MAX_FREE_WORK_NS:
             searches.site_rounds[_get_site_index(leader, request)] = registers.search_round
     kept_count = 0
     for index, request in enumerate(requests):
         site_round = searches.site_rounds[_get_site_index(leader, request)]
-        if request.kind != Kind.RESERVE or site_round != registers.search_round:
+        work_ns = estimate_work_ns(state, request) if site_round == registers.search_round else -1
+        if work_ns < 0 or (work_ns == 0 and request.kind != Kind.RESERVE):
             if kept_count < index:
                 copy_prefix(requests[kept_count], request)
             kept_count += 1
@@ -84,7 +98,7 @@ def _queue_expensive_requests(leader: LeaderState, requests: Records, now: float
             copy_prefix(search, request)
             # The other half remains for the queue before the log.
             search.expiry_seconds = now + registers.max_wait_seconds / 2
-            search.work_ns = max(estimate_work_ns(routes, request), 1)
+            search.work_ns = max(work_ns, 1)
     return kept_count
 
 
@@ -139,7 +153,7 @@ def limit_searches(leader: LeaderState, requests: Records, count: int, now: floa
     registers.search_budget_ns = min(max(registers.search_budget_ns + refill_ns, 0), MAX_WORK_NS)
     registers.search_refill_seconds = now
     for request in requests[:count]:
-        total_ns += estimate_work_ns(leader.machine.routing.routes, request)
+        total_ns += estimate_work_ns(leader.machine, request)
     if total_ns <= registers.search_budget_ns and count_items(leader.searches.queue) == 0:
         registers.search_budget_ns -= total_ns
         return count
