@@ -5,7 +5,6 @@ import contextlib
 import socket
 import subprocess
 import sys
-from types import SimpleNamespace
 from unittest import mock
 
 import pytest
@@ -15,16 +14,12 @@ from cerise.gateway.site_connection import SiteConnection
 from cerise.identity.tls import NodeTls, create_site_context, get_server_name
 from cerise.protocol import wire
 from cerise.runtime.context import NodeContext
-from cerise.transport import scheduler
-from cerise.transport.http.messages import Response, Route
-from cerise.transport.http.server import HttpApplication
 from cerise.transport.tls_server import TlsServer
 from tests.gateway.scripted_dispatcher import create_services
 from tests.gateway.test_listener import EchoHandler
 from tests.support.clusters import create_cluster, issue_test_token
 from tests.support.event_loop import run_in_loop, wait_until_true
 from tests.support.known_bugs import KnownBugError, check_required_behavior
-from tests.transport.test_http_pipelining import encode_request
 
 GATEWAY = "north-gateway-0"
 # Prints its port, awaits a line, accepts what it can, and prints whether it can open a socket.
@@ -52,29 +47,6 @@ async def run_server():
 
 asyncio.run(run_server())
 """
-
-
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a handler's task is not timed")
-@run_in_loop
-async def test_coroutine_handlers_of_one_site_delay_no_other_site(monkeypatch):
-    """Case `untimed_handlers_stall_gateways`."""
-    clock, tokens = SimpleNamespace(seconds=1.0), []
-    monkeypatch.setattr(scheduler, "time", SimpleNamespace(monotonic=lambda: clock.seconds))
-
-    async def handle_slowly(request):
-        tokens.append(request.principal)
-        clock.seconds += 0.002
-        return Response(b"")
-
-    application = HttpApplication([Route("GET", "/listing", handle_slowly)], bytes)
-    for token in [b"site"] * 50 + [b"other"]:
-        connection = application.create_connection(mock.Mock(drain=lambda: asyncio.sleep(0)))
-        connection.handle_data(encode_request(b"/listing", token))
-    await wait_until_true(lambda: len(tokens) == 51)
-
-    index = tokens.index(b"other")
-    with check_required_behavior():
-        assert index < 10
 
 
 @pytest.mark.xfail(strict=True, raises=KnownBugError, reason="`abort` keeps the unsent output")

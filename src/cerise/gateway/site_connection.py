@@ -300,7 +300,8 @@ class SiteConnection:
             message = f"this connection has {MAX_CONCURRENT_CALL_COUNT} calls in progress"
             self._send_call_error(header, FailureCode.UNAVAILABLE, message)
             return
-        task = asyncio.create_task(self._serve_call(principal, header, body))
+        call = self._serve_call(principal, header, body)
+        task = self._services.scheduler.start_task(identify_caller(principal), call)
         self._call_tasks.append(task)
         task.add_done_callback(self._call_tasks.remove)
 

@@ -403,7 +403,7 @@ class HttpConnection(Generic[PrincipalT]):
             self._set_result(exchange, result)
         elif result is not None:
             exchange.streamed_item = route, request
-            self._task = asyncio.create_task(self._await_response(exchange, result))
+            self._task = self._start_response(exchange, result)
             # A task that is cancelled before its first step never starts the coroutine.
             self._task.add_done_callback(lambda _task: result.close())
 
@@ -425,7 +425,7 @@ class HttpConnection(Generic[PrincipalT]):
                     response.status,
                     response.headers,
                 )
-                self._task = asyncio.create_task(self._await_response(exchange, streaming))
+                self._task = self._start_response(exchange, streaming)
                 break
             self._stream.write(
                 b"%b%bcontent-length: %d\r\n\r\n%b"
@@ -446,6 +446,14 @@ class HttpConnection(Generic[PrincipalT]):
         if self._started and not self._started.popleft().keeps_alive:
             self.handle_close()
             self._stream.close()
+
+    def _start_response(
+        self, exchange: _Exchange[PrincipalT], pending: PendingResponse | StreamingResponse
+    ) -> asyncio.Task[None]:
+        coroutine = self._await_response(exchange, pending)
+        if self._caller is None:
+            return asyncio.create_task(coroutine)
+        return self._application.scheduler.start_task(self._caller, coroutine)
 
     async def _await_response(
         self, exchange: _Exchange[PrincipalT], pending: PendingResponse | StreamingResponse
