@@ -99,7 +99,7 @@ def test_running_node_repairs_a_corrupt_file(grid, tmp_path, file_name, old, new
     async def install_update():
         context = NodeContext(NodeDirectory(path))
         with mock.patch("cerise.runtime.gossip.Listener"):
-            gossip = GossipService(context, NodeMonitor(context).check_files)
+            gossip = GossipService(context, NodeMonitor(context).refresh_files)
         (path / file_name).write_bytes((path / file_name).read_bytes().replace(old, new))
         await gossip._install(Update(read_manifest(grid.path), tuple(entries), 0.0))
         assert context.alliance == load_alliance(path) == grid.alliance

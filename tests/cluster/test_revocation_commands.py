@@ -76,7 +76,7 @@ def test_node_with_a_full_disk_adopts_an_update_and_stores_it_later(grid, author
     async def install_update():
         context = NodeContext(copy)
         with mock.patch("cerise.runtime.gossip.Listener"):
-            gossip = GossipService(context, NodeMonitor(context).check_files)
+            gossip = GossipService(context, NodeMonitor(context).refresh_files)
         error = OSError(errno.ENOSPC, "No space left on device")
         with mock.patch("os.fsync", side_effect=error), pytest.raises(CeriseError, match="space"):
             await gossip._install(update)

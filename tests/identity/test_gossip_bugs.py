@@ -1,13 +1,10 @@
-"""Open bugs of the exchange of token revocations, and of the leases that depend on it."""
+"""Open bugs of the leases that depend on the exchange of token revocations."""
 
 import asyncio
 
-import msgspec
 import pytest
-from msgspec.structs import replace
 
 from cerise.concurrency import cancel_tasks
-from cerise.config.alliance import Revocation
 from cerise.errors import UnavailableError
 from cerise.runtime import gossip, lease
 from cerise.runtime.context import NodeContext
@@ -15,24 +12,6 @@ from tests.identity.test_leases import STANDBY, promote_standby, run_pending_ste
 from tests.support.clusters import create_cluster, format_topology
 from tests.support.event_loop import run_in_loop
 from tests.support.known_bugs import KnownBugError, check_required_behavior
-
-
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a pull returns the whole list")
-@run_in_loop
-async def test_pull_of_one_missing_revocation_returns_few_others(stopped_cluster):
-    """Case `long_revocation_list_stalls_regions`."""
-    context = NodeContext(stopped_cluster.get_node_directory("north-replica-0"))
-    entries = tuple(Revocation(0, f"{index:032}", 2**32, bytes(64)) for index in range(2000))
-    context.alliance = replace(context.alliance, revoked_tokens=entries)
-    summary = gossip.summarize_alliance(replace(context.alliance, revoked_tokens=entries[:-1]))
-    service = gossip.GossipService(context, lambda: None)
-
-    reply = await service._handle_pull(None, msgspec.msgpack.encode(summary))
-
-    revocations = msgspec.msgpack.decode(reply, type=gossip.Update).revocations
-    assert entries[-1] in revocations
-    with check_required_behavior():
-        assert len(revocations) <= 200
 
 
 @pytest.mark.xfail(strict=True, raises=KnownBugError, reason="no replica pulls from a standby")

@@ -66,6 +66,8 @@ def collect_revocations(path: Path, updates: dict[str, Update]) -> Alliance:
     """Return the alliance in `path`, with the revocations of `updates` and its node directories."""
     alliance = load_alliance(path)
     entries = {entry for update in updates.values() for entry in update.revocations}
+    # The directory's own entries are verified too.
+    entries.update(alliance.revoked_tokens)
     for node_path in list_node_paths(path, alliance).values():
         # The other nodes have the entries of a corrupt file.
         with contextlib.suppress(CeriseError):

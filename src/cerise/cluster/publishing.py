@@ -29,7 +29,13 @@ from cerise.identity.keys import generate_tls_key
 from cerise.identity.manifests import check_successor, has_revoked_key
 from cerise.identity.revocations import MAX_REVOCATION_COUNT_PER_OPERATOR
 from cerise.identity.tls import create_admin_context
-from cerise.runtime.gossip import Update, install_update, publish_update, pull_update
+from cerise.runtime.gossip import (
+    Update,
+    install_update,
+    omit_revocation,
+    publish_difference,
+    pull_update,
+)
 
 # No revision lists this certificate's key, so only its expiry ends it.
 _TEMPORARY_CERTIFICATE_LIFETIME = timedelta(hours=1)
@@ -93,15 +99,14 @@ def publish_directory(path: Path, revocation: Revocation | None = None) -> Publi
             directory_errors[node.name] = CeriseError(str(error))
     tls_context = create_admin_context(alliance, path)
     errors: dict[str, CeriseError] = {}
+    caller = omit_revocation(alliance, revocation) if revocation else alliance
 
     async def publish_to_node(node: Node) -> None:
         try:
-            await publish_update(alliance, node, tls_context, update)
-            # A node sends its revocations only if they differ from the caller's.
-            if revocation and (
-                entries := (await pull_update(alliance, node, tls_context)).revocations
-            ):
-                revocations_by_name[node.name] = entries
+            await publish_difference(alliance, node, tls_context, update)
+            if revocation:
+                reply = await pull_update(caller, node, tls_context)
+                revocations_by_name[node.name] = reply.revocations
         except CeriseError as error:
             errors[node.name] = directory_errors.get(node.name, error)
 

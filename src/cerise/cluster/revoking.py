@@ -25,6 +25,7 @@ from cerise.errors import CeriseError, InputError, UnavailableError
 from cerise.identity.authority import verify_manifest
 from cerise.identity.manifests import has_revoked_key
 from cerise.identity.tls import create_admin_context
+from cerise.runtime.gossip import omit_revocation
 from cerise.runtime.lease import LEASE_SECONDS, has_majority, list_lease_regions
 from cerise.runtime.lock import get_lock_holder
 
@@ -68,6 +69,7 @@ class _Holders:
 
     def __init__(self, path: Path, revocation: Revocation) -> None:
         self.alliance = load_alliance(path)
+        self._caller = omit_revocation(self.alliance, revocation)
         self._path = path
         self._revocation = revocation
         self._paths = list_node_paths(path, self.alliance)
@@ -83,8 +85,7 @@ class _Holders:
         standby_names = {node.name for node in nodes if _is_standby_replica(node)}
         start_ids = {node.name: _STOPPED for node in nodes if self._is_stopped_holder(node)}
         others = tuple(node for node in nodes if node.name not in start_ids)
-        # A node sends its revocations only if they differ from the caller's.
-        caller = replace(self.alliance, nodes=others, revoked_tokens=())
+        caller = replace(self._caller, nodes=others)
         for name, update in fetch_updates(caller, self._tls_context, timeout_seconds).items():
             if update.manifest is not None:
                 self._check_newer_manifest(name, update.manifest)

@@ -1,5 +1,9 @@
 """The alliance manifest: everything public that a node or client needs to find and trust others."""
 
+import contextlib
+import functools
+import itertools
+from collections.abc import Iterable
 from enum import StrEnum
 from pathlib import Path
 from typing import Annotated, Any
@@ -8,7 +12,7 @@ import msgspec
 
 from cerise.config.added_settings import merge_added_settings, separate_added_settings
 from cerise.config.cluster_version import FIRST_CLUSTER_VERSION
-from cerise.config.topology import Topology, find_name_index
+from cerise.config.topology import MAX_OPERATOR_COUNT, Topology, find_name_index
 from cerise.errors import InputError, StorageError
 from cerise.paths import path_exists
 from cerise.versioning import decode_versioned_json
@@ -16,6 +20,9 @@ from cerise.versioning import decode_versioned_json
 FORMAT_VERSION = 1
 MANIFEST_FILE_NAME = "alliance.json"
 REVOCATION_FILE_NAME = "revocations.json"
+# The lines around those of the operators' entries.
+_FIRST_REVOCATION_LINE = b'{"format_version":%d,"revocations":[\n' % FORMAT_VERSION
+_LAST_REVOCATION_LINE = b"]}\n"
 MAX_MANIFEST_BYTES = 16 << 20
 LOOPBACK_HOST = "127.0.0.1"
 # Nodes on these hosts live in the cluster directory. Even 127.0.0.2 counts as another machine.
@@ -297,9 +304,26 @@ def load_revocations(directory: Path) -> tuple[Revocation, ...]:
     path = directory / REVOCATION_FILE_NAME
     if not path_exists(path):
         return ()
-    return decode_versioned_json(
-        path.read_bytes(), path, RevocationFile, FORMAT_VERSION
-    ).revocations
+    with path.open("rb") as file:
+        lines = list(file)
+    if lines[:1] == [_FIRST_REVOCATION_LINE] and lines[-1] == _LAST_REVOCATION_LINE:
+        with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+            groups = [_decode_revocation_line(line) for line in lines[1:-1]]
+            return tuple(itertools.chain.from_iterable(groups))
+    return decode_versioned_json(b"".join(lines), path, RevocationFile, FORMAT_VERSION).revocations
+
+
+@functools.lru_cache(MAX_OPERATOR_COUNT + 8)
+def _decode_revocation_line(line: bytes) -> tuple[Revocation, ...]:
+    return msgspec.json.decode(b"[%b]" % line.removeprefix(b","), type=tuple[Revocation, ...])
+
+
+def encode_revocations(groups: Iterable[tuple[Revocation, ...]]) -> bytes:
+    """Return a RevocationFile with a line for each group, so that a reader can cache each."""
+    lines = [_FIRST_REVOCATION_LINE]
+    for group in groups:
+        lines.append(b"%b%b\n" % (b"," * (len(lines) > 1), msgspec.json.encode(group)[1:-1]))
+    return b"".join([*lines, _LAST_REVOCATION_LINE])
 
 
 def load_alliance(directory: Path) -> Alliance:

@@ -81,7 +81,7 @@ class Gateway:
         self._servers = [site_server, http_server]
         context.registry.register(CallbackCollector(self._collect_metrics))
         context.registry.register(EngineCollector(self._engine))
-        context.on_alliance_change(self._apply_token_revocations)
+        context.on_token_change(self._apply_token_revocations)
         context.set_readiness(lambda: services.replicas.has_leader)
         context.set_status(
             lambda: {

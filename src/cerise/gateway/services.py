@@ -74,6 +74,7 @@ class GatewayServices:
         # It follows a submission from Python.
         self.request_step = engine.request_pass
         self.verifier = TokenVerifier(context.alliance, self.replicas.clock.get_time_seconds)
+        context.on_token_change(self.verifier.update_alliance)
         # For the reads of the binary protocol that the kernel does not take.
         self.scheduler = CallerScheduler()
         self.site_connection_count = 0
@@ -145,7 +146,6 @@ class GatewayServices:
         self.request_step()
 
     def _update_alliance(self, alliance: Alliance) -> None:
-        self.verifier.update_alliance(alliance)
         self.codec = ShiftCodec(alliance.topology, self.codec.sinks)
         region = alliance.topology.regions[self.region_index]
         self.dispatcher.set_gateway_count(region.gateway_count)

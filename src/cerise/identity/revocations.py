@@ -5,10 +5,9 @@ An operator revokes without the authority, and any node can pass the entries on.
 
 import contextlib
 import functools
-import re
+import itertools
 import time
-from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 
 import msgspec
@@ -16,34 +15,22 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from cerise.config.alliance import (
-    FORMAT_VERSION,
     REVOCATION_FILE_NAME,
     Alliance,
     Revocation,
-    RevocationFile,
+    encode_revocations,
     load_revocations,
 )
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.errors import AuthorizationError, CeriseError
 from cerise.files import write_file_atomically
 from cerise.identity.manifests import lock_public_files
+from cerise.identity.revocation_index import group_revocations, index_revocations
 
 MAX_REVOCATION_COUNT_PER_OPERATOR = 2000
 _SIGNATURE_BYTES = 64
 # Outlasts the token, so that a node whose clock is behind does not accept it again.
 _GRACE_SECONDS = 86_400
-# An entry with such an ID revokes the tokens of one site whose `site_generation` is lower.
-_SITE_REVOCATION_ID = re.compile(r"site-(\d+)-(\d+)", re.ASCII)
-
-
-def compute_site_generations(alliance: Alliance) -> dict[tuple[int, int], int]:
-    """Return the lowest valid generation by (operator index, site index) of each revoked site."""
-    generations: dict[tuple[int, int], int] = {}
-    for entry in alliance.revoked_tokens:
-        if match := _SITE_REVOCATION_ID.fullmatch(entry.token_id):
-            key = (entry.operator_index, int(match[1]))
-            generations[key] = max(int(match[2]), generations.get(key, 0))
-    return generations
 
 
 def create_site_revocation_id(alliance: Alliance, operator_index: int, site_index: int) -> str:
@@ -52,10 +39,8 @@ def create_site_revocation_id(alliance: Alliance, operator_index: int, site_inde
     The generation is at least the Unix time, in case `alliance` lacks an earlier revocation. It
     exceeds those of the operator's other sites, because a fleet's token has the highest of its own.
     """
-    generations = compute_site_generations(alliance)
-    previous = max(
-        (value for key, value in generations.items() if key[0] == operator_index), default=0
-    )
+    generations = index_revocations(alliance.revoked_tokens).get_site_generations(operator_index)
+    previous = max(generations.values(), default=0)
     return f"site-{site_index}-{max(previous + 1, int(time.time()))}"
 
 
@@ -97,14 +82,32 @@ def restore_revocations(path: Path, alliance: Alliance) -> None:
         stored = None
         with contextlib.suppress(CeriseError, OSError):
             stored = load_revocations(path)
-        if stored != alliance.revoked_tokens:
-            merged, _ = combine_revocations(alliance, stored or (), alliance.revoked_tokens)
-            if merged != stored:
-                _write_revocations(path, merged)
+        groups, own_groups = map(group_revocations, (stored or (), alliance.revoked_tokens))
+        differing_groups = {
+            index: own_groups.get(index, ())
+            for index in groups | own_groups
+            if groups.get(index) != own_groups.get(index)
+        }
+        merged, _ = _combine_groups(alliance, groups, differing_groups)
+        if merged != stored:
+            _write_revocations(path, merged)
+
+
+def list_missing_revocations(
+    revocations: Iterable[Revocation], stored: Iterable[Revocation]
+) -> list[Revocation]:
+    """Return those of `revocations` that `stored` lacks."""
+    stored_groups = group_revocations(stored)
+    return [
+        entry
+        for index, group in group_revocations(revocations).items()
+        if group != stored_groups.get(index)
+        for entry in sorted(set(group).difference(stored_groups.get(index, ())))
+    ]
 
 
 def _write_revocations(path: Path, revocations: tuple[Revocation, ...]) -> None:
-    content = msgspec.json.encode(RevocationFile(FORMAT_VERSION, revocations))
+    content = encode_revocations(group_revocations(revocations).values())
     write_file_atomically(path / REVOCATION_FILE_NAME, content, mode=0o644)
 
 
@@ -113,16 +116,37 @@ def combine_revocations(
 ) -> tuple[tuple[Revocation, ...], int]:
     """Return the sorted union, and how many of `revocations` exceeded an operator's limit.
 
-    Entries with an invalid signature are dropped, and new ones of operators whose keys `alliance`
-    lacks. The clock may be wrong, so an expired entry is dropped only to make room.
+    Of the operators that `revocations` has, entries with an invalid signature are dropped, and new
+    ones if `alliance` lacks the key. The other operators' entries stay as they are.
     """
+    return _combine_groups(alliance, group_revocations(stored), group_revocations(revocations))
+
+
+def _combine_groups(
+    alliance: Alliance,
+    stored_groups: Mapping[int, tuple[Revocation, ...]],
+    new_groups: Mapping[int, tuple[Revocation, ...]],
+) -> tuple[tuple[Revocation, ...], int]:
+    groups, surplus_count = dict(stored_groups), 0
+    for index, new_group in new_groups.items():
+        groups[index], count = _combine_group(alliance, groups.get(index, ()), new_group)
+        surplus_count += count
+    return tuple(
+        itertools.chain.from_iterable(map(groups.__getitem__, sorted(groups)))
+    ), surplus_count
+
+
+def _combine_group(
+    alliance: Alliance, stored: Iterable[Revocation], revocations: Iterable[Revocation]
+) -> tuple[tuple[Revocation, ...], int]:
+    """Combine one operator's entries. The clock may be wrong, so expired ones only make room."""
     min_expiry_seconds = time.time() - _GRACE_SECONDS
     merged = {entry for entry in stored if not _has_invalid_signature(alliance, entry)}
-    expired_by_operator = defaultdict(list)
-    for entry in sorted(merged, key=lambda each: (each.expiry_seconds, each), reverse=True):
-        if entry.expiry_seconds <= min_expiry_seconds:
-            expired_by_operator[entry.operator_index].append(entry)
-    counts = Counter(entry.operator_index for entry in merged)
+    expired = sorted(
+        (entry for entry in merged if entry.expiry_seconds <= min_expiry_seconds),
+        key=lambda each: (each.expiry_seconds, each),
+        reverse=True,
+    )
     surplus_count = 0
     for entry in revocations:
         if (
@@ -131,16 +155,14 @@ def combine_revocations(
             or _has_invalid_signature(alliance, entry)
         ):
             continue
-        if counts[entry.operator_index] >= MAX_REVOCATION_COUNT_PER_OPERATOR:
+        if len(merged) >= MAX_REVOCATION_COUNT_PER_OPERATOR:
             if entry.expiry_seconds <= min_expiry_seconds:
                 continue
-            if not expired_by_operator[entry.operator_index]:
+            if not expired:
                 surplus_count += 1
                 continue
-            merged.remove(expired_by_operator[entry.operator_index].pop())
-            counts[entry.operator_index] -= 1
+            merged.remove(expired.pop())
         merged.add(entry)
-        counts[entry.operator_index] += 1
     return tuple(sorted(merged)), surplus_count
 
 

@@ -22,7 +22,7 @@ from cerise.identity.principal import (
     TokenRole,
     read_unverified_principal,
 )
-from cerise.identity.revocations import compute_site_generations
+from cerise.identity.revocation_index import index_revocations
 
 __all__ = [
     "DEFAULT_LIFETIME_SECONDS",
@@ -69,7 +69,7 @@ def issue_token(
     lifetime_seconds, renewal = min(lifetime_seconds, MAX_LIFETIME_SECONDS), None
     if renewal_secret is not None:
         renewal = RenewalTerms(compute_secret_digest(renewal_secret), int(lifetime_seconds))
-    generations = compute_site_generations(alliance)
+    generations = index_revocations(alliance.revoked_tokens).get_site_generations(operator_index)
     principal = Principal(
         role=role,
         operator_index=operator_index,
@@ -81,8 +81,7 @@ def issue_token(
         expiry_seconds=int(time.time() + lifetime_seconds),
         token_id=token_id or secrets.token_hex(8),
         site_generation=max(
-            generations.get((operator_index, site_index + offset), 0)
-            for offset in range(fleet_size or 1)
+            generations.get(site_index + offset, 0) for offset in range(fleet_size or 1)
         ),
         renewal=renewal,
     )
@@ -110,7 +109,7 @@ class TokenTimeError(AuthorizationError):
 
 
 class TokenVerifier:
-    """Checks tokens against the manifest. Pass `update_alliance` to `on_alliance_change`."""
+    """Checks tokens against the manifest. Pass `update_alliance` to `on_token_change`."""
 
     def __init__(
         self, alliance: Alliance, get_time_seconds: Callable[[], float] | None = None
@@ -122,8 +121,7 @@ class TokenVerifier:
     def update_alliance(self, alliance: Alliance) -> None:
         """Adopt the keys and revocations of `alliance`."""
         self._alliance = alliance
-        self._revoked = {(each.operator_index, each.token_id) for each in alliance.revoked_tokens}
-        self._site_generations = compute_site_generations(alliance)
+        self._revocations = index_revocations(alliance.revoked_tokens)
         self._public_keys = [
             key if operator.active else b""
             for operator, key in zip(
@@ -178,9 +176,9 @@ class TokenVerifier:
 
     def is_revoked(self, principal: Principal) -> bool:
         """Return whether the token's ID or its site is revoked."""
-        return (principal.operator_index, principal.token_id) in self._revoked or (
-            principal.site_generation
-            < self._site_generations.get((principal.operator_index, principal.site_index), 0)
+        generations = self._revocations.get_site_generations(principal.operator_index)
+        return self._revocations.has_token(principal.operator_index, principal.token_id) or (
+            principal.site_generation < generations.get(principal.site_index, 0)
             and principal.role is TokenRole.SITE
         )
 

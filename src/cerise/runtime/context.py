@@ -84,6 +84,7 @@ class NodeContext:
         # The calls of the manifest port.
         self.manifest_router = Router()
         self._alliance_callbacks: list[Callable[[Alliance], None]] = []
+        self._token_callbacks: list[Callable[[Alliance], None]] = []
         self._is_ready: Callable[[], bool] = lambda: False
         self._get_role_status: Callable[[], Mapping[str, object]] = dict
         self._get_raft_status: Callable[[], Mapping[str, object]] = dict
@@ -153,13 +154,31 @@ class NodeContext:
         return load_signing_key(self.directory.signing_key_path)
 
     def on_alliance_change(self, callback: Callable[[Alliance], None]) -> None:
+        """Call `callback` after `alliance` gets a higher revision."""
+        self._alliance_callbacks.append(callback)
+
+    def on_token_change(self, callback: Callable[[Alliance], None]) -> None:
         """Call `callback` after `alliance` gets a higher revision or other revoked tokens."""
         self._alliance_callbacks.append(callback)
+        self._token_callbacks.append(callback)
 
     def adopt_alliance(self, alliance: Alliance, manifest: bytes | None = None) -> None:
         """Switch to the verified `alliance`. A new revision comes with its signed `manifest`."""
+        is_revised = replace(self.alliance, revoked_tokens=alliance.revoked_tokens) != alliance
         self.alliance = alliance
         self.manifest = manifest or self.manifest
+        if is_revised:
+            self._update_identities(alliance)
+        self.logger.info(
+            "alliance_changed",
+            revision=alliance.revision,
+            active_version=alliance.active_version,
+            revoked_token_count=len(alliance.revoked_tokens),
+        )
+        for callback in self._alliance_callbacks if is_revised else self._token_callbacks:
+            callback(alliance)
+
+    def _update_identities(self, alliance: Alliance) -> None:
         self.tls.update_trusted_keys(alliance)
         self.tls.update_protocols(alliance)
         node = alliance.get_node(self.settings.name) if self.is_learner else self.node
@@ -168,14 +187,6 @@ class NodeContext:
         if any(x.name == self.node.name and x.index != self.node.index for x in alliance.nodes):
             # The index of a standby's gateway follows `gateway_count`.
             self.restart_process()
-        self.logger.info(
-            "alliance_changed",
-            revision=alliance.revision,
-            active_version=alliance.active_version,
-            revoked_token_count=len(alliance.revoked_tokens),
-        )
-        for callback in self._alliance_callbacks:
-            callback(alliance)
 
     def add_administrator_handler(
         self, method: int, handle_request: Callable[[bytes], Awaitable[bytes]]

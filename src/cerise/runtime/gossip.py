@@ -7,12 +7,11 @@ that were down or cut off converge. Everything is signed, so no sender needs to 
 
 import asyncio
 import contextlib
-import hashlib
 import random
 import secrets
 import ssl
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 import msgspec
@@ -30,6 +29,7 @@ from cerise.config.version_rules import requires_gateway_lease
 from cerise.errors import AuthorizationError, CeriseError, UnavailableError
 from cerise.identity.authority import verify_manifest
 from cerise.identity.manifests import check_successor, install_manifest, restore_manifest
+from cerise.identity.revocation_index import index_revocations
 from cerise.identity.revocations import combine_revocations, merge_revocations, restore_revocations
 from cerise.identity.tls import get_node_identity
 from cerise.runtime.admin import encode_status
@@ -55,6 +55,8 @@ class Summary(msgspec.Struct, frozen=True):
 
     revision: int
     revocation_digest: bytes
+    # Those of `RevocationIndex`. Release 0.5.0 neither sends nor reads them.
+    bucket_digests: dict[int, bytes] = {}
 
 
 class Update(msgspec.Struct, frozen=True):
@@ -73,11 +75,19 @@ class Update(msgspec.Struct, frozen=True):
     start_id: int = 0
     # Likewise, whether the sender is a promoted standby that serves alone.
     is_sole_voter: bool = False
+    # Likewise, the buckets that differ. `revocations` has the sender's entries of those.
+    differing_buckets: list[int] | None = None
 
 
 def summarize_alliance(alliance: Alliance) -> Summary:
-    digest = hashlib.sha256(msgspec.msgpack.encode(alliance.revoked_tokens)).digest()
-    return Summary(alliance.revision, digest)
+    index = index_revocations(alliance.revoked_tokens)
+    return Summary(alliance.revision, index.digest, index.bucket_digests)
+
+
+def omit_revocation(alliance: Alliance, revocation: Revocation) -> Alliance:
+    """Return the `alliance` for a pull whose reply has `revocation` if the node has it."""
+    entries = tuple(entry for entry in alliance.revoked_tokens if entry != revocation)
+    return msgspec.structs.replace(alliance, revoked_tokens=entries)
 
 
 def install_update(path: Path, update: Update) -> None:
@@ -103,6 +113,7 @@ def _apply_update(alliance: Alliance, update: Update) -> Alliance:
                 check_active_version(revised.active_version)
                 alliance = revised
     revocations, _ = combine_revocations(alliance, known_revocations, update.revocations)
+    index_revocations(revocations)
     return msgspec.structs.replace(alliance, revoked_tokens=revocations)
 
 
@@ -120,6 +131,20 @@ async def publish_update(
 ) -> None:
     """Return once `update` is durable and in force on `node`."""
     await call_node(alliance, node, tls_context, _PUBLISH_METHOD, update)
+
+
+async def publish_difference(
+    alliance: Alliance, node: Node, tls_context: ssl.SSLContext, update: Update
+) -> None:
+    """Publish `update`, which has all revocations of `alliance`, without most that `node` has.
+
+    `update` needs a manifest, so that the node also stores the entries that it has only in memory.
+    """
+    buckets = (await pull_update(alliance, node, tls_context)).differing_buckets
+    if buckets is not None:
+        entries = index_revocations(alliance.revoked_tokens).list_entries(buckets)
+        update = msgspec.structs.replace(update, revocations=entries)
+    await publish_update(alliance, node, tls_context, update)
 
 
 async def install_latest_manifest(context: NodeContext) -> None:
@@ -158,7 +183,7 @@ async def call_node(
 class GossipService:
     """Serves the manifest port. `reload_files` applies the node's changed files."""
 
-    def __init__(self, context: NodeContext, reload_files: Callable[[], None]) -> None:
+    def __init__(self, context: NodeContext, reload_files: Callable[[], Awaitable[None]]) -> None:
         self._context = context
         self._reload_files = reload_files
         self._start_id = secrets.randbits(63)
@@ -251,16 +276,19 @@ class GossipService:
         theirs = msgspec.msgpack.decode(request, type=Summary)
         alliance = self._context.alliance
         is_behind = theirs.revision < alliance.revision
-        differs = theirs.revocation_digest != summarize_alliance(alliance).revocation_digest
+        index, buckets = index_revocations(alliance.revoked_tokens), []
+        if theirs.revocation_digest != index.digest:
+            buckets = index.list_differing_buckets(theirs.bucket_digests)
         update = Update(
             self._context.manifest if is_behind else None,
-            alliance.revoked_tokens if differs else (),
+            index.list_entries(buckets),
             time.time(),
             alliance.revision,
             self._context.has_free_disk,
             self._context.has_lease and requires_gateway_lease(alliance.active_version),
             self._start_id,
             self._context.is_sole_voter(),
+            buckets,
         )
         return msgspec.msgpack.encode(update)
 
@@ -287,13 +315,14 @@ class GossipService:
                 await self._adopt_in_memory(update)
                 raise
             finally:
-                self._reload_files()
+                await self._reload_files()
 
     async def _adopt_in_memory(self, update: Update) -> None:
         context = self._context
-        # The thread only fills the cache of signatures: `context.alliance` can change meanwhile.
-        await asyncio.to_thread(_apply_update, context.alliance, update)
-        alliance = _apply_update(context.alliance, update)
+        previous = None
+        while previous is not context.alliance:
+            previous = context.alliance
+            alliance = await asyncio.to_thread(_apply_update, previous, update)
         if alliance != context.alliance:
             is_revised = alliance.revision > context.alliance.revision
             context.adopt_alliance(alliance, update.manifest if is_revised else None)

@@ -1,7 +1,6 @@
 """Periodic checks of a node: manifest, revocations, certificate, disk space and steal time."""
 
 import asyncio
-import contextlib
 import os
 import shutil
 import time
@@ -15,13 +14,16 @@ from cerise import __version__
 from cerise.config.alliance import (
     MANIFEST_FILE_NAME,
     REVOCATION_FILE_NAME,
+    Alliance,
+    Revocation,
     load_revocations,
     read_manifest,
 )
 from cerise.config.cluster_version import MAX_CLUSTER_VERSION, check_active_version
 from cerise.errors import CeriseError
 from cerise.identity.authority import verify_manifest
-from cerise.identity.revocations import combine_revocations
+from cerise.identity.revocation_index import index_revocations
+from cerise.identity.revocations import combine_revocations, list_missing_revocations
 from cerise.runtime.context import NodeContext
 from cerise.runtime.steal import StealCollector, StealMeter
 
@@ -30,8 +32,23 @@ _MIN_FREE_INODE_COUNT = 64
 
 
 def _get_file_version(path: Path) -> tuple[int, int, int]:
-    status = path.stat()
+    try:
+        status = path.stat()
+    except OSError:
+        return 0, 0, 0
     return status.st_ino, status.st_mtime_ns, status.st_size
+
+
+def _read_revocations(path: Path, alliance: Alliance) -> tuple[Revocation, ...]:
+    """Return and index the entries in the directory `path`, and in `alliance`."""
+    revocations = load_revocations(path)
+    # The file lacks the entries that a full disk refused.
+    if unstored := list_missing_revocations(alliance.revoked_tokens, revocations):
+        revocations, _ = combine_revocations(alliance, revocations, unstored)
+    if revocations == alliance.revoked_tokens:
+        revocations = alliance.revoked_tokens
+    index_revocations(revocations)
+    return revocations
 
 
 def _read_modification_time(path: Path) -> float:
@@ -99,9 +116,24 @@ class NodeMonitor:
         steal_meter = StealMeter()
         while True:
             await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
-            self.check_files()
+            await self.refresh_files()
             check_active_version(self._active_version)
             self._steal_percent = steal_meter.measure_percent(time.monotonic())
+
+    async def refresh_files(self) -> None:
+        """Like `check_files`, but read the revocations on a thread."""
+        context = self._context
+        path = context.directory.path / REVOCATION_FILE_NAME
+        while (version := _get_file_version(path)) != self._versions.get(path):
+            alliance = context.alliance
+            try:
+                revocations = await asyncio.to_thread(_read_revocations, path.parent, alliance)
+            except (CeriseError, OSError):
+                break
+            if context.alliance is alliance:
+                self._versions[path] = version
+                self._adopt_revocations(revocations)
+        self.check_files()
 
     def check_files(self) -> None:
         """Check once. An unusable file is logged once, and the previous one stays in use."""
@@ -111,9 +143,7 @@ class NodeMonitor:
             (directory.path / REVOCATION_FILE_NAME, self._reload_revocations),
             (directory.certificate_path, self._reload_certificate),
         ):
-            version = (0, 0, 0)
-            with contextlib.suppress(OSError):
-                version = _get_file_version(path)
+            version = _get_file_version(path)
             if version != self._versions.get(path):
                 self._versions[path] = version
                 try:
@@ -136,11 +166,11 @@ class NodeMonitor:
 
     def _reload_revocations(self) -> None:
         context = self._context
-        revocations = load_revocations(context.directory.path)
-        # The file lacks the entries that a full disk refused.
-        if unstored := set(context.alliance.revoked_tokens).difference(revocations):
-            revocations, _ = combine_revocations(context.alliance, revocations, unstored)
-        if revocations != context.alliance.revoked_tokens:
+        self._adopt_revocations(_read_revocations(context.directory.path, context.alliance))
+
+    def _adopt_revocations(self, revocations: tuple[Revocation, ...]) -> None:
+        context = self._context
+        if revocations is not context.alliance.revoked_tokens:
             context.adopt_alliance(replace(context.alliance, revoked_tokens=revocations))
 
     def _reload_certificate(self) -> None:

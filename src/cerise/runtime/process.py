@@ -126,7 +126,7 @@ async def _serve(
     monitor = NodeMonitor(context)
     monitor.check_files()
     admin_server = await start_admin_server(context)
-    gossip = GossipService(context, monitor.check_files)
+    gossip = GossipService(context, monitor.refresh_files)
     await gossip.pull_before_serving()
     # A revision that a full disk has refused would be missing again after the restart.
     if context.has_outdated_address and read_manifest(context.directory.path) == context.manifest:

@@ -88,7 +88,7 @@ def _get_time(_request: Request[Principal]) -> Response:
 async def serve_sites(context: NodeContext, routes: Sequence[Route[Principal]] = ()) -> None:
     """Run the operator's HTTPS server, with token renewal and `routes`, until cancelled."""
     verifier = TokenVerifier(context.alliance)
-    context.on_alliance_change(verifier.update_alliance)
+    context.on_token_change(verifier.update_alliance)
 
     def authenticate_token(token: bytes) -> Principal:
         principal = verifier.verify(token.decode("latin-1"))
