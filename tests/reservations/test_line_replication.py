@@ -6,15 +6,14 @@ import pytest
 from msgspec.structs import replace
 
 from cerise.protocol.codes import INTERVAL_MS, Reason, Status
-from cerise.protocol.control import AttestStopped, ListLines, SetClosed, SetLimit, SetQuota
-from cerise.reservations.node.line_reports import report_lines
-from cerise.reservations.queries.curtailed_sites import CurtailedSites
+from cerise.protocol.control import AttestStopped, SetClosed, SetLimit, SetQuota
 from cerise.reservations.state import line_replication, lines
 from cerise.reservations.state.batch import create_configuration
 from cerise.reservations.state.line_fragments import join_fragments, split_payload
 from cerise.reservations.state.line_settings import LIMIT_SUBJECT
 from cerise.reservations.state.validation import check_change
 from tests.reservations import scripted
+from tests.reservations.listings import list_lines
 from tests.reservations.recovery import confirm_direction, force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid, ScriptedRegion
 from tests.reservations.support import (
@@ -130,7 +129,7 @@ def test_change_that_reached_no_peer_is_pending_and_can_be_repeated():
     snapshot = central.take_snapshot()
     change = commit_limit(central, 100_000)
     grid.exchange_messages(excluded=[central])
-    report = report_lines(central.machine, CurtailedSites(central.machine, None), ListLines())
+    report = list_lines(central)
     assert [record.pending for record in report.directions[-1].changes] == [True]
     assert not is_stored(central, change)
 

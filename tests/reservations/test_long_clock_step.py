@@ -5,19 +5,18 @@ from unittest import mock
 import pytest
 
 from cerise.protocol.codes import Kind
-from cerise.protocol.control import ListLines, SetLimit
-from cerise.reservations.node.line_reports import report_lines
+from cerise.protocol.control import SetLimit
 from cerise.reservations.node.line_service import _report_fitting_change
 from cerise.reservations.queries.curtailed_sites import CurtailedSites
+from tests.reservations.listings import list_lines
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.support import CENTRAL_TO_SOUTH, create_change
 
 
 def read_pending_state(region):
     region.grid.exchange_messages()
-    machine, start = region.machine, region.machine.lines.current_interval
-    sites = CurtailedSites(machine, mock.Mock(get_monotonic_seconds=lambda: 0.0))
-    listing = report_lines(machine, sites, ListLines(start_interval=start, interval_count=1))
+    start = region.machine.lines.current_interval
+    listing = list_lines(region, start_interval=start, interval_count=1)
     report = next(each for each in listing.directions if each.direction == CENTRAL_TO_SOUTH)
     return [record.pending for record in report.changes], report.unacknowledged_site_keys
 

@@ -30,6 +30,7 @@ from cerise.reservations.leader.stages.commands import SCAN_KINDS
 from cerise.reservations.leader.stages.holds import add_holds
 from cerise.reservations.peers.peer_streams import PeerStreams
 from cerise.reservations.queries.curtailed_sites import CurtailedSites
+from cerise.reservations.queries.loop_tasks import LoopScheduler
 from cerise.reservations.queries.scheduler import QueryScheduler
 from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.state.batch import Batch, LeaderCommand
@@ -90,6 +91,7 @@ class RegionLeader:
         self.commit_records = CommitRecords(raft, machine, path.registers)
         self.cold_start = ColdStart(machine, peers, commands.submit_command)
         self.queries = QueryScheduler(host)
+        self.listings = LoopScheduler(host.get_monotonic_seconds, self.call_at_next_tick)
         self.curtailed_sites = CurtailedSites(machine, host)
         self._scans = BackgroundScans(machine, host)
         self._revocations = Revocations(machine, host)

@@ -1,20 +1,23 @@
 """Serves the listing of a region's line directions, on the leader."""
 
-from collections import defaultdict
+from collections.abc import Generator
+from itertools import islice, takewhile
+from operator import attrgetter
 
 from msgspec.structs import replace
 
 from cerise.config.units import format_time
-from cerise.errors import InputError, UnavailableError
+from cerise.errors import InputError
 from cerise.protocol import control
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.records import Records
 from cerise.protocol.shifts import MAX_INTERVAL
 from cerise.raft.core.clock import UNUSABLE_CLOCK_STATES
 from cerise.reservations.leader.leader import RegionLeader
-from cerise.reservations.queries.curtailed_sites import UNREADABLE_REVOCATIONS, CurtailedSites
-from cerise.reservations.queries.scheduler import Reply, Result
-from cerise.reservations.state.audit_trail import VersionedRecord
+from cerise.reservations.queries.curtailed_sites import CurtailedSites
+from cerise.reservations.queries.loop_tasks import LoopTask
+from cerise.reservations.queries.scheduler import Reply
+from cerise.reservations.state.audit_trail import VersionedRecord, get_interval
 from cerise.reservations.state.line_settings import CLOSURE_SUBJECT, LIMIT_SUBJECT
 from cerise.reservations.state.lines import FUTURE_INTERVAL_COUNT
 from cerise.reservations.state.state_machine import StateMachine
@@ -33,20 +36,14 @@ _REPORTED_CHANGE_COUNT = 100
 def serve_line_report(
     machine: StateMachine, leader: RegionLeader, call: control.ListLines, reply: Reply
 ) -> None:
-    def finish_scan(is_read: bool) -> None:
-        result: Result = UnavailableError(UNREADABLE_REVOCATIONS)
-        try:
-            if is_read:
-                report = report_lines(machine, leader.curtailed_sites, call)
-                has_time = leader.status.clock_state not in UNUSABLE_CLOCK_STATES
-                result = replace(
-                    report, current_time_ms=leader.status.get_time_ms() if has_time else None
-                )
-        except InputError as error:
-            result = error
-        reply(result)
+    def read_report() -> LoopTask:
+        report = yield from report_lines(machine, leader.curtailed_sites, call)
+        has_time = leader.status.clock_state not in UNUSABLE_CLOCK_STATES
+        return replace(report, current_time_ms=leader.status.get_time_ms() if has_time else None)
 
-    leader.curtailed_sites.call_after_scan(finish_scan, call.include_sites)
+    # Sites' listings then delay neither a control room's, nor a reading of the time.
+    tenant = call.include_sites, call.include_directions
+    leader.listings.add_task(tenant, call, read_report(), reply)
 
 
 def check_window(machine: StateMachine, start_interval: int | None, interval_count: int) -> int:
@@ -79,35 +76,33 @@ def read_any_cells(machine: StateMachine, counter: int, start: int, end: int) ->
 
 def report_lines(
     machine: StateMachine, sites: CurtailedSites, call: control.ListLines
-) -> control.LineReport:
+) -> Generator[bool, None, control.LineReport]:
+    """A LoopTask. Each direction is reported as of one moment during it, or a later one."""
+    yield from sites.await_scan(call.include_sites)
     start = check_window(machine, call.start_interval, call.interval_count)
-    records: dict[int, list[VersionedRecord]] = defaultdict(list)
-    for record in machine.lines.records.values() if call.include_directions else ():
-        records[record.change.direction].append(record)
-    window = start, start + call.interval_count
-    directions = [
-        _report_direction(machine, sites, direction, records[direction], *window)
-        for direction in machine.lines.initial_limits_kw
-        if call.include_directions
-    ]
-    return control.LineReport(machine.get_register("log_time_ms"), start, directions)
+    log_time_ms, directions = machine.get_register("log_time_ms"), []
+    for direction in list(machine.lines.initial_limits_kw) if call.include_directions else ():
+        # The interval may have advanced meanwhile.
+        check_window(machine, start, call.interval_count)
+        window = start, start + call.interval_count
+        report = _report_direction(machine, sites, direction, *window)
+        changes = yield from _select_changes(machine, sites, direction, window)
+        directions.append(replace(report, changes=changes))
+        yield False
+    return control.LineReport(log_time_ms, start, directions)
 
 
 def _report_direction(
-    machine: StateMachine,
-    sites: CurtailedSites,
-    direction: int,
-    trail: list[VersionedRecord],
-    start: int,
-    end: int,
+    machine: StateMachine, sites: CurtailedSites, direction: int, start: int, end: int
 ) -> control.DirectionReport:
     lines, cells = machine.lines, read_any_cells(machine, direction, start, end)
-    records: list[VersionedRecord] = []
-    acknowledgements: list[VersionedRecord] = []
-    attestations: list[VersionedRecord] = []
-    lists_by_type = {control.AcknowledgeSite: acknowledgements, control.AttestStopped: attestations}
-    for record in trail:
-        lists_by_type.get(type(record.change), records).append(record)
+    acknowledgements, attestations = (
+        [control.ChangeRecord(each.change, each.timestamp) for each in _list_newest(records)]
+        for records in (
+            lines.settings.trail.get_listing("acknowledgements", direction),
+            lines.settings.trail.get_listing("attestations", direction),
+        )
+    )
     quotas = enumerate(lines.ledger.quota_kw[lines.ledger.owned_indexes[direction]].tolist())
     return control.DirectionReport(
         direction=direction,
@@ -118,57 +113,62 @@ def _report_direction(
         quota_kw_by_operator={
             operator: quota for operator, quota in quotas if quota != NO_QUOTA_KW
         },
-        changes=_select_changes(machine, sites, direction, records, (start, end)),
+        changes=[],
         unacknowledged_site_keys=sites.list_site_keys(direction),
         unconfirmed=lines.is_unconfirmed(direction),
         recovery_epoch=lines.get_recovery_epoch(),
-        acknowledgements=_list_newest(acknowledgements),
-        attestations=_list_newest(attestations),
+        acknowledgements=acknowledgements,
+        attestations=attestations,
         capped_intervals=lines.list_capped_intervals(direction),
     )
 
 
-def _list_newest(records: list[VersionedRecord]) -> list[control.ChangeRecord]:
-    newest = records[-_REPORTED_CHANGE_COUNT:]
-    return [control.ChangeRecord(record.change, record.timestamp) for record in newest]
+def _list_newest(records: dict[str, VersionedRecord]) -> list[VersionedRecord]:
+    return list(islice(reversed(records.values()), _REPORTED_CHANGE_COUNT))[::-1]
+
+
+def _list_unstored_ids(machine: StateMachine, records: dict[str, VersionedRecord]) -> set[str]:
+    def is_unstored(record: VersionedRecord) -> bool:
+        return not machine.line_replication.is_stored(record.version)
+
+    lines = machine.lines
+    if not lines.is_replicated:
+        return set()
+    # They are the newest, unless a recovery has restored records from a clock that was ahead.
+    has_begun = get_interval(lines.settings.trail.max_version_timestamp) <= lines.current_interval
+    select_records = takewhile if has_begun else filter
+    return {x.change.change_id for x in select_records(is_unstored, reversed(records.values()))}
 
 
 def _select_changes(
-    machine: StateMachine,
-    sites: CurtailedSites,
-    direction: int,
-    records: list[VersionedRecord],
-    window: tuple[int, int],
-) -> list[control.ChangeRecord]:
-    """Return the newest `records`, the pending ones, and those that decide a part of `window`."""
+    machine: StateMachine, sites: CurtailedSites, direction: int, window: tuple[int, int]
+) -> Generator[bool, None, list[control.ChangeRecord]]:
+    """Return the newest records, the pending ones, and those that decide a part of `window`."""
     lines = machine.lines
+    records = lines.settings.trail.get_listing("changes", direction)
     pending_steps = lines.list_overbooked_steps(direction)
     pending_steps += [step for step, _ in sites.list_unmet_curtailments(direction)]
-    pending_ids = {step.change_id for step in pending_steps}
-    if lines.is_replicated:
-        is_stored = machine.line_replication.is_stored
-        pending_ids |= {each.change.change_id for each in records if not is_stored(each.version)}
+    pending_ids = {step.change_id for step in pending_steps} | _list_unstored_ids(machine, records)
     listed_ids = pending_ids | {
         step.change_id
         for subject in (LIMIT_SUBJECT, CLOSURE_SUBJECT)
         for step in lines.settings.list_steps(direction, subject, *window)
     }
-    recordless_changes = [
+    listed_ids.update(islice(reversed(records), _REPORTED_CHANGE_COUNT))
+    changes = [
         _describe_step(direction, step, step.change_id)
         for step in pending_steps
         if step.change_id is not None and step.change_id not in lines.records
     ]
-
-    def is_pending(record: VersionedRecord) -> bool:
-        # An overwritten limit has no step.
-        is_known = record.change.change_id in pending_ids
-        return is_known or (bool(pending_steps) and lines.has_excess(record))
-
-    return recordless_changes + [
-        control.ChangeRecord(each.change, each.timestamp, is_pending(each))
-        for index, each in enumerate(records, -len(records))
-        if index >= -_REPORTED_CHANGE_COUNT or each.change.change_id in listed_ids
-    ]
+    listed_records = [records[each] for each in listed_ids if each and each in records]
+    for record in sorted(listed_records, key=attrgetter("version", "change.change_id")):
+        is_pending = record.change.change_id in pending_ids
+        if pending_steps and not is_pending:
+            # An overwritten limit has no step.
+            is_pending = lines.has_excess(record)
+            yield False
+        changes.append(control.ChangeRecord(record.change, record.timestamp, is_pending))
+    return changes
 
 
 def _describe_step(direction: int, step: Step, change_id: str) -> control.ChangeRecord:

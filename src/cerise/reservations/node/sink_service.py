@@ -8,13 +8,14 @@ from typing import TypeVar
 import numpy as np
 from msgspec.structs import replace
 
-from cerise.errors import AuthorizationError, InputError, UnavailableError
+from cerise.errors import AuthorizationError, InputError
 from cerise.protocol import control
 from cerise.protocol.codes import SINK_COUNTER_BASE
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.node.line_reports import check_window, read_any_cells
-from cerise.reservations.queries.curtailed_sites import UNREADABLE_REVOCATIONS, CurtailedSites
+from cerise.reservations.queries.curtailed_sites import CurtailedSites
 from cerise.reservations.queries.jobs import Query
+from cerise.reservations.queries.loop_tasks import LoopTask
 from cerise.reservations.queries.scheduler import Reply
 from cerise.reservations.state.line_settings import PRICE_SUBJECT
 from cerise.reservations.state.sink_offers import read_prices
@@ -83,15 +84,13 @@ def list_sink_names(machine: StateMachine) -> control.SinkNames:
 def serve_sink_page(
     machine: StateMachine, leader: RegionLeader, call: control.ListSinks, reply: Reply
 ) -> None:
-    def finish_scan(is_read: bool) -> None:
-        try:
-            result = report_sinks(machine, leader.curtailed_sites, call) if is_read else None
-        except InputError as error:
-            reply(error)
-        else:
-            reply(result or UnavailableError(UNREADABLE_REVOCATIONS))
+    def read_page() -> LoopTask:
+        yield from leader.curtailed_sites.await_scan(call.include_sites)
+        return report_sinks(machine, leader.curtailed_sites, call)
 
-    leader.curtailed_sites.call_after_scan(finish_scan, call.include_sites)
+    leader.listings.add_task(
+        (call.include_sites, "sinks", call.caller_index), call, read_page(), reply
+    )
 
 
 def report_sinks(

@@ -15,9 +15,9 @@ Job = Callable[[], msgspec.Struct]
 
 # Half of a gateway's timeout. In a full queue, every query waits this long, and the rest must
 # suffice to run it. Otherwise no result would reach its caller.
-_MAX_WAIT_SECONDS = 2.0
+MAX_WAIT_SECONDS = 2.0
 _MAX_WAITING_COUNT_PER_CALLER = 16
-_NOT_LEADER_MESSAGE = "this replica is not the leader; repeat the call"
+NOT_LEADER_MESSAGE = "this replica is not the leader; repeat the call"
 
 
 class Caller(NamedTuple):
@@ -68,14 +68,14 @@ class QueryScheduler:
     def add_query(self, caller: Caller, create_job: Callable[[], Job], reply: Reply) -> None:
         """At the caller's turn, run `create_job` on the loop and its result in the background."""
         if self._is_closed:
-            reply(UnavailableError(_NOT_LEADER_MESSAGE))
+            reply(UnavailableError(NOT_LEADER_MESSAGE))
             return
         queue = self._queues[caller.tenant].setdefault(caller.site_key, deque())
         if len(queue) >= _MAX_WAITING_COUNT_PER_CALLER:
             reply(UnavailableError(f"this caller has {len(queue)} calls waiting; retry later"))
             return
         queue.append(
-            _Query(self._host.get_monotonic_seconds() + _MAX_WAIT_SECONDS, create_job, reply)
+            _Query(self._host.get_monotonic_seconds() + MAX_WAIT_SECONDS, create_job, reply)
         )
         self._start_queries()
 
@@ -85,7 +85,7 @@ class QueryScheduler:
         for query in (
             x for callers in queues.values() for queue in callers.values() for x in queue
         ):
-            query.reply(UnavailableError(_NOT_LEADER_MESSAGE))
+            query.reply(UnavailableError(NOT_LEADER_MESSAGE))
 
     def _start_queries(self) -> None:
         while len(self._running_tenants) < THREAD_COUNTS["queries"]:

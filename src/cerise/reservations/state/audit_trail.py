@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from itertools import takewhile
 from operator import attrgetter
+from typing import Literal
 
 import numpy as np
 
@@ -87,6 +88,11 @@ def _get_group(change: LineChange) -> tuple[str, int]:
     return "schedules" if _is_schedule(change) else "changes", change.direction
 
 
+def _get_listing(change: LineChange) -> tuple[str, int]:
+    name = _get_group(change)[0]
+    return "changes" if name == "schedules" else name, change.direction
+
+
 def _get_bound(group: tuple[str, int], max_count: int, entry_version: int) -> int:
     if group[0] == "attestations" and applies_version_7_rules(entry_version):
         return max(max_count, MIN_ATTESTATION_COUNT)
@@ -150,6 +156,15 @@ class AuditTrail:
         self.dropped_digests: dict[int, bytes] = {}
         # The same records, in the same order.
         self._groups: dict[tuple[str, int], dict[str, VersionedRecord]] = defaultdict(dict)
+        self._listings: dict[tuple[str, int], dict[str, VersionedRecord]] = defaultdict(dict)
+        # No record's version has a later timestamp.
+        self.max_version_timestamp = 0
+
+    def get_listing(
+        self, name: Literal["changes", "acknowledgements", "attestations"], direction: int
+    ) -> dict[str, VersionedRecord]:
+        """Return the part of `records` that a report of `direction` has under `name`."""
+        return self._listings.get((name, direction), {})
 
     def is_dropped(self, change: LineChange) -> bool:
         """Return whether the record of a change with this ID was removed."""
@@ -191,15 +206,18 @@ class AuditTrail:
                 self._remove_record(known)
             is_sorted &= next(reversed(self.records.values()), record).version <= record.version
             self.records[change_id] = self._groups[_get_group(record.change)][change_id] = record
+            self._listings[_get_listing(record.change)][change_id] = record
+            self.max_version_timestamp = max(self.max_version_timestamp, record.version[1])
         if not is_sorted:
             ordered = sorted(self.records.values(), key=attrgetter("version"))
-            self.records, self._groups = {}, defaultdict(dict)
+            self.records, self._groups, self._listings = {}, defaultdict(dict), defaultdict(dict)
             self.add_records(ordered)
 
     def _remove_record(self, record: VersionedRecord) -> None:
         del self.records[record.change.change_id]
         self.completed_ids.discard(record.change.change_id)
         del self._groups[_get_group(record.change)][record.change.change_id]
+        del self._listings[_get_listing(record.change)][record.change.change_id]
 
     def _add_tombstones(self, removed_records: list[VersionedRecord]) -> None:
         tombstones = []

@@ -6,6 +6,7 @@ from functools import partial
 
 from cerise.reservations.host import FileStorage
 from cerise.reservations.store.compaction import merge_files, plan_merges
+from cerise.reservations.store.curtailed_rows import load_curtailed_sample
 from cerise.reservations.store.file_set import FileChange, FileSet
 from cerise.reservations.store.indexing import Indexer
 from cerise.reservations.store.retention import StoreTimes
@@ -42,6 +43,9 @@ class Maintenance:
         removed = {file for change in merged for file in change.removed}
         files = [file for file in file_set.rows.files if file not in removed]
         files += [file for change in merged for file in change.added]
+        for file in files:
+            if file.info.category == "open":
+                run_file_job(partial(load_curtailed_sample, file))
         self._indexer.update_indexes(files, times)
         return merged
 

@@ -125,6 +125,8 @@ class SealedFile:
         # A background thread may set these at any time. The next SearchIndex then uses them.
         self.bloom_filter: Words | None = None
         self.location_run: LocationRun | None = None
+        # See `load_curtailed_sample`.
+        self.curtailed_sample: Records | None = None
         if read_version(storage, self.name) != FORMAT_VERSION:
             storage.corrupt_names.add(self.name)
         with contextlib.suppress(UnreadableFileError):

@@ -173,11 +173,17 @@ class ShiftStore:
         return read_page
 
     def create_open_view(self, selection: Selection) -> StoreView:
-        """Return the selected open shifts, and perhaps some that the live table has settled."""
+        """Return the selected open shifts as they are now."""
         selection = selection._replace(include_settled=False)
-        live_rows = self._select_live_rows(selection)
         if not self.has_sealed_open_rows:
-            return StoreView(selection, Catalog(), live_rows)
+            return StoreView(selection, Catalog(), self._select_live_rows(selection))
+        # Only a live row with an earlier ID can supersede a sealed or frozen open one.
+        times_ms = [file.info.zone.max_id_time_ms for file in self.file_set.list_files("open")]
+        times_ms += [int(each.table.header["max_id_time_ms"][0]) for each in self._frozen_tables]
+        end_ms = max(times_ms) + 1
+        older = selection._replace(max_id_time_ms=min(selection.max_id_time_ms, end_ms))
+        newer = selection._replace(min_id_time_ms=max(selection.min_id_time_ms, end_ms))
+        live_rows = self._select_live_rows(widen_selection(older), newer)
         frozen_rows = [table.records.rows for table in self._frozen_tables]
         return StoreView(selection, self.file_set.open_rows, live_rows, frozen_rows)
 
@@ -201,7 +207,8 @@ class ShiftStore:
         indexes = find_matching_zones(zones, selection)
         return merge_zones(zones.take(indexes)) if len(indexes) > 0 else None
 
-    def _select_live_rows(self, selection: Selection) -> Records:
+    def _select_live_rows(self, selection: Selection, *others: Selection) -> Records:
+        """Return the rows of disjoint selections, which have the same operator and site."""
         rows = self.live_rows
         if selection.operator_index != ANY or selection.site_key != ANY:
             # A row's site never changes, and a compact copy is much faster to scan.
@@ -212,7 +219,7 @@ class ShiftStore:
                 rows = rows.compress(site_keys == selection.site_key)
             else:
                 rows = rows.compress(site_keys >> SITE_INDEX_BITS == selection.operator_index)
-        return select_rows(rows, selection)
+        return select_rows(rows, selection, *others)
 
     def _collect_records(self, rows: Records) -> TableRecords:
         superseded_rows = np.frombuffer(self._superseded_rows.copy(), ROW_DTYPE)

@@ -12,6 +12,7 @@ from cerise.protocol.codes import Status
 from cerise.protocol.records import Records, join_records
 from cerise.reservations.records import ATTESTATION_STATUS, ROW_DTYPE
 from cerise.reservations.store.file_set import Catalog
+from cerise.reservations.store.kernels.zones import find_matching_zones, merge_zones
 from cerise.reservations.store.sealed_file import MIN_KEY, Key, SealedFile, get_key
 from cerise.reservations.table import scanning
 from cerise.reservations.table.scanning import ANY, REFUSED_MASK, Selection
@@ -21,10 +22,12 @@ _PAGE_ROW_COUNT = 32_768
 MAX_READ_PAGE_COUNT = 4096
 
 
-def select_rows(rows: Records, selection: Selection) -> Records:
-    """Return a copy of the selected rows."""
-    output = np.empty(len(rows), ROW_DTYPE)
-    output.resize(scanning.copy_selected_rows(rows, selection, output), refcheck=False)
+def select_rows(rows: Records, *selections: Selection) -> Records:
+    """Return a copy of the rows that match one of the disjoint `selections`."""
+    output, count = np.empty(len(rows), ROW_DTYPE), 0
+    for selection in selections:
+        count += scanning.copy_selected_rows(rows, selection, output[count:])
+    output.resize(count, refcheck=False)
     return output
 
 
@@ -63,13 +66,34 @@ def widen_selection(selection: Selection) -> Selection:
     )
 
 
+def _mark_unrelated_groups(open_groups: Sequence[Records], file: SealedFile) -> NDArray[np.bool_]:
+    """Return which groups of `file` have no open row, and supersede no row of `open_groups`.
+
+    Each item of `open_groups` has some groups of one file, in key order.
+    """
+    groups = file.groups
+    is_unrelated = np.full(len(groups), file.info.category != "open")
+    last_timestamps = np.maximum(groups["max_decided_timestamp"], groups["max_ended_timestamp"])
+    for others in open_groups:
+        firsts = np.searchsorted(others["max_id_time_ms"], groups["min_id_time_ms"])
+        ends = np.searchsorted(others["min_id_time_ms"], groups["max_id_time_ms"], "right")
+        # A newer copy of a revoked shift has a timestamp of at least its termination.
+        zone = merge_zones(others)
+        is_revoked = zone.status_mask == 1 << Status.REVOKED
+        min_timestamp = min(zone.min_ended_timestamp, zone.max_timestamp) * is_revoked
+        is_unrelated &= (firsts >= ends) | (last_timestamps < min_timestamp)
+    return is_unrelated
+
+
 class GroupReader:
     """Reads each group once, and reads ahead while few rows match.
 
     Each kernel call takes the GIL back from the event loop, so a sparse scan must make few.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, open_groups: Sequence[Records] | None = None) -> None:
+        """With `open_groups`, read only `open` files and the groups that may supersede those."""
+        self._open_groups = open_groups
         self._is_read: dict[SealedFile, NDArray[np.bool_]] = {}
 
     def append_rows(
@@ -85,7 +109,11 @@ class GroupReader:
         Return the numbers of rows and of pages.
         """
         if (is_read := self._is_read.get(file)) is None:
-            is_read = self._is_read[file] = np.zeros(file.info.group_count, np.bool_)
+            is_read = self._is_read[file] = (
+                np.zeros(file.info.group_count, np.bool_)
+                if self._open_groups is None
+                else _mark_unrelated_groups(self._open_groups, file)
+            )
         if is_read[index]:
             return 0, 0
         marks = is_read[index : None if ahead_count > 0 else index + 1]
@@ -150,7 +178,9 @@ class StoreView:
         stored = widen_selection(self.selection)
         stored = stored._replace(min_id_time_ms=max(stored.min_id_time_ms, start_key[0] >> 16))
         parts: list[Records] = []
-        reader = GroupReader()
+        reader = GroupReader(
+            None if self.selection.include_settled else self._list_open_groups(stored)
+        )
         row_budget, page_budget = _PAGE_ROW_COUNT, MAX_READ_PAGE_COUNT
         for fields, file, index in self.catalog.iterate_groups(stored, itemgetter("first_key")):
             if (first_key := tuple(fields)) > start_key and min(row_budget, page_budget) <= 0:
@@ -165,6 +195,10 @@ class StoreView:
                 if first_key >= start_key:
                     row_budget, page_budget = row_budget - row_count, page_budget - page_count
         yield self._take_range(parts, stored, start_key, None), None
+
+    def _list_open_groups(self, stored: Selection) -> list[Records]:
+        files = [file for file in self.catalog.files if file.info.category == "open"]
+        return [file.groups.take(find_matching_zones(file.groups, stored)) for file in files]
 
     def _take_range(
         self, parts: list[Records], stored: Selection, start_key: Key, end_key: Key | None
