@@ -1,5 +1,6 @@
 """A curtailment works in bounded steps, takes turns, and selects what a naive model selects."""
 
+import math
 import random
 from collections import Counter
 from unittest.mock import Mock
@@ -14,7 +15,7 @@ from cerise.reservations.leader import curtailment, curtailment_scheduler
 from cerise.reservations.leader.background_scans import BackgroundScans
 from cerise.reservations.node import victim_counts
 from cerise.reservations.records import KEY_DTYPE
-from cerise.reservations.store import row_files, shift_store, view
+from cerise.reservations.store import load_bounds, row_files, shift_store, view
 from cerise.reservations.store.sealed_file import SealedFile
 from cerise.reservations.table.scanning import Selection
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
@@ -108,12 +109,12 @@ def book_shifts(grid, source, destination, count, **options):
     return requests
 
 
-def select_naively(shifts, limits_kw):
+def select_naively(shifts, limits_kw, weight=1):
     """`shifts` are (request, the request that it replaces or None), from the oldest."""
 
     def get_load(request):
         start, count, power_kw = request[["start_interval", "interval_count", "power_kw"]].item()
-        return Counter(dict.fromkeys(range(start, start + count), power_kw))
+        return Counter(dict.fromkeys(range(start, start + count), math.ceil(weight * power_kw)))
 
     total_kw, kept_ids, victim_ids = Counter(), set(), set()
     for request, replaced in shifts:
@@ -175,6 +176,104 @@ def test_victims_are_those_of_a_naive_model_across_seals_and_elections(seed):
     assert sorted(selected_ids) == sorted(select_naively(shifts, limits_kw))
 
 
+@pytest.mark.parametrize("seed", range(30))
+def test_victims_that_are_revoked_early_are_those_of_a_naive_model(seed):
+    """Few windows and powers, so that most seeds prove victims before the passes have ended."""
+    generator = random.Random(seed)
+    weight = generator.choice([0.5, 1, 1, 2.5])
+    interface = Interface("exports", CENTRAL, (CENTRAL_TO_SOUTH,), (int(1000 * weight),), 10**6)
+    grid = ScriptedGrid(limit_kw=100_000, interfaces=(interface,))
+    north, central, south = grid.regions
+    windows = [(generator.randint(3, 4), generator.randint(1, 3)) for _ in range(3)]
+    shifts, own_requests, loads_kw = [], [], Counter()
+
+    def create_random_request(**options):
+        time_ms = grid.time_ms + generator.choice([0, 0, 0, generator.randint(-3000, 3000)])
+        start, count = generator.choice(windows) if generator.random() < 0.95 else (3, 9)
+        power_kw = generator.choices([1, 2, 3, 60], [20, 5, 5, 1])[0]
+        start += START_INTERVAL
+        loads_kw.update(dict.fromkeys(range(start, start + count), weight * power_kw))
+        return create_request(time_ms, south.index, power_kw, start, count, **options)
+
+    for _ in range(200):
+        source, request = generator.choice([north, central]), create_random_request()
+        assert grid.decide(source, request)["status"] == Status.ACCEPTED
+        shifts.append((request, None))
+        own_requests += [request] * (source is central)
+        grid.time_ms += generator.choice([1, 1, 500])
+        if generator.random() < 0.03:
+            central.take_snapshot()
+    replacements = [
+        (create_random_request(replaces=x), x) for x in generator.sample(own_requests, 3)
+    ]
+    for request, _ in replacements:
+        central.submit(request)
+    shifts += sorted(replacements, key=lambda pair: pair[0][["id_high", "id_low"]].item())
+    limits_kw = {x: int(kw * generator.choice([0.2, 0.5, 0.5, 0.9])) for x, kw in loads_kw.items()}
+    counter = CENTRAL_TO_SOUTH if weight == 1 else INTERFACE_COUNTER
+    for start, limit_kw in limits_kw.items():
+        set_limit(
+            central, limit_kw, direction=counter, start_interval=start, end_interval=start + 1
+        )
+    leader, selected_ids = TickedLeader(central), []
+
+    for _ in range(3000):
+        if not central.machine.lines.list_exceeded_directions():
+            break
+        selected_ids += (ids := leader.run_tick())
+        grid.time_ms += 1
+        if generator.random() < 0.03:
+            central.take_snapshot()
+        if ids and generator.random() < 0.05:
+            leader.restart()
+
+    assert sorted(selected_ids) == sorted(select_naively(shifts, limits_kw, weight))
+
+
+@pytest.mark.parametrize(
+    ("power_kw", "interval_count", "count"), [(100, 1, 1), (10, 2, 10)], ids=["large", "long"]
+)
+@pytest.mark.parametrize("is_covered", [True, False])
+def test_newest_shifts_stay_if_the_oldest_are_the_victims(
+    monkeypatch, power_kw, interval_count, count, is_covered
+):
+    grid, next_interval = ScriptedGrid(), START_INTERVAL + 3
+    _, central, south = grid.regions
+    oldest = [grid.book_shift(central, south, 30)]
+    for _ in range(count):
+        oldest.append(grid.create_request(south.index, power_kw, interval_count=interval_count))
+        grid.decide(central, oldest[-1])
+    if not is_covered:
+        monkeypatch.setattr(load_bounds, "_MAX_UPDATE_ROW_COUNT", 0)
+    central.take_snapshot()
+    # Only the newest file is read.
+    monkeypatch.setattr(load_bounds, "_MAX_UPDATE_ROW_COUNT", 1)
+    book_shifts(grid, central, south, 90)
+    set_limit(central, 120)
+    set_limit(central, 9, start_interval=next_interval)
+    leader = TickedLeader(central)
+
+    selected_ids = {each for _ in range(100) for each in leader.run_tick()}
+
+    assert selected_ids == set(map(get_id, oldest[1:]))
+
+
+def test_accepted_shifts_stay_if_the_undecided_ones_are_the_victims():
+    grid = ScriptedGrid()
+    _, central, south = grid.regions
+    book_shifts(grid, central, south, 100)
+    accepted = book_shifts(grid, central, south, 60, start_interval=START_INTERVAL + 3)
+    undecided = [grid.create_request(south.index, 1) for _ in range(50)]
+    central.commit(undecided)
+    set_limit(central, 100)
+    set_limit(central, 0, start_interval=START_INTERVAL + 3)
+    leader = TickedLeader(central)
+
+    selected_ids = {each for _ in range(200) for each in leader.run_tick()}
+
+    assert selected_ids == set(map(get_id, accepted + undecided))
+
+
 def test_cancellation_during_the_scan_spares_no_newer_shift_than_it_must():
     grid = ScriptedGrid()
     _, central, south = grid.regions
@@ -212,11 +311,6 @@ def test_cancellation_between_revocations_spares_the_oldest_victims(tick_count):
     assert statuses == [Status.ACCEPTED] * 110 + [Status.REVOKED] * 90
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a scan is compared with the limits only every 100 ms",
-)
 def test_withdrawn_limit_revokes_nothing_more(monkeypatch):
     """The case `withdrawn_limit_revokes_for_100_ms`."""
     monkeypatch.setattr(curtailment_scheduler, "MAX_SCAN_KEY_COUNT", 1)
@@ -324,20 +418,7 @@ def test_limit_of_zero_revokes_the_earliest_shift_first():
     assert ids[0] == get_id(running)
 
 
-@pytest.mark.parametrize(
-    "limit_kw",
-    [
-        0,
-        pytest.param(
-            200,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="a limit above 0 reads all of its victims before it revokes the first",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("limit_kw", [0, 200])
 def test_first_revocation_follows_a_few_pages(read_counts, limit_kw):
     grid = ScriptedGrid()
     _, central, south = grid.regions
@@ -350,6 +431,32 @@ def test_first_revocation_follows_a_few_pages(read_counts, limit_kw):
         pass
 
     assert sum(read_counts) <= 15 * PAGE_ROW_COUNT
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_running_shifts_of_a_mixed_load_are_revoked_after_a_few_pages(
+    monkeypatch, read_counts, is_restarted
+):
+    monkeypatch.setattr(load_bounds, "_MAX_UNSAVED_ROW_COUNT", 1)
+    grid, running = ScriptedGrid(limit_kw=10_000), []
+    _, central, south = grid.regions
+    grid.book_shift(central, south, 100)
+    grid.decide(central, grid.create_request(south.index, 1, interval_count=200))
+    for _ in range(40):
+        for count in (1, 3):
+            running += book_shifts(grid, central, south, 5, interval_count=count)
+    book_shifts(grid, central, south, 600, start_interval=START_INTERVAL + 30)
+    if is_restarted:
+        central.restore_snapshot(central.take_snapshot())
+    set_limit(central, 100)
+    leader = TickedLeader(central)
+    read_counts.clear()
+
+    while not (ids := leader.run_tick()):
+        pass
+
+    assert ids[0] == get_id(running[-1])
+    assert sum(read_counts) <= 20 * PAGE_ROW_COUNT
 
 
 def test_participant_counts_an_accepted_replacement_and_its_shift_once():

@@ -151,6 +151,7 @@ def _load_query_kernels() -> None:
     planning.remove_shifts(victims, victims, 0, np.empty(0, np.int64))
     planning.admit_shifts(victims, victims, 0, np.empty(0, np.int64), ranks)
     planning.mark_ranks_from_cutoff(victims, 0, ranks)
+    planning.mark_oversized_shifts(*[np.empty(0, np.int64)] * 4)
 
 
 def _load_leader_kernels() -> None:

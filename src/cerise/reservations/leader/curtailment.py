@@ -4,8 +4,10 @@ Only the kept shifts decide whether a later one fits. So revoking a victim chang
 and a new scan finds exactly the remaining ones. journal/curtailment-steps.md has the design.
 """
 
-from collections.abc import Callable, Generator, Iterator
+import contextlib
+from collections.abc import Callable, Generator, Iterator, Sequence
 from dataclasses import replace
+from itertools import chain
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -14,6 +16,7 @@ from cerise.config.topology import FULL_WEIGHT
 from cerise.protocol.codes import NO_DIRECTION, TIMESTAMP_COUNTER_BITS, Flag, Status
 from cerise.protocol.records import Records, copy_prefixes, join_records
 from cerise.reservations.leader.planning import admit_shifts, mark_ranks_from_cutoff, remove_shifts
+from cerise.reservations.leader.victim_proof import VictimProof
 from cerise.reservations.records import (
     ATTESTATION_STATUS,
     KEY_DTYPE,
@@ -24,7 +27,14 @@ from cerise.reservations.records import (
 )
 from cerise.reservations.state.lines import FUTURE_INTERVAL_COUNT
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.store.file_set import Catalog
 from cerise.reservations.store.kernels.zones import find_matching_zones
+from cerise.reservations.store.load_bounds import (
+    BOUND_DTYPE,
+    combine_bounds,
+    compute_bounds,
+    get_bounds,
+)
 from cerise.reservations.store.sealed_file import MIN_KEY, Key, UnreadableFileError
 from cerise.reservations.store.search_index import SearchIndex
 from cerise.reservations.store.view import StoreView, select_rows, sort_current_rows
@@ -40,6 +50,8 @@ _FIRST_SPAN_ROW_COUNT = 2**16
 _MAX_SPAN_ROW_COUNT = 2**20
 # The victims are found in bands of the exceeded intervals, which start at these indexes.
 _BAND_START_INDEXES = (0, 1, 5, 21, 85)
+# With more rows that `load_bounds.py` has yet to cover, no victim is proven early.
+_MAX_UNCOVERED_ROW_COUNT = 2**23
 _MAX_RANK = 2**64 - 1
 _NO_VICTIMS = np.empty(0, VICTIM_DTYPE)
 
@@ -51,8 +63,8 @@ class VictimScan:
     """Finds the victims as of its creation, in steps that each read a few pages.
 
     A limit of 0 revokes every shift, so its victims come from the first step on. Any other limit
-    first needs two passes, which keep no page. `is_finished` and `read_error` are valid between
-    steps.
+    first needs two passes, which keep no page. Meanwhile every other step finds the victims of one
+    early interval that a VictimProof can prove. The attributes are valid between steps.
     """
 
     def __init__(
@@ -65,14 +77,16 @@ class VictimScan:
     ) -> None:
         """`excess_kw` starts at the current interval, and must have a positive value.
 
-        With `is_by_start`, the victims of earlier intervals come first. Otherwise the newest do.
+        With `is_by_start`, the victims of earlier intervals come first, and each must be revoked or
+        discarded (`is_planning`). Otherwise the newest come first.
         """
         self._store, self._first_interval = machine.store, machine.lines.current_interval
         self._timestamp = machine.get_register("timestamp")
         self._window_ms = 1000 * machine.configuration.admission_window_seconds
         self._excess_kw = excess_kw.copy()
         self._intervals = self._first_interval + np.flatnonzero(excess_kw > 0)
-        self._is_cleared = (excess_kw > 0) & (read_retained_kw(machine, direction) <= excess_kw)
+        self._thresholds_kw = read_retained_kw(machine, direction) - excess_kw
+        self._is_cleared = (excess_kw > 0) & (self._thresholds_kw <= 0)
         self._band_starts = _BAND_START_INDEXES if is_by_start else (0,)
         self._weights = np.zeros(NO_DIRECTION + 1, np.uint16)
         if interface := machine.configuration.list_interfaces(machine.region).get(direction):
@@ -95,6 +109,21 @@ class VictimScan:
         self._min_added_kw = MAX_INTEGER // 2
         self._page_bounds = [(0, self._timestamp + 1)]
         self._pages = self._iterate_victims(self.view.live_rows)
+        # Until this ends, the victims are proven ones. Later steps return again those that remain.
+        self.is_planning = True
+        self._proven_pages: Iterator[Records] | None = None
+        if is_by_start and not self._is_cleared[self._intervals - self._first_interval].all():
+            bounds, files = get_bounds(self.view.catalog.files, self._first_interval)
+            if sum(file.info.record_count for file in files) <= _MAX_UNCOVERED_ROW_COUNT:
+                self._proven_pages = self._iterate_proven_victims(
+                    bounds,
+                    replace(self.view, catalog=Catalog(files)),
+                    machine.list_members(direction) or [direction],
+                    excess_kw.copy(),
+                )
+        self._is_proof_turn = self._has_proven_victims = self._needs_new_view = False
+        # The undecided candidates, once `_pairs` is loaded.
+        self._pending: Records | None = None
         self._row_budget = 0
         self.is_finished = False
         # Why the last step has ended early. The next one repeats the read.
@@ -104,9 +133,12 @@ class VictimScan:
     def has_current_files(self) -> bool:
         return self.view.catalog is self._store.file_set.rows
 
-    def create_step(self) -> Callable[[], Records]:
+    def create_step(self, *, needs_victims: bool = True) -> Callable[[], Records]:
         """Return a background job that finds the next VICTIM_DTYPE records, possibly none."""
-        if not self.has_current_files:
+        may_prove = needs_victims and self._proven_pages is not None and self._pending is not None
+        self._is_proof_turn = may_prove and not self._is_proof_turn
+        if self._needs_new_view or not self.has_current_files:
+            self._needs_new_view = False
             # A merge deletes the files of a view, which also keeps frozen tables in memory.
             self.view = self._store.create_view(self.view.selection)
             self._search_index, self._is_original_view = self._store.file_set.search_index, False
@@ -114,16 +146,16 @@ class VictimScan:
 
     def close(self) -> None:
         """Free an unfinished scan, which its generator refers to. A running step completes."""
-        self._pages = iter(())
+        self._pages, self._proven_pages = iter(()), None
 
     def _run_step(self) -> Records:
         self._row_budget, self.read_error, pages = _STEP_ROW_COUNT, None, []
-        for page in self._pages:
+        for page in (self._proven_pages or ()) if self._is_proof_turn else self._pages:
             pages.append(page)
             if self._row_budget <= 0 or self.read_error:
                 break
         else:
-            self.is_finished = True
+            self._proven_pages, self.is_finished = None, not self._is_proof_turn
         victims = join_records(pages, VICTIM_DTYPE)
         return victims.take(np.lexsort((victims["rank"], -self._find_bands(victims)))[::-1])
 
@@ -149,12 +181,17 @@ class VictimScan:
                 self.read_error = error
                 yield _NO_VICTIMS
         # They all have the highest rank, and a table's order differs between leaders.
-        pending = self._convert_to_victims(sort_current_rows(pending_rows))
+        self._pending = pending = self._convert_to_victims(sort_current_rows(pending_rows))
         if len(intervals) > 0:
             removed = select_overlapping_shifts(pending, intervals)
             remove_shifts(removed, self._pairs, self._first_interval, self._excess_kw)
             spans = yield from self._remove_newest(spans, intervals)
             yield from self._admit_oldest(spans, intervals, removed)
+        self.is_planning, self._proven_pages = False, None
+        if self._has_proven_victims:
+            # The last pass omits the shifts that a new view shows as revoked.
+            self._needs_new_view, self._row_budget = True, 0
+            yield _NO_VICTIMS
         for band, band_intervals in enumerate(np.split(self._intervals, self._band_starts[1:])):
             if len(band_intervals) > 0:
                 yield self._select_victims(select_overlapping_shifts(pending, band_intervals), band)
@@ -166,16 +203,75 @@ class VictimScan:
     ) -> Iterator[Records]:
         """Yield them from the newest, so that capacity freed meanwhile spares the oldest."""
         pages = []
-        for shifts in self._read_candidates(span, intervals):
+        for shifts in self._read_candidates(span, intervals, self._min_rank):
             if len(victims := self._select_victims(shifts, band)) > 0:
                 pages.append(victims)
             yield _NO_VICTIMS
-        victims = join_records(pages, VICTIM_DTYPE)
+        yield from self._split_victims(join_records(pages, VICTIM_DTYPE))
+
+    def _split_victims(self, victims: Records) -> Iterator[Records]:
+        """Yield `victims` from the newest, in pages of one step."""
         order = np.argsort(~victims["rank"], kind="stable")
         for start in range(0, len(order), _STEP_ROW_COUNT):
             page = victims.take(order[start : start + _STEP_ROW_COUNT])
             self._row_budget -= len(page)
             yield page
+
+    def _iterate_proven_victims(
+        self,
+        parts: list[Records],
+        uncovered_view: StoreView,
+        directions: Sequence[int],
+        excess_kw: NDArray[np.int64],
+    ) -> Iterator[Records]:
+        """Yield those of the earliest interval that has any. `parts` bounds the other files' load.
+
+        The later views lack cancelled shifts, which `excess_kw` has. So a failed read ends this.
+        """
+        thresholds_kw = self._thresholds_kw[self._intervals - self._first_interval]
+        bounds = join_records(parts, BOUND_DTYPE)
+        with contextlib.suppress(UnreadableFileError):
+            for rows in uncovered_view.iterate_pages():
+                bounds = combine_bounds([bounds, compute_bounds(rows, self._first_interval)])
+                self._row_budget -= max(len(rows), _MIN_PAGE_ROW_COUNT)
+                yield _NO_VICTIMS
+            del uncovered_view
+            bounds = bounds.compress(np.isin(bounds["direction"], directions))
+            for name in ("total_kw", "max_kw"):
+                bounds[name] *= -(-int(self._weights.max()) // FULL_WEIGHT) or 1
+            for index, offset in enumerate(self._intervals - self._first_interval):
+                excess = int(excess_kw[offset])
+                proof = VictimProof(bounds, self._intervals, thresholds_kw, index, excess)
+                self._row_budget -= _STEP_ROW_COUNT // 8
+                yield from self._prove_victims(proof, self._intervals[index : index + 1])
+                if self._has_proven_victims:
+                    return
+                yield _NO_VICTIMS
+
+    def _prove_victims(self, proof: VictimProof, pivot: _Intervals) -> Iterator[Records]:
+        """Pass the candidates that use the one interval of `pivot` to `proof`, span by span."""
+        if proof.is_exhausted or self._pending is None:
+            return
+        proof.remove_shifts(select_overlapping_shifts(self._pending, pivot))
+        waiting, end_rank = [], _MAX_RANK
+        selection = _select_intervals(self.view.selection, pivot)
+        for span in _divide_ids(replace(self.view, selection=selection)):
+            if proof.is_exhausted:
+                return
+            start_rank = span.min_id_time_ms << TIMESTAMP_COUNTER_BITS
+            for part, min_rank in (
+                (span, 0),
+                (self._select_late_decisions(span, start_rank), start_rank),
+            ):
+                for shifts in self._read_candidates(part, pivot, min_rank):
+                    waiting.append(shifts.compress(shifts["rank"] < end_rank))
+                    yield _NO_VICTIMS
+            shifts, end_rank = join_records(waiting, VICTIM_DTYPE), start_rank
+            is_due = shifts["rank"] >= start_rank
+            waiting = [shifts.compress(~is_due)]
+            victims = proof.remove_shifts(shifts.compress(is_due))
+            self._has_proven_victims |= len(victims) > 0
+            yield from self._split_victims(victims)
 
     def _select_victims(self, shifts: Records, band: int) -> Records:
         is_marked = mark_ranks_from_cutoff(shifts, self._first_interval, self._cutoff_ranks)
@@ -192,13 +288,13 @@ class VictimScan:
             is_exceeded = np.any(self._excess_kw > 0) or self._is_cleared.any()
             if index + 1 < len(spans) and not is_exceeded:
                 self._min_rank = min(rank for _, rank in self._page_bounds)
-                late_span = self._select_late_decisions(span)
+                late_span = self._select_late_decisions(span, self._min_rank)
                 yield from self._remove_span(late_span, intervals)
                 return [*spans[: index + 1], late_span]
         return spans
 
     def _remove_span(self, span: Selection, intervals: _Intervals) -> Iterator[Records]:
-        for shifts in self._read_candidates(span, intervals):
+        for shifts in self._read_candidates(span, intervals, self._min_rank):
             if len(shifts) > 0:
                 remove_shifts(shifts, self._pairs, self._first_interval, self._excess_kw)
                 self._page_bounds.append((int(shifts["id_high"].max()), int(shifts["rank"].min())))
@@ -228,7 +324,8 @@ class VictimScan:
             spared_keys.append(_encode_keys(shifts.compress(is_marked)))
             return len(waiting[0])
 
-        for shifts in (x for span in spans[::-1] for x in self._read_candidates(span, intervals)):
+        pages = (self._read_candidates(span, intervals, self._min_rank) for span in spans[::-1])
+        for shifts in chain.from_iterable(pages):
             waiting.append(shifts)
             if len(shifts) > 0 and sum(map(len, waiting)) > 2 * retained_count:
                 # Pages come in the order of IDs, which is only nearly that of ranks.
@@ -244,9 +341,9 @@ class VictimScan:
         admit_waiting(_MAX_RANK)
         self._spared_keys = np.sort(np.concatenate(spared_keys))
 
-    def _select_late_decisions(self, span: Selection) -> Selection:
-        """Return the span of the IDs before `span` that may have `_min_rank` or a higher one."""
-        time_ms = self._min_rank >> TIMESTAMP_COUNTER_BITS
+    def _select_late_decisions(self, span: Selection, min_rank: int) -> Selection:
+        """Return the span of the IDs before `span` that may have `min_rank` or a higher one."""
+        time_ms = min_rank >> TIMESTAMP_COUNTER_BITS
         return span._replace(
             # A shift has arrived within the admission window, and was decided soon.
             min_id_time_ms=max(time_ms - 2 * self._window_ms, 0),
@@ -254,7 +351,9 @@ class VictimScan:
             after_timestamp=(time_ms << TIMESTAMP_COUNTER_BITS) - 1,
         )
 
-    def _read_candidates(self, span: Selection, intervals: _Intervals) -> Iterator[Records]:
+    def _read_candidates(
+        self, span: Selection, intervals: _Intervals, min_rank: int
+    ) -> Iterator[Records]:
         """Yield the decided candidates that use one of `intervals`, by page in key order."""
         selection = _select_intervals(span, intervals)
         key: Key | None = MIN_KEY
@@ -265,11 +364,13 @@ class VictimScan:
                     min_row_count = _STEP_ROW_COUNT // 2 if key else _MIN_PAGE_ROW_COUNT
                     self._row_budget -= max(len(rows), min_row_count)
                     is_candidate = self._mark_decided_candidates(rows)
+                    if self._has_proven_victims and not self.is_planning:
+                        is_candidate &= _mark_candidates(rows)
                     # A victim has a third of a row's bytes, so every copy follows the conversion.
                     shifts = self._convert_to_victims(rows)
                     del rows
                     is_candidate &= mark_overlapping_shifts(shifts, intervals)
-                    yield shifts.compress(is_candidate & (shifts["rank"] >= self._min_rank))
+                    yield shifts.compress(is_candidate & (shifts["rank"] >= min_rank))
                     if self.view is not view:
                         break
             except UnreadableFileError as error:

@@ -55,6 +55,12 @@ class _Curtailment:
         self.has_read_all = self.was_drained = self.has_victims = False
         # When a failed read is repeated.
         self.resume_seconds = -math.inf
+        # That of the line settings at the last comparison with them.
+        self.checked_version = machine.lines.settings.version
+
+    @property
+    def needs_victims(self) -> bool:
+        return len(self.commands) < _MIN_COMMAND_COUNT
 
     def is_outdated(self, excess_kw: NDArray[np.int64]) -> bool:
         """Return whether a limit has changed that matters, or another interval is exceeded."""
@@ -117,8 +123,12 @@ class CurtailmentScheduler:
             self._start_step(now)
 
     def take_command(self) -> LeaderCommand | None:
-        for counter, curtailment in self._curtailments.items():
-            if curtailment.commands:
+        for counter, curtailment in list(self._curtailments.items()):
+            version = self._machine.lines.settings.version
+            if curtailment.commands and curtailment.checked_version != version:
+                curtailment.checked_version = version
+                self._check_counter(counter)
+            if curtailment.commands and counter in self._curtailments:
                 self._curtailments[counter] = self._curtailments.pop(counter)
                 return curtailment.commands.popleft()
         return None
@@ -197,7 +207,8 @@ class CurtailmentScheduler:
     def _find_due_scan(self, now: float) -> int | None:
         for counter in self._scan_order:
             curtailment = self._curtailments[counter]
-            if len(curtailment.commands) < _MIN_COMMAND_COUNT and now >= curtailment.resume_seconds:
+            is_due = curtailment.needs_victims or curtailment.scan.is_planning
+            if is_due and now >= curtailment.resume_seconds:
                 return counter
         return None
 
@@ -214,10 +225,13 @@ class CurtailmentScheduler:
             return
         curtailment = self._curtailments[counter]
         self._scan_order[counter] = self._scan_order.pop(counter, None)
-        find_victims = curtailment.scan.create_step()
+        find_victims = curtailment.scan.create_step(needs_victims=curtailment.needs_victims)
+        was_planning = curtailment.scan.is_planning
 
         def finish_step(commands: list[LeaderCommand]) -> None:
             self._is_scanning = False
+            if was_planning and not curtailment.scan.is_planning:
+                curtailment.commands.clear()
             curtailment.commands += commands
             curtailment.has_read_all = curtailment.scan.is_finished
             if curtailment.scan.read_error:

@@ -82,3 +82,25 @@ def mark_ranks_from_cutoff(
         for interval in _get_window(shift, first_interval, len(cutoff_ranks)):
             is_marked[index] |= shift.rank >= cutoff_ranks[interval - first_interval]
     return is_marked
+
+
+@compile_kernel
+def mark_oversized_shifts(
+    powers_kw: NDArray[np.int64],
+    windows: NDArray[np.int64],
+    max_room_kw: NDArray[np.int64],
+    room_kw: NDArray[np.int64],
+) -> NDArray[np.bool_]:
+    """Mark, in order, each shift that cannot fit, whichever earlier ones were kept.
+
+    `room_kw` is an upper bound of each window's least room. `max_room_kw` is another for each
+    shift, which holds after it and also before it, unless it does not fit.
+    """
+    is_marked = np.zeros(len(powers_kw), np.bool_)
+    for index, power_kw in enumerate(powers_kw):
+        bound_kw = min(room_kw[windows[index]], max_room_kw[index])
+        is_marked[index] = power_kw > bound_kw
+        if not is_marked[index]:
+            bound_kw = max(bound_kw - power_kw, power_kw - 1)
+        room_kw[windows[index]] = bound_kw
+    return is_marked

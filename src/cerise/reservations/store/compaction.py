@@ -108,4 +108,6 @@ def merge_files(
         content = encode_rows(
             StoreView(Selection(), Catalog(files)).iterate_pages(), region, category
         )
-    writer.write_file(category, content, timestamp, checked_timestamp)
+    merged = writer.write_file(category, content, timestamp, checked_timestamp)
+    if merged is not None and len({file.load_bounds for file in files}) == 1:
+        merged.load_bounds = files[0].load_bounds

@@ -14,7 +14,7 @@ import structlog
 
 from cerise.paths import path_exists
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, TIMESTAMP_COUNTER_BITS
-from cerise.reservations.store import locations
+from cerise.reservations.store import load_bounds, locations
 from cerise.reservations.store.compaction import is_final
 from cerise.reservations.store.kernels.locations import MAX_RUN_FILE_COUNT
 from cerise.reservations.store.locations import LocationRun, UnreadableRunError
@@ -37,9 +37,11 @@ _logger = structlog.get_logger(__name__)
 
 
 def restore_indexes(directory: Path | None, files: Sequence[SealedFile], times: StoreTimes) -> None:
-    """Give the `files` of a snapshot their runs in `directory`, and the smallest their filters."""
-    for run in locations.open_runs(directory) if directory is not None else ():
-        _assign_run(files, run)
+    """Give the `files` of a snapshot the indexes in `directory`, and the smallest filters."""
+    if directory is not None:
+        load_bounds.restore_bounds(directory, files, times.log_time_ms // INTERVAL_MS)
+        for run in locations.open_runs(directory):
+            _assign_run(files, run)
     _update_bloom_filters(files, times)
 
 
@@ -73,22 +75,22 @@ class Indexer:
         self._recent_paths: list[set[Path]] = []
 
     def update_indexes(self, files: Sequence[SealedFile], times: StoreTimes) -> None:
-        if (directory := self._directory) is not None:
-            overlays = [file for file in files if file.info.category == "overlay"]
-            try:
+        overlays = [file for file in files if file.info.category == "overlay"]
+        try:
+            load_bounds.update_bounds(self._directory, files, times.log_time_ms // INTERVAL_MS)
+            if (directory := self._directory) is not None:
                 self._delete_unused_runs(directory, overlays)
                 _add_runs(directory, [file for file in overlays if is_final(file.info, times)])
-            except UnreadableRunError as error:
-                _logger.warning("an index of sealed files will be rebuilt", reason=str(error))
-                _forget_run(overlays, error.path)
-            except OSError as error:
-                _logger.error(
-                    "indexing sealed files failed and will be repeated", reason=str(error)
-                )
+        except UnreadableRunError as error:
+            _logger.warning("an index of sealed files will be rebuilt", reason=str(error))
+            _forget_run(overlays, error.path)
+        except OSError as error:
+            _logger.error("indexing sealed files failed and will be repeated", reason=str(error))
         _update_bloom_filters(files, times)
 
     def _delete_unused_runs(self, directory: Path, files: Sequence[SealedFile]) -> None:
         present_paths = set(directory.iterdir()) if path_exists(directory) else set()
+        present_paths.discard(directory / load_bounds.FILE_NAME)
         used_paths = {run.path for run in _group_by_run(files)}
         for path in used_paths - present_paths:
             _forget_run(files, path)

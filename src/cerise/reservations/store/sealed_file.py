@@ -10,7 +10,7 @@ import struct
 import zlib
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain
-from typing import Any, Literal, NamedTuple, NoReturn, get_args
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, NoReturn, get_args
 
 import msgspec
 import numpy as np
@@ -30,6 +30,9 @@ from cerise.reservations.store.kernels.pages import Words
 from cerise.reservations.store.kernels.zones import ZONE_DTYPE, Zone, merge_zones
 from cerise.reservations.store.locations import LocationRun
 from cerise.reservations.table.scanning import Selection
+
+if TYPE_CHECKING:
+    from cerise.reservations.store.load_bounds import LoadBounds
 
 FORMAT_VERSION = 3
 _MAGIC = b"CRSSHIFT"
@@ -127,6 +130,7 @@ class SealedFile:
         self.location_run: LocationRun | None = None
         # See `load_curtailed_sample`.
         self.curtailed_sample: Records | None = None
+        self.load_bounds: LoadBounds | None = None
         if read_version(storage, self.name) != FORMAT_VERSION:
             storage.corrupt_names.add(self.name)
         with contextlib.suppress(UnreadableFileError):
