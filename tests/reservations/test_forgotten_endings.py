@@ -27,7 +27,6 @@ from tests.reservations.test_old_backups import (
     read_line_totals,
 )
 from tests.reservations.test_old_backups import grid as grid
-from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 pytestmark = pytest.mark.usefixtures("cluster_version")
 
@@ -193,25 +192,11 @@ def test_cancelled_replacement_is_rejected_while_another_region_is_awaited(grid)
 
 
 @ONLY_VERSION_7
-@pytest.mark.parametrize(
-    "first_peer_index",
-    [
-        pytest.param(
-            1,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=KnownBugError,
-                reason="the source resends its totals before the destination has restored them",
-            ),
-        ),
-        2,
-    ],
-)
+@pytest.mark.parametrize("first_peer_index", [1, 2])
 @pytest.mark.parametrize("is_feed", [False, True])
 def test_transit_region_learns_of_a_termination_that_only_the_destination_has(
     grid, first_peer_index, is_feed
 ):
-    """What is left of the case `transit_feed_misses_revocation`."""
     north, central, south = grid.regions
     request = grid.book_shift(north, south, 300_000)
     cursor = read_feed(central, None).next_cursor
@@ -228,11 +213,10 @@ def test_transit_region_learns_of_a_termination_that_only_the_destination_has(
     for _ in range(2):
         resend_records(grid)
 
-    with check_required_behavior():
-        if is_feed:
-            assert "missed an event" in read_feed_error(central, cursor)
-        else:
-            assert read_line_totals(grid) == [expected] * 3
+    if is_feed:
+        assert "missed an event" in read_feed_error(central, cursor)
+    else:
+        assert read_line_totals(grid) == [expected] * 3
 
 
 def read_feed_error(region, cursor):

@@ -558,6 +558,20 @@ def send_messages(state: State, peer: int, messages: Records) -> None:
 
 
 @compile_cold_subroutine
+def _forward_total(state: State, sender: int, total: Record) -> None:
+    """Send an own `total`, which `sender` has restored, to the other regions of its route.
+
+    Those take totals only from their source, whose resend to them may already have ended. They take
+    them until its RESEND_FINISHED, which awaits the last total of `sender`.
+    """
+    for peer in range(len(state.outboxes.streams)):
+        if peer != sender and find_hop(state.routing.importers, total.route, peer) >= 0:
+            message = start_message(state, peer)
+            copy_prefix(message, total)
+            finish_message(state, peer, message)
+
+
+@compile_cold_subroutine
 def import_total(state: State, peer: int, message: Record) -> None:
     """Keep the total of a route that `peer` is on, if this region's own may be incomplete."""
     registers, importers = state.registers[0], state.routing.importers
@@ -580,6 +594,9 @@ def import_total(state: State, peer: int, message: Record) -> None:
             is_needed &= interval <= registers.retention_floor_interval
     if is_needed and is_restoring:
         call_store(state.table, StoreCall.IMPORT_TOTAL.value, get_address(message))
+        is_own = importers[message.route[0] ^ 1] == registers.region
+        if is_own and applies_version_7_rules(registers.entry_version):
+            _forward_total(state, peer, message)
     elif is_needed:
         call_store(state.table, StoreCall.IMPORT_TOTAL_WITHOUT_LOSS.value, get_address(message))
         # This region has every event of `peer` up to its watermark.
