@@ -32,6 +32,7 @@ MODULE_BY_SCENARIO = {
     "region-loss": "tests.reservations.simulation.region_loss.scenario",
     "region-loss-counters": "tests.reservations.simulation.region_loss.scenario",
     "region-loss-schedules": "tests.reservations.simulation.region_loss.schedules",
+    "region-loss-clocks": "tests.reservations.simulation.region_loss.fast_clocks",
     "region-loss-retention": "tests.reservations.simulation.region_loss.retention",
     "rounds": "tests.rounds.simulated_log",
     "operators": "tests.rounds.simulation.scenario",

@@ -43,7 +43,7 @@ So the time is now always in the frame, and only `has_echo` is withheld.
 
 ## Limits
 - The rule assumes that every peer of the old group is current. [Two replaced groups that hear each other](bugs/recovery/replaced-groups-grant-each-other-leases.md) keep refusing and accepting. That bug is open.
-- An ID from a clock that is ahead by more than the time from its refusal to the end of the recovery is above the floor, and can be decided again.
+- An ID from a clock that is ahead can be above the floor, so [another region stores its refusal](bugs/recovery/refusal-of-future-id-is-lost.md).
 - A region that is rolled back, and whose lost entries reached no peer, looks restarted. Raising the floor after every power loss (considered only) would expire each request that waited for the restart.
 - A deposed leader of a peer may echo the old group until it steps down. The margin for that and for the clocks' rates is 0.2 s.
 

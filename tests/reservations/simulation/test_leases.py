@@ -2,7 +2,7 @@
 
 import pytest
 
-from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.reservations.recovery.leases import LEASE_SECONDS
 from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import ScriptedGrid
@@ -118,30 +118,76 @@ def test_new_leader_refuses_within_the_deadline_and_rejects_nothing(seed):
     assert max(shift.answer_seconds for shift in shifts) < 0.2
 
 
+@pytest.mark.parametrize("clock_lead_ms", [0, 100, 1500, 30_000])
+@pytest.mark.parametrize("blocker_source", [NORTH, CENTRAL])
 @pytest.mark.parametrize(
-    "clock_lead_ms",
-    [
-        0,
-        pytest.param(
-            30_000,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="an ID from a clock that leads by more than the outage is above the floor",
-            ),
-        ),
-    ],
+    ("is_flexible", "lost_regions"),
+    [(False, [NORTH]), (False, [SOUTH, CENTRAL, NORTH]), (True, [NORTH, CENTRAL, SOUTH, NORTH])],
 )
-def test_refused_id_stays_refused_after_a_recovery(clock_lead_ms):
+def test_refused_id_stays_refused_after_a_recovery(
+    clock_lead_ms, blocker_source, is_flexible, lost_regions
+):
+    """With `blocker_source` CENTRAL, the refusal is a no vote."""
     grid = ScriptedGrid()
     north, _, south = grid.regions
-    blocker = grid.book_shift(north, south, 300_000)
-    request = grid.create_request(SOUTH, 300_000)
+    blocker = grid.book_shift(grid.regions[blocker_source], south, 300_000)
+    request = grid.create_request(SOUTH, 300_000, min_power_kw=200_000 * is_flexible)
     request["id_high"] += clock_lead_ms << 16
-    north.submit(request)
-    grid.decide(north, blocker, Kind.CANCEL)
+    assert grid.decide(north, request)["status"] == Status.REFUSED
+    grid.decide(grid.regions[blocker_source], blocker, Kind.CANCEL)
+
+    for region in lost_regions:
+        force_recovery(grid.regions[region], None)
+        resend_records(grid)
+
+    assert grid.decide(north, request)["status"] == Status.REFUSED
+    assert [each.machine.unprotected.release_count for each in grid.regions] == [0] * 3
+    assert grid.decide(north, grid.create_request(SOUTH, 400_000))["status"] == Status.ACCEPTED
+
+
+def test_refusal_without_a_route_survives_a_recovery():
+    grid = ScriptedGrid()
+    north = grid.regions[NORTH]
+    north.submit(undecided := grid.create_request(SOUTH, 1000))
+    request = grid.create_request(SOUTH, 1000, replaces=undecided)
+    request["id_high"] += 30_000 << 16
+    north.submit(request, responsive_peers=[CENTRAL])
+    refusal = grid.decide(north, request)
+    assert (refusal["reason"], refusal["route"][0]) == (Reason.REPLACEMENT_PENDING, NO_DIRECTION)
 
     force_recovery(north, None)
     resend_records(grid)
 
-    assert grid.decide(north, request)["status"] == Status.REFUSED
+    response = grid.decide(north, request)
+    assert (response["status"], response["reason"]) == (Status.REFUSED, refusal["reason"])
+
+
+@pytest.mark.parametrize("lines", [CHAIN, CHAIN[:1]])
+@pytest.mark.parametrize("clock_lead_ms", [0, 30_000])
+def test_only_the_refusal_of_an_id_that_is_ahead_awaits_another_region(lines, clock_lead_ms):
+    grid = SimulatedGrid(0, lines=lines)
+    grid.simulation.run_for(0.2)
+    network, north_names = grid.simulation.network, grid.groups[NORTH].node_names
+    peer_names = [name for group in grid.groups[CENTRAL:] for name in group.node_names]
+    network.should_hold = lambda x: x.source in north_names and x.destination in peer_names
+    shift = grid.create_shift(NORTH, CENTRAL, EXCESSIVE_KW)
+    shift.request["id_high"] += clock_lead_ms << 16
+
+    status, _ = get_timely_answer(grid, shift, timeout_seconds=0.05)
+
+    assert (status == Status.REFUSED) == (clock_lead_ms == 0)
+    network.should_hold = lambda _packet: False
+    grid.simulation.run_for(1)
+    assert shift.statuses == {Status.REFUSED}
+
+
+def test_refusal_of_an_id_that_is_ahead_goes_to_a_witness_if_its_route_is_silent():
+    grid = SimulatedGrid(0, lines=CHAIN)
+    grid.simulation.run_for(0.2)
+    cut_off_central(grid, NORTH)
+    shift = grid.create_shift(NORTH, CENTRAL, EXCESSIVE_KW)
+    shift.request["id_high"] += 30_000 << 16
+
+    answer = get_timely_answer(grid, shift, timeout_seconds=0.2)
+
+    assert answer == (Status.REFUSED, Reason.CAPACITY)

@@ -111,6 +111,7 @@ from cerise.reservations.transitions.states import Event, has_transition
 from cerise.reservations.transitions.witnesses import (
     apply_witness_message,
     is_tombstone,
+    protect_future_refusal,
     restore_tombstone,
     restore_witness,
 )
@@ -386,6 +387,7 @@ def _apply_vote(state: State, shift: Record, vote: Record, hop: int, direction: 
     if vote.reason != Reason.NONE:
         set_limiting_line(shift, direction, vote.limiting_interval, vote.free_kw)
         refuse_shift(state, shift, note_no_vote(state, shift, vote))
+        protect_future_refusal(state, shift)
         return
     power_kw = apply_grant(shift, shift.power_kw, vote.granted_kw)
     if power_kw != shift.power_kw:

@@ -74,7 +74,11 @@ from cerise.reservations.transitions.replacement import (
     pair_shifts,
 )
 from cerise.reservations.transitions.states import Event, has_transition
-from cerise.reservations.transitions.witnesses import insert_tombstone, protect_tombstone
+from cerise.reservations.transitions.witnesses import (
+    insert_tombstone,
+    protect_future_refusal,
+    protect_tombstone,
+)
 
 _REQUEST_SIZE = REQUEST_DTYPE.itemsize
 
@@ -383,6 +387,7 @@ def _decide_new_shift(state: State, request: Record) -> None:
     if reason != Reason.NONE:
         if _has_lease(state):
             refuse_shift(state, shift, reason)
+            protect_future_refusal(state, shift)
         else:
             clear_row(shift, request, registers.region)
             _respond_without_lease(state, request)

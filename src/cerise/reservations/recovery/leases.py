@@ -6,11 +6,13 @@ No other region stores a refusal by the source's own line, or a rejection that i
   that is under LEASE_SECONDS old. A peer echoes no group that it knows to be replaced.
 - A rebuild needs every peer's current group, so their leases end within LEASE_SECONDS of its end.
   The new group admits only the IDs from ADMISSION_DELAY_MS after that end.
+- That does not exclude an ID from a clock that is ahead. So the refusal of such an ID is answered
+  only once another region has stored it (`transitions/witnesses.py`).
 
 A hold needs no lease, since its answer awaits a vote or a witness.
 
-This fails if a peer's group has been replaced too. Two old groups that hear each other grant each
-other leases, votes and witnesses without end, so they must be stopped (README.md, known issues).
+Two replaced groups that know of neither replacement would grant each other leases, votes and
+witnesses without end. The authority signs no recovery that allows this (`cluster/fencing.py`).
 """
 
 from cerise.config.topology import MAX_REGION_COUNT

@@ -4,13 +4,14 @@ The witness stores an ordinary row, which it reports in the source's rebuild. No
 selects that row, since none of its lines touches the witness, and the totals exclude it.
 
 After a recovery, participants get refusals in the same message, because an ABORT only ends a hold.
+So they do at once for an ID from a clock that is ahead.
 """
 
 from typing import Any
 
 import numpy as np
 
-from cerise.config.version_rules import protects_outcomes
+from cerise.config.version_rules import applies_version_7_rules, protects_outcomes
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import NO_DIRECTION, NO_REGION, Kind, Status
 from cerise.reservations.capacity.ledger import set_status
@@ -18,8 +19,8 @@ from cerise.reservations.records import FIRST_WITNESS_CODE, NO_WITNESS_CODE
 from cerise.reservations.table.index import find_live_row, insert_row, load_row
 from cerise.reservations.table.layout import Key, State
 from cerise.reservations.table.memory import Record
-from cerise.reservations.table.shifts import is_holding, view_as_witnessed
-from cerise.reservations.transitions.effects import send_shift
+from cerise.reservations.table.shifts import get_id_time_ms, is_holding, view_as_witnessed
+from cerise.reservations.transitions.effects import send_shift, send_to_participants
 from cerise.reservations.transitions.holds import get_restoring_mask
 from cerise.reservations.transitions.merging import insert_lost_shift, merge_outcome, read_outcome
 from cerise.reservations.transitions.protection import (
@@ -30,6 +31,9 @@ from cerise.reservations.transitions.protection import (
     find_outcome,
     get_route_mask,
 )
+
+# Half of the margin between a lease and the admission floor (`recovery/leases.py`).
+MAX_UNPROTECTED_LEAD_MS = 100
 
 
 @compile_cold_subroutine
@@ -129,9 +133,22 @@ def protect_tombstone(state: State, shift: Record) -> None:
 
 
 @compile_subroutine
+def protect_future_refusal(state: State, shift: Record) -> None:
+    """Protect the new refusal like a release, if its ID may exceed a recovery's admission floor."""
+    registers = state.registers[0]
+    is_ahead = get_id_time_ms(shift) > registers.log_time_ms + MAX_UNPROTECTED_LEAD_MS
+    if is_ahead and applies_version_7_rules(registers.entry_version):
+        outcome_index = add_outcome(state, shift, np.int64(Status.REFUSED.value), np.int64(1))
+        send_to_participants(state, shift, Kind.WITNESS.value)
+        finish_release(state, shift, outcome_index, np.int64(shift.route[0] == NO_DIRECTION))
+
+
+@compile_subroutine
 def is_tombstone(state: State, message: Record) -> Any:
-    has_route = message.route[0] != NO_DIRECTION
-    return not has_route and protects_outcomes(state.registers[0].entry_version)
+    version = state.registers[0].entry_version
+    # A flexible request can be refused before it has a route.
+    is_refusal = message.power_kw != 0 and applies_version_7_rules(version)
+    return message.route[0] == NO_DIRECTION and not is_refusal and protects_outcomes(version)
 
 
 @compile_cold_subroutine
