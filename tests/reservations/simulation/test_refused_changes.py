@@ -36,7 +36,6 @@ from tests.reservations.support import (
     create_new_change,
     create_timed_id,
 )
-from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 
 @pytest.mark.parametrize("cap", [False, True])
@@ -258,8 +257,12 @@ def test_rolled_back_region_commits_no_change_that_its_lost_entries_decided(vers
 
     future = create_new_change(grid.get_time_ms() + 60_000, SetLimit, limit_kw=360_000)
     for change in (*old_changes, create_document(360_000, 1), future):
-        error = call_leader(grid, change)
-        assert isinstance(error, UnavailableError) and "change_id" in str(error)
+        result = call_leader(grid, change)
+        if version == 7 and getattr(change, "curtail", False):
+            # The recovery must remove it.
+            assert result.status == "pending"
+        else:
+            assert isinstance(result, UnavailableError) and "change_id" in str(result)
     curtailment = create_new(SetLimit, limit_kw=7, start_interval=first + 2, curtail=True)
     assert call_leader(grid, curtailment).status == "pending"
     grid.simulation.run_for(0.5)
@@ -292,8 +295,7 @@ def test_rolled_back_region_rounds_no_limit_against_its_old_limits(start_offset,
     assert send_limit(START_INTERVAL - 0.5, first).status == "pending"
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="the ID looks newer than the term")
-def test_rolled_back_region_commits_no_refused_change_from_a_clock_that_is_ahead():
+def test_rolled_back_region_keeps_no_refused_change_from_a_clock_that_is_ahead():
     grid, first = SimulatedGrid(0), START_INTERVAL + 2
     disks = copy_disks(grid)
     shift = grid.request_shift(NORTH, SOUTH, 350_000, first)
@@ -314,9 +316,25 @@ def test_rolled_back_region_commits_no_refused_change_from_a_clock_that_is_ahead
     grid.force_recovery(*backup)
     grid.simulation.run_for(5)
 
-    limit_kw = get_line_status(grid, first).intervals[0].limit_kw
-    with check_required_behavior():
-        assert limit_kw == 50
+    assert get_line_status(grid, first).intervals[0].limit_kw == 50
+    assert call_leader(grid, change).status == "refused"
+
+
+@pytest.mark.parametrize("clock_lead_ms", [-15_000, 120_000, None])
+def test_restarted_region_takes_a_curtailment_with_any_id(clock_lead_ms):
+    grid = SimulatedGrid(0)
+    isolate_replicas(grid, CENTRAL)
+    restart_regions(grid, CENTRAL)
+    change = create_change(SetLimit, limit_kw=100, curtail=True)
+    if clock_lead_ms is not None:
+        change = replace(change, change_id=create_timed_id(grid.get_time_ms() + clock_lead_ms))
+
+    assert call_leader(grid, change).status == "pending"
+
+    grid.simulation.network.heal()
+    grid.simulation.run_for(2)
+    assert call_leader(grid, change).status == "applied"
+    assert get_line_status(grid).intervals[2].limit_kw == 100
 
 
 def test_restarted_region_takes_what_relaxes_nothing_and_repeats_its_records():

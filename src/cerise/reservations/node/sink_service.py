@@ -100,7 +100,7 @@ def report_sinks(
     names = sorted(
         (sink.name, counter)
         for counter, sink in machine.lines.settings.sinks.items()
-        if sink.name >= call.first_name and sink.is_open_to(call.caller_index)
+        if sink.name >= call.first_name and machine.lines.is_bookable(sink, call.caller_index)
     )
     reports = []
     for _, counter in names[:_PAGE_SINK_COUNT]:

@@ -1,11 +1,13 @@
 """Selects the line changes that a region commits while its log may be an old copy.
 
 The lost entries may have applied, refused or superseded a change. Committed again, it would get
-the highest version, and so override their limits in the recovery. See journal/cold-start.md.
+the highest version. From cluster version 7 the recovery removes it (`state/repetitions.py`), so a
+line's curtailment needs no proof that it is new. Other changes can wait. See journal/cold-start.md.
 """
 
 import re
 
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.protocol import control
 from cerise.protocol.codes import INTERVAL_MS
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS
@@ -55,5 +57,9 @@ def is_safe_before_confirmation(
         return True
     if _is_rounded_by_limits(change, leader.status.get_time_ms()):
         return False
+    # The peers' copies would keep the price of a repeated OfferSink.
+    is_curtailment = type(change) is control.SetLimit and change.curtail
+    if is_curtailment and applies_version_7_rules(lines.entry_version):
+        return True
     has_documents = isinstance(change, control.SetSchedule) and bool(change.list_revisions())
     return not has_documents and _is_created_in_term(change.change_id, leader)

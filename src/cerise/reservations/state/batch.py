@@ -9,7 +9,7 @@ from cerise.config.reservations import MIN_VOTE_DELAY_BOUND_MS
 from cerise.config.routes import Route, compute_routes
 from cerise.config.sharing import SharingSettings
 from cerise.config.topology import LAST_INTERFACE_COUNTER, Interface
-from cerise.config.version_rules import takes_epochs_from_manifest
+from cerise.config.version_rules import applies_version_7_rules, takes_epochs_from_manifest
 from cerise.protocol.control import Excess, LineChange
 from cerise.protocol.records import (
     REQUEST_DTYPE,
@@ -43,6 +43,8 @@ class Configuration(msgspec.Struct, frozen=True, array_like=True):
     epochs: tuple[int, ...] = ()
     max_vote_delay_ms: int = MIN_VOTE_DELAY_BOUND_MS
     interfaces: tuple[Interface, ...] = ()
+    # From version 7. Their sinks take no shift.
+    inactive_operator_indexes: tuple[int, ...] = ()
 
     def list_interfaces(self, region: int) -> dict[int, Interface]:
         """Return the interfaces that `region` books, by counter."""
@@ -71,6 +73,9 @@ def create_configuration(alliance: Alliance, region: int) -> Configuration:
     )
     if not takes_epochs_from_manifest(alliance.active_version):
         return configuration
+    if applies_version_7_rules(alliance.active_version):
+        indexes = tuple(index for index, each in enumerate(topology.operators) if not each.active)
+        configuration = replace(configuration, inactive_operator_indexes=indexes)
     return replace(
         configuration,
         epochs=tuple(map(alliance.get_region_epoch, range(len(topology.regions)))),

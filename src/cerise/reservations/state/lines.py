@@ -56,6 +56,7 @@ from cerise.reservations.state.line_settings import (
     PRICE_SUBJECT,
     LineSettings,
     LineUpdate,
+    SinkTerms,
     convert_to_update,
 )
 from cerise.reservations.state.refused_limits import (
@@ -65,6 +66,7 @@ from cerise.reservations.state.refused_limits import (
     find_refusal_tombstone,
     repeats_record,
 )
+from cerise.reservations.state.repetitions import merge_report
 from cerise.reservations.state.sink_offers import add_offer, find_fixed_prices
 from cerise.reservations.state.step_function import NO_VERSION, UNBOUNDED_INTERVAL, Step, Version
 from cerise.reservations.state.tombstones import encode_tombstones
@@ -103,6 +105,7 @@ class OwnedLines:
         self.initial_limits_kw: dict[int, int] = {}
         # Those of `settings.sinks` that have a row in the ledger, in their order there.
         self._sink_counters: dict[int, None] = {}
+        self.inactive_operator_indexes: tuple[int, ...] = ()
         self.settings = LineSettings()
         # False until `settings` are first sent to the peers, in cluster version 6. Until then the
         # audit trail has every effective change, and any recovery may have lost some.
@@ -138,12 +141,18 @@ class OwnedLines:
     def has_counter(self, counter: int) -> bool:
         return counter in self.initial_limits_kw or counter in self._sink_counters
 
+    def is_bookable(self, sink: SinkTerms, operator_index: int) -> bool:
+        """Nobody can withdraw the offers of an inactive owner, so they end with its membership."""
+        is_owner_active = sink.owner_index not in self.inactive_operator_indexes
+        return is_owner_active and sink.is_open_to(operator_index)
+
     def list_counters(self) -> list[int]:
         """Return the line directions, interfaces and sinks, in the order of the ledger's arrays."""
         return [*self.initial_limits_kw, *self._sink_counters]
 
     def add_directions(self, configuration: Configuration) -> None:
         """Take on the new directions and interfaces of `configuration`. Existing limits stay."""
+        self.inactive_operator_indexes = configuration.inactive_operator_indexes
         for direction, (source, _, limit_kw) in enumerate(configuration.directions):
             if source == self._region:
                 self.initial_limits_kw.setdefault(direction, limit_kw)
@@ -551,7 +560,10 @@ class OwnedLines:
             unconfirmed_epoch = self.settings.unconfirmed_epoch
             self._reset_settings()
             self.settings.unconfirmed_epoch, self.is_replicated = unconfirmed_epoch, True
-        self.settings.merge_update(report)
+        if applies_version_7_rules(self.entry_version):
+            self.settings = merge_report(self.settings, report)
+        else:
+            self.settings.merge_update(report)
         # The lost log's clock may have been ahead. A declaration must cover no later revocation.
         timestamp = self._register_array["log_time_ms"].item() - 1 << TIMESTAMP_COUNTER_BITS
         for record in list(self.records.values()):
@@ -578,7 +590,7 @@ class OwnedLines:
         self._derive_cells(direction)
         sink = self.settings.sinks.get(direction)
         self.ledger.quota_kw[self.ledger.owned_indexes[direction]] = [
-            NO_QUOTA_KW * sink.is_open_to(operator_index)
+            NO_QUOTA_KW * self.is_bookable(sink, operator_index)
             if sink
             else self.settings.get_value(direction, operator_index, 0, NO_QUOTA_KW)
             for operator_index in range(MAX_OPERATOR_COUNT)

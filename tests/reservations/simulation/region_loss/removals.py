@@ -11,7 +11,7 @@ from cerise.reservations.peers.peer_streams import PeerStreams
 from cerise.reservations.records import MESSAGE_DTYPE
 from cerise.reservations.recovery import phases
 from cerise.reservations.recovery.leases import NO_LEASE_BIT
-from cerise.reservations.state import state_machine
+from cerise.reservations.state import repetitions, state_machine
 from cerise.reservations.state.line_replication import LineReplication
 from cerise.reservations.state.state_machine import StateMachine
 from tests.reservations.protection_bugs import plant_missing_witnesses
@@ -112,6 +112,10 @@ def remove_unverifiable_cold_starts(monkeypatch):
 
 def remove_admission_floor(monkeypatch):
     monkeypatch.setattr(phases, "ADMISSION_DELAY_MS", -60_000)
+
+
+def remove_detection_of_repetitions(monkeypatch):
+    monkeypatch.setattr(repetitions, "_remove_repetitions", lambda settings, _other: settings)
 
 
 def remove_record_of_losses(monkeypatch):

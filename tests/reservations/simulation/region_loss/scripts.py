@@ -18,7 +18,7 @@ from tests.reservations.simulation.region_loss.scenario import (
     RegionLossScenario,
 )
 from tests.reservations.simulation.region_loss.workload import LIMIT_KW, SPARE_INTERVAL
-from tests.reservations.support import CHAIN
+from tests.reservations.support import CENTRAL_TO_SOUTH, CHAIN
 
 
 def run_script(script, seed, scenario_type=RegionLossScenario):
@@ -179,6 +179,35 @@ def roll_back_transit_region(run):
     run.wait_until_serving()
 
 
+def repeat_lost_curtailment(run):
+    """The old copy commits a curtailment again, which a lost and lower one has superseded."""
+    deployment, direction = run.deployment, CENTRAL_TO_SOUTH
+    _book_line(run, 0, 1, SPARE_INTERVAL - 1)
+    copies = [DiskCopy(node) for node in deployment.groups[1].nodes]
+    uninformed_peer = run.generator.choice([0, 2])
+    _drop_frames(run, 1, uninformed_peer)
+    for limit_kw in LIMIT_KW // 2, LIMIT_KW // 4:
+        run.control_room.change_setting(direction, LIMIT, limit_kw, repeat_probability=1)
+        run.wait_for_clients()
+    _drop_frames(run, 2 - uninformed_peer, 1)
+    deployment.roll_back_region(1, copies)
+    deployment.heal_links([(1, uninformed_peer)], FLIGHT_SECONDS)
+    run.wait_until(lambda: deployment.get_cause(1) == "cold_start", "an election")
+    run.simulation.run_for(0.3)
+    results = []
+    deployment.gateways[1][0].call(run.record.changes[direction, LIMIT][0].call, results.append)
+    run.simulation.run_until(lambda: results)
+    assert results[0].status == "pending"
+    deployment.heal_links([(2 - uninformed_peer, 1)])
+    run.wait_until(lambda: deployment.get_cause(1) == "rolled_back", "the detection")
+    survivor = DiskCopy(deployment.groups[1].get_leader())
+    deployment.lose_group(deployment.groups[1], keeps_running=True)
+    deployment.recover_region(1, run.generator.choice([survivor, DiskCopy()]))
+    run.wait_until_serving()
+    if run.generator.random() < 0.5:
+        _lose_regions(run, 1)
+
+
 def _restart_beside_loss(run, copies):
     """Lose region 0, and start region 1 from `copies` of its disks."""
     deployment = run.deployment
@@ -212,15 +241,22 @@ def restart_beside_loss(run):
     assert run.counts["resumptions"] > 0
 
 
-def lose_refusal(run):
+def lose_refusal(run, clock_lead_ms=0):
     blocker = _book_line(run, 0, 1)
-    _wait_for_answer(run, shift := _request_line(run, 0, 1), Status.REFUSED)
+    shift = run.sites.create_shift(0, 1, LIMIT_KW, SPARE_INTERVAL)
+    shift.request["id_high"] += clock_lead_ms << 16
+    run.sites.submit(shift, repeat_probability=0)
+    _wait_for_answer(run, shift, Status.REFUSED)
     run.sites.submit(blocker, Kind.CANCEL, repeat_probability=1)
     run.wait_for_clients()
     _lose_regions(run, 0)
     _redirect_gateways(run, 0)
     run.sites.submit(shift, repeat_probability=1)
     run.wait_for_clients()
+
+
+def lose_refusal_of_future_id(run):
+    lose_refusal(run, clock_lead_ms=30_000)
 
 
 def lose_revocation(run):

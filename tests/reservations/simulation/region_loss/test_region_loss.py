@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 
 from tests.reservations import protection_bugs
-from tests.reservations.simulation.region_loss import removals, scenario, scripts
+from tests.reservations.simulation.region_loss import fast_clocks, removals, scenario, scripts
 
 _SEED_COUNT = 35
 _COUNTER_SEED_COUNT = 6
@@ -50,6 +50,12 @@ def test_no_interface_or_sink_is_overloaded():
     assert _run_seeds(_COUNTER_SEED_COUNT, _COUNTER_EVENTS, True) == []
 
 
+@pytest.mark.parametrize("seed", range(2))
+def test_no_answer_to_an_id_from_a_fast_clock_is_lost(seed):
+    scripts.run_script(scripts.lose_refusal_of_future_id, seed)
+    assert fast_clocks.run_random_scenario(seed)["future_ids"] > 0
+
+
 _LOST_CHANGE = "applied (setting|change) is lost"
 _RULES = [
     (removals.remove_line_copies, scripts.lose_applied_limit, _LOST_CHANGE),
@@ -82,6 +88,7 @@ _RULES = [
     (removals.remove_line_copies, scripts.lose_import_limit, _LOST_CHANGE),
     (removals.remove_unverifiable_cold_starts, scripts.roll_back_beside_loss, "overloaded line"),
     (removals.remove_admission_floor, scripts.lose_refusal, "a refusal is reversed"),
+    (removals.remove_detection_of_repetitions, scripts.repeat_lost_curtailment, _LOST_CHANGE),
     (removals.remove_record_of_losses, scripts.lose_revocation, "lost at its acknowledgement"),
     (removals.remove_leases, scripts.request_at_replaced_group, "an acceptance is lost"),
     (removals.remove_leases, scripts.look_up_at_replaced_group, "an acceptance is lost"),
