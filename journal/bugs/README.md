@@ -92,6 +92,7 @@ Most said `applied`, or gave a count, from what one region or one call had seen.
 - [A rolled-back region committed old changes, and its recovery kept them](limits/rolled-back-region-applies-old-change.md)
 - [A withdrawal that no peer had stored was reported as recorded](limits/recovery-forgets-withdrawal.md)
 - [A region on old disks still raised a curtailed limit](limits/rolled-back-region-raises-limit.md)
+- [The sink of an operator that had left took and billed shifts](limits/departed-owner-sink-stays-bookable.md)
 - [A withdrawal blocks another sender's document with the same mRID (open)](limits/withdrawal-blocks-other-border.md)
 
 ## Exports and event feeds
@@ -173,6 +174,7 @@ Nearly all have one cause: the lost log alone had an answer, a limit or a time, 
 - [After retention was raised, a recovery from a backup lost settlement totals](recovery/raised-retention-loses-totals.md)
 - [After retention was raised, a recovered region refused an ID that it had settled](recovery/raised-retention-refuses-accepted-shift.md)
 - [A recovery turned a final refusal into an acceptance](recovery/recovery-accepts-refused-shift.md)
+- [A recovery decided a refused ID from a fast clock again](recovery/refusal-of-future-id-is-lost.md)
 - [A recovery drops the line and interval of a revocation](recovery/recovery-changes-revocation-cause.md)
 - [A recovery turned a revoked shift back into an accepted one](recovery/recovery-undoes-revocation.md)
 - [A replaced group refused an ID that its successor had accepted](recovery/replaced-group-refuses-accepted-shift.md)
