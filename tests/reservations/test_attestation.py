@@ -1,5 +1,7 @@
 """An owner frees its own line of an unacknowledged shift, and settlement shows what was held."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 
@@ -8,6 +10,7 @@ from cerise.protocol.codes import INTERVAL_MS, Flag, Kind, Reason, Status
 from cerise.protocol.control import AttestStopped, ScanShifts, SetLimit, ShiftFilter
 from cerise.protocol.records import SHIFT_DTYPE
 from cerise.reservations.leader.background_scans import create_commands
+from cerise.reservations.leader.declarations import AttestationRerun
 from cerise.reservations.node.stopped_loads import _create_search
 from cerise.reservations.queries.jobs import create_job
 from cerise.reservations.state import validation
@@ -23,6 +26,7 @@ from tests.reservations.support import (
     create_change,
     shrink_store,
 )
+from tests.reservations.test_listing_costs import book_shifts
 
 START = START_INTERVAL + 2
 DIRECTIONS = (NORTH_TO_CENTRAL, CENTRAL_TO_SOUTH)
@@ -186,6 +190,32 @@ def test_forced_recovery_restores_attestations_and_held_energy(grid, lost_region
     assert sorted(read_attestations(region.machine, CENTRAL_TO_SOUTH)) == sorted(expected_events)
     assert grid.regions[NORTH].submit(request, Kind.LOOKUP)["flags"] & Flag.UNACKNOWLEDGED
     check_energy(grid, (10, 0, 20))
+
+
+@shrink_store()
+def test_recovery_reruns_an_attestation_in_steps(grid):
+    central = grid.regions[CENTRAL]
+    book_shifts(grid, 200, START + 11)
+    curtail_line(grid)
+    grid.time_ms += 1000
+    central.commit(changes=[create_change(AttestStopped, operator_index=0, site_index=None)])
+    grid.exchange_messages()
+    grid.time_ms += 1000
+    force_recovery(central, central.take_snapshot())
+    create_step, row_counts = AttestationRerun.create_step, []
+
+    def record_step(rerun):
+        rows = create_step(rerun)()
+        row_counts.append(len(rows))
+        return lambda: rows
+
+    with mock.patch.object(AttestationRerun, "create_step", record_step):
+        for _ in range(4):
+            resend_records(grid)
+
+    assert get_reserved_kw(grid)[CENTRAL] == 0
+    assert sum(row_counts) == 200
+    assert max(row_counts) <= 64
 
 
 @pytest.mark.parametrize("is_sealed", [False, True])

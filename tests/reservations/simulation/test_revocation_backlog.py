@@ -53,6 +53,51 @@ def test_applied_declaration_survives_its_leader(grid, is_attestation):
     assert get_held_kw(grid) == 0
 
 
+def create_sealed_backlog(grid, shift_count):
+    for _ in range(shift_count):
+        grid.request_shift(CENTRAL, SOUTH, 1)
+        grid.simulation.run_for(0.01)
+    curtail_line(grid)
+    leader = grid.groups[CENTRAL].get_leader()
+    grid.simulation.run_until(lambda: leader.application.machine.store.file_set.open_rows.files)
+    grid.simulation.run_for(1)
+    return leader
+
+
+def test_repetitions_of_an_attestation_continue_its_search(grid, monkeypatch):
+    monkeypatch.setattr(stopped_loads, "_MAX_COMMAND_KEY_COUNT", 10)
+    monkeypatch.setattr(stopped_loads, "STEP_PAGE_COUNT", 1)
+    create_sealed_backlog(grid, 200)
+    change = create_change(AttestStopped, operator_index=0, site_index=None)
+
+    with patch.object(stopped_loads, "_create_search", wraps=stopped_loads._create_search) as steps:
+        results = [call_leader(grid, change)]
+        first_count = steps.call_count
+        results += [call_leader(grid, change) for _ in range(19)]
+
+    assert (results[0].shift_count, results[0].has_more_shifts) == (200, False)
+    assert [each.status for each in results] == ["pending"] * 19 + ["applied"]
+    assert get_held_kw(grid) == 0
+    # The last repetition reads all shifts again.
+    assert first_count > 10
+    assert steps.call_count < 2 * first_count + 3 * 19
+
+
+def test_retry_of_an_attestation_joins_the_running_call(grid):
+    leader, results = create_sealed_backlog(grid, 20), []
+    change = create_change(AttestStopped, operator_index=0, site_index=None)
+
+    with patch.object(
+        stopped_loads, "_search_shifts", wraps=stopped_loads._search_shifts
+    ) as search:
+        for _ in range(3):
+            leader.call_later(0, handle_call, leader.application, change, results.append)
+        grid.simulation.run_until(lambda: len(results) == 3)
+
+    assert [(each.status, each.shift_count) for each in results] == [("applied", 20)] * 3
+    assert search.call_count == 1
+
+
 @pytest.mark.parametrize("changes_leader", [False, True])
 def test_repetition_completes_an_attestation_of_unrevoked_shifts(grid, monkeypatch, changes_leader):
     if changes_leader:

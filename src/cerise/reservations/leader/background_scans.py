@@ -18,7 +18,7 @@ from cerise.protocol.records import (
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.leader.changed_rows import create_page_reader, create_totals_search
 from cerise.reservations.leader.curtailment_scheduler import RESCAN_SECONDS, CurtailmentScheduler
-from cerise.reservations.leader.declarations import create_attestation_scans
+from cerise.reservations.leader.declarations import AttestationRerun
 from cerise.reservations.leader.stages.commands import MAX_SCAN_KEY_COUNT
 from cerise.reservations.records import (
     FIRST_WITNESS_CODE,
@@ -78,16 +78,6 @@ def _mark_protected_refusals(rows: Records) -> Records:
     return np.asarray(is_protected | is_restored | (rows["reason"] == Reason.TIMEOUT))
 
 
-def _plan_commands(kind: Kind, scans: list[Callable[[], Records]]) -> list[LeaderCommand]:
-    commands = []
-    for scan in scans:
-        shifts = scan()
-        for source in np.unique(shifts["source"]).tolist():
-            keys = shifts.compress(shifts["source"] == source)
-            commands += create_commands(kind, source, keys)
-    return commands
-
-
 class BackgroundScans:
     """Runs one scan after a recovery at a time, whose commands alternate with curtailments."""
 
@@ -102,6 +92,7 @@ class BackgroundScans:
         self._resend_positions: dict[int, tuple[tuple[int, int], Key | int | None]] = {}
         # The latest recovery after which this leader has repeated the recorded attestations.
         self._attested_epoch = 0
+        self._rerun: AttestationRerun | None = None
         self._is_attesting = False
         self._curtailments = CurtailmentScheduler(machine, host)
         self._is_curtailment_turn = False
@@ -149,16 +140,27 @@ class BackgroundScans:
         return self._attested_epoch < epoch and self._machine.lines.is_replicated
 
     def _rerun_attestations(self, epoch: int) -> None:
-        def scan() -> list[LeaderCommand]:
-            commands = _plan_commands(Kind.ATTEST, scans)
+        """Scan the next pages."""
+        if self._rerun is None or self._rerun.epoch != epoch:
+            self._rerun = AttestationRerun(self._machine)
+        if (rerun := self._rerun).is_finished:
             self._attested_epoch = epoch
+            return
+        find_shifts = rerun.create_step()
+
+        def scan() -> list[LeaderCommand]:
+            shifts, commands = find_shifts(), []
+            for source in np.unique(shifts["source"]).tolist():
+                keys = shifts.compress(shifts["source"] == source)
+                commands += create_commands(Kind.ATTEST, source, keys)
+            if rerun.is_finished:
+                self._attested_epoch = epoch
+            else:
+                self._next_scan_seconds = 0.0
             return commands
 
-        if scans := create_attestation_scans(self._machine):
-            self._is_attesting = True
-            self._start_scan(scan)
-        else:
-            self._attested_epoch = epoch
+        self._is_attesting = True
+        self._start_scan(scan)
 
     def _start_routeless_scan(self) -> None:
         """Scan the next page for shifts that a rebuild before version 5 left without a booking."""

@@ -4,7 +4,7 @@ A repetition, or a rerun after a recovery, must not speak for a later revocation
 """
 
 from collections.abc import Callable
-from functools import partial
+from itertools import islice
 from typing import Any
 
 import numpy as np
@@ -14,15 +14,16 @@ from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Flag,
 from cerise.protocol.control import AttestStopped
 from cerise.protocol.records import Records
 from cerise.raft.core.clock import MAX_TIME_ERROR_MS
-from cerise.reservations.leader.curtailment import create_current_open_view
 from cerise.reservations.records import join_rows
 from cerise.reservations.state.state_machine import StateMachine
-from cerise.reservations.store.view import StoreView
+from cerise.reservations.store.sealed_file import MIN_KEY
 from cerise.reservations.table.scanning import Selection
 from cerise.reservations.table.source_times import mark_curtailed_shifts, move_times_to_timestamps
 
 # The times of two regions can be wrong in opposite directions.
 _MAX_OFFSET_MS = 2 * MAX_TIME_ERROR_MS
+# A step of a search for a declaration's shifts reads this many pages.
+STEP_PAGE_COUNT = 4
 
 
 def select_open_shifts(machine: StateMachine, direction: int) -> Selection:
@@ -56,39 +57,60 @@ def order_revocations(
     return is_earlier, ~is_earlier & (age_ms >= np.where(is_own, 0, -_MAX_OFFSET_MS))
 
 
-def create_attestation_scans(machine: StateMachine) -> list[Callable[[], Records]]:
-    """Return background jobs that find the shifts which a recorded attestation has yet to free.
+class AttestationRerun:
+    """Finds the shifts which a recorded attestation has yet to free, in steps of a few pages.
 
     A recovery can restore an attestation, but not its effect on a shift whose route was cut off.
     """
-    # By direction, the timestamp of the latest attestation for each (operator, site or None).
-    attestations: dict[int, dict[tuple[int, int | None], int]] = {}
-    for record in machine.lines.records.values():
-        if isinstance(change := record.change, AttestStopped):
-            subject = change.operator_index, change.site_index
-            attestations.setdefault(change.direction, {})[subject] = record.timestamp
-    region, tested_flags = machine.region, (Flag.UNACKNOWLEDGED | Flag.ATTESTED).value
 
-    def find_timestamp(direction: int, site_key: int) -> int:
+    def __init__(self, machine: StateMachine) -> None:
+        self._machine = machine
+        self.epoch = machine.streams.get_own_epoch()
+        trail = machine.lines.settings.trail
+        self._directions = [
+            each
+            for each in machine.lines.list_counters()
+            if trail.get_listing("attestations", each)
+        ]
+        self._next_key = MIN_KEY
+
+    @property
+    def is_finished(self) -> bool:
+        return not self._directions
+
+    def create_step(self) -> Callable[[], Records]:
+        """Return a background job that finds the next shifts. If it raises, the next repeats it."""
+        machine, direction = self._machine, self._directions[0]
+        records = list(machine.lines.settings.trail.get_listing("attestations", direction).values())
+        view = machine.store.create_open_view(select_open_shifts(machine, direction))
+
+        def find_attested_shifts() -> Records:
+            # The timestamp of the latest attestation for each (operator, site or None).
+            timestamps = {
+                (each.change.operator_index, each.change.site_index): each.timestamp
+                for each in records
+                if isinstance(each.change, AttestStopped)
+            }
+            parts, next_key = [], None
+            for page, next_key in islice(view.iterate_ranges(self._next_key), STEP_PAGE_COUNT):  # noqa: B007
+                parts.append(_select_attested_shifts(page, machine.region, timestamps))
+            self._next_key = next_key or MIN_KEY
+            if next_key is None:
+                del self._directions[0]
+            return join_rows(parts)
+
+        return find_attested_shifts
+
+
+def _select_attested_shifts(
+    page: Records, region: int, timestamps: dict[tuple[int, int | None], int]
+) -> Records:
+    def find_timestamp(site_key: int) -> int:
         operator_index, site_index = divmod(site_key, 1 << SITE_INDEX_BITS)
-        by_subject = attestations[direction]
-        return max(by_subject.get((operator_index, each), 0) for each in (site_index, None))
+        return max(timestamps.get((operator_index, each), 0) for each in (site_index, None))
 
-    def find_attested_shifts(direction: int, view: StoreView) -> Records:
-        parts = []
-        for page in view.iterate_pages():
-            rows = page.compress(page["flags"] & tested_flags == Flag.UNACKNOWLEDGED.value)
-            site_keys, indexes = np.unique(rows["site_key"], return_inverse=True)
-            timestamps = [find_timestamp(direction, key) for key in site_keys.tolist()]
-            is_covered, _ = order_revocations(rows, region, np.array(timestamps, int)[indexes])
-            parts.append(rows.compress(is_covered))
-        return join_rows(parts)
-
-    return [
-        partial(
-            find_attested_shifts,
-            direction,
-            create_current_open_view(machine, select_open_shifts(machine, direction)),
-        )
-        for direction in attestations
-    ]
+    tested_flags = (Flag.UNACKNOWLEDGED | Flag.ATTESTED).value
+    rows = page.compress(page["flags"] & tested_flags == Flag.UNACKNOWLEDGED.value)
+    site_keys, indexes = np.unique(rows["site_key"], return_inverse=True)
+    site_timestamps = np.array(list(map(find_timestamp, site_keys.tolist())), int)
+    return rows.compress(order_revocations(rows, region, site_timestamps[indexes])[0])

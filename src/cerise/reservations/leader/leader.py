@@ -35,6 +35,7 @@ from cerise.reservations.queries.scheduler import QueryScheduler
 from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.state.batch import Batch, LeaderCommand
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.store.sealed_file import Key
 
 
 def _find_waiting_keys(machine: StateMachine, region_mask: int) -> Records:
@@ -93,6 +94,8 @@ class RegionLeader:
         self.queries = QueryScheduler(host)
         self.listings = LoopScheduler(host.get_monotonic_seconds, self.call_at_next_tick)
         self.curtailed_sites = CurtailedSites(machine, host)
+        # By change_id, where the next repetition of a long acknowledgement or attestation starts.
+        self.declaration_cursors: dict[str, Key] = {}
         self._scans = BackgroundScans(machine, host)
         self._revocations = Revocations(machine, host)
         self._protection = Protection(

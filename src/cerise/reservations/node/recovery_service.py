@@ -22,6 +22,7 @@ RECOVERY_CALL_METHOD = 4
 # The sender of the manifest gets its reply first.
 _RESTART_DELAY_SECONDS = 0.1
 _ACTION_POLL_SECONDS = 1.0
+_BLOCK_SHIFT_COUNT = 1024
 
 
 class InspectDisk(msgspec.Struct, tag=True, frozen=True):
@@ -156,8 +157,14 @@ class RecoveryService:
         is_rebuilt = machine.streams.get_own_epoch() == self._replica.raft.epoch
         if not is_rebuilt or machine.get_register("rebuilding_mask") != 0:
             raise UnavailableError("the region is still being rebuilt; repeat the call")
-        return _encode_shifts(machine.recovery.accepted_shifts)
+        return await asyncio.to_thread(_encode_shifts, machine.recovery.accepted_shifts)
 
 
 def _encode_shifts(shifts: Records) -> bytes:
-    return msgspec.msgpack.encode(shifts[list(AcceptedShift.__struct_fields__)].tolist())
+    # A conversion holds the GIL.
+    table, starts = (
+        shifts[list(AcceptedShift.__struct_fields__)],
+        range(0, len(shifts), _BLOCK_SHIFT_COUNT),
+    )
+    blocks = (table[start : start + _BLOCK_SHIFT_COUNT].tolist() for start in starts)
+    return msgspec.msgpack.encode([each for block in blocks for each in block])

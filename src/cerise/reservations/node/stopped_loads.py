@@ -6,10 +6,11 @@ only its own.
 
 from collections.abc import Callable
 from functools import partial
+from itertools import islice
 
 import msgspec
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from cerise.config.version_rules import applies_version_7_rules
 from cerise.errors import InputError, UnavailableError
@@ -17,8 +18,11 @@ from cerise.protocol import control
 from cerise.protocol.codes import SITE_INDEX_BITS, TIMESTAMP_COUNTER_BITS, Flag, Kind, Status
 from cerise.protocol.records import Records
 from cerise.reservations.leader.background_scans import create_commands
-from cerise.reservations.leader.curtailment import create_current_open_view
-from cerise.reservations.leader.declarations import order_revocations, select_open_shifts
+from cerise.reservations.leader.declarations import (
+    STEP_PAGE_COUNT,
+    order_revocations,
+    select_open_shifts,
+)
 from cerise.reservations.leader.leader import RegionLeader
 from cerise.reservations.node.line_receipts import (
     LEADER_CHANGED,
@@ -35,6 +39,7 @@ from cerise.reservations.state.batch import LeaderCommand
 from cerise.reservations.state.outcome_queue import mark_unprotected_rows
 from cerise.reservations.state.refused_limits import INVALID_EXCESS
 from cerise.reservations.state.state_machine import StateMachine
+from cerise.reservations.store.sealed_file import MIN_KEY, Key, get_key
 from cerise.reservations.table.layout import OUTCOME_DTYPE
 from cerise.reservations.table.scanning import ANY, Selection
 
@@ -58,6 +63,12 @@ class _Unacknowledged(msgspec.Struct):
     is_outdated: bool
     # Those that were revoked too close to the first call to tell whether it covers them.
     uncovered_rows: Records
+    # Where the search continues, or None if it has read all.
+    next_key: Key | None
+
+
+def _create_empty_result(start_key: Key) -> _Unacknowledged:
+    return _Unacknowledged(0, join_rows([]), 0, False, join_rows([]), start_key)
 
 
 def describe_shifts(shifts: Records) -> tuple[control.Victim, ...]:
@@ -150,7 +161,11 @@ def attest_for_site(
         ):
             leader.call_at_next_tick(partial(check_progress, tick_count + 1))
         else:
-            _attest_shifts(machine, leader, change, complete_ms_by_source, tick_count, reply)
+            key = "\nattestation" + msgspec.json.encode(change).decode()
+            if reply_to_all := leader.queries.share_result(key, reply):
+                _attest_shifts(
+                    machine, leader, change, complete_ms_by_source, tick_count, reply_to_all
+                )
 
     start_seconds = leader.get_monotonic_seconds()
     if change.change_id in machine.lines.settings.trail.completed_ids:
@@ -198,7 +213,8 @@ def _attest_shifts(
 
 def _create_result(found: _Unacknowledged, *, is_complete: bool) -> control.ChangeResult:
     is_complete = is_complete and not found.is_outdated
-    return control.ChangeResult("applied" if is_complete else "pending", (), found.shift_count)
+    result = control.ChangeResult("applied" if is_complete else "pending", (), found.shift_count)
+    return replace(result, has_more_shifts=found.next_key is not None)
 
 
 def _commit_commands(
@@ -236,22 +252,42 @@ def _search_shifts(
     reply: Reply,
     complete_ms_by_source: dict[int, float] | None = None,
 ) -> None:
-    """Pass the shifts that `change` covers to `handle_shifts`. Reply to an error or a preview."""
+    """Pass the shifts that `change` covers to `handle_shifts`. Reply to an error or a preview.
 
-    def finish_search(found: Result) -> None:
+    A repetition stops once it has more than one call commits, and the next one continues there.
+    """
+
+    def start_step(found: _Unacknowledged, is_from_start: bool) -> None:
+        # A source's delayed revocation could turn up among the shifts that were already read.
+        lagging = complete_ms_by_source if found.next_key == MIN_KEY else None
+        create_search = partial(_create_search, machine, change, source_mask, lagging, found)
+        leader.queries.add_query(caller, create_search, partial(finish_step, is_from_start))
+
+    def finish_step(is_from_start: bool, found: Result) -> None:
         if not isinstance(found, _Unacknowledged):
             reply(found)
+            return
+        has_surplus = len(found.rows) > _MAX_COMMAND_KEY_COUNT
+        if found.next_key is not None and not (has_surplus and is_repetition):
+            start_step(found, is_from_start)
         elif change.preview:
             reply(_create_result(found, is_complete=found.unrevoked_count == 0))
-        else:
+        elif has_surplus:
+            next_key = get_key(found.rows[_MAX_COMMAND_KEY_COUNT])
+            leader.declaration_cursors[change.change_id] = next_key
+            handle_shifts(found if is_from_start else replace(found, next_key=next_key))
+        elif is_from_start:
             handle_shifts(found)
+        else:
+            start_step(_create_empty_result(MIN_KEY), is_from_start=True)
 
     if isinstance(change, control.AcknowledgeSite):
         caller = Caller((change.site_key >> SITE_INDEX_BITS, None))
     else:
         caller = Caller((None, change.direction))
-    create_search = partial(_create_search, machine, change, source_mask, complete_ms_by_source)
-    leader.queries.add_query(caller, create_search, finish_search)
+    is_repetition = change.change_id in machine.lines.records
+    start_key = leader.declaration_cursors.pop(change.change_id, MIN_KEY)
+    start_step(_create_empty_result(start_key), is_from_start=start_key == MIN_KEY)
 
 
 def _create_search(
@@ -259,8 +295,13 @@ def _create_search(
     change: _Declaration,
     source_mask: int,
     complete_ms_by_source: dict[int, float] | None = None,
+    previous: _Unacknowledged | None = None,
 ) -> Job:
-    """`complete_ms_by_source` is a result of `RegionLeader.find_lagging_peers`."""
+    """Return the step that adds to `previous`.
+
+    `complete_ms_by_source` is a result of `RegionLeader.find_lagging_peers`.
+    """
+    previous = previous or _create_empty_result(MIN_KEY)
     if machine.lines.is_dropped(change):
         raise UnavailableError(RECORD_DROPPED)
     record = machine.lines.records.get(change.change_id)
@@ -280,7 +321,7 @@ def _create_search(
         if change.site_index is not None:
             site_key = change.operator_index << SITE_INDEX_BITS | change.site_index
             selection = selection._replace(site_key=site_key)
-    view = create_current_open_view(machine, selection)
+    view = machine.store.create_open_view(selection)
     status_mask = 1 << Status.PENDING | 1 << Status.ACCEPTED
     revocable = selection._replace(include_settled=True, status_mask=status_mask)
     outdated_views = [
@@ -290,9 +331,10 @@ def _create_search(
     ]
 
     def find_unacknowledged() -> _Unacknowledged:
-        shift_count, unrevoked_count, found_rows = 0, 0, join_rows([])
-        uncovered_rows = join_rows([])
-        for page in view.iterate_pages():
+        shift_count, found_rows, unrevoked_count, is_outdated, uncovered_rows, next_key = astuple(
+            previous
+        )
+        for page, next_key in islice(view.iterate_ranges(next_key), STEP_PAGE_COUNT):  # noqa: B007, B020
             rows = page.compress(page["flags"] & tested_flags.value == Flag.UNACKNOWLEDGED.value)
             is_earlier, may_be_earlier = order_revocations(rows, region, last_timestamp)
             if len(uncovered_rows) < LISTED_SHIFT_COUNT:
@@ -310,9 +352,9 @@ def _create_search(
             if len(found_rows) <= _MAX_COMMAND_KEY_COUNT:
                 is_selected = source_mask >> rows["source"].astype(np.int64) & 1 == 1
                 found_rows = join_rows([found_rows, rows.compress(is_selected)])
-        is_outdated = any(any(map(len, each.iterate_pages())) for each in outdated_views)
+        is_outdated |= any(any(map(len, each.iterate_pages())) for each in outdated_views)
         return _Unacknowledged(
-            shift_count, found_rows, unrevoked_count, is_outdated, uncovered_rows
+            shift_count, found_rows, unrevoked_count, is_outdated, uncovered_rows, next_key
         )
 
     return find_unacknowledged
