@@ -388,7 +388,11 @@ class SettleSinks(ScanShifts, frozen=True, kw_only=True):
 
 
 class SinkTotal(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """What one site's shifts in a page have reserved of a sink, on one UTC day and at one price."""
+    """What one site's shifts in a page have reserved of a sink, on one UTC day.
+
+    Add up `energy_kw_ms`, and its product with `price` for the amount. A day with several prices
+    has two totals, whose prices are those around the mean.
+    """
 
     name: str
     owner_index: int

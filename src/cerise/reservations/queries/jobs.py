@@ -49,10 +49,19 @@ from cerise.reservations.transitions.attestation import convert_records_to_revoc
 Query = control.ScanShifts | control.ReadEvents | control.ReadTotals
 
 
+class ScanStep(control.ScanShifts, frozen=True, kw_only=True):
+    """One step of a page, with at most `limit` rows. It is never sent."""
+
+    limit: int
+
+
 def create_job(machine: StateMachine, call: Query) -> Job:
     """Return a function that computes the result as of now, or raise InputError."""
     selection = create_selection(machine, call.filter)
     if isinstance(call, control.SettleSinks):
+        caller_index = call.filter.caller_index or 0
+        if all(sink.owner_index != caller_index for sink in machine.lines.settings.sinks.values()):
+            selection = selection._replace(operator_index=caller_index)
         read_page = _create_scan_job(machine, call, selection._replace(status_mask=~REFUSED_MASK))
         return create_settlement_job(machine, call, read_page)
     if isinstance(call, control.ScanShifts):
@@ -173,9 +182,10 @@ def _create_scan_job(
     start_key: Key = control.SCAN_CURSOR.unpack(call.cursor) if call.cursor else MIN_KEY
     selection = selection._replace(min_id_time_ms=start_key[0] >> 16)
     max_count = 0
-    if isinstance(call, control.ListShifts):
+    if isinstance(call, control.ListShifts | ScanStep):
         check_range("limit", call.limit, 0, MAX_INTEGER)
-        max_count = min(call.limit, control.MAX_PAGE_ROW_COUNT)
+        max_count = min(call.limit, control.MAX_PAGE_ROW_COUNT + 1)
+    if isinstance(call, control.ListShifts):
         start_interval = max(selection.start_interval, machine.get_register("current_interval"))
         selection = selection._replace(include_released=False, start_interval=start_interval)
     if zone := machine.store.find_deleted_zone(selection._replace(status_mask=~REFUSED_MASK)):

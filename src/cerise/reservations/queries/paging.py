@@ -4,20 +4,21 @@ A step reads a bounded amount of all operators' shifts. A page instead has a fix
 and ends at its own next row. Only a scan that outlasts _MAX_PAGE_SECONDS ends a page earlier.
 """
 
-from collections import Counter
 from collections.abc import Callable
 
 import numpy as np
-from msgspec.structs import astuple, replace
+from msgspec.structs import replace
 
 from cerise.errors import CeriseError
 from cerise.protocol import control
 from cerise.protocol.records import OVERLAP_DTYPE, SHIFT_DTYPE, TERMS_DTYPE
+from cerise.reservations.queries.jobs import ScanStep
 from cerise.reservations.queries.redaction import encode_key
 from cerise.reservations.queries.scheduler import Reply, Result
+from cerise.reservations.queries.sink_settlement import add_sink_totals
 
 _PAGE_ROW_COUNT = control.MAX_PAGE_ROW_COUNT
-_PAGE_TOTAL_COUNT = 4096
+_PAGE_TOTAL_COUNT = 2048
 # No step starts later, so that a page also reaches a client with a short timeout.
 _MAX_PAGE_SECONDS = 0.25
 # The bytes for each row in the fields of a ShiftPage that are empty if they would be all zeros.
@@ -46,11 +47,19 @@ class PageReader:
         self._max_row_count = _PAGE_ROW_COUNT
         if isinstance(call, control.ListShifts) and call.limit > 0:
             self._max_row_count = min(call.limit, control.MAX_PAGE_ROW_COUNT)
-            # The row after the page gives its cursor.
-            self._call = replace(call, limit=self._max_row_count + 1)
 
     def read_page(self) -> None:
-        self._run_step(self._call, self._handle_step)
+        self._start_step(self._call.cursor)
+
+    def _start_step(self, cursor: bytes) -> None:
+        call = replace(self._call, cursor=cursor)
+        # The row after the page gives its cursor. Any further ones would be read again.
+        limit = self._max_row_count + 1 - sum(map(_count_rows, self._steps))
+        if isinstance(call, control.ListShifts):
+            call = replace(call, limit=limit if call.limit >= 0 else call.limit)
+        elif not isinstance(call, control.SettleSinks):
+            call = ScanStep(filter=call.filter, cursor=cursor, limit=limit)
+        self._run_step(call, self._handle_step)
 
     def _handle_step(self, result: Result) -> None:
         if isinstance(result, CeriseError):
@@ -65,7 +74,7 @@ class PageReader:
             and sum(len(step.sink_totals) for step in self._steps) <= _PAGE_TOTAL_COUNT
             and self._get_seconds() < self._end_seconds
         ):
-            self._run_step(replace(self._call, cursor=result.next_cursor), self._handle_step)
+            self._start_step(result.next_cursor)
         else:
             self._reply(self._join_steps())
 
@@ -83,7 +92,7 @@ class PageReader:
                 content = _join_field(steps, name, size, max_count)
                 fields[name] = content if np.frombuffer(content, np.uint8).any() else b""
         return control.ShiftPage(
-            rows, cursor, bool(cursor), **fields, sink_totals=_add_sink_totals(steps)
+            rows, cursor, bool(cursor), **fields, sink_totals=_join_sink_totals(steps)
         )
 
 
@@ -101,9 +110,9 @@ def _join_field(steps: list[control.ShiftPage], name: str, size: int, max_count:
     return b"".join(parts)
 
 
-def _add_sink_totals(steps: list[control.ShiftPage]) -> list[control.SinkTotal]:
-    energies = Counter[tuple[str, int, str, int, int, int]]()
-    for step in steps:
-        for total in step.sink_totals:
-            energies[astuple(total)[:-1]] += total.energy_kw_ms
-    return [control.SinkTotal(*key, energy_kw_ms) for key, energy_kw_ms in sorted(energies.items())]
+def _join_sink_totals(steps: list[control.ShiftPage]) -> list[control.SinkTotal]:
+    """Only the last step can have too many totals for the event loop to add up."""
+    totals = [total for step in steps[:-1] for total in step.sink_totals]
+    if len(last_totals := steps[-1].sink_totals) > _PAGE_TOTAL_COUNT:
+        return add_sink_totals(totals) + last_totals
+    return add_sink_totals(totals + last_totals)

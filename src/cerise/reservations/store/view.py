@@ -140,7 +140,7 @@ class StoreView:
 
     def read_page(self, start_key: Key, max_count: int = 0) -> tuple[Records, Key | None]:
         """Return the next shifts from `start_key`, possibly none, and the next page's start."""
-        rows, end_key = next(self.iterate_ranges(start_key))
+        rows, end_key = next(self.iterate_ranges(start_key, max_count))
         max_count = max_count or 3 * _PAGE_ROW_COUNT
         if len(rows) > max_count:
             return rows[:max_count], get_key(rows[max_count])
@@ -173,15 +173,21 @@ class StoreView:
         """Yield all shifts."""
         return map(itemgetter(0), self.iterate_ranges(MIN_KEY))
 
-    def iterate_ranges(self, start_key: Key) -> Iterator[tuple[Records, Key | None]]:
-        """Yield the shifts of consecutive key ranges, each with the start of the next range."""
+    def iterate_ranges(
+        self, start_key: Key, row_count: int = 0
+    ) -> Iterator[tuple[Records, Key | None]]:
+        """Yield the shifts of consecutive key ranges, each with the start of the next range.
+
+        A `row_count` makes the first range end soon after that many stored rows.
+        """
         stored = widen_selection(self.selection)
         stored = stored._replace(min_id_time_ms=max(stored.min_id_time_ms, start_key[0] >> 16))
         parts: list[Records] = []
         reader = GroupReader(
             None if self.selection.include_settled else self._list_open_groups(stored)
         )
-        row_budget, page_budget = _PAGE_ROW_COUNT, MAX_READ_PAGE_COUNT
+        row_budget = max(row_count or _PAGE_ROW_COUNT, _PAGE_ROW_COUNT // 8)
+        page_budget = MAX_READ_PAGE_COUNT
         for fields, file, index in self.catalog.iterate_groups(stored, itemgetter("first_key")):
             if (first_key := tuple(fields)) > start_key and min(row_budget, page_budget) <= 0:
                 yield self._take_range(parts, stored, start_key, first_key), first_key
@@ -189,7 +195,7 @@ class StoreView:
                 row_budget, page_budget = max(_PAGE_ROW_COUNT, len(parts[0])), MAX_READ_PAGE_COUNT
             if tuple(file.groups["last_key"][index].tolist()) >= start_key:
                 is_dense = file.info.category in ("accepted", "refused")
-                ahead_count = is_dense * _PAGE_ROW_COUNT // 4
+                ahead_count = is_dense * min(_PAGE_ROW_COUNT // 4, max(row_budget, 0))
                 row_count, page_count = reader.append_rows(parts, file, index, stored, ahead_count)
                 # Groups that earlier ranges have read in part must not use up this one's budget.
                 if first_key >= start_key:
