@@ -6,8 +6,8 @@ Options other than `--period` go to that command. Reading the metrics pauses eac
 loop once in each period. Each period has these lines, with times in cores unless stated:
 
 - `loop`, for the busiest replicas: the main thread running and waiting for a core, the other
-  threads, the row searches on the loop, thousands of rows a second there and in the background,
-  and µs for a row;
+  threads, the row searches on the loop, thousands of rows a second there, in the lookahead and
+  in the background, and µs for a row in the first two;
 - `machine`: the busiest gateway and load generator, rejections a second, and /proc/stat;
 - `phases`: p50/p99 in ms of the median and of the slowest region.
 """
@@ -31,6 +31,7 @@ from cerise.config.alliance import Role
 COUNTER_PREFIXES = ("cerise_row_search", "cerise_shift_decisions", "cerise_gateway_shed")
 HISTOGRAM_NAMES = ("cerise_stage_seconds_bucket", "cerise_gateway_answer_seconds_bucket")
 CPU_FIELDS = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
+SEARCH_THREADS = ("loop", "lookahead", "background")
 LOOP_COUNT = 3
 
 
@@ -78,15 +79,15 @@ def find_loaded_cluster(directory: Path) -> LocalCluster | None:
 
 
 def describe_loop(counters: Counter, seconds: float) -> str:
-    loop_count = counters["cerise_row_searches", "loop"]
     search_seconds = counters["cerise_row_search_seconds", "loop"]
     cores = (counters["loop"], counters["wait"], counters["threads"], search_seconds)
-    row_counts = (loop_count, counters["cerise_row_searches", "background"])
+    row_counts = [counters["cerise_row_searches", name] for name in SEARCH_THREADS]
+    row_seconds = search_seconds + counters["cerise_row_search_seconds", "lookahead"]
     return " ".join(
         [
             *(f"{each / seconds:.2f}" for each in cores),
             "+".join(f"{each / seconds / 1000:.0f}" for each in row_counts),
-            f"{1e6 * search_seconds / max(loop_count, 1):.1f}",
+            f"{1e6 * row_seconds / max(sum(row_counts[:2]), 1):.1f}",
         ]
     )
 

@@ -125,6 +125,8 @@ class SimulatedNode:
                 entry = Entry(next(self._log_indexes), self.term, time_ms, payload)
                 self.entries.append((time_ms, payload))
                 self.call_later(COMMIT_SECONDS, "apply", self.replica.apply_entries, [entry])
+            else:
+                break
 
     def request_proposal(self):
         self.state.is_proposal_requested = True

@@ -4,6 +4,7 @@ import random
 import select
 from unittest.mock import Mock
 
+import numba
 import numpy as np
 import pytest
 
@@ -11,8 +12,13 @@ from cerise.native.stages import NO_DATA
 from cerise.protocol.codes import NO_DIRECTION, Kind, Status
 from cerise.protocol.records import REQUEST_DTYPE
 from cerise.raft.shared import ClockRegisters, SharedArrays, StatusRegisters
-from cerise.reservations.leader.cold import reads
-from cerise.reservations.leader.cold.layout import LANE_COUNT, MAX_ENTRY_ROW_COUNT, READ_SLOT_COUNT
+from cerise.reservations.leader.cold import lookahead, reads
+from cerise.reservations.leader.cold.layout import (
+    FINISHED_END,
+    LANE_COUNT,
+    MAX_ENTRY_ROW_COUNT,
+    READ_SLOT_COUNT,
+)
 from cerise.reservations.leader.cold.messages import (
     can_take_messages,
     defer_messages,
@@ -31,6 +37,7 @@ from cerise.reservations.store.kernels.pages import PAGE_SIZE
 from cerise.reservations.store.row_files import encode_rows
 from cerise.reservations.store.sealed_file import FileWriter
 from cerise.reservations.store.shift_store import ShiftStore
+from tests.support.clusters import wait_until
 
 PEER = 1
 SHIFT_COUNT = 40_000
@@ -279,3 +286,30 @@ def test_threads_read_rows_and_request_a_proposal(leader):
 
     assert sorted(powers_kw) == list(range(count))
     assert not leader.jobs
+
+
+@numba.njit(_nrt=False)
+def search_ahead(row_reads, keys):
+    for index, key in enumerate(keys):
+        lookahead.stage_key(row_reads, index, key, PEER)
+    lookahead.submit_keys(row_reads, len(keys))
+
+
+def test_lookahead_thread_finds_rows_and_closes_the_files_of_an_earlier_set(leader):
+    messages = create_operations(MESSAGE_DTYPE, Kind.RELEASE, range(100))
+    cache_state = leader.reader.reads.lookahead.searcher.cache.state[0]
+    leader.reader.start_threads()
+    try:
+        search_ahead(leader.reader.reads, messages)
+        wait_until(lambda: leader.reader.reads.lookahead.cursors[FINISHED_END] == 100)
+        rows, open_count = leader.propose(messages)[3], cache_state["open_count"]
+        leader.reader.set_files(FileSet())
+        wait_until(lambda: cache_state["open_count"] == 0)
+    finally:
+        leader.reader.stop_threads()
+
+    assert open_count > 0
+    assert leader.reader.lookahead_header["row_count"] == 100
+    assert rows["power_kw"].tolist() == rows["id_low"].tolist()
+    # A later key with the same bucket displaces an earlier one, which is then read again.
+    assert len(rows) > 90

@@ -114,6 +114,6 @@ class Endpoint:
     def take_numbers(self, max_count=4096):
         """Return the `id_low` values and the hash of central's next chunk, or None."""
         arrays = self.peers.arrays
-        if (count := take_chunk(arrays, CENTRAL, max_count, False)) == NO_CHUNK:
+        if (count := take_chunk(arrays, CENTRAL, max_count, max_count, False)) == NO_CHUNK:
             return None
         return arrays.messages["id_low"][:count].tolist(), arrays.chunk["running_hash"].item()

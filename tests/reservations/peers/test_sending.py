@@ -268,7 +268,7 @@ def test_long_frame_is_packed_and_arrives_unchanged(grid):
     receiver.peers.handle_frame(NORTH, 0, payload)
 
     expected, _ = grid.regions[NORTH].machine.streams.read_messages(CENTRAL, 0, 100)
-    assert take_chunk(receiver.peers.arrays, NORTH, 4096, False) == 100
+    assert take_chunk(receiver.peers.arrays, NORTH, 4096, 4096, False) == 100
     assert receiver.peers.arrays.messages[:100].tobytes() == expected.tobytes()
     assert len(payload) < 0.6 * expected.nbytes
 

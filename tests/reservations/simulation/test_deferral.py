@@ -46,7 +46,7 @@ def compile_proposal(keeps_order):
     slow = "(extent.scan_number + unit.sequence // 3) % (1, 2, 30)[unit.sequence % 3] == 0"
     add_messages = compile_mutant(
         proposal._add_peer_messages,
-        ("max_count - count", str(_CHUNK_MESSAGE_COUNT)),
+        ("max_cost - count", str(_CHUNK_MESSAGE_COUNT)),
         defer_messages=compile_mutant(messages.defer_messages, (order, forced)),
         resume_messages=compile_mutant(
             messages.resume_messages, ("is_next and", f"is_next and {slow} and")

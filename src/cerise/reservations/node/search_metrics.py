@@ -11,6 +11,7 @@ from cerise.reservations.leader.cold.reader import RowReader
 class SearchCollector(Collector):
     def __init__(self, reader: RowReader) -> None:
         self._header = reader.header
+        self._lookahead_header = reader.lookahead_header
 
     def collect(self) -> Iterator[Metric]:
         rows = CounterMetricFamily(
@@ -24,4 +25,6 @@ class SearchCollector(Collector):
         for label, prefix in (("loop", "loop"), ("background", "thread")):
             rows.add_metric([label], float(self._header[f"{prefix}_row_count"]))
             seconds.add_metric([label], float(self._header[f"{prefix}_ns"]) / 1e9)
+        rows.add_metric(["lookahead"], float(self._lookahead_header["row_count"]))
+        seconds.add_metric(["lookahead"], float(self._lookahead_header["elapsed_ns"]) / 1e9)
         yield from (rows, seconds)

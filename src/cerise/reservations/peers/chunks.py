@@ -38,16 +38,16 @@ def is_receipt_awaited(peers: Peers, peer: int) -> Any:
 
 
 @compile_loop_kernel
-def take_chunk(peers: Peers, peer: int, max_cost: int, include_empty: bool) -> int:
+def take_chunk(peers: Peers, peer: int, max_cost: int, max_count: int, include_empty: bool) -> int:
     """Write the peer's next chunk to `peers.chunk` and `peers.messages`. It must enter the log.
 
-    Return its message count, or NO_CHUNK. It has the whole frames that fit `max_cost`, but at
-    least one unless that is 0. An empty chunk is returned for `include_empty` or for a receipt.
+    Return its message count, or NO_CHUNK. It has the whole frames that fit both limits, but at
+    least one unless a limit is 0. An empty chunk is returned for `include_empty` or for a receipt.
     """
     channel, header, chunk = peers.channels[peer], peers.headers[peer], peers.chunk[0]
     count = 0
-    if max_cost > 0 and has_messages(peers, peer):
-        count = count_frame_messages(peers, peer, channel.proposed_sequence, max_cost)
+    if min(max_cost, max_count) > 0 and has_messages(peers, peer):
+        count = count_frame_messages(peers, peer, channel.proposed_sequence, max_cost, max_count)
     is_due = count > 0 or include_empty or is_receipt_awaited(peers, peer)
     if not is_due or peers.inboxes[peer].leader_slot == NO_SLOT:
         return NO_CHUNK

@@ -75,17 +75,26 @@ def has_message(peers: Peers, peer: int, sequence: int) -> Any:
 
 
 @compile_subroutine
-def count_frame_messages(peers: Peers, peer: int, first_sequence: int, max_cost: int) -> int:
-    """Count the messages from `first_sequence` to the last frame end within `max_cost`.
+def get_message(peers: Peers, peer: int, sequence: int) -> Record:
+    """Return an arbitrary message unless `has_message`."""
+    return peers.inbox_messages[peer, sequence & _RING_MASK]
+
+
+@compile_subroutine
+def count_frame_messages(
+    peers: Peers, peer: int, first_sequence: int, max_cost: int, max_count: int
+) -> int:
+    """Count the messages from `first_sequence` to the last frame end within both limits.
 
     If the first frame ends later, count to its end.
     """
     count = cost = 0
     for index in range(MAX_FRAME_MESSAGE_COUNT):
         sequence = first_sequence + index
-        if not has_message(peers, peer, sequence) or (count > 0 and cost >= max_cost):
+        is_full = cost >= max_cost or index >= max_count
+        if not has_message(peers, peer, sequence) or (count > 0 and is_full):
             break
-        cost += compute_message_cost(peers.state, peers.inbox_messages[peer, sequence & _RING_MASK])
+        cost += compute_message_cost(peers.state, get_message(peers, peer, sequence))
         if peers.inbox_marks[peer, sequence & _RING_MASK].is_frame_end:
             count = index + 1
     return count

@@ -1,4 +1,4 @@
-"""Gets one cold row: from an earlier read, on the event loop or on a thread.
+"""Gets one cold row: from the lookahead, from an earlier read, on the event loop or on a thread.
 
 The loop reads only pages that are in memory, within a budget. journal/cold-shifts.md has the
 measurements.
@@ -26,6 +26,7 @@ from cerise.reservations.leader.cold.layout import (
     Cold,
     RowReads,
 )
+from cerise.reservations.leader.cold.lookahead import copy_found_row
 from cerise.reservations.table.index import compare_key, hash_key, may_be_in_file
 from cerise.reservations.table.layout import State
 from cerise.reservations.table.memory import Record, mix_word
@@ -53,17 +54,23 @@ def advance_time(cold: Cold, now: float) -> None:
 
 
 @compile_subroutine
-def _take_loop_token(cold: Cold, key: Record) -> Any:
-    """Return whether the event loop may get a row for the site of `key`."""
-    header, refill_times = cold.header[0], cold.reads.site_refill_seconds
-    digest = mix_word(cold.reads.header[0].hash_seed, key.site_key)
+def take_site_token(reads: RowReads, refill_times: Any, key: Record, now: float) -> Any:
+    """Return False if the bucket in `refill_times` of the site of `key` is empty."""
+    digest = mix_word(reads.header[0].hash_seed, key.site_key)
     bucket_index = np.int64(digest) & (SITE_BUCKET_COUNT - 1)
-    refill_seconds = max(refill_times[bucket_index], header.now)
-    has_budget = header.spent_cost < _BURST_BUDGET_COUNT * header.read_budget
-    if not has_budget or refill_seconds >= header.now + _SITE_BURST_SECONDS:
+    refill_seconds = max(refill_times[bucket_index], now)
+    if refill_seconds >= now + _SITE_BURST_SECONDS:
         return False
     refill_times[bucket_index] = refill_seconds + _SITE_ROW_SECONDS
     return True
+
+
+@compile_subroutine
+def _take_loop_token(cold: Cold, key: Record) -> Any:
+    """Return whether the event loop may get a row for the site of `key`."""
+    header, reads = cold.header[0], cold.reads
+    has_budget = header.spent_cost < _BURST_BUDGET_COUNT * header.read_budget
+    return has_budget and take_site_token(reads, reads.site_refill_seconds, key, header.now)
 
 
 @compile_subroutine
@@ -137,6 +144,8 @@ def fetch_row(cold: Cold, state: State, rows: Records, permission: int) -> tuple
     # A flood of one key must not pass either, although it needs no further read.
     if permission == ON_LOOP and not _take_loop_token(cold, row):
         return POSTPONED, 0
+    if copy_found_row(reads, rows):
+        return READY, timestamp
     slot = _find_slot(reads, row)
     if slot >= 0 and _reuse_read(cold, state, slot):
         rows[0] = reads.rows[slot]

@@ -26,7 +26,7 @@ from cerise.reservations.table.memory import call_address, get_address
 # A job overlaps its disk reads, and its first row waits for its last.
 _USUAL_JOB_ROW_COUNT = 64
 
-_wait_for_semaphore = declare_function("sem_wait", INT(ADDRESS))
+wait_for_semaphore = declare_function("sem_wait", INT(ADDRESS))
 _signal_event = declare_function("eventfd_write", INT(INT, types.uint64))
 
 
@@ -119,7 +119,7 @@ def serve_lane(reads: RowReads, searcher: Searcher, lane: int) -> None:
     """Run a job for each post of the lane's semaphore. A post without a job ends this."""
     while True:
         # A signal interrupts the wait.
-        if _wait_for_semaphore(get_address(reads.lanes.jobs[lane])) == 0:
+        if wait_for_semaphore(get_address(reads.lanes.jobs[lane])) == 0:
             if load_acquire(reads.lanes.states, lane) != ASSIGNED:
                 return
             run_job(reads, searcher, lane)

@@ -29,6 +29,11 @@ MAX_OPERATION_ROW_COUNT = 4
 MAX_ENTRY_ROW_COUNT = 2048
 SITE_BUCKET_COUNT = 4096
 MAX_PREFETCH_KEY_COUNT = 256
+LOOKAHEAD_SLOT_COUNT = 2**13
+MAX_LOOKAHEAD_KEY_COUNT = 1024
+NO_LIMIT = 2**62
+# The indexes in `Lookahead.cursors`. The thread writes only FINISHED_END, in its own cache line.
+FIRST_VALID, SUBMITTED_END, IS_STOPPING, FINISHED_END = 0, 1, 2, 16
 
 READS_HEADER_DTYPE = np.dtype(
     [
@@ -88,6 +93,41 @@ class Lanes(NamedTuple):
     tags: Words  # [lane, slot, field]
 
 
+LOOKAHEAD_HEADER_DTYPE = np.dtype(
+    [
+        # A sem_t, and a C function that starts a job when it is given that.
+        ("semaphore", "<i8", (8,)),
+        ("start_address", "<i8"),
+        # Of the SearchIndex of the last submitted keys.
+        ("index_address", "<i8"),
+        # The thread owns the rest. FIRST_VALID at the time when it last closed its files.
+        ("opened_first_valid", "<i8"),
+        ("row_count", "<i8"),
+        ("elapsed_ns", "<i8"),
+    ]
+)
+
+
+class Lookahead(NamedTuple):
+    """A ring of searches. They are numbered, and a slot is a number modulo LOOKAHEAD_SLOT_COUNT.
+
+    The thread owns those from FINISHED_END to SUBMITTED_END. Those before FIRST_VALID are of an
+    earlier file set.
+    """
+
+    header: Records
+    cursors: Words
+    rows: Records
+    # By slot, 0 if the search needs the disk.
+    is_read: NDArray[np.uint8]
+    # By a hash of the key, the number of the latest search.
+    buckets: Words
+    # Like those of RowReads. The thread has its own searcher.
+    searcher: Searcher
+    stages: Words
+    site_refill_seconds: NDArray[np.float64]
+
+
 class RowReads(NamedTuple):
     """The latest reads, with a chained hash index by key. New ones overwrite the oldest."""
 
@@ -105,6 +145,7 @@ class RowReads(NamedTuple):
     stages: Words
     # By a hash of the site, the time at which its bucket of reads on the loop is full again.
     site_refill_seconds: NDArray[np.float64]
+    lookahead: Lookahead
 
 
 COLD_HEADER_DTYPE = np.dtype(
@@ -127,6 +168,11 @@ COLD_HEADER_DTYPE = np.dtype(
         ("due_peer_mask", "<i8"),
         # The peers that have prefetch keys.
         ("prefetch_mask", "<i8"),
+        # The keys of the next lookahead job, and the fewest for which it starts.
+        ("staged_count", "<i8"),
+        ("min_staged_count", "<i8"),
+        # Until when operations wait for the current job.
+        ("lookahead_deadline_seconds", "<f8"),
     ]
 )
 
@@ -237,3 +283,6 @@ class Cold(NamedTuple):
     # The shifts whose rows a peer will soon need.
     prefetch_keys: Records  # [peer, index]
     prefetch_counts: Words
+    # By queue, how many operations at its front the lookahead has seen, and an entry may take.
+    scanned_counts: Words
+    entry_limits: Words

@@ -65,6 +65,18 @@ def _compute_digests(cold: Cold, options: Record, message: Record) -> tuple[Any,
 
 
 @compile_subroutine
+def needs_replaced_shift(state: State, options: Record, message: Record, source: int) -> Any:
+    """A replaced shift lends its counters to a PREPARE or RESTORE, and is ended by a report."""
+    if options.kind != Kind.OPTIONS or options.id_high == 0:
+        return False
+    region = state.registers[0].region
+    may_pair = message.kind == Kind.PREPARE or message.kind == Kind.RESTORE
+    return source == region or (
+        may_pair and (message.destination != region or may_use_further_counters(state, message))
+    )
+
+
+@compile_subroutine
 def _attach_message(
     cold: Cold, state: State, peer: int, options: Record, message: Record, permission: Any
 ) -> Any:
@@ -74,12 +86,7 @@ def _attach_message(
     row_count, region = cold.header[0].row_count, state.registers[0].region
     source = peer if message.kind < Kind.VOTE else region
     row_state = attach_shift(cold, state, message, source, permission)
-    # A replaced shift lends its counters to a PREPARE or RESTORE, and is ended by a report.
-    may_pair = message.kind == Kind.PREPARE or message.kind == Kind.RESTORE
-    may_pair = may_pair and (
-        message.destination != region or may_use_further_counters(state, message)
-    )
-    if options.kind == Kind.OPTIONS and options.id_high != 0 and (may_pair or source == region):
+    if needs_replaced_shift(state, options, message, source):
         row_state = max(row_state, attach_shift(cold, state, options, source, permission))
     if row_state != READY:
         cold.header[0].row_count = row_count

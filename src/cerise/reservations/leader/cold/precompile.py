@@ -10,7 +10,7 @@ from cerise.native.stages import Stage
 from cerise.protocol.records import REQUEST_DTYPE
 from cerise.raft.shared import ClockRegisters, SharedArrays, StatusRegisters
 from cerise.reservations.host import ReplicaHost
-from cerise.reservations.leader.cold import lanes, messages, reads, requests
+from cerise.reservations.leader.cold import lanes, lookahead, messages, reads, requests
 from cerise.reservations.leader.cold.layout import UNIT_DTYPE, Cold
 from cerise.reservations.leader.cold.prefetch import Prefetcher, prefetch_rows
 from cerise.reservations.leader.cold.reader import RowReader
@@ -35,4 +35,6 @@ def load_cold_kernels(state: State) -> Cold:
     Stage(prefetch_rows, create_reference(Prefetcher(cold, state)))
     for kernel in (lanes.run_job, lanes.serve_lane):
         cast(Any, kernel).compile((typeof(reader.reads), typeof(reader.reads.searcher), int64))
+    for job in (lookahead.run_lookahead_job, lookahead.serve_lookahead):
+        cast(Any, job).compile((typeof(reader.reads.lookahead),))
     return cold

@@ -16,17 +16,24 @@ from cerise.native.libc import LIBC
 from cerise.native.reference import create_reference
 from cerise.native.stages import Stage, StageTable
 from cerise.reservations.host import ReplicaHost
-from cerise.reservations.leader.cold import lanes
+from cerise.reservations.leader.cold import lanes, lookahead
 from cerise.reservations.leader.cold.layout import (
     ASSIGNED,
+    FINISHED_END,
+    FIRST_VALID,
+    IS_STOPPING,
     LANE_COUNT,
     LANE_DTYPE,
+    LOOKAHEAD_HEADER_DTYPE,
+    LOOKAHEAD_SLOT_COUNT,
     MAX_JOB_ROW_COUNT,
     READ_DTYPE,
     READ_SLOT_COUNT,
     READS_HEADER_DTYPE,
     SITE_BUCKET_COUNT,
+    SUBMITTED_END,
     Lanes,
+    Lookahead,
     RowReads,
 )
 from cerise.reservations.records import ROW_DTYPE
@@ -43,6 +50,9 @@ from cerise.reservations.store.search_index import SearchIndex
 
 # 64 MiB, which hold the index of about 15 million rows. Only used slots take memory.
 _LOOP_SLOT_COUNT = 2**14
+# Only a leader with several times the rated load fills these 256 MiB.
+_LOOKAHEAD_PAGE_COUNT = 2**16
+_LOOKAHEAD_BUCKET_COUNT = 4 * LOOKAHEAD_SLOT_COUNT
 _LANE_SLOT_COUNT = 256
 _MAX_FAILED_FILE_COUNT = 16
 _JOIN_TIMEOUT_SECONDS = 0.1
@@ -58,7 +68,32 @@ def _create_searcher(slot_count: int, miss_policy: Any, shared: IndexPages) -> l
     """Avoid huge pages, whose faults stalled a new leader for 20 to 35 ms (journal/stalls.md)."""
     searcher = lookup.create_searcher(slot_count, miss_policy, shared)
     pages = create_sparse_grid(searcher.cache.pages.shape, np.int64)
-    return searcher._replace(cache=searcher.cache._replace(pages=pages))
+    return create_reference(searcher._replace(cache=searcher.cache._replace(pages=pages)))
+
+
+def _bind_search_stage(searcher: lookup.Searcher) -> StageTable:
+    stages = StageTable(1)
+    stages.bind(0, Stage(lookup.search_cached_pages, searcher))
+    return stages
+
+
+def _create_lookahead() -> Lookahead:
+    searcher = _create_searcher(_LOOKAHEAD_PAGE_COUNT, FAIL_ON_MISS, NO_SHARED_PAGES)
+    arrays = Lookahead(
+        np.zeros(1, LOOKAHEAD_HEADER_DTYPE),
+        np.zeros(2 * FINISHED_END, np.int64),
+        create_sparse_array(LOOKAHEAD_SLOT_COUNT, ROW_DTYPE),
+        np.zeros(LOOKAHEAD_SLOT_COUNT, np.uint8),
+        create_sparse_array(_LOOKAHEAD_BUCKET_COUNT, np.int64),
+        searcher,
+        _bind_search_stage(searcher),
+        np.full(SITE_BUCKET_COUNT, -np.inf),
+    )
+    return create_reference(arrays)
+
+
+def _get_function_address(function: Any) -> int | None:
+    return ctypes.cast(function, ctypes.c_void_p).value
 
 
 def _create_lanes(shared: IndexPages) -> tuple[Lanes, list[lookup.Searcher]]:
@@ -91,18 +126,22 @@ class RowReader:
         # The current one is last. Jobs still use the others.
         self._indexes: list[SearchIndex] = []
         self._threads: list[threading.Thread] = []
-        searcher = _create_searcher(_LOOP_SLOT_COUNT, FAIL_ON_MISS, NO_SHARED_PAGES)
+        self._searcher = searcher = _create_searcher(
+            _LOOP_SLOT_COUNT, FAIL_ON_MISS, NO_SHARED_PAGES
+        )
         shared_pages = searcher.cache.pages[:_LOOP_SLOT_COUNT], searcher.cache.tags
         self._lanes, self._lane_searchers = _create_lanes(shared_pages)
-        self._searcher = create_reference(searcher)
-        weakref.finalize(self, lookup.close_files, self._searcher).atexit = False
-        stages = StageTable(1)
-        stages.bind(0, Stage(lookup.search_cached_pages, self._searcher))
+        self._searcher, self._lookahead = searcher, _create_lookahead()
+        for each in (searcher, self._lookahead.searcher):
+            weakref.finalize(self, lookup.close_files, each).atexit = False
         reader = weakref.proxy(self)
+        self._lookahead_function = _StartFunction(lambda *_arguments: reader._submit_lookahead())
+        self.lookahead_header = self._lookahead.header[0]
+        self.lookahead_header["start_address"] = _get_function_address(self._lookahead_function)
         self._start_function = _StartFunction(lambda _semaphore, lane: reader._submit_job(lane))
         header = np.zeros(1, READS_HEADER_DTYPE)
         self.header = header[0]
-        self.header["start_address"] = ctypes.cast(self._start_function, ctypes.c_void_p).value
+        self.header["start_address"] = _get_function_address(self._start_function)
         # An empty bucket then names a read that was overwritten.
         self.header["descriptor"], self.header["next_number"] = -1, READ_SLOT_COUNT + 1
         self.reads = create_reference(
@@ -115,8 +154,9 @@ class RowReader:
                 self._lanes,
                 np.empty(_MAX_FAILED_FILE_COUNT, np.int64),
                 self._searcher,
-                stages,
+                _bind_search_stage(searcher),
                 np.full(SITE_BUCKET_COUNT, -np.inf),
+                self._lookahead,
             )
         )
 
@@ -129,20 +169,20 @@ class RowReader:
         # A secret seed keeps a client from choosing keys that collide.
         self.header["hash_seed"] = int.from_bytes(os.urandom(8)) >> 1
         self.header["descriptor"] = descriptor = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
-        self.header["start_address"] = ctypes.cast(LIBC.sem_post, ctypes.c_void_p).value
+        for header in (self.header, self.lookahead_header):
+            header["start_address"] = _get_function_address(LIBC.sem_post)
+        for semaphore in self._list_semaphores():
+            LIBC.sem_init(semaphore, 0, 0)
         for lane, searcher in enumerate(self._lane_searchers):
-            LIBC.sem_init(self._get_semaphore(lane), 0, 0)
-            thread = threading.Thread(
-                None, lanes.serve_lane, f"rows_{lane}", (self.reads, searcher, lane), daemon=True
-            )
-            thread.start()
-            self._threads.append(thread)
+            self._start_thread(f"rows_{lane}", lanes.serve_lane, self.reads, searcher, lane)
+        self._start_thread("lookahead", lookahead.serve_lookahead, self._lookahead)
         return descriptor
 
     def stop_threads(self) -> None:
         """Call once no entry will follow. A thread that waits for a hung disk is left behind."""
-        for lane in range(len(self._threads)):
-            LIBC.sem_post(self._get_semaphore(lane))
+        self._lookahead.cursors[IS_STOPPING] = 1
+        for semaphore in self._list_semaphores() if self._threads else ():
+            LIBC.sem_post(semaphore)
         for thread in self._threads:
             thread.join(_JOIN_TIMEOUT_SECONDS)
         if self._threads and not any(thread.is_alive() for thread in self._threads):
@@ -156,11 +196,19 @@ class RowReader:
     def set_files(self, file_set: FileSet) -> None:
         """Search `file_set` from now on."""
         busy_addresses = self._lanes.jobs["index_address"][self._lanes.states == ASSIGNED].tolist()
+        cursors = self._lookahead.cursors
+        if cursors[FINISHED_END] < cursors[SUBMITTED_END]:
+            busy_addresses.append(self.lookahead_header["index_address"])
         self._indexes = [index for index in self._indexes if index.address in busy_addresses]
         self._indexes.append(file_set.search_index)
         self.header["index_address"] = file_set.search_index.address
         # The event loop's descriptors would keep the space of deleted files.
         lookup.close_files(self._searcher)
+        if cursors[FIRST_VALID] < cursors[SUBMITTED_END]:
+            cursors[FIRST_VALID] = cursors[SUBMITTED_END]
+            # A job without keys closes the thread's descriptors.
+            start_job = _StartFunction(int(self.lookahead_header["start_address"]))
+            start_job(self._lookahead.header.ctypes.data, 0)
 
     def report_failed_files(self) -> None:
         """Have the files repaired that a job could not read, unless they were merged since."""
@@ -170,8 +218,18 @@ class RowReader:
                 with contextlib.suppress(UnreadableFileError):
                     file.report_corruption()
 
-    def _get_semaphore(self, lane: int) -> ctypes.c_void_p:
-        return ctypes.c_void_p(self._lanes.jobs[lane:].ctypes.data)
+    def _list_semaphores(self) -> list[ctypes.c_void_p]:
+        owners = [*(self._lanes.jobs[lane:] for lane in range(LANE_COUNT)), self._lookahead.header]
+        return [ctypes.c_void_p(owner.ctypes.data) for owner in owners]
+
+    def _start_thread(self, name: str, kernel: Callable[..., None], *arguments: Any) -> None:
+        self._threads.append(threading.Thread(None, kernel, name, arguments, daemon=True))
+        self._threads[-1].start()
+
+    def _submit_lookahead(self) -> int:
+        job = partial(lookahead.run_lookahead_job, self._lookahead)
+        self._host.run_job("rows", job, self._finish_job)
+        return 0
 
     def _submit_job(self, lane: int) -> int:
         self._host.run_job("rows", partial(self._run_job, lane), self._finish_job)

@@ -28,6 +28,8 @@ from cerise.reservations.table.residency import refresh_rows
 # A participant reads its own rows, and defers a bounded number of messages meanwhile. So only this
 # many delayed cancellations may await a reachable region.
 _MAX_UNRELEASED_COUNT = 6144
+# An entry has about 5 sealed rows at the rated load.
+MIN_LOOKAHEAD_KEY_COUNT = 16
 _MAX_WAITING_COUNT = layout.QUEUE_KIND_COUNT * layout.MAX_WAITING_COUNT
 
 
@@ -43,6 +45,7 @@ class _ReadOnlyGroup(NamedTuple):
 def create_cold_arrays(row_reads: RowReads, max_wait_seconds: float) -> Cold:
     header = np.zeros(1, layout.COLD_HEADER_DTYPE)
     header["max_wait_seconds"], header["warm_period"] = max_wait_seconds, -compute_warm_timestamp(0)
+    header["min_staged_count"] = MIN_LOOKAHEAD_KEY_COUNT
     read_only_row_count = layout.MAX_OPERATION_ROW_COUNT * layout.MAX_READ_ONLY_COUNT
     queue_keys = create_sparse_grid(layout.SITE_QUEUE_SHAPE, np.int64)
     waiting = WaitingRequests(
@@ -66,9 +69,9 @@ def create_cold_arrays(row_reads: RowReads, max_wait_seconds: float) -> Cold:
     )
     attached_rows = np.empty(layout.MAX_ENTRY_ROW_COUNT, ROW_DTYPE)
     prefetch_keys = np.empty((MAX_REGION_COUNT, layout.MAX_PREFETCH_KEY_COUNT), KEY_DTYPE)
-    prefetch_counts = np.zeros(MAX_REGION_COUNT, np.int64)
+    counts = np.zeros((3, MAX_REGION_COUNT), np.int64)
     return create_reference(
-        Cold(header, row_reads, attached_rows, waiting, deferred, prefetch_keys, prefetch_counts)
+        Cold(header, row_reads, attached_rows, waiting, deferred, prefetch_keys, *counts)
     )
 
 

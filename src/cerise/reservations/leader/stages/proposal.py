@@ -29,6 +29,7 @@ from cerise.reservations.leader.cold.reads import begin_entry, end_entry, is_ent
 from cerise.reservations.leader.cold.requests import delay_requests, resume_requests
 from cerise.reservations.leader.stages.commands import ScanCommand, add_commands
 from cerise.reservations.leader.stages.frames import finish_frame
+from cerise.reservations.leader.stages.lookahead import record_taken_count, start_lookahead
 from cerise.reservations.leader.stages.queues import count_items
 from cerise.reservations.leader.stages.request_queue import record_proposal, take_requests
 from cerise.reservations.leader.stages.responses import reject_queued_request
@@ -83,13 +84,15 @@ def _add_peer_messages(
         epochs = channel.peer_epoch, channel.own_epoch
         _check_room(writer.add_resumption(entry, peer, epochs[0], epochs[1], sequences[:count]))
     can_take = can_take_messages(cold, peer)
-    count = take_chunk(peers, peer, max_cost - count if can_take else 0, include_empty)
+    max_cost = max_cost - count if can_take else 0
+    count = take_chunk(peers, peer, max_cost, cold.entry_limits[peer], include_empty)
     if count != NO_CHUNK:
         chunk, messages = peers.chunk[0], peers.messages[:count]
         _check_room(writer.add_chunk(entry, peer, chunk, view_bytes(messages)))
     if count > 0:
         for message in messages:
             extra_cost += compute_message_cost(machine, message) - 1
+        record_taken_count(cold, peer, count)
         count = defer_messages(cold, machine, peer, chunk.first_sequence, messages, sequences)
         if count > 0:
             _check_room(writer.add_deferrals(entry, peer, sequences[:count]))
@@ -115,6 +118,7 @@ def begin_proposal(sources: Sources, entry: Bytes, now: float) -> None:
     header.is_rolled_back = registers.is_halted or detect_rollback(peers)
     copy_bytes(header.responsive_peers[:], 0, peers.responsive_peers)
     begin_entry(sources.cold, now, MAX_ENTRY_ROW_COUNT)
+    start_lookahead(leader, peers, sources.cold, now)
     request_count = min(count_items(leader.queues.requests), _MIN_REQUEST_COUNT)
     max_count = MAX_RECORD_COUNT - request_count
     # Each peer is the first in turn, so that a backlog of one cannot keep the others out.
@@ -127,7 +131,7 @@ def begin_proposal(sources: Sources, entry: Bytes, now: float) -> None:
             if registers.has_storage:
                 is_due = registers.is_periodic_entry_due
                 max_count -= _add_peer_messages(sources, entry, peer, count, is_due)
-            elif take_chunk(peers, peer, 0, False) != NO_CHUNK:
+            elif take_chunk(peers, peer, 0, 0, False) != NO_CHUNK:
                 _check_room(writer.add_chunk(entry, peer, peers.chunk[0], entry[:0]))
 
 
@@ -154,7 +158,10 @@ def _select_requests(sources: Sources, max_count: int, now: float) -> tuple[Any,
     leader, queues = sources.leader, sources.leader.queues
     resumed_count = resume_requests(sources.cold, leader.machine, queues.entry_requests[:max_count])
     requests = queues.entry_requests[resumed_count:]
-    count, arrival_seconds = take_requests(leader, requests[: max_count - resumed_count], now)
+    region = leader.machine.registers[0].region
+    max_count = min(max_count - resumed_count, sources.cold.entry_limits[region])
+    count, arrival_seconds = take_requests(leader, requests[:max_count], now)
+    record_taken_count(sources.cold, region, count)
     count = limit_searches(leader, requests, count, now)
     count, rejected_count = delay_requests(
         sources.cold, leader.machine, requests[:count], queues.spare_requests
