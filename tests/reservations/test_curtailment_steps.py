@@ -404,6 +404,22 @@ def test_no_step_reads_more_than_a_few_pages(read_counts, limit_kw):
     assert sum(step_counts) <= 4 * len(selected_ids) + 20 * PAGE_ROW_COUNT
 
 
+def test_interval_that_fits_is_not_read_back_to_the_victims_of_another(read_counts):
+    grid = ScriptedGrid()
+    _, central, south = grid.regions
+    earlier = book_shifts(grid, central, south, 20)
+    later = book_shifts(grid, central, south, 400, start_interval=START_INTERVAL + 30)
+    set_limit(central, 18, end_interval=START_INTERVAL + 30)
+    set_limit(central, 398, start_interval=START_INTERVAL + 30)
+    leader = TickedLeader(central)
+    read_counts.clear()
+
+    selected_ids = {each for _ in range(300) for each in leader.run_tick()}
+
+    assert selected_ids == set(map(get_id, earlier[-2:] + later[-2:]))
+    assert sum(read_counts) <= 200
+
+
 def test_limit_of_zero_revokes_the_earliest_shift_first():
     grid = ScriptedGrid()
     _, central, south = grid.regions

@@ -7,7 +7,7 @@ and a new scan finds exactly the remaining ones. journal/curtailment-steps.md ha
 import contextlib
 from collections.abc import Callable, Generator, Iterator, Sequence
 from dataclasses import replace
-from itertools import chain
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -59,6 +59,15 @@ _Intervals = NDArray[np.int64]
 _Keys = NDArray[np.bytes_]
 
 
+class _Span(NamedTuple):
+    """The shifts of `selection` with one of `intervals` and none of `excluded_intervals`."""
+
+    selection: Selection
+    intervals: _Intervals
+    excluded_intervals: _Intervals = np.empty(0, np.int64)
+    min_rank: int = 0
+
+
 class VictimScan:
     """Finds the victims as of its creation, in steps that each read a few pages.
 
@@ -104,10 +113,10 @@ class VictimScan:
         # A victim has at least the cutoff of one of its intervals, and is not in `_spared_keys`.
         self._cutoff_ranks = np.where(self._is_cleared, np.uint64(0), np.uint64(_MAX_RANK))
         self._spared_keys = _encode_keys(_NO_VICTIMS)
-        self._min_rank = 0
-        # Of the removed shifts, the least load, and each page's highest `id_high` and lowest rank.
+        # Of the removed shifts, the least load, and each page's span index, highest `id_high` and
+        # lowest rank.
         self._min_added_kw = MAX_INTEGER // 2
-        self._page_bounds = [(0, self._timestamp + 1)]
+        self._page_bounds: list[tuple[int, int, int]] = []
         self._pages = self._iterate_victims(self.view.live_rows)
         # Until this ends, the victims are proven ones. Later steps return again those that remain.
         self.is_planning = True
@@ -173,7 +182,7 @@ class VictimScan:
         intervals = self._intervals[~self._is_cleared[self._intervals - self._first_interval]]
         while True:
             try:
-                spans = _divide_ids(self.view)
+                spans = [_Span(each, self._intervals) for each in _divide_ids(self.view)]
                 if len(intervals) > 0:
                     self._load_pairs()
                 break
@@ -199,11 +208,11 @@ class VictimScan:
                     yield from self._read_span_victims(span, band_intervals, band)
 
     def _read_span_victims(
-        self, span: Selection, intervals: _Intervals, band: int
+        self, span: _Span, intervals: _Intervals, band: int
     ) -> Iterator[Records]:
         """Yield them from the newest, so that capacity freed meanwhile spares the oldest."""
         pages = []
-        for shifts in self._read_candidates(span, intervals, self._min_rank):
+        for shifts in self._read_candidates(span, intervals):
             if len(victims := self._select_victims(shifts, band)) > 0:
                 pages.append(victims)
             yield _NO_VICTIMS
@@ -254,16 +263,15 @@ class VictimScan:
             return
         proof.remove_shifts(select_overlapping_shifts(self._pending, pivot))
         waiting, end_rank = [], _MAX_RANK
-        selection = _select_intervals(self.view.selection, pivot)
-        for span in _divide_ids(replace(self.view, selection=selection)):
+        view = replace(self.view, selection=_select_intervals(self.view.selection, pivot))
+        spans = [_Span(selection, pivot) for selection in _divide_ids(view)]
+        del view
+        for span in spans:
             if proof.is_exhausted:
                 return
-            start_rank = span.min_id_time_ms << TIMESTAMP_COUNTER_BITS
-            for part, min_rank in (
-                (span, 0),
-                (self._select_late_decisions(span, start_rank), start_rank),
-            ):
-                for shifts in self._read_candidates(part, pivot, min_rank):
+            start_rank = span.selection.min_id_time_ms << TIMESTAMP_COUNTER_BITS
+            for each in span, self._select_late_decisions(span, start_rank):
+                for shifts in self._read_candidates(each, pivot):
                     waiting.append(shifts.compress(shifts["rank"] < end_rank))
                     yield _NO_VICTIMS
             shifts, end_rank = join_records(waiting, VICTIM_DTYPE), start_rank
@@ -279,36 +287,44 @@ class VictimScan:
         return shifts.compress(_find_keys(self._spared_keys, shifts) < 0)
 
     def _remove_newest(
-        self, spans: list[Selection], intervals: _Intervals
-    ) -> Generator[Records, None, list[Selection]]:
-        """Subtract the newest shifts until the rest fit in `intervals`. Return their spans."""
-        for index, span in enumerate(spans):
-            yield from self._remove_span(span, intervals)
+        self, spans: list[_Span], intervals: _Intervals
+    ) -> Generator[Records, None, list[_Span]]:
+        """Subtract each interval's newest shifts until the rest fit. Return the spans of those."""
+        removed_spans: list[_Span] = []
+        exceeded = self._intervals
+        for span in spans:
+            removed_spans.append(span := span._replace(intervals=exceeded))
+            yield from self._remove_span(span, len(removed_spans) - 1, intervals)
+            is_exceeded = self._excess_kw[exceeded - self._first_interval] > 0
             # A shift of any age is a victim of a limit of 0, and leaves room in other intervals.
-            is_exceeded = np.any(self._excess_kw > 0) or self._is_cleared.any()
-            if index + 1 < len(spans) and not is_exceeded:
-                self._min_rank = min(rank for _, rank in self._page_bounds)
-                late_span = self._select_late_decisions(span, self._min_rank)
-                yield from self._remove_span(late_span, intervals)
-                return [*spans[: index + 1], late_span]
-        return spans
+            if is_exceeded.all() or self._is_cleared.any():
+                continue
+            fitting, exceeded = exceeded[~is_exceeded], exceeded[is_exceeded]
+            min_rank = min([self._timestamp + 1, *(rank for *_, rank in self._page_bounds)])
+            # Later spans have the late decisions that also use an exceeded interval.
+            span = span._replace(intervals=fitting, excluded_intervals=exceeded)
+            removed_spans.append(span := self._select_late_decisions(span, min_rank))
+            yield from self._remove_span(span, len(removed_spans) - 1, intervals)
+            if len(exceeded) == 0:
+                break
+        return removed_spans
 
-    def _remove_span(self, span: Selection, intervals: _Intervals) -> Iterator[Records]:
-        for shifts in self._read_candidates(span, intervals, self._min_rank):
+    def _remove_span(self, span: _Span, index: int, intervals: _Intervals) -> Iterator[Records]:
+        for shifts in self._read_candidates(span, intervals):
             if len(shifts) > 0:
                 remove_shifts(shifts, self._pairs, self._first_interval, self._excess_kw)
-                self._page_bounds.append((int(shifts["id_high"].max()), int(shifts["rank"].min())))
+                max_id, min_rank = int(shifts["id_high"].max()), int(shifts["rank"].min())
+                self._page_bounds.append((index, max_id, min_rank))
                 weighted_kw = int(shifts["power_kw"].min()) * int(shifts["weight"].min())
                 self._min_added_kw = min(self._min_added_kw, -(-weighted_kw // FULL_WEIGHT))
             yield _NO_VICTIMS
 
     def _admit_oldest(
-        self, spans: list[Selection], intervals: _Intervals, pending: Records
+        self, spans: list[_Span], intervals: _Intervals, pending: Records
     ) -> Iterator[Records]:
         """Add the removed shifts that fit, in order, which yields the cutoffs and spared keys."""
         self._excess_kw[self._is_cleared] = MAX_INTEGER // 2
-        max_ids, min_ranks = np.array(self._page_bounds, np.uint64).T
-        offsets = intervals - self._first_interval
+        span_indexes, max_ids, min_ranks = np.array(self._page_bounds, np.uint64).reshape(-1, 3).T
         waiting, spared_keys, retained_count = [pending], [], 0
 
         def admit_waiting(max_rank: int) -> int:
@@ -324,38 +340,45 @@ class VictimScan:
             spared_keys.append(_encode_keys(shifts.compress(is_marked)))
             return len(waiting[0])
 
-        pages = (self._read_candidates(span, intervals, self._min_rank) for span in spans[::-1])
-        for shifts in chain.from_iterable(pages):
-            waiting.append(shifts)
-            if len(shifts) > 0 and sum(map(len, waiting)) > 2 * retained_count:
-                # Pages come in the order of IDs, which is only nearly that of ranks.
-                is_unread = max_ids >= shifts["id_high"].max()
-                unread_rank = int(min_ranks.min(where=is_unread, initial=_MAX_RANK))
-                retained_count = admit_waiting(unread_rank - 1)
-                if self._excess_kw[offsets].min() + self._min_added_kw > 0:
-                    # No unread shift can fit.
-                    cutoff_ranks = self._cutoff_ranks[offsets]
-                    self._cutoff_ranks[offsets] = cutoff_ranks.clip(max=unread_rank)
+        for index in sorted(set(span_indexes.tolist()), reverse=True):
+            for shifts in self._read_candidates(spans[index], intervals):
+                waiting.append(shifts)
+                if len(shifts) > 0 and sum(map(len, waiting)) > 2 * retained_count:
+                    # A span's pages come in the order of IDs, which is only nearly that of ranks.
+                    is_later = (span_indexes == index) & (max_ids >= shifts["id_high"].max())
+                    is_unread = is_later | (span_indexes < index)
+                    unread_rank = int(min_ranks.min(where=is_unread, initial=_MAX_RANK))
+                    retained_count = admit_waiting(unread_rank - 1)
+                    intervals = self._close_full_intervals(intervals, unread_rank)
+                yield _NO_VICTIMS
+                if len(intervals) == 0:
                     break
-            yield _NO_VICTIMS
+            if len(intervals) == 0:
+                break
         admit_waiting(_MAX_RANK)
         self._spared_keys = np.sort(np.concatenate(spared_keys))
 
-    def _select_late_decisions(self, span: Selection, min_rank: int) -> Selection:
-        """Return the span of the IDs before `span` that may have `min_rank` or a higher one."""
+    def _close_full_intervals(self, intervals: _Intervals, unread_rank: int) -> _Intervals:
+        """Return those in which an unread shift may still fit, and give the others a cutoff."""
+        is_full = self._excess_kw[intervals - self._first_interval] + self._min_added_kw > 0
+        offsets = intervals[is_full] - self._first_interval
+        self._cutoff_ranks[offsets] = self._cutoff_ranks[offsets].clip(max=unread_rank)
+        return intervals[~is_full]
+
+    def _select_late_decisions(self, span: _Span, min_rank: int) -> _Span:
+        """Return the span of the IDs before `span` that have `min_rank` or a higher one."""
         time_ms = min_rank >> TIMESTAMP_COUNTER_BITS
-        return span._replace(
+        selection = span.selection._replace(
             # A shift has arrived within the admission window, and was decided soon.
             min_id_time_ms=max(time_ms - 2 * self._window_ms, 0),
-            max_id_time_ms=span.min_id_time_ms,
+            max_id_time_ms=span.selection.min_id_time_ms,
             after_timestamp=(time_ms << TIMESTAMP_COUNTER_BITS) - 1,
         )
+        return span._replace(selection=selection, min_rank=min_rank)
 
-    def _read_candidates(
-        self, span: Selection, intervals: _Intervals, min_rank: int
-    ) -> Iterator[Records]:
-        """Yield the decided candidates that use one of `intervals`, by page in key order."""
-        selection = _select_intervals(span, intervals)
+    def _read_candidates(self, span: _Span, intervals: _Intervals) -> Iterator[Records]:
+        """Yield the decided candidates that also use one of `intervals`, by page in key order."""
+        selection = _select_intervals(_select_intervals(span.selection, span.intervals), intervals)
         key: Key | None = MIN_KEY
         while key is not None:
             view = self.view
@@ -370,7 +393,9 @@ class VictimScan:
                     shifts = self._convert_to_victims(rows)
                     del rows
                     is_candidate &= mark_overlapping_shifts(shifts, intervals)
-                    yield shifts.compress(is_candidate & (shifts["rank"] >= min_rank))
+                    is_candidate &= mark_overlapping_shifts(shifts, span.intervals)
+                    is_candidate &= ~mark_overlapping_shifts(shifts, span.excluded_intervals)
+                    yield shifts.compress(is_candidate & (shifts["rank"] >= span.min_rank))
                     if self.view is not view:
                         break
             except UnreadableFileError as error:
@@ -448,7 +473,11 @@ def create_current_open_view(
 
 
 def _select_intervals(selection: Selection, intervals: _Intervals) -> Selection:
-    return selection._replace(start_interval=int(intervals[0]), end_interval=int(intervals[-1]) + 1)
+    """Narrow `selection` to the shifts that overlap the range of the sorted `intervals`."""
+    return selection._replace(
+        start_interval=max(selection.start_interval, int(intervals[0])),
+        end_interval=min(selection.end_interval, int(intervals[-1]) + 1),
+    )
 
 
 def _divide_ids(view: StoreView) -> list[Selection]:
