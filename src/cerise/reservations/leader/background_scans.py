@@ -4,12 +4,13 @@ They are released a few hundred at a time, so that prepares never queue behind t
 """
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
 from cerise.protocol.codes import Kind, Reason, Status
+from cerise.protocol.control import LineChange
 from cerise.protocol.records import (
     Records,
     copy_prefixes,
@@ -105,7 +106,12 @@ class BackgroundScans:
             return 0.0
         return min(self._next_scan_seconds, self._curtailments.get_due_seconds())
 
-    def take_command(self, now: float) -> LeaderCommand | None:
+    def return_curtailment(self, command: LeaderCommand) -> None:
+        self._curtailments.return_command(command)
+
+    def take_command(
+        self, now: float, unapplied_changes: Sequence[LineChange] = ()
+    ) -> LeaderCommand | None:
         """Return this tick's command, if there is one."""
         machine, curtailments = self._machine, self._curtailments
         is_rebuilding = machine.get_register("rebuilding_mask") != 0
@@ -124,7 +130,9 @@ class BackgroundScans:
         else:
             curtailments.handle_tick(now)
         self._is_curtailment_turn = not (has_commands and self._is_curtailment_turn)
-        command = curtailments.take_command() if self._is_curtailment_turn else None
+        command = (
+            curtailments.take_command(unapplied_changes) if self._is_curtailment_turn else None
+        )
         return command or (self._commands.popleft() if has_commands else None)
 
     def _start_scan(self, scan: Callable[[], list[LeaderCommand]]) -> None:

@@ -3,12 +3,14 @@
 import math
 import weakref
 from collections import deque
+from collections.abc import Sequence
 from itertools import islice
 
 import numpy as np
 from numpy.typing import NDArray
 
 from cerise.protocol.codes import Kind
+from cerise.protocol.control import LimitSetting, LineChange
 from cerise.protocol.records import Records, copy_prefixes, view_bytes
 from cerise.reservations.host import ReplicaHost
 from cerise.reservations.leader.curtailment import VictimScan, read_retained_kw
@@ -82,6 +84,8 @@ class CurtailmentScheduler:
         self._new_counters: dict[int, None] = {}
         self._curtailments: dict[int, _Curtailment] = {}
         self._scan_order: dict[int, None] = {}
+        # The counter of the last command, while its curtailment exists.
+        self._last_counter: int | None = None
         self._is_scanning = self._has_started_scan = False
         self._next_check_seconds = 0.0
         self._seen_version = machine.lines.settings.version
@@ -122,16 +126,33 @@ class CurtailmentScheduler:
         if not self._is_scanning:
             self._start_step(now)
 
-    def take_command(self) -> LeaderCommand | None:
+    def take_command(self, unapplied_changes: Sequence[LineChange]) -> LeaderCommand | None:
+        """Skip the counters with a new limit in `unapplied_changes`, which may spare victims."""
+        lines = self._machine.lines
+        changing_counters = {
+            change.direction
+            for change in unapplied_changes
+            if isinstance(change, LimitSetting) and change.change_id not in lines.records
+        }
         for counter, curtailment in list(self._curtailments.items()):
-            version = self._machine.lines.settings.version
+            if counter in changing_counters:
+                continue
+            version = lines.settings.version
             if curtailment.commands and curtailment.checked_version != version:
                 curtailment.checked_version = version
                 self._check_counter(counter)
             if curtailment.commands and counter in self._curtailments:
                 self._curtailments[counter] = self._curtailments.pop(counter)
+                self._last_counter = counter
                 return curtailment.commands.popleft()
         return None
+
+    def return_command(self, command: LeaderCommand) -> None:
+        """Take back the unproposed part of the last command."""
+        if self._last_counter is not None:
+            curtailment = self._curtailments[self._last_counter]
+            curtailment.commands.appendleft(command)
+            curtailment.was_drained = False
 
     def _take_due_sinks(self) -> list[int]:
         """Return all sinks at first, then the changed ones and a few others in rotation."""
@@ -189,6 +210,8 @@ class CurtailmentScheduler:
     def _remove_curtailment(self, counter: int) -> None:
         del self._curtailments[counter]
         self._scan_order.pop(counter, None)
+        if counter == self._last_counter:
+            self._last_counter = None
 
     def _start_curtailment(self) -> int | None:
         """Create the scan of the next new counter, sinks last, and return that counter."""

@@ -103,7 +103,9 @@ class RegionLeader:
             peers,
             commands.submit_command,
         )
-        self.proposer = Proposer(machine, raft, status, path, self._cold_rows, commands)
+        self.proposer = Proposer(
+            machine, raft, status, path, self._cold_rows, commands, self._scans
+        )
         self._tick_callbacks: list[Callable[[bool], None]] = []
         # No line export whose pages this leader serves has started later.
         self.export_start_seconds = self.start_seconds = now
@@ -211,7 +213,9 @@ class RegionLeader:
             ended_rows = self._revocations.take_ended_rows()
             for command in create_commands(Kind.TIME_OUT, self._machine.region, ended_rows):
                 self._add_scan_command(command)
-            if next_command := self._scans.take_command(now):
+            if next_command := self._scans.take_command(
+                now, self.commands.list_unapplied_changes()
+            ):
                 self._add_scan_command(next_command)
         if is_unconfirmed := status.is_unconfirmed():
             self.cold_start.handle_tick(len(self._alliance.topology.regions))

@@ -3,8 +3,10 @@
 from cerise.config.alliance import Alliance
 from cerise.native.buffers import create_sparse_array
 from cerise.native.stages import NEEDS_PYTHON
+from cerise.protocol.control import LimitSetting
 from cerise.raft.member.member import RaftMember
 from cerise.raft.shared import PROPOSAL_BUFFER_BYTES
+from cerise.reservations.leader.background_scans import BackgroundScans
 from cerise.reservations.leader.cold.rows import ColdRows
 from cerise.reservations.leader.commands import CommandQueue
 from cerise.reservations.leader.log_status import LogStatus
@@ -26,6 +28,7 @@ class Proposer:
         path: RequestPath,
         cold_rows: ColdRows,
         commands: CommandQueue,
+        scans: BackgroundScans,
     ) -> None:
         self._machine = machine
         self._raft = raft
@@ -34,6 +37,7 @@ class Proposer:
         self._registers = path.registers
         self._cold_rows = cold_rows
         self._commands = commands
+        self._scans = scans
         self._configuration = Configuration()
         self._buffer = create_sparse_array(PROPOSAL_BUFFER_BYTES, "u1")
 
@@ -71,6 +75,10 @@ class Proposer:
         if proposal.end_proposal(sources, entry, has_content, self._raft.state.now) == 0:
             return None
         commands.record_proposal(rare_commands, len(changes))
+        has_limit = any(isinstance(change, LimitSetting) for change in changes)
+        if has_limit and (command := self._path.unload_curtailment()):
+            # Its keys would follow the limit, under which they may no longer be victims.
+            self._scans.return_curtailment(command)
         return finish_entry(
             entry,
             configuration=self._configuration if is_outdated else None,

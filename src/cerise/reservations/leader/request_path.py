@@ -8,6 +8,7 @@ from cerise.config.reservations import ReservationSettings
 from cerise.native.buffers import copy_to_array, create_sparse_array, view_bytes
 from cerise.native.reference import create_reference
 from cerise.native.stages import NO_DATA, Stage
+from cerise.protocol.codes import Kind
 from cerise.protocol.records import REQUEST_DTYPE, Records
 from cerise.raft.member.member import RaftMember
 from cerise.reservations.entry.layout import ENTRY_HEADER_SIZE, MAX_ENTRY_RECORD_COUNT
@@ -23,7 +24,7 @@ from cerise.reservations.leader.stages import (
     timers,
 )
 from cerise.reservations.leader.stages.commands import create_scan_command
-from cerise.reservations.leader.stages.queues import count_items, truncate_items
+from cerise.reservations.leader.stages.queues import count_items, truncate_items, view_items
 from cerise.reservations.leader.stages.searches import MAX_WORK_NS
 from cerise.reservations.peers.layout import Peers
 from cerise.reservations.records import KEY_DTYPE
@@ -143,6 +144,16 @@ class RequestPath:
         view_bytes(scan.keys.records[: len(keys)])[:] = view_bytes(keys)
         truncate_items(scan.keys, len(keys))
         self._raft.request_proposal()
+
+    def unload_curtailment(self) -> LeaderCommand | None:
+        """Remove and return what is left of a loaded CURTAIL command."""
+        scan = self.sources.scan
+        kind, source = scan.header[0].item()
+        if kind != Kind.CURTAIL or not self.has_scan_command:
+            return None
+        keys = view_items(scan.keys).tobytes()
+        truncate_items(scan.keys, 0)
+        return LeaderCommand(kind, source, memoryview(keys))
 
     def perform_effects(self) -> None:
         """Send the frames that a kernel has queued, and pass on its request for a proposal."""
