@@ -252,12 +252,13 @@ def test_new_interval_rewrites_only_its_own_cells(monkeypatch):
             create_change(SetClosed, closed=offset != 770, **window),
         ]
         central.commit(changes=changes)
-    write_range = mock.Mock(wraps=lines.create_cells)
-    monkeypatch.setattr(lines, "create_cells", write_range)
+    write_range = mock.Mock(wraps=lines._compute_columns)
+    monkeypatch.setattr(lines, "_compute_columns", write_range)
 
     lines.advance_interval(lines.current_interval + 1, 0)
 
-    assert [end - start for (_, start, end), _ in write_range.call_args_list] == [1, 1]
+    ((directions, start, end),) = [call.args for call in write_range.call_args_list]
+    assert (len(directions), end - start) == (2, 1)
     for step_count in (1, 7, 50, 2000):
         lines.advance_interval(lines.current_interval + step_count, 0)
         actual = lines.ledger.cells.copy()

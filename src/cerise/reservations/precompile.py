@@ -146,7 +146,7 @@ def _load_query_kernels() -> None:
     # The machine owns no direction to encode.
     runs = np.empty(0, RUN_DTYPE)
     encode_runs.compile((typeof(state), int64, int64, typeof(runs)))  # type: ignore[attr-defined]
-    encode_site_ranges(state, 0, hints.site_ranges[0])
+    encode_site_ranges(state, 0, hints.site_ranges[0], hints.free_kw[0])
     victims, ranks = np.empty(0, VICTIM_DTYPE), np.empty(0, np.uint64)
     planning.remove_shifts(victims, victims, 0, np.empty(0, np.int64))
     planning.admit_shifts(victims, victims, 0, np.empty(0, np.int64), ranks)

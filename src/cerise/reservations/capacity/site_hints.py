@@ -29,13 +29,16 @@ MAX_SITE_RANGE_COUNT = 512
 # where it holds at least the line's peak usage divided by _MAX_LARGE_SITE_COUNT.
 _MAX_MEASURED_COUNT = 250_000
 _MAX_LARGE_SITE_COUNT = 256
+# Reading a site's row costs as much as measuring this many intervals.
+_ROW_READ_COUNT = 150
 
 
 @compile_loop_kernel
-def encode_site_ranges(state: State, direction: int, ranges: Records) -> int:
+def encode_site_ranges(state: State, direction: int, ranges: Records, peaks_kw: Any) -> int:
     """Write the ranges of an owned `direction`, and return their count.
 
     Whenever `ranges` is full, a ceiling is lowered, and only the allowances below it are kept.
+    `peaks_kw` may have the recent maximum of each site row, which saves reading most of them.
     """
     ledger, registers = state.ledger, state.registers[0]
     percent = registers.site_share_percent
@@ -58,10 +61,11 @@ def encode_site_ranges(state: State, direction: int, ranges: Records) -> int:
         if site_direction != direction:
             continue
         site_kw = ledger.site_kw[site_row]
-        peak_kw = find_maximum(site_kw)
+        peak_kw = peaks_kw[site_row] if site_row < len(peaks_kw) else find_maximum(site_kw)
         min_measured_kw = large_kw if measured_count > _MAX_MEASURED_COUNT else 1
         if peak_kw < min_measured_kw or min_share_kw - peak_kw >= ceiling_kw:
             continue
+        measured_count += _ROW_READ_COUNT
         operator_index = get_operator_index(Key(0, 0, site_key))
         site = create_account(state, direction, operator_index, site_row, Credit(0, 0, 0))
         operator = create_account(state, direction, operator_index, -1, Credit(0, 0, 0))

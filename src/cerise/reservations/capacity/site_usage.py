@@ -9,12 +9,14 @@ from typing import Any
 import numpy as np
 
 from cerise.jit import compile_subroutine
+from cerise.reservations.capacity.row_storage import extend_rows
 from cerise.reservations.table.layout import RING_LENGTH, CapacityLedger
 from cerise.reservations.table.memory import Record
 
 _ROW_BITS = 23
 _ROW_MASK = (1 << _ROW_BITS) - 1
 UNUSED_ENTRY = 2**63 - 1
+_RESERVED_ROW_COUNT = 2**17
 
 
 @compile_subroutine
@@ -85,17 +87,33 @@ def load_site_rows(
     """Return `ledger` with the rows of `dump` and `spare_count` unused ones."""
     entries = np.frombuffer(dump[0], np.int64)
     # An Account of a site without a row has a view of row 0, which it never reads.
-    site_kw = np.zeros((max(len(entries) + spare_count, 1), RING_LENGTH), np.int32)
-    site_kw[: len(entries)] = np.frombuffer(dump[1], np.int32).reshape(-1, RING_LENGTH)
-    entries = np.append(entries, np.full(spare_count, UNUSED_ENTRY))
-    return ledger._replace(site_entries=entries, site_kw=site_kw)
+    ledger = ledger._replace(
+        site_entries=entries.copy(), site_kw=np.zeros((1, RING_LENGTH), np.int32)
+    )
+    if len(entries) + spare_count > 0:
+        ledger = extend_site_rows(ledger, len(entries) + spare_count)
+        ledger.site_kw[: len(entries)] = np.frombuffer(dump[1], np.int32).reshape(-1, RING_LENGTH)
+    return ledger
 
 
-def free_empty_site_rows(ledger: CapacityLedger) -> None:
+def extend_site_rows(ledger: CapacityLedger, row_count: int) -> CapacityLedger:
+    """Return a ledger with unused rows up to `row_count`. It takes over the arrays of `ledger`."""
+    unused = np.full(row_count - len(ledger.site_entries), UNUSED_ENTRY)
+    site_kw = extend_rows(ledger.site_kw, row_count, _RESERVED_ROW_COUNT)
+    return ledger._replace(site_entries=np.append(ledger.site_entries, unused), site_kw=site_kw)
+
+
+def free_empty_site_rows(ledger: CapacityLedger, start: int, end: int) -> None:
+    """Free the empty rows among those from `start` to `end`. The last rows take their indexes."""
     count = count_site_rows(ledger)
-    entries = ledger.site_entries[:count]
-    kept = entries[np.isin(entries & _ROW_MASK, np.flatnonzero(ledger.site_kw[:count].any(axis=1)))]
-    ledger.site_kw[: len(kept)] = ledger.site_kw[kept & _ROW_MASK]
-    ledger.site_kw[len(kept) : count] = 0
-    entries[: len(kept)] = kept & ~_ROW_MASK | np.arange(len(kept))
-    entries[len(kept) :] = UNUSED_ENTRY
+    freed = start + np.flatnonzero(~ledger.site_kw[start : min(end, count)].any(axis=1))
+    if len(freed) == 0:
+        return
+    entries, kept_count = ledger.site_entries[:count], count - len(freed)
+    indexes = np.arange(count)
+    indexes[freed] = -1
+    moved, holes = indexes[kept_count:][indexes[kept_count:] >= 0], freed[freed < kept_count]
+    ledger.site_kw[holes], ledger.site_kw[moved], indexes[moved] = ledger.site_kw[moved], 0, holes
+    indexes = indexes[entries & _ROW_MASK]
+    entries[:kept_count] = (entries & ~_ROW_MASK | indexes)[indexes >= 0]
+    entries[kept_count:] = UNUSED_ENTRY

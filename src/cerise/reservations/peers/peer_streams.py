@@ -35,7 +35,7 @@ from cerise.reservations.peers.frame import (
 )
 from cerise.reservations.peers.layout import NO_SLOT, PREFETCH_STAGE, Control
 from cerise.reservations.peers.validation import FrameError
-from cerise.reservations.state.hints import encode_hints, group_counters
+from cerise.reservations.state.hints import SitePeaks, encode_hints, group_counters
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.outbox_files import OutboxSegment
 from cerise.reservations.table.packing import Bytes
@@ -83,6 +83,7 @@ class PeerStreams:
         self._own_hints: dict[int, bytes] = {}
         # The counters whose hints are due, in one group for each tick.
         self._hint_groups: list[list[int]] = []
+        self._site_peaks = SitePeaks()
         self._next_hint_seconds = self._next_notice_seconds = 0.0
         self.update_alliance(alliance)
 
@@ -175,7 +176,9 @@ class PeerStreams:
             groups = group_counters(lines.ledger, lines.initial_limits_kw, operator_count)
             self._hint_groups = groups or [[]]
         if self._hint_groups:
-            hints = encode_hints(self._machine.arrays, self._hint_groups.pop(0), operator_count)
+            self._site_peaks.refresh_slice(lines.ledger)
+            counters, peaks_kw = self._hint_groups.pop(0), self._site_peaks.peaks_kw
+            hints = encode_hints(self._machine.arrays, counters, operator_count, peaks_kw)
             self._own_hints |= hints
             sending.send_hints(self.arrays, copy_to_array(join_hints(hints)), now)
 

@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Mapping
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cerise.config.cluster_version import MIN_CLUSTER_VERSION
 from cerise.config.topology import MAX_OPERATOR_COUNT
@@ -13,13 +14,35 @@ from cerise.protocol.records import view_bytes
 from cerise.reservations.capacity import received_hints
 from cerise.reservations.capacity.hints import MAX_RUN_COUNT, encode_runs
 from cerise.reservations.capacity.site_hints import MAX_SITE_RANGE_COUNT, encode_site_ranges
-from cerise.reservations.capacity.site_usage import count_rows_by_direction
+from cerise.reservations.capacity.site_usage import count_rows_by_direction, count_site_rows
 from cerise.reservations.table.layout import RING_LENGTH, CapacityLedger, Hints, State
 
 _FIRST_RUN_LENGTH_FORMAT = 4
 # In rows of an operator or site: what a group of hints may cost, and a hint's cost without them.
 _MAX_GROUP_COST = 320
 _HINT_COST = 10
+# Reading this many rows of site usage takes about a millisecond.
+_PEAK_SLICE_COUNT = 2048
+_NO_PEAKS = np.empty(0, np.int32)
+
+
+class SitePeaks:
+    """The maximum of each row of site usage, if there are too many rows to read for each hint."""
+
+    def __init__(self) -> None:
+        self.peaks_kw = _NO_PEAKS
+        self._next_index = 0
+
+    def refresh_slice(self, ledger: CapacityLedger) -> None:
+        """Read the rows whose turn it is. A new row has the peak 0 until then."""
+        count = count_site_rows(ledger)
+        if count <= _PEAK_SLICE_COUNT:
+            self.peaks_kw = _NO_PEAKS
+            return
+        self.peaks_kw = np.pad(self.peaks_kw[:count], (0, max(count - len(self.peaks_kw), 0)))
+        start = self._next_index if self._next_index < count else 0
+        self._next_index = end = min(start + _PEAK_SLICE_COUNT, count)
+        self.peaks_kw[start:end] = ledger.site_kw[start:end].max(axis=1)
 
 
 def create_hints(direction_count: int) -> Hints:
@@ -34,13 +57,18 @@ def create_hints(direction_count: int) -> Hints:
     )
 
 
-def encode_hints(state: State, directions: Iterable[int], operator_count: int) -> dict[int, bytes]:
-    """Return the hint of each of the owned `directions`."""
+def encode_hints(
+    state: State,
+    directions: Iterable[int],
+    operator_count: int,
+    site_peaks_kw: NDArray[np.int32] = _NO_PEAKS,
+) -> dict[int, bytes]:
+    """Return the hint of each of the owned `directions`. See SitePeaks for `site_peaks_kw`."""
     runs = np.empty(MAX_RUN_COUNT, RUN_DTYPE)
     ranges, hints = np.empty(MAX_SITE_RANGE_COUNT, SITE_RANGE_DTYPE), {}
     for direction in directions:
         hints[direction] = runs[: encode_runs(state, direction, operator_count, runs)].tobytes()
-        if range_count := encode_site_ranges(state, direction, ranges):
+        if range_count := encode_site_ranges(state, direction, ranges, site_peaks_kw):
             hints[direction] += received_hints.SEPARATOR + ranges[:range_count].tobytes()
     return hints
 

@@ -2,8 +2,9 @@
 
 import numpy as np
 
-from cerise.config.topology import MAX_OPERATOR_COUNT
+from cerise.config.topology import LAST_INTERFACE_COUNTER, MAX_OPERATOR_COUNT
 from cerise.protocol.codes import MAX_SINK_NUMBER, SINK_COUNTER_BASE
+from cerise.reservations.capacity.row_storage import extend_rows
 from cerise.reservations.table.layout import (
     CELL_DTYPE,
     OWNED_INTERFACE_DTYPE,
@@ -11,20 +12,19 @@ from cerise.reservations.table.layout import (
     CapacityLedger,
 )
 
-# Rows for sinks are allocated in multiples of this, so that few new sinks copy the ledger.
-_SINK_BLOCK_SIZE = 16
+# Lines and interfaces, and the row that all sinks share in `operator_kw`.
+_RESERVED_COUNTER_COUNT = LAST_INTERFACE_COUNTER + 2
+_RESERVED_SINK_COUNT = 1024
 
 
-def create_ledger(counter_count: int = 0, sink_count: int = 0) -> CapacityLedger:
-    """Return a ledger that owns nothing yet. `counter_count` does not include the sinks."""
-    row_count = counter_count - (-sink_count // _SINK_BLOCK_SIZE) * _SINK_BLOCK_SIZE
-    has_sinks = sink_count > 0
+def create_ledger() -> CapacityLedger:
+    """Return a ledger that owns nothing yet."""
     return CapacityLedger(
-        np.full(SINK_COUNTER_BASE + has_sinks * (MAX_SINK_NUMBER + 1), -1, np.int64),
-        np.zeros((row_count, RING_LENGTH), CELL_DTYPE),
-        np.zeros((row_count, RING_LENGTH), np.int64),
-        np.zeros((counter_count + has_sinks, MAX_OPERATOR_COUNT, RING_LENGTH), np.int64),
-        np.zeros((row_count, MAX_OPERATOR_COUNT), np.int64),
+        np.full(SINK_COUNTER_BASE, -1, np.int64),
+        np.zeros((0, RING_LENGTH), CELL_DTYPE),
+        np.zeros((0, RING_LENGTH), np.int64),
+        np.zeros((0, MAX_OPERATOR_COUNT, RING_LENGTH), np.int64),
+        np.zeros((0, MAX_OPERATOR_COUNT), np.int64),
         np.zeros(0, np.int64),
         np.zeros((1, RING_LENGTH), np.int32),
         np.zeros(0, OWNED_INTERFACE_DTYPE),
@@ -32,24 +32,26 @@ def create_ledger(counter_count: int = 0, sink_count: int = 0) -> CapacityLedger
 
 
 def resize_ledger(previous: CapacityLedger, counters: list[int]) -> CapacityLedger:
-    """Return a ledger with a row for each of `counters`, and the contents of `previous`.
+    """Return a ledger with a row for each of `counters`. It takes over the arrays of `previous`.
 
     The sinks come last, and each kind starts with the counters that `previous` has.
     """
     sink_count = sum(counter > SINK_COUNTER_BASE for counter in counters)
-    count, old_indexes = len(counters) - sink_count, previous.owned_indexes
-    old_count = np.count_nonzero(old_indexes[:SINK_COUNTER_BASE] >= 0)
-    ledger = previous
-    if count > old_count or len(counters) > len(previous.cells):
-        ledger = create_ledger(count, sink_count)._replace(
-            site_entries=previous.site_entries,
-            site_kw=previous.site_kw,
-            interfaces=previous.interfaces,
-        )
-        for name in ("cells", "tolerated_kw", "operator_kw", "quota_kw"):
-            # As integers, cells are copied ten times faster than by field.
-            old, new = (getattr(each, name).view(np.int64) for each in (previous, ledger))
-            new[:old_count] = old[:old_count]
-            new[count : count + len(old) - old_count] = old[old_count:]
-    ledger.owned_indexes[counters] = range(len(counters))
-    return ledger
+    count, indexes = len(counters) - sink_count, previous.owned_indexes
+    old_count = np.count_nonzero(indexes[:SINK_COUNTER_BASE] >= 0)
+    arrays = {}
+    for name in ("cells", "tolerated_kw", "operator_kw", "quota_kw"):
+        old, has_sink_rows = getattr(previous, name), name != "operator_kw"
+        row_count = count + (sink_count if has_sink_rows else sink_count > 0)
+        reserved_count = _RESERVED_COUNTER_COUNT + has_sink_rows * _RESERVED_SINK_COUNT
+        arrays[name] = new = extend_rows(old, row_count, reserved_count)
+        if count > old_count and len(old) > old_count:
+            # In one dimension, NumPy moves an overlapping range without a temporary copy.
+            words, size = new.reshape(-1).view(np.int64), new[0].nbytes // 8
+            sinks = words[old_count * size : len(old) * size]
+            words[count * size :][: len(sinks)] = sinks
+            words[old_count * size : count * size] = 0
+    if sink_count > 0 and len(indexes) == SINK_COUNTER_BASE:
+        indexes = np.full(SINK_COUNTER_BASE + MAX_SINK_NUMBER + 1, -1, np.int64)
+    indexes[counters] = range(len(counters))
+    return previous._replace(owned_indexes=indexes, **arrays)

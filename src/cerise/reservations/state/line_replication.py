@@ -136,6 +136,12 @@ class LineReplication:
         """Have `send_settings` include every peer again."""
         self.receipts.clear()
 
+    def send_initial_limits(self, counters: list[int]) -> None:
+        """Send the initial limits of new `counters` to the peers that have the other settings."""
+        if self.receipts:
+            update = self._lines.record_initial_limits(counters)
+            self._send_payload(sorted(self.receipts), _Payload(update))
+
     def restart_stream(self, peer: int) -> None:
         """Call right after a reset, so that a limit precedes the shifts that it has admitted."""
         for values in (self.receipts, self._due_receipts, self._prefixes):

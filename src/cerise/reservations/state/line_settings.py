@@ -194,10 +194,10 @@ class LineSettings:
         """Return the IDs of the changes that decide an interval from the latest change on."""
         start = get_interval(self.version[1])
         return {
-            step.change_id
+            change_id
             for key, function in self._functions.items()
             if key[0] == direction
-            for step in function.list_steps(start, UNBOUNDED_INTERVAL)
+            for change_id in function.find_change_ids(start)
         }
 
     def drop_history(self, floor_interval: int, entry_version: int) -> None:

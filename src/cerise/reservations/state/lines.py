@@ -1,6 +1,7 @@
 """The limits, closures and quotas of the counters that a region owns."""
 
-from collections.abc import Callable, Iterable
+import math
+from collections.abc import Callable, Container, Iterable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -25,9 +26,8 @@ from cerise.protocol.control import (
 from cerise.protocol.records import Records
 from cerise.reservations.capacity.site_usage import (
     count_site_rows,
-    dump_site_rows,
+    extend_site_rows,
     free_empty_site_rows,
-    load_site_rows,
 )
 from cerise.reservations.state.audit_trail import (
     VersionedRecord,
@@ -85,6 +85,8 @@ from cerise.reservations.table.layout import (
 FUTURE_INTERVAL_COUNT = RING_LENGTH - PAST_INTERVAL_COUNT
 # For each group of the audit trail.
 MAX_CHANGE_COUNT = 10_000
+# From cluster version 7, each new interval looks for empty ones among this many rows of site usage.
+_SITE_SLICE_COUNT = 2048
 
 
 class OwnedLines:
@@ -114,6 +116,8 @@ class OwnedLines:
         self.unsent_updates: list[LineUpdate] = []
         self.refused_limits = RefusedLimits()
         self.ledger = create_ledger()
+        # The `entry_version` of the last `derive_ledger`.
+        self._derived_version = 0
 
     @property
     def entry_version(self) -> int:
@@ -152,7 +156,11 @@ class OwnedLines:
 
     def add_directions(self, configuration: Configuration) -> None:
         """Take on the new directions and interfaces of `configuration`. Existing limits stay."""
+        changed_owners = {*self.inactive_operator_indexes} ^ {
+            *configuration.inactive_operator_indexes
+        }
         self.inactive_operator_indexes = configuration.inactive_operator_indexes
+        known_count = len(self.initial_limits_kw)
         for direction, (source, _, limit_kw) in enumerate(configuration.directions):
             if source == self._region:
                 self.initial_limits_kw.setdefault(direction, limit_kw)
@@ -163,7 +171,16 @@ class OwnedLines:
             interfaces.append((counter, Flag.IMPORT_ATTESTED if is_import else Flag.ATTESTED))
         ledger = self.ledger._replace(interfaces=np.array(interfaces, OWNED_INTERFACE_DTYPE))
         self.ledger = resize_ledger(ledger, self.list_counters())
-        self.derive_ledger()
+        version = self.entry_version
+        if self._derived_version != version or not applies_version_7_rules(version):
+            self.derive_ledger()
+            return
+        sinks = self.settings.sinks
+        for counter in list(self.initial_limits_kw)[known_count:]:
+            self._derive_direction(counter)
+        for counter in self._sink_counters:
+            if sinks[counter].owner_index in changed_owners:
+                self._derive_direction(counter)
 
     def add_sinks(self, counters: Iterable[int]) -> list[int]:
         """Give the new ones of these `settings.sinks` an empty row, and return them."""
@@ -180,8 +197,7 @@ class OwnedLines:
         used_count = count_site_rows(self.ledger)
         if used_count + row_count <= len(self.ledger.site_entries):
             return False
-        dump = dump_site_rows(self.ledger)
-        self.ledger = load_site_rows(self.ledger, dump, used_count + 2 * row_count)
+        self.ledger = extend_site_rows(self.ledger, 2 * (used_count + row_count))
         return True
 
     def advance_interval(self, current_interval: int, floor_interval: int) -> None:
@@ -190,8 +206,7 @@ class OwnedLines:
         recycled = (self.current_interval - PAST_INTERVAL_COUNT + np.arange(step_count)) & RING_MASK
         self.ledger.cells[:, recycled] = 0
         self.ledger.operator_kw[:, :, recycled] = 0
-        self.ledger.site_kw[: count_site_rows(self.ledger), recycled] = 0
-        free_empty_site_rows(self.ledger)
+        self._recycle_site_rows(recycled, current_interval)
         self.current_interval = current_interval
         self.settings.drop_history(floor_interval, self.entry_version)
         self.refused_limits.drop_ended(floor_interval)
@@ -199,8 +214,16 @@ class OwnedLines:
             self.settings.trail.drop_ineffective_records(
                 current_interval - PAST_INTERVAL_COUNT, self.entry_version
             )
-        for direction in self.list_counters():
-            self._derive_cells(direction, current_interval + FUTURE_INTERVAL_COUNT - step_count)
+        start = current_interval + FUTURE_INTERVAL_COUNT - step_count
+        self._derive_cells(self.list_counters(), start)
+
+    def _recycle_site_rows(self, positions: NDArray[np.int64], current_interval: int) -> None:
+        start, end = 0, count_site_rows(self.ledger)
+        self.ledger.site_kw[:end, positions] = 0
+        if end > 0 and applies_version_7_rules(self.entry_version):
+            start = current_interval % math.ceil(end / _SITE_SLICE_COUNT) * _SITE_SLICE_COUNT
+            end = start + _SITE_SLICE_COUNT
+        free_empty_site_rows(self.ledger, start, end)
 
     def read_cells(self, direction: int, start_interval: int, end_interval: int) -> Records:
         """Return a copy of the direction's cells in a range that the ring covers."""
@@ -213,14 +236,27 @@ class OwnedLines:
     def create_cells(self, direction: int, start_interval: int, end_interval: int) -> Records:
         """Return cells without load for any retained or future range of the owned `direction`."""
         cells = np.zeros(end_interval - start_interval, CELL_DTYPE)
-        cells["limit_kw"] = self.initial_limits_kw.get(direction, 0)
-        for name, subject in (("limit_kw", LIMIT_SUBJECT), ("closed", CLOSURE_SUBJECT)):
-            column = cells[name]
-            for step in self.settings.list_steps(direction, subject, start_interval, end_interval):
-                column[max(step.start - start_interval, 0) : step.end - start_interval] = step.value
-        is_unconfirmed = self.is_unconfirmed(direction)
-        cells["closed"] = CLOSED_BIT * (cells["closed"] != 0) | UNCONFIRMED_BIT * is_unconfirmed
+        columns = self._compute_columns([direction], start_interval, end_interval)
+        cells["limit_kw"], cells["closed"], _ = columns[:, 0]
         return cells
+
+    def _compute_columns(
+        self, directions: Sequence[int], start: int, end: int
+    ) -> NDArray[np.int64]:
+        """Return `limit_kw`, `closed` and `tolerated_kw`, each by direction and interval."""
+        columns = np.empty((3, len(directions), end - start), np.int64)
+        limits_kw, closed, tolerated_kw = columns
+        limits_kw.T[:] = [self.initial_limits_kw.get(each, 0) for each in directions]
+        closed.T[:] = bits = [UNCONFIRMED_BIT * self.is_unconfirmed(each) for each in directions]
+        tolerated_kw.T[:] = list(map(self._get_tolerance, directions))
+        for row, direction in enumerate(directions):
+            for step in self.settings.list_steps(direction, LIMIT_SUBJECT, start, end):
+                index = row, slice(max(step.start - start, 0), step.end - start)
+                limits_kw[index], tolerated_kw[index] = step.value, step.tolerated_kw
+            for step in self.settings.list_steps(direction, CLOSURE_SUBJECT, start, end):
+                index = row, slice(max(step.start - start, 0), step.end - start)
+                closed[index] = bits[row] | CLOSED_BIT * (step.value != 0)
+        return columns
 
     def find_limit_kw(self, direction: int, interval: int) -> int:
         """Return the limit in `interval`, even beyond the ring, or 0 if another region owns it."""
@@ -242,7 +278,7 @@ class OwnedLines:
         """Return whether the owned `direction` awaits a ConfirmLimits."""
         settings = self.settings
         epoch = settings.unconfirmed_epoch if self.is_replicated else self.get_recovery_epoch()
-        return settings.get_value(direction, CONFIRMATION_SUBJECT, 0, 0) < epoch
+        return epoch > 0 and settings.get_value(direction, CONFIRMATION_SUBJECT, 0, 0) < epoch
 
     def compute_utilization(self, direction: int) -> float:
         """Return the next hour's highest ratio of reserved power to a limit of at least 1 kW."""
@@ -475,10 +511,10 @@ class OwnedLines:
 
     def _derive_update(self, direction: int, update: LineUpdate) -> None:
         if rows := update.limit_rows:
-            self._derive_cells(direction, rows[0][0], rows[-1][1])
+            self._derive_cells([direction], rows[0][0], rows[-1][1])
         for _, subject, steps in update.functions:
             if subject in (LIMIT_SUBJECT, CLOSURE_SUBJECT):
-                self._derive_cells(direction, steps[0].start, steps[0].end)
+                self._derive_cells([direction], steps[0].start, steps[0].end)
             elif subject not in (PRICE_SUBJECT, EXCESS_SUBJECT):
                 self._derive_direction(direction)
 
@@ -545,13 +581,19 @@ class OwnedLines:
             self.load_records(self.list_records())
             self.settings.unconfirmed_epoch = self.get_recovery_epoch()
             self.is_replicated = True
+        self.record_initial_limits(self.initial_limits_kw)
+
+    def record_initial_limits(self, counters: Container[int]) -> LineUpdate:
+        """Add the initial limits of `counters` to `settings`, and return that update."""
         # With the lowest version, it fills only intervals that have no limit yet.
         step = Step(self.current_interval, UNBOUNDED_INTERVAL, 0, NO_VERSION)
         functions = [
             (each, LIMIT_SUBJECT, [replace(step, value=kw, tolerated_kw=self._get_tolerance(each))])
             for each, kw in self.initial_limits_kw.items()
+            if each in counters
         ]
-        self.settings.merge_update(LineUpdate(NO_VERSION, functions))
+        self.settings.merge_update(update := LineUpdate(self.settings.version, functions))
+        return update
 
     def restore_settings(self, report: LineUpdate) -> None:
         """Add a peer's copy of `settings`, without evaluating its changes again."""
@@ -583,11 +625,12 @@ class OwnedLines:
 
     def derive_ledger(self) -> None:
         """Write the limits, closures, confirmations and quotas of `settings` into the ledger."""
+        self._derived_version = self.entry_version
         for direction in self.list_counters():
             self._derive_direction(direction)
 
     def _derive_direction(self, direction: int) -> None:
-        self._derive_cells(direction)
+        self._derive_cells([direction])
         sink = self.settings.sinks.get(direction)
         self.ledger.quota_kw[self.ledger.owned_indexes[direction]] = [
             NO_QUOTA_KW * self.is_bookable(sink, operator_index)
@@ -597,17 +640,15 @@ class OwnedLines:
         ]
 
     def _derive_cells(
-        self, direction: int, start: int = -PAST_INTERVAL_COUNT, end: int = UNBOUNDED_INTERVAL
+        self,
+        directions: Sequence[int],
+        start: int = -PAST_INTERVAL_COUNT,
+        end: int = UNBOUNDED_INTERVAL,
     ) -> None:
         start = max(start, self.current_interval - PAST_INTERVAL_COUNT)
         end = max(start, min(end, self.current_interval + FUTURE_INTERVAL_COUNT))
-        cells, positions = (
-            self.create_cells(direction, start, end),
-            np.arange(start, end) & RING_MASK,
-        )
-        for name in ("limit_kw", "closed"):
-            self.ledger.cells[name][self.ledger.owned_indexes[direction], positions] = cells[name]
-        tolerated_kw = np.full(end - start, self._get_tolerance(direction))
-        for step in self.settings.list_steps(direction, LIMIT_SUBJECT, start, end):
-            tolerated_kw[max(step.start - start, 0) : step.end - start] = step.tolerated_kw
-        self.ledger.tolerated_kw[self.ledger.owned_indexes[direction], positions] = tolerated_kw
+        ledger, positions = self.ledger, np.arange(start, end) & RING_MASK
+        index = ledger.owned_indexes[list(directions)][:, None], positions
+        limits_kw, closed, tolerated_kw = self._compute_columns(directions, start, end)
+        ledger.cells["limit_kw"][index], ledger.cells["closed"][index] = limits_kw, closed
+        ledger.tolerated_kw[index] = tolerated_kw

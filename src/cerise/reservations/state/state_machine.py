@@ -16,6 +16,7 @@ from cerise.config.topology import MAX_REGION_COUNT
 from cerise.config.version_rules import (
     accepts_at_hold_time,
     answers_after_commit,
+    applies_version_7_rules,
     detects_rollbacks,
     resends_incrementally,
     stores_line_changes_at_peers,
@@ -374,6 +375,7 @@ class StateMachine:
 
     def _apply_steps(self, batch: Batch, time_ms: int) -> list[ChangeResult]:
         operation_count = self.count_operations(batch)
+        known_count = len(self.lines.initial_limits_kw)
         self._apply_header(batch, time_ms)
         self._operation_count = operation_count
         self._reserve_capacity(operation_count)
@@ -390,7 +392,7 @@ class StateMachine:
             self._apply_chunk(chunk, batch.deferred_sequences.get(chunk.sender))
         self.recovery.finish_messages(time_ms)
         if stores_line_changes_at_peers(batch.format_version):
-            self._send_line_settings()
+            self._send_line_settings(list(self.lines.initial_limits_kw)[known_count:])
         for command in batch.commands:
             self._apply_command(command)
         self.recovery.finish_commands()
@@ -413,7 +415,7 @@ class StateMachine:
         if batch.configuration is not None:
             self.apply_configuration(batch.configuration)
         new_counters = list(self.lines.initial_limits_kw)[known_count:]
-        if new_counters:
+        if new_counters and not applies_version_7_rules(batch.format_version):
             self.line_replication.resend_settings()
         if accepts_at_hold_time(batch.format_version):
             self._set_register("max_vote_delay_ms", self.configuration.max_vote_delay_ms)
@@ -458,11 +460,15 @@ class StateMachine:
             if lines.settings.unconfirmed_epoch > 0 or self.recovery.restoring_mask != 0:
                 recount_counters(self, SINK_COUNTER_BASE, counters)
 
-    def _send_line_settings(self) -> None:
+    def _send_line_settings(self, new_counters: list[int]) -> None:
         self.line_replication.send_receipts()
         self.line_replication.send_updates()
         if self.get_register("rebuilding_mask") & self.get_register("unreported_mask") == 0:
+            if new_counters:
+                self.line_replication.send_initial_limits(new_counters)
             self.line_replication.send_settings(len(self.streams.epochs))
+        elif new_counters:
+            self.line_replication.resend_settings()
 
     def send_messages(self, peer: int, messages: Records) -> None:
         """Append `messages` to the stream of `peer`, beyond those that the entry has room for."""

@@ -1,9 +1,8 @@
-"""Open bugs in which a step is bounded by a count of items, and not by their cost."""
+"""An entry, frame or tick is bounded by the cost of its items, and not only by their count."""
 
 from unittest import mock
 
 import numpy as np
-import pytest
 
 from cerise.config.topology import FULL_WEIGHT, Interface
 from cerise.protocol.codes import Kind, Status
@@ -26,7 +25,6 @@ from tests.reservations.support import (
     disable_apply_stage,
 )
 from tests.reservations.test_schedules import commit_change, create_schedule
-from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 
 def book_shifts(grid, shift_count, interval_count=1, batch_size=500):
@@ -117,13 +115,11 @@ def count_messages_for_added_line(step_count):
     return central.machine.streams.get_positions(NORTH)[1] - first_sequence
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a new counter resends all settings")
 def test_entry_that_adds_a_line_sends_no_schedule_of_another_line():
     """Case `added_line_stalls_regions`."""
     small_count, large_count = map(count_messages_for_added_line, (10, 1000))
 
-    with check_required_behavior():
-        assert large_count <= 2 * small_count
+    assert large_count <= 2 * small_count
 
 
 def test_tick_of_an_idle_leader_encodes_a_bounded_number_of_hints():
