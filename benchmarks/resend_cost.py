@@ -12,17 +12,24 @@ from pathlib import Path
 
 import numpy as np
 
-from benchmarks.stored_shifts.generation import SHIFTS_PER_SNAPSHOT, create_requests, seal_region
+from benchmarks.stored_shifts.generation import SHIFTS_PER_SNAPSHOT, create_requests
 from cerise.protocol.control import SetLimit
 from cerise.reservations.recovery import watermarks
 from cerise.reservations.store.directory import DirectoryStorage
 from tests.reservations.recovery import force_recovery
-from tests.reservations.scripted import ScriptedGrid
+from tests.reservations.scripted import ScriptedGrid, ScriptedRegion
 from tests.reservations.support import CENTRAL_TO_SOUTH, SOUTH, create_change
 
 # At 15,000 acceptances a second.
 STEP_COUNT = 5
 STEP_SHIFT_COUNT = SHIFTS_PER_SNAPSHOT // STEP_COUNT
+
+
+def seal_region(region: ScriptedRegion) -> None:
+    """Take a snapshot, and delete the files that it no longer names."""
+    previous_names, snapshot = region.snapshot.file_names, region.take_snapshot()
+    for name in set(previous_names).difference(snapshot.file_names):
+        region.files.delete_file(name)
 
 
 def deliver_messages(grid: ScriptedGrid) -> None:

@@ -44,7 +44,7 @@ SITES_PER_OPERATOR = 543
 SHIFTS_PER_SNAPSHOT = 75_000
 SINK_NAME, SINK_OWNER_INDEX = "hall", 1
 _SINK_SHARE = 0.1
-_NORTH_TO_SOUTH = 0
+NORTH_TO_SOUTH = 0
 _CANCELLED_SHARE = 0.1
 # The limit of one interval, this far ahead, is lowered by the power of about this many shifts.
 _CURTAILED_LEAD_INTERVAL_COUNT = 480
@@ -62,6 +62,22 @@ class _Slice(NamedTuple):
     times_ms: range
     end_ms: int
     sample_count_per_step: int
+
+
+class DirectoryRegion(ScriptedRegion):
+    """Keeps its files in `directory`, and deletes those that its snapshot no longer names."""
+
+    def __init__(self, grid: ScriptedGrid, index: int, directory: Path) -> None:
+        super().__init__(grid, index)
+        self.files = DirectoryStorage(directory)
+        self.restore_snapshot(self.take_snapshot())
+        self.machine.set_gateway_count(0)
+
+    def save_snapshot(self, snapshot: Snapshot) -> None:
+        previous_names = self.snapshot.file_names if self.snapshot else ()
+        for name in set(previous_names).difference(snapshot.file_names):
+            self.files.delete_file(name)
+        super().save_snapshot(snapshot)
 
 
 def create_requests(generator: np.random.Generator, time_ms: int, span_ms: int) -> Records:
@@ -100,24 +116,15 @@ def _install_snapshot(cluster: LocalCluster, region: ScriptedRegion, directory: 
 def _create_grid(cluster: LocalCluster, time_ms: int) -> ScriptedGrid:
     grid = ScriptedGrid()
     grid.alliance, grid.time_ms = cluster.alliance, time_ms
-    grid.regions = [ScriptedRegion(grid, index) for index in (NORTH, SOUTH, EAST)]
-    for region in grid.regions:
-        region.files = DirectoryStorage(_get_directory(cluster, region.index))
-        region.restore_snapshot(region.take_snapshot())
-        region.machine.set_gateway_count(0)
+    grid.regions = [
+        DirectoryRegion(grid, index, _get_directory(cluster, index))
+        for index in (NORTH, SOUTH, EAST)
+    ]
     return grid
 
 
 def _get_directory(cluster: LocalCluster, region_index: int) -> Path:
     return cluster.path / f"generated-{region_index}"
-
-
-def seal_region(region: ScriptedRegion) -> Snapshot:
-    """Take a snapshot, and delete the files that it no longer names."""
-    previous_names, snapshot = region.snapshot.file_names, region.take_snapshot()
-    for name in set(previous_names).difference(snapshot.file_names):
-        region.files.delete_file(name)
-    return snapshot
 
 
 def _offer_sink(grid: ScriptedGrid) -> None:
@@ -138,12 +145,12 @@ def _revoke_shifts(grid: ScriptedGrid) -> None:
     north = grid.regions[NORTH]
     interval = grid.time_ms // INTERVAL_MS + _CURTAILED_LEAD_INTERVAL_COUNT
     excess_kw = _OPEN_REVOCATION_COUNT * _MEAN_POWER_KW
-    limit_kw = max(north.get_reserved_kw(_NORTH_TO_SOUTH, interval) - excess_kw, 0)
+    limit_kw = max(north.get_reserved_kw(NORTH_TO_SOUTH, interval) - excess_kw, 0)
     fields = {"limit_kw": limit_kw, "start_interval": interval, "end_interval": interval + 1}
-    north.commit(changes=[create_change(SetLimit, _NORTH_TO_SOUTH, curtail=True, **fields)])
+    north.commit(changes=[create_change(SetLimit, NORTH_TO_SOUTH, curtail=True, **fields)])
     previous_count = None
     while previous_count != (previous_count := north.machine.get_register("open_count")) or (
-        previous_count == 0 and north.get_reserved_kw(_NORTH_TO_SOUTH, interval) > limit_kw
+        previous_count == 0 and north.get_reserved_kw(NORTH_TO_SOUTH, interval) > limit_kw
     ):
         north.run_bulk_work()
         grid.exchange_messages()
@@ -179,11 +186,11 @@ def _generate_slice(plan: _Slice) -> tuple[list[Snapshot], Records]:
             north.send_to(south)
             south.send_to(north)
         for region in (north, south):
-            seal_region(region)
+            region.take_snapshot()
     grid.exchange_messages()
     if north.machine.get_register("accepted_count") != len(times_ms) * SHIFTS_PER_SNAPSHOT:
         raise RuntimeError("some generated shifts were not accepted")
-    return list(map(seal_region, grid.regions)), join_records(samples, REQUEST_DTYPE)
+    return [x.take_snapshot() for x in grid.regions], join_records(samples, REQUEST_DTYPE)
 
 
 def _join_slices(region: ScriptedRegion, snapshots: Sequence[Snapshot]) -> None:
@@ -229,7 +236,7 @@ def copy_cluster(template_directory: Path, directory: Path) -> None:
         is_sealed = source.endswith((".shifts", ".records"))
         (os.link if is_sealed else shutil.copy2)(source, destination)
 
-    shutil.copytree(template_directory, directory, copy_function=copy_file, dirs_exist_ok=True)
+    shutil.copytree(template_directory, directory, copy_function=copy_file)
 
 
 def generate_history(cluster: LocalCluster, shift_count: int, span_seconds: float) -> Records:

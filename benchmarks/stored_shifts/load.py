@@ -1,105 +1,84 @@
-"""The ordinary load, whose latency is measured, and the requests for stored shifts beside it."""
+"""The rated load, whose record is checked, and the requests for stored shifts beside it."""
 
 import asyncio
-import gc
-import multiprocessing
-import os
 import time
 from collections import Counter
-from collections.abc import Iterator
-from contextlib import contextmanager
-from datetime import UTC, datetime, timedelta
-from multiprocessing.connection import Connection
+from contextlib import ExitStack
 from pathlib import Path
 
 import numpy as np
 import uvloop
 
-from benchmarks.stored_shifts.generation import NORTH, OPERATOR_COUNT
-from cerise.client import AsyncClient, ShiftRequest
+from benchmarks.stored_shifts.generation import NORTH, SITES_PER_OPERATOR
+from cerise.bench.checker.history import ShiftHistory
+from cerise.bench.load.generator import issue_site_tokens
+from cerise.bench.load.line_state import read_line_state
+from cerise.bench.load.pool import LoadPool
+from cerise.bench.load.record import Observations, create_marker
+from cerise.bench.load.workload import Mix, Traffic, Workload
+from cerise.bench.shifts.options import RunOptions
+from cerise.bench.shifts.planning import plan_generators
 from cerise.cluster.local import LocalCluster
 from cerise.config.alliance import Role
 from cerise.identity.tls import create_site_context, get_server_name
 from cerise.protocol import wire
-from cerise.protocol.codes import SITE_INDEX_BITS, Kind, Reason, Status
+from cerise.protocol.codes import INTERVAL_SECONDS, Kind, Reason, Status
 from cerise.protocol.records import Records
-from tests.support.clusters import issue_test_token
 
-ORDINARY_RATE = 2000
-_ORDINARY_SITE_COUNT = 20
-_DEADLINE_SECONDS = 0.2
-# The ordinary load has the first core, the other clients the next eighth, and servers the rest.
-_CORES = sorted(os.sched_getaffinity(0))
-_FIRST_SERVER_INDEX = 1 + max(len(_CORES) // 8, 1)
-
-
-@contextmanager
-def use_server_cores() -> Iterator[None]:
-    """Have the processes that the block starts run on the servers' cores."""
-    os.sched_setaffinity(0, _CORES[_FIRST_SERVER_INDEX:] or _CORES)
-    yield
-    os.sched_setaffinity(0, _CORES[1:_FIRST_SERVER_INDEX] or _CORES)
+RATED_RATE = 25_000
+DEADLINE_SECONDS = 0.2
+_RATED_SITE_COUNT = 9000
+_START_DELAY_SECONDS = 0.5
+_DRAIN_TIMEOUT_SECONDS = 60
+_CONCURRENT_HANDSHAKE_COUNT = 8
 
 
-async def _send_ordinary_load(cluster: LocalCluster, pipe: Connection) -> None:
-    tokens = [
-        issue_test_token(cluster, operator_index=OPERATOR_COUNT, site_index=index)
-        for index in range(_ORDINARY_SITE_COUNT)
-    ]
-    clients = [AsyncClient(cluster.alliance, token) for token in tokens]
-    start = datetime.now(UTC) + timedelta(hours=2)
-    fields = {"source": "north", "destination": "east", "power_kw": 1, "start": start}
-    latencies_seconds, statuses, tasks = [], Counter(), set()
+class RatedLoad:
+    """The default traffic of `cerise bench shifts`, from sites that have no stored shifts.
 
-    async def request_shift(index: int, scheduled_seconds: float) -> None:
-        request = ShiftRequest(**fields, end=start + timedelta(minutes=15))
-        shift = await clients[index % len(clients)].request_shift(request)
-        latencies_seconds.append(time.monotonic() - scheduled_seconds)
-        statuses[shift.reason or shift.status] += 1
+    It lasts until `finish_load`, or at most `max_seconds`. Its processes end with `stack`.
+    """
 
-    for index in range(3 * len(clients)):
-        await request_shift(index, 0)
-    latencies_seconds.clear()
-    statuses.clear()
-    gc.freeze()
-    pipe.send(None)
-    start_seconds, sent_count = time.monotonic(), 0
-    while not pipe.poll():
-        while (due_seconds := start_seconds + sent_count / ORDINARY_RATE) <= time.monotonic():
-            tasks.add(task := asyncio.create_task(request_shift(sent_count, due_seconds)))
-            task.add_done_callback(tasks.discard)
-            sent_count += 1
-        await asyncio.sleep(0.001)
-    await asyncio.gather(*tasks)
-    latencies = np.array(latencies_seconds)
-    figures = {f"p{x}_ms": round(1000 * np.percentile(latencies, x)) for x in (50, 99, 100)}
-    late_count = int(np.count_nonzero(latencies > _DEADLINE_SECONDS))
-    pipe.send(figures | {"late_count": late_count, "answers": statuses})
+    def __init__(
+        self, stack: ExitStack, cluster: LocalCluster, directory: Path, rate: int, max_seconds: int
+    ) -> None:
+        workload = Workload(
+            mix=Mix.ACCEPTED,
+            rate=rate,
+            site_count=max(_RATED_SITE_COUNT * rate // RATED_RATE, 30),
+            duration_seconds=max_seconds,
+            batch_size=1,
+            seed=0,
+            first_site=SITES_PER_OPERATOR,
+            traffic=Traffic.REAL,
+        )
+        options, topology = RunOptions(workload=workload), cluster.alliance.topology
+        self.pool = LoadPool(stack, plan_generators(options, topology, directory, cluster.path)[1])
+        self._cluster, self._max_seconds = cluster, max_seconds
 
+    def start_load(self) -> Observations:
+        alliance, initial_lines = self._cluster.alliance, read_line_state(self._cluster.path)
+        self.pool.connect_sites()
+        start, offset = time.monotonic() + _START_DELAY_SECONDS, time.time() - time.monotonic()
+        observations = Observations(
+            topology=alliance.topology,
+            active_version=alliance.active_version,
+            marker=create_marker(),
+            first_interval=int(start + offset) // INTERVAL_SECONDS + 1,
+            unix_offset_seconds=offset,
+            initial_lines=initial_lines,
+            start=start,
+            end=start + self._max_seconds,
+        )
+        self.pool.start_load(observations)
+        return observations
 
-def _run_ordinary_load(path: Path, cores: list[int], pipe: Connection) -> None:
-    os.sched_setaffinity(0, cores)
-    uvloop.run(_send_ordinary_load(LocalCluster(path), pipe))
-
-
-@contextmanager
-def run_ordinary_load(cluster: LocalCluster) -> Iterator[dict[str, object]]:
-    """Book north to east with the Python client. The dictionary gets the figures at the end."""
-    context = multiprocessing.get_context("spawn")
-    pipe, child_pipe = context.Pipe()
-    process = context.Process(
-        target=_run_ordinary_load, args=(cluster.path, _CORES[:1], child_pipe)
-    )
-    process.start()
-    child_pipe.close()
-    try:
-        pipe.recv()
-        yield (figures := {})
-        pipe.send(None)
-        figures.update(pipe.recv())
-    finally:
-        process.kill()
-        process.join()
+    def finish_load(self, observations: Observations) -> ShiftHistory:
+        """Replace the rest of the schedule by lookups of a sample, and return the history."""
+        observations.end = min(observations.end, time.monotonic())
+        if not self.pool.wait_for_responses("verify", time.monotonic() + _DRAIN_TIMEOUT_SECONDS):
+            observations.recovery_failures.append("some shifts got no final answer")
+        return ShiftHistory(self.pool.collect_record(observations))
 
 
 class _Site(asyncio.Protocol):
@@ -149,20 +128,24 @@ class StoredSites:
     async def _connect(self, cluster: LocalCluster, site_keys: list[int]) -> None:
         context = create_site_context(cluster.alliance)
         gateways = cluster.alliance.list_nodes(Role.GATEWAY, NORTH)
-        for site_key in site_keys:
+        tokens = issue_site_tokens(cluster.path, [key << 8 | NORTH for key in site_keys])
+        semaphore = asyncio.Semaphore(_CONCURRENT_HANDSHAKE_COUNT)
+
+        async def connect_site(site_key: int, token: str) -> None:
             gateway = gateways[site_key % len(gateways)]
-            operator_index, site_index = divmod(site_key, 1 << SITE_INDEX_BITS)
-            token = issue_test_token(cluster, operator_index=operator_index, site_index=site_index)
-            transport, site = await asyncio.get_running_loop().create_connection(
-                lambda: _Site(self._counts),
-                gateway.host,
-                gateway.port,
-                ssl=context,
-                server_hostname=get_server_name(gateway),
-            )
-            transport.write(wire.encode_frame(wire.SiteFrame.HELLO, token.encode()))
-            await site.welcome
-            self._transports[site_key] = transport
+            async with semaphore:
+                transport, site = await asyncio.get_running_loop().create_connection(
+                    lambda: _Site(self._counts),
+                    gateway.host,
+                    gateway.port,
+                    ssl=context,
+                    server_hostname=get_server_name(gateway),
+                )
+                transport.write(wire.encode_frame(wire.SiteFrame.HELLO, token.encode()))
+                self._transports[site_key] = transport
+                await asyncio.wait_for(site.welcome, _DRAIN_TIMEOUT_SECONDS)
+
+        await asyncio.gather(*map(connect_site, site_keys, tokens.values()))
 
     async def _send_requests(self, requests: Records, kind: Kind, rate: float) -> None:
         start_seconds, sent_count = time.monotonic(), 0
@@ -173,4 +156,4 @@ class StoredSites:
                 self._transports[site_key].write(wire.encode_frame(wire.SiteFrame.REQUESTS, record))
                 sent_count += 1
             await asyncio.sleep(0.001)
-        await asyncio.sleep(2 * _DEADLINE_SECONDS)
+        await asyncio.sleep(2 * DEADLINE_SECONDS)

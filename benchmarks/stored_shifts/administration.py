@@ -1,0 +1,190 @@
+"""The administrator's operations: restarts, backups, and changes of the topology."""
+
+import shutil
+import time
+
+from benchmarks.promotion import STANDBY, lose_machines
+from benchmarks.stored_shifts.generation import NORTH, SOUTH
+from benchmarks.stored_shifts.limits import get_start, read_interval
+from benchmarks.stored_shifts.reads import CANCELLATION_RATE, send_stored_requests
+from benchmarks.stored_shifts.run import TIMEOUT_SECONDS, Run, check_equal, use_cores
+from cerise.bench.faults.promotion import list_lost_nodes
+from cerise.bench.load.record import Fault
+from cerise.protocol.codes import Kind
+from tests.support.clusters import run_cerise_json, wait_until
+
+# After a leader change, the daemons list their shifts within this time.
+_LISTING_SECONDS = 11
+_INTERFACE = """interface = [{ name = "exports", limit_mw = 2000000, owner = "op0", \
+directions = ["north-south from north", "north-east from north"] }]
+"""
+_SITE_SHARE = "sharing = { site_percent = 50 }\n"
+_SHORT_RETENTION = "reservations = { retention_seconds = 3600 }\n"
+
+
+def restart_follower(run: Run) -> None:
+    run.cluster.stop_node(name := run.find_follower())
+    run.start_nodes(name)
+
+
+def restart_leader(run: Run) -> None:
+    with run.time_step():
+        run.cluster.stop_node(name := run.find_leader())
+        run.start_nodes(name)
+    time.sleep(_LISTING_SECONDS)
+
+
+def kill_leader(run: Run) -> None:
+    with run.time_step():
+        run.cluster.kill_node(name := run.find_leader())
+        run.start_nodes(name)
+    time.sleep(_LISTING_SECONDS)
+
+
+def kill_region(run: Run) -> None:
+    with run.time_step():
+        run.cluster.kill_node(*run.list_replicas())
+        run.start_nodes(*run.list_replicas())
+    time.sleep(_LISTING_SECONDS)
+
+
+def interrupt_destination(run: Run) -> None:
+    """Cancel stored shifts while south is down. Report the time until they have finished."""
+    open_count = run.count_open_shifts()
+    run.cluster.kill_node(*run.list_replicas(SOUTH))
+    outcomes = ("cancelling", "accepted", "revoked")
+    send_stored_requests(run, Kind.CANCEL, CANCELLATION_RATE, *outcomes)
+    with run.time_step():
+        run.start_nodes(*run.list_replicas(SOUTH))
+        wait_until(lambda: run.count_open_shifts() < open_count + 1000, TIMEOUT_SECONDS)
+
+
+def _stop_and_wipe(run: Run, name: str) -> None:
+    run.cluster.stop_node(name)
+    shutil.rmtree(run.cluster.get_node_directory(name).data_directory)
+
+
+def _start_and_compare(run: Run, *names: str) -> None:
+    """Start the nodes. The first must then have as many acceptances as the leader has now."""
+    accepted_count = run.cluster.get_node_status(run.find_leader())["accepted_count"]
+    run.start_nodes(*names)
+    get_status = run.cluster.get_node_status
+    wait_until(
+        lambda: get_status(names[0]).get("accepted_count", 0) >= accepted_count, TIMEOUT_SECONDS
+    )
+    run.figures["mb"] = run.measure_store_mb(names[0])
+
+
+def wipe_follower(run: Run) -> None:
+    _stop_and_wipe(run, name := run.find_follower())
+    with run.time_step():
+        _start_and_compare(run, name)
+
+
+def back_up_follower(run: Run, is_encrypted: bool = False) -> None:
+    """Back up, verify, restore and rejoin."""
+    name = run.find_follower()
+    node_path = run.cluster.get_node_directory(name).path
+    directory, writing_options, reading_options = run.cluster.path / "backups", (), ()
+    directory.mkdir()
+    path = directory / "backup"
+    try:
+        if is_encrypted:
+            key = run_cerise_json("node", "create-backup-key", directory / "key")
+            writing_options = ("--recipient", key["recipient"])
+            reading_options = ("--identity", directory / "key")
+        with use_cores(run.server_cores):
+            with run.time_step("backup_seconds"):
+                run_cerise_json("node", "backup", node_path, path, *writing_options)
+            with run.time_step("verify_seconds"):
+                run_cerise_json("node", "verify-backup", path, *reading_options)
+            _stop_and_wipe(run, name)
+            with run.time_step("restore_seconds"):
+                run_cerise_json("node", "restore", path, node_path, *reading_options)
+    finally:
+        shutil.rmtree(directory)
+    with run.time_step("rejoin_seconds"):
+        _start_and_compare(run, name)
+
+
+def _apply_topology(run: Run, text: str) -> None:
+    """Return once each replica of north has adopted `text`."""
+    (run.cluster.path / "topology.toml").write_text(text)
+    run.topology_text = text
+    run.run_command("member apply")
+    revision, get_status = run.cluster.alliance.revision, run.cluster.get_node_status
+    wait_until(
+        lambda: all(
+            get_status(name).get("manifest_revision") == revision for name in run.list_replicas()
+        ),
+        TIMEOUT_SECONDS,
+    )
+
+
+def add_interface(run: Run) -> None:
+    """Report the time until the interface has counted the shifts of its directions."""
+    start = get_start(35)
+    expected_kw = sum(read_interval(run, start, x).booked_kw for x in ("north-south", "north-east"))
+
+    def has_counted() -> bool:
+        interval = read_interval(run, start, "exports")
+        return interval is not None and interval.booked_kw == expected_kw
+
+    with run.time_step():
+        _apply_topology(run, run.topology_text + _INTERFACE)
+        wait_until(has_counted, TIMEOUT_SECONDS)
+    time.sleep(run.seconds)
+
+
+def change_site_share(run: Run, is_added: bool) -> None:
+    with run.time_step():
+        _apply_topology(run, run.topology_text.replace(_SITE_SHARE, "") + is_added * _SITE_SHARE)
+    time.sleep(run.seconds)
+
+
+def shorten_retention(run: Run) -> None:
+    """Report what a follower deletes."""
+    store_mb = run.measure_store_mb(name := run.find_follower())
+    with run.time_step():
+        _apply_topology(run, run.topology_text + _SHORT_RETENTION)
+    time.sleep(run.seconds)
+    run.figures["deleted_mb"] = store_mb - run.measure_store_mb(name)
+
+
+def add_standby(run: Run) -> None:
+    """The standby's links have no delay."""
+    north = 'name = "north",'
+    _apply_topology(run, run.topology_text.replace(north, f'{north} standby_region = "east",', 1))
+    _start_and_compare(run, STANDBY, "north-gateway-standby")
+
+
+def promote_standby(run: Run) -> None:
+    """Lose north's machines. Report the time until the standby serves, and until the handback."""
+    cluster, start_time = run.cluster, time.monotonic()
+    nodes = list_lost_nodes(cluster, cluster.alliance.get_node(STANDBY))
+    with use_cores(run.server_cores), lose_machines(cluster, nodes):
+        with run.time_step():
+            result = run.run_command("region recover north --confirm")
+        check_equal("source_node", result["source_node"], STANDBY)
+    with run.time_step("handback_seconds"):
+        wait_until(lambda: run.find_leader() != STANDBY, TIMEOUT_SECONDS)
+    fault = Fault("promote-standby", start_time, time.monotonic(), regions=(NORTH,))
+    run.observations.faults.append(fault)
+
+
+OPERATIONS = {
+    "add-interface": add_interface,
+    "share-add": lambda run: change_site_share(run, is_added=True),
+    "share-remove": lambda run: change_site_share(run, is_added=False),
+    "retention": shorten_retention,
+    "restart-follower": restart_follower,
+    "restart-leader": restart_leader,
+    "kill-leader": kill_leader,
+    "kill-region": kill_region,
+    "kill-destination": interrupt_destination,
+    "wipe": wipe_follower,
+    "backup": back_up_follower,
+    "archive": lambda run: back_up_follower(run, is_encrypted=True),
+    "standby-add": add_standby,
+    "standby-promote": promote_standby,
+}
