@@ -2,6 +2,8 @@
 
 import shutil
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 from benchmarks.promotion import STANDBY, lose_machines
 from benchmarks.stored_shifts.generation import NORTH, SOUTH
@@ -20,6 +22,16 @@ directions = ["north-south from north", "north-east from north"] }]
 """
 _SITE_SHARE = "sharing = { site_percent = 50 }\n"
 _SHORT_RETENTION = "reservations = { retention_seconds = 3600 }\n"
+
+
+@contextmanager
+def _record_fault(run: Run, kind: str, region: int) -> Iterator[None]:
+    """Tell the checker of a fault that stops `region` during the block."""
+    start_time = time.monotonic()
+    try:
+        yield
+    finally:
+        run.observations.faults.append(Fault(kind, start_time, time.monotonic(), "", (region,)))
 
 
 def restart_follower(run: Run) -> None:
@@ -42,7 +54,7 @@ def kill_leader(run: Run) -> None:
 
 
 def kill_region(run: Run) -> None:
-    with run.time_step():
+    with run.time_step(), _record_fault(run, "kill-region", NORTH):
         run.cluster.kill_node(*run.list_replicas())
         run.start_nodes(*run.list_replicas())
     time.sleep(_LISTING_SECONDS)
@@ -51,12 +63,13 @@ def kill_region(run: Run) -> None:
 def interrupt_destination(run: Run) -> None:
     """Cancel stored shifts while south is down. Report the time until they have finished."""
     open_count = run.count_open_shifts()
-    run.cluster.kill_node(*run.list_replicas(SOUTH))
-    outcomes = ("cancelling", "accepted", "revoked")
-    send_stored_requests(run, Kind.CANCEL, CANCELLATION_RATE, *outcomes)
-    with run.time_step():
-        run.start_nodes(*run.list_replicas(SOUTH))
-        wait_until(lambda: run.count_open_shifts() < open_count + 1000, TIMEOUT_SECONDS)
+    with _record_fault(run, "kill-region", SOUTH):
+        run.cluster.kill_node(*run.list_replicas(SOUTH))
+        outcomes = ("cancelling", "accepted", "revoked")
+        send_stored_requests(run, Kind.CANCEL, CANCELLATION_RATE, *outcomes)
+        with run.time_step():
+            run.start_nodes(*run.list_replicas(SOUTH))
+            wait_until(lambda: run.count_open_shifts() < open_count + 1000, TIMEOUT_SECONDS)
 
 
 def _stop_and_wipe(run: Run, name: str) -> None:
@@ -82,7 +95,7 @@ def wipe_follower(run: Run) -> None:
 
 
 def back_up_follower(run: Run, is_encrypted: bool = False) -> None:
-    """Back up, verify, restore and rejoin."""
+    """Back up, verify, restore and rejoin. Report the size of the files that were not restored."""
     name = run.find_follower()
     node_path = run.cluster.get_node_directory(name).path
     directory, writing_options, reading_options = run.cluster.path / "backups", (), ()
@@ -103,8 +116,10 @@ def back_up_follower(run: Run, is_encrypted: bool = False) -> None:
                 run_cerise_json("node", "restore", path, node_path, *reading_options)
     finally:
         shutil.rmtree(directory)
+    restored_paths = set(run.list_files(name))
     with run.time_step("rejoin_seconds"):
         _start_and_compare(run, name)
+    run.figures["mb"] = run.measure_store_mb(name, restored_paths)
 
 
 def _apply_topology(run: Run, text: str) -> None:
@@ -160,16 +175,13 @@ def add_standby(run: Run) -> None:
 
 def promote_standby(run: Run) -> None:
     """Lose north's machines. Report the time until the standby serves, and until the handback."""
-    cluster, start_time = run.cluster, time.monotonic()
-    nodes = list_lost_nodes(cluster, cluster.alliance.get_node(STANDBY))
-    with use_cores(run.server_cores), lose_machines(cluster, nodes):
-        with run.time_step():
+    nodes = list_lost_nodes(run.cluster, run.cluster.alliance.get_node(STANDBY))
+    with _record_fault(run, "promote-standby", NORTH):
+        with use_cores(run.server_cores), lose_machines(run.cluster, nodes), run.time_step():
             result = run.run_command("region recover north --confirm")
         check_equal("source_node", result["source_node"], STANDBY)
-    with run.time_step("handback_seconds"):
-        wait_until(lambda: run.find_leader() != STANDBY, TIMEOUT_SECONDS)
-    fault = Fault("promote-standby", start_time, time.monotonic(), regions=(NORTH,))
-    run.observations.faults.append(fault)
+        with run.time_step("handback_seconds"):
+            wait_until(lambda: run.find_leader() != STANDBY, TIMEOUT_SECONDS)
 
 
 OPERATIONS = {

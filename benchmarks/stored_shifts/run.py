@@ -3,7 +3,7 @@
 import os
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -89,9 +89,9 @@ class Run:
     def list_files(self, name: str) -> list[Path]:
         return list((self.cluster.get_node_directory(name).raft_directory / "files").iterdir())
 
-    def measure_store_mb(self, name: str) -> int:
+    def measure_store_mb(self, name: str, excluded_paths: Iterable[Path] = ()) -> int:
         byte_count = 0
-        for path in self.list_files(name):
+        for path in set(self.list_files(name)).difference(excluded_paths):
             with suppress(FileNotFoundError):
                 byte_count += path.stat().st_size
         return byte_count // 10**6
