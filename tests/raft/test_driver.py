@@ -6,6 +6,7 @@ import os
 import shutil
 from collections.abc import Awaitable, Callable
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 import uvloop
@@ -17,6 +18,7 @@ from cerise.raft.storage.backup import create_backup, restore_backup, verify_bac
 from cerise.raft.storage.force_recovery import force_recover
 from cerise.raft.storage.segment_format import HEADER_BYTES
 from cerise.raft.storage.segments import list_segment_paths
+from cerise.raft.storage.snapshots import SnapshotStore
 from cerise.transport import Router, open_connection
 from tests.raft.real_group import RealGroup
 from tests.raft.storage import flip_bit
@@ -197,6 +199,37 @@ async def test_backup_under_load_restores_a_member(group: RealGroup, tmp_path: P
     group.start_members(0)
     assert group.members[0].raft.get_status().disk_state == "unverified"
     await group.wait_converged()
+
+
+@run_with_group
+async def test_backup_verifies_each_file_once_although_its_log_was_compacted(
+    group: RealGroup, tmp_path: Path
+) -> None:
+    await save_snapshots(group)
+    gaps = [StorageError("the log starts after the snapshot")] * 3
+    verify_file = SnapshotStore.verify_file
+    with (
+        patch("cerise.raft.storage.inspection.check_continuity", side_effect=[*gaps, None, None]),
+        patch.object(SnapshotStore, "verify_file", autospec=True, side_effect=verify_file) as read,
+    ):
+        create_backup(group.paths[0], tmp_path / "backup", group="north")
+
+    names = [call.args[1].name for call in read.call_args_list]
+    expected_names = sorted(path.name for path in (tmp_path / "backup" / "files").glob("part-*"))
+    assert expected_names
+    assert sorted(name for name in names if name.startswith("part-")) == expected_names
+
+
+@run_with_group
+async def test_backup_of_a_damaged_file_fails(group: RealGroup, tmp_path: Path) -> None:
+    await save_snapshots(group)
+    await group.members[0].kill()
+    for path in (group.paths[0] / "files").glob("part-*"):
+        flip_bit(path, 300_000)
+
+    with pytest.raises(StorageError, match="is damaged; back up another member"):
+        create_backup(group.paths[0], tmp_path / "backup", group="north")
+    assert not (tmp_path / "backup").exists()
 
 
 @run_with_group

@@ -14,7 +14,10 @@ from cerise.config.alliance import RegionRecovery
 from cerise.config.layout import NodeDirectory
 from cerise.errors import InputError, StorageError
 from cerise.raft.core.messages import DiskState, Record
-from cerise.raft.storage.inspection import inspect_storage
+from cerise.raft.interface import Snapshot
+from cerise.raft.storage.directory import MemberDirectory
+from cerise.raft.storage.inspection import inspect_storage, read_storage
+from cerise.raft.storage.snapshots import SnapshotStore
 from cerise.reservations.node.log_copies import (
     LogCopy,
     enter_epoch,
@@ -63,6 +66,28 @@ def test_founder_keeps_only_the_entries_that_are_known_to_be_committed(
     assert get_epoch_and_disk_state(directory) == (EPOCH, DiskState.FORCED)
     assert count_requests(directory.raft_directory) == request_count
     assert count_requests(directory.data_directory / f"raft-before-{EPOCH}-1") == 4
+
+
+def test_verifying_and_freezing_a_copy_reads_each_sealed_file_once(tmp_path):
+    directory = create_node(tmp_path)
+    member, name = MemberDirectory(directory.raft_directory), "accepted-1.shifts"
+    member.write_file(name, 0, b"rows")
+    position = read_storage(member.path, verify_contents=True, max_cached_bytes=0)[2].get_position(
+        1
+    )
+    SnapshotStore(member).save_snapshot(0, position, Snapshot(1, b"state", (name,)), None)
+    read_file = MemberDirectory.read_file
+
+    with mock.patch.object(
+        MemberDirectory, "read_file", autospec=True, side_effect=read_file
+    ) as read:
+        problems = (
+            verify_copy(directory, "raft").problem,
+            freeze_copy(directory, "raft").copy.problem,
+        )
+
+    assert problems == (None, None)
+    assert [call.args[1] for call in read.call_args_list].count(name) == 1
 
 
 def test_other_replica_starts_empty_in_the_epoch_and_stays_there(tmp_path):

@@ -1,7 +1,7 @@
 """Online backup of a member's directory, and verified restore."""
 
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -39,23 +39,24 @@ def create_backup(
     *,
     group: str,
     copy_snapshot_file: Callable[[Path, Path], None] = copy_file,
+    verify_contents: bool = True,
 ) -> BackupReport:
-    """Copy the member directory `path`, which may be in use, to a new verified directory."""
+    """Copy the member directory `path`, which may be in use, to a new verified directory.
+
+    Without `verify_contents`, the application's files are not read.
+    """
     source = MemberDirectory(path)
     check_log_exists(source)
     with _create_member_directory(output_directory) as copy:
-        for attempt in range(1, _MAX_ATTEMPT_COUNT + 1):
-            # A running member can retire a file during the copy. Snapshot files are copied once.
-            try:
-                _copy_storage(source, copy, copy_snapshot_file)
-                report = BackupReport(group=group, storage=inspect_storage(copy.path)[0])
-                break
-            except (FileNotFoundError, StorageError) as error:
-                if attempt == _MAX_ATTEMPT_COUNT:
-                    raise StorageError(
-                        f"no intact copy of {path} in {attempt} attempts: {error}; "
-                        "back up another member of the group"
-                    ) from error
+        try:
+            storage = _copy_live_storage(source, copy, copy_snapshot_file)
+            if verify_contents:
+                inspect_storage(copy.path)
+        except (FileNotFoundError, StorageError) as error:
+            raise StorageError(
+                f"no intact copy of {path}: {error}; back up another member of the group"
+            ) from error
+        report = BackupReport(group=group, storage=storage)
         content = msgspec.json.format(msgspec.json.encode(report))
         write_file_atomically(copy.path / BACKUP_FILE_NAME, content, b"\n")
     return report
@@ -104,6 +105,24 @@ def _create_member_directory(path: Path) -> Iterator[MemberDirectory]:
         directory = MemberDirectory(temporary_path)
         directory.create()
         yield directory
+
+
+def _copy_live_storage(
+    source: MemberDirectory, copy: MemberDirectory, copy_snapshot_file: Callable[[Path, Path], None]
+) -> StorageReport:
+    """Repeat the copy while a running member retires a file or a segment during it.
+
+    An attempt reads only the snapshot files that are new, so each is shorter than the previous.
+    """
+
+    def attempt_copy() -> StorageReport:
+        _copy_storage(source, copy, copy_snapshot_file)
+        return inspect_storage(copy.path, verify_contents=False)[0]
+
+    for _ in range(_MAX_ATTEMPT_COUNT - 1):
+        with suppress(FileNotFoundError, StorageError):
+            return attempt_copy()
+    return attempt_copy()
 
 
 def _copy_storage(

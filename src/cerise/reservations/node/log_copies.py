@@ -87,8 +87,9 @@ def freeze_copy(directory: NodeDirectory, name: str | None) -> FrozenCopy:
         with create_directory_atomically(path):
             pass
         return FrozenCopy(founder_id, LogCopy(path.name))
-    # Sealed files never change, so links need no space.
-    create_backup(_get_copy_path(directory, name), path, group="", copy_snapshot_file=os.link)
+    # Sealed files never change, so links need no space, and `verify_copy` has just read them.
+    source_path = _get_copy_path(directory, name)
+    create_backup(source_path, path, group="", copy_snapshot_file=os.link, verify_contents=False)
     (path / BACKUP_FILE_NAME).unlink()
     return FrozenCopy(founder_id, _read_copy(path, verify_contents=False))
 
