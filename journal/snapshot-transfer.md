@@ -38,3 +38,32 @@ These runs show no gain from the window alone, because the receiver's first touc
 for the same reason as the old window: there was seldom more than one. A separate connection with its own thread was only considered.
 
 With both changes, 5.0 GB took 18, 17 and 33 s between idle replicas. With 13 servers on two cores, at a load average of 20 to 70 and with one change of leader, it took 75 s.
+
+## Later: a replica keeps its history
+
+A replica that was away for longer than the retained log downloaded the whole store. That log is 1 GiB, or a few minutes of the rated load, so a
+reboot could cost 290 GB after nine days. A restored backup always did, because a healthy group keeps no log before its snapshots.
+
+| Option | Cost of an absence | |
+| --- | --- | --- |
+| As before | The store | |
+| Retain log in proportion to the store | The absence, but every start replays that log, and its index is in memory | Only considered |
+| Seal and merge equal files on all replicas | The absence, but all would seal at the same moment, which [their phases avoid](snapshot-stalls.md) | Only considered |
+| Fetch the changed rows by query, like a repair | The absence, but the leader would decode and encode each row | Only considered |
+| Keep the own files, and download the later ones | The absence, plus the files that were being merged when it began | Chosen |
+
+The receiver downloads the snapshot's data file first, which describes each sealed file. Let T be the latest `sealed_timestamp` of its own files. It keeps its
+`accepted`, `refused` and `overlay` files, omits the sender's that were sealed before T, and takes everything else. No message or format has changed.
+
+Why each shift has its newest copy, if both snapshots are of one epoch:
+
+- A shift that changed after the receiver's snapshot was sealed by the sender at or after T. A merged file has the latest timestamp of its inputs, and a repaired one keeps its own.
+- A shift that was settled before is in the receiver's files, unless those have expired. So the zones of deleted rows are merged too.
+- An open shift is in the sender's image or its `open` files. T is lowered to their `checked_timestamp`, so that every file which supersedes one of their rows comes along.
+  Otherwise a short retention could have deleted the receiver's copy of that.
+- Totals would count twice, so all are the sender's. They are under 1 MB for 200 million shifts.
+- Readers already accept equal copies in several files, which repairs leave too.
+
+A receiver that lacks a file, or whose snapshot is of another epoch, downloads everything. The cost is the duplicates in the first downloaded files, until they expire.
+In `tests/reservations/simulation/test_absent_replica.py`, the download had 302 rows before, and has under 80. Its random absences also passed with 45 seeds.
+The first version of that test compared whole rows, and failed on `tag` and `gateway_index`. Those name a waiting request, and differ between any two replicas.

@@ -20,7 +20,7 @@ from cerise.raft.core.messages import (
 from cerise.raft.core.state import MemberState
 from cerise.raft.host import ResultT
 from cerise.raft.member.effects import FileJob, StorageEffect
-from cerise.raft.storage.snapshots import SnapshotStore
+from cerise.raft.storage.snapshots import DownloadPlan, SnapshotStore
 
 _MAX_REQUESTED_CHUNK_COUNT = 8
 _MAX_UNWRITTEN_CHUNK_COUNT = 32
@@ -157,7 +157,7 @@ class Download:
         self._missing_files = deque([offer.metadata_file])
         self._chunks: deque[_Chunk] = deque()
         self._next_chunk_index = self._checksum = 0
-        self._has_failed = False
+        self._has_failed = self._awaits_combination = False
         # By the bit length of a chunk's size, since a small chunk needs less time on the link.
         self._min_response_seconds: dict[int, float] = {}
         self._start_round()
@@ -216,13 +216,16 @@ class Download:
             self._mismatched_file = self._mismatched_file or file
             self._is_source_corrupt = True
         elif file == self.offer.metadata_file:
-            read_metadata = partial(self._store.plan_download, file, self.complete_files)
-            self._run_job(read_metadata, self._start_files)
+            plan = partial(self._store.plan_download, file, self.complete_files, self.offer.epoch)
+            self._run_job(plan, self._start_files)
         else:
             self.complete_files.add(file)
+            if self._awaits_combination and self.metadata is not None:
+                plan = partial(self._store.plan_combination, self.metadata, self.complete_files)
+                self._run_job(plan, self._start_files)
 
-    def _start_files(self, plan: tuple[SnapshotMetadata, set[FileInfo], deque[FileInfo]]) -> None:
-        self.metadata, self.complete_files, self._missing_files = plan
+    def _start_files(self, plan: DownloadPlan) -> None:
+        self.metadata, self.complete_files, self._missing_files, self._awaits_combination = plan
 
     def _run_job(self, job: Callable[[], ResultT], callback: Callable[[ResultT], None]) -> None:
         def finish_job(get_result: Callable[[], ResultT]) -> None:

@@ -11,6 +11,7 @@ from operator import attrgetter
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from cerise.errors import StorageError
 from cerise.files import is_content_lost
@@ -64,6 +65,14 @@ class StoredSnapshot(NamedTuple):
     encoded_metadata: bytes
     metadata_file: FileInfo
     file_by_name: dict[str, FileInfo]
+
+
+class DownloadPlan(NamedTuple):
+    metadata: SnapshotMetadata
+    downloaded_files: set[FileInfo]
+    missing_files: deque[FileInfo]
+    # Only the data file is planned. `SnapshotStore.plan_combination` then plans the others.
+    awaits_combination: bool = False
 
 
 def _compute_chunk_checksums(chunks: Iterable[bytes | memoryview]) -> bytes:
@@ -151,6 +160,10 @@ class SnapshotStore:
         # Set by an application that can also repair an incomplete snapshot. It gets the snapshot
         # and the names of its missing files, and calls `RaftMember.replace_incomplete_snapshot`.
         self.request_snapshot_repair: Callable[[Snapshot, frozenset[str]], None] | None = None
+        # Set by an application whose stored files can replace some of a later snapshot's. In the
+        # background, it gets the stored snapshot and the offered one, and returns the latter's
+        # state with files of both.
+        self.combine_snapshots: Callable[[Snapshot, Snapshot], Snapshot] | None = None
 
     def read_metadata(self) -> SnapshotMetadata | None:
         if METADATA_NAME not in self.files.list_names():
@@ -196,9 +209,9 @@ class SnapshotStore:
         if _describe_chunks(file.name, self._iterate_chunks(file.name)) != file:
             raise StorageError(f"snapshot file {file.name} is damaged")
 
-    def read_snapshot(self, metadata: SnapshotMetadata) -> Snapshot:
+    def read_snapshot(self, metadata: SnapshotMetadata, data_prefix: str = "") -> Snapshot:
         data_file, *application_files = metadata.files
-        chunks = list(self._iterate_chunks(data_file.name))
+        chunks = list(self._iterate_chunks(data_prefix + data_file.name))
         if _describe_chunks(data_file.name, chunks) != data_file:
             raise StorageError(f"snapshot file {data_file.name} is damaged")
         names = tuple(file.name for file in application_files)
@@ -252,15 +265,46 @@ class SnapshotStore:
         return _compute_chunk_checksums(chunks)
 
     def plan_download(
-        self, metadata_file: FileInfo, downloaded_files: set[FileInfo]
-    ) -> tuple[SnapshotMetadata, set[FileInfo], deque[FileInfo]]:
-        """Return downloaded metadata, its downloaded and its missing files. Delete the rest."""
+        self, metadata_file: FileInfo, downloaded_files: set[FileInfo], epoch: int
+    ) -> DownloadPlan:
+        """Plan the download of the snapshot of `epoch` whose `metadata_file` has arrived."""
         data = b"".join(self._iterate_chunks(_DOWNLOAD_PREFIX + metadata_file.name))
         metadata, stored = decode_metadata(data), self.read_metadata()
-        kept_files = downloaded_files.intersection(metadata.files)
+        # A snapshot of another epoch may have entries that a recovery gave up.
+        if self.combine_snapshots is None or stored is None or stored.epoch != epoch:
+            return self._plan_files(metadata, downloaded_files)
+        plan = self._plan_files(metadata, downloaded_files - {metadata.files[0]})
+        return plan._replace(missing_files=deque(metadata.files[:1]), awaits_combination=True)
+
+    def plan_combination(
+        self, metadata: SnapshotMetadata, downloaded_files: set[FileInfo]
+    ) -> DownloadPlan:
+        """Once the data file of `metadata` has arrived, replace its files by stored ones."""
+        stored = self.read_metadata()
+        assert self.combine_snapshots is not None
+        assert stored is not None
+        offered = self.read_snapshot(metadata, _DOWNLOAD_PREFIX)
+        try:
+            self.verify_files(stored)
+            snapshot = self.combine_snapshots(self.read_snapshot(stored), offered)
+        except StorageError:
+            return self._plan_files(metadata, downloaded_files)
+        data_name = f"{RESERVED_PREFIX}data-{snapshot.log_index}-combined"
+        data_file = _describe_chunks(data_name, _split_chunks(snapshot.data))
+        self._write_file(_DOWNLOAD_PREFIX + data_name, snapshot.data)
+        file_by_name = {file.name: file for file in (*metadata.files, *stored.files)}
+        files = (data_file, *(file_by_name[name] for name in snapshot.file_names))
+        return self._plan_files(replace(metadata, files=files), downloaded_files | {data_file})
+
+    def _plan_files(
+        self, metadata: SnapshotMetadata, downloaded_files: set[FileInfo]
+    ) -> DownloadPlan:
+        """Delete the downloads that `metadata` does not name."""
+        kept_files, stored = downloaded_files.intersection(metadata.files), self.read_metadata()
         self.delete_downloads(kept_files)
         present_files = kept_files.union(self._find_present_files(stored) if stored else ())
-        return metadata, kept_files, deque(x for x in metadata.files if x not in present_files)
+        missing_files = deque(file for file in metadata.files if file not in present_files)
+        return DownloadPlan(metadata, kept_files, missing_files)
 
     def install_download(
         self, metadata: SnapshotMetadata, downloaded_files: set[FileInfo]

@@ -26,6 +26,7 @@ from cerise.reservations.peers.peer_streams import PeerStreams
 from cerise.reservations.state.batch import encode_message
 from cerise.reservations.state.entry_codec import decode_batch
 from cerise.reservations.state.repair import serve_fetch
+from cerise.reservations.state.snapshot_combination import combine_snapshots
 from cerise.reservations.state.snapshot_repair import INDEX_REQUEST, SnapshotRepairer
 from cerise.reservations.state.snapshots import restore_machine
 from cerise.reservations.state.snapshotter import Snapshotter
@@ -55,6 +56,7 @@ class Replica:
         self.row_reader = RowReader(host)
         raft.snapshot_store.can_request_offer = True
         raft.snapshot_store.request_snapshot_repair = self._start_snapshot_repair
+        raft.snapshot_store.combine_snapshots = combine_snapshots
         self._snapshot_repairer: SnapshotRepairer | None = None
         regions = alliance.topology.regions
         # The replicas of a region take turns, and so do regions, which may share machines.
