@@ -215,6 +215,8 @@ One damaged page or failed read cost a whole file or replica, or a disk read ran
 - [An I/O error read as an empty directory](storage/io-error-reads-as-absence.md)
 - [On a file system without fallocate(2), load made replicas exit](storage/log-without-fallocate-stops-replicas.md)
 - [The repair of a corrupt page dropped `timeout` refusals](storage/page-repair-drops-timeout-refusals.md)
+- [After a few minutes away, a replica downloaded the whole store](storage/absent-replica-downloads-store.md)
+- [A backup and a recovery read the whole store more often than needed](storage/backup-repeats-verification.md)
 
 ## Replication and failover
 
