@@ -3,21 +3,28 @@
 import itertools
 import random
 from collections import Counter
+from unittest import mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from cerise.protocol import control
-from cerise.protocol.codes import INTERVAL_MS, MAX_POWER_KW, SINK_COUNTER_BASE, Kind
+from cerise.protocol.codes import INTERVAL_MS, MAX_POWER_KW, SINK_COUNTER_BASE, Kind, Status
 from cerise.protocol.records import SHIFT_DTYPE
 from cerise.reservations.queries import paging, sink_settlement
 from cerise.reservations.queries.jobs import create_job
-from cerise.reservations.store import view
+from cerise.reservations.records import join_rows
+from cerise.reservations.store import compaction, view
+from cerise.reservations.store.kernels import group_scans
+from cerise.reservations.store.row_files import iterate_blocks
+from cerise.reservations.store.view import select_rows, sort_current_rows
+from cerise.reservations.table.scanning import ANY, Selection
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
-from tests.reservations.support import CENTRAL, SOUTH, create_change, shrink_store
+from tests.reservations.support import CENTRAL, SOUTH, change_fields, create_change, shrink_store
 from tests.reservations.test_listing_costs import book_shifts, count_sealed_rows
 from tests.reservations.test_sinks import OWNER, START, book_sink, send_offer
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 SETTLEMENT = control.SettleSinks(
     filter=control.ShiftFilter(
@@ -119,3 +126,119 @@ def test_pages_of_an_export_read_few_rows_twice(monkeypatch):
     assert len(pages) == 10
     # At most two groups of 16 rows for each page.
     assert sum(row_counts) <= 2000 + 10 * 32
+
+
+def create_overlays(grid, file_count):
+    """Return 640 shifts, of which each of `file_count` files has 16 scattered cancellations."""
+    central = grid.regions[CENTRAL]
+    requests = book_shifts(grid, 640, START)
+    central.take_snapshot()
+    grid.time_ms += 1000
+    for index in range(file_count):
+        central.commit([change_fields(each, kind=Kind.CANCEL) for each in requests[index::40]])
+        grid.exchange_messages()
+        central.take_snapshot()
+    assert len(central.machine.store.file_set.list_files("overlay")) >= file_count
+    return requests
+
+
+def test_page_takes_only_its_own_rows_from_overlay_files():
+    grid = ScriptedGrid()
+    with shrink_store(), mock.patch.dict(compaction.MERGE_LIMITS, overlay=(99, 2**20)):
+        requests = create_overlays(grid, 20)
+        store_view = grid.regions[CENTRAL].machine.store.create_view(Selection())
+        start_key = (*requests[320][["id_high", "id_low", "site_key"]].item(), CENTRAL)
+        with count_sealed_rows() as row_counts:
+            rows, _ = store_view.read_page(start_key)
+        later_rows = join_rows([page for page, _ in store_view.iterate_ranges(start_key)])
+
+    assert 0 < sum(row_counts) <= 2 * len(rows) + 20
+    assert later_rows[["id_low", "status"]].tolist() == [
+        (request["id_low"].item(), Status.CANCELLED if index % 40 < 20 else Status.ACCEPTED)
+        for index, request in enumerate(requests[320:])
+    ]
+    assert rows.tobytes() == later_rows[: len(rows)].tobytes()
+
+
+@shrink_store()
+def test_site_listing_reads_only_the_groups_of_that_site():
+    grid, expected_ids = ScriptedGrid(), {site_key: [] for site_key in range(5)}
+    central = grid.regions[CENTRAL]
+    for site_keys, count in (((1, 2), 900), ((3,), 2), ((1, 2), 900), ((3, 2), 4), ((1,), 9)):
+        for request in book_shifts(grid, count, START, site_keys=site_keys):
+            expected_ids[request["site_key"].item()].append(request["id_low"].item())
+    central.take_snapshot()
+
+    for site_key, ids in expected_ids.items():
+        call = control.ListShifts(filter=control.ShiftFilter(operator_index=0, site_key=site_key))
+        with mock.patch.object(group_scans, "scan_groups", wraps=group_scans.scan_groups) as scan:
+            pages = read_pages(central, call)
+
+        rows = np.frombuffer(b"".join(page.rows for page in pages), SHIFT_DTYPE)
+        assert rows["id_low"].tolist() == ids
+        assert scan.call_count <= len(ids)
+
+
+@shrink_store()
+def test_scan_equals_a_filter_of_all_shifts():
+    grid, generator = ScriptedGrid(), random.Random(0)
+    north, _, south = grid.regions
+    send_offer(grid, 10_000, price=1)
+    for _ in range(6):
+        north.commit(
+            [
+                grid.create_request(
+                    SOUTH,
+                    1,
+                    START + generator.randrange(9),
+                    generator.randint(1, 3),
+                    operator_index=generator.randrange(3),
+                    sink=generator.choice([None, None, "hall"]),
+                )
+                for _ in range(100)
+            ]
+        )
+        grid.exchange_messages()
+        south.take_snapshot()
+    store = south.machine.store
+    all_rows = sort_current_rows(
+        join_rows([rows for file in store.file_set.rows.files for rows, _ in iterate_blocks(file)])
+    )
+    assert len(all_rows) == 600
+    for _ in range(100):
+        start, time_ms = START + generator.randrange(9), grid.time_ms - generator.randrange(600)
+        selection = south.machine.select_counter(generator.choice([ANY, SINK_COUNTER_BASE]))
+        conditions = {
+            "operator_index": generator.randrange(3),
+            "start_interval": start,
+            "end_interval": start + generator.randint(1, 3),
+            "min_id_time_ms": time_ms,
+            "max_id_time_ms": time_ms + generator.randrange(300),
+        }
+        selection = selection._replace(**dict(generator.sample(sorted(conditions.items()), 2)))
+
+        rows = join_rows(list(store.create_view(selection).iterate_pages()))
+
+        assert rows.tobytes() == select_rows(all_rows, selection).tobytes()
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="no file has totals by site and sink")
+@shrink_store()
+def test_sink_export_of_one_site_and_day_reads_a_bounded_number_of_rows():
+    def count_rows(shift_count):
+        grid = ScriptedGrid()
+        send_offer(grid, 10_000, price=1)
+        grid.regions[0].commit(
+            [grid.create_request(SOUTH, 1, sink="hall") for _ in range(shift_count)]
+        )
+        grid.exchange_messages()
+        grid.regions[SOUTH].take_snapshot()
+        with count_sealed_rows() as row_counts:
+            (page,) = read_pages(grid.regions[SOUTH], SETTLEMENT)
+        assert [total.energy_kw_ms for total in page.sink_totals] == [shift_count * INTERVAL_MS]
+        return sum(row_counts)
+
+    small_count, large_count = count_rows(100), count_rows(1000)
+
+    with check_required_behavior():
+        assert large_count <= 1.5 * small_count

@@ -48,6 +48,9 @@ from cerise.reservations.transitions.attestation import convert_records_to_revoc
 
 Query = control.ScanShifts | control.ReadEvents | control.ReadTotals
 
+# In a step of a sink's export. Each step has totals for most sites, however few rows it reads.
+_SETTLED_ROW_COUNT = 2**17
+
 
 class ScanStep(control.ScanShifts, frozen=True, kw_only=True):
     """One step of a page, with at most `limit` rows. It is never sent."""
@@ -181,7 +184,7 @@ def _create_scan_job(
         )
     start_key: Key = control.SCAN_CURSOR.unpack(call.cursor) if call.cursor else MIN_KEY
     selection = selection._replace(min_id_time_ms=start_key[0] >> 16)
-    max_count = 0
+    max_count = _SETTLED_ROW_COUNT if isinstance(call, control.SettleSinks) else 0
     if isinstance(call, control.ListShifts | ScanStep):
         check_range("limit", call.limit, 0, MAX_INTEGER)
         max_count = min(call.limit, control.MAX_PAGE_ROW_COUNT + 1)

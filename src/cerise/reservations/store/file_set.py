@@ -56,7 +56,8 @@ class Catalog:
             if group_index >= 0:
                 yield priority, file, group_index
                 continue
-            indexes = find_matching_zones(file.groups, selection)
+            if len(indexes := file.find_groups(selection)) == 0:
+                continue
             priorities = get_priorities(file.groups.take(indexes)).tolist()
             for priority, group_index in zip(priorities, indexes.tolist(), strict=True):
                 heapq.heappush(heap, (priority, file_index, group_index))

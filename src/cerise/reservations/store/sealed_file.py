@@ -4,6 +4,7 @@ A file is opened for each read and never mapped, so it holds no descriptor and a
 ordinary result.
 """
 
+import bisect
 import contextlib
 import os
 import struct
@@ -27,9 +28,14 @@ from cerise.reservations.records import ROW_DTYPE, join_rows
 from cerise.reservations.store.kernels import group_scans, groups, pages
 from cerise.reservations.store.kernels.groups import RowCategory
 from cerise.reservations.store.kernels.pages import Words
-from cerise.reservations.store.kernels.zones import ZONE_DTYPE, Zone, merge_zones
+from cerise.reservations.store.kernels.zones import (
+    ZONE_DTYPE,
+    Zone,
+    find_matching_zones,
+    merge_zones,
+)
 from cerise.reservations.store.locations import LocationRun
-from cerise.reservations.table.scanning import Selection
+from cerise.reservations.table.scanning import ANY, Selection
 
 if TYPE_CHECKING:
     from cerise.reservations.store.load_bounds import LoadBounds
@@ -114,6 +120,23 @@ class Group(NamedTuple):
     digest_seed: int = 0
 
 
+class SiteIndex(NamedTuple):
+    """The sorted sites of a file, each with a mask of the 64ths of the file that have its rows."""
+
+    site_keys: NDArray[np.uint32]
+    masks: NDArray[np.uint64]
+
+    @staticmethod
+    def get_bits(group_count: int) -> NDArray[np.uint64]:
+        """Return the bit of each group in `masks`."""
+        return np.uint64(1) << np.arange(group_count, dtype=np.uint64) * 64 // group_count
+
+    def get_mask(self, site_key: int) -> int:
+        index = bisect.bisect_left(self.site_keys, site_key)
+        is_found = index < len(self.site_keys) and self.site_keys[index] == site_key
+        return int(self.masks[index]) if is_found else 0
+
+
 class SealedFile:
     """A sealed file with its footer in memory. Any thread may read it."""
 
@@ -131,6 +154,7 @@ class SealedFile:
         # See `load_curtailed_sample`.
         self.curtailed_sample: Records | None = None
         self.load_bounds: LoadBounds | None = None
+        self.site_index: SiteIndex | None = None
         if read_version(storage, self.name) != FORMAT_VERSION:
             storage.corrupt_names.add(self.name)
         with contextlib.suppress(UnreadableFileError):
@@ -211,6 +235,17 @@ class SealedFile:
             zones[:] = merge_zones(self.groups[group_index : group_index + 1])
         return join_rows(parts), zones.take(lost_indexes)
 
+    def find_groups(self, selection: Selection) -> NDArray[np.int64]:
+        """Return the indexes of the groups that may have a selected row."""
+        if selection.site_key == ANY or (site_index := self.site_index) is None:
+            return np.asarray(find_matching_zones(self.groups, selection))
+        if (mask := site_index.get_mask(selection.site_key)) == 0:
+            return np.empty(0, np.int64)
+        indexes: NDArray[np.int64] = find_matching_zones(self.groups, selection)
+        return indexes.compress(
+            SiteIndex.get_bits(self.info.group_count)[indexes] & np.uint64(mask)
+        )
+
     def scan_group(self, group_index: int, selection: Selection) -> tuple[Records, int]:
         """Return the group's selected rows, in no order, and the number of pages read."""
         return self.scan_groups(group_index, np.zeros(1, np.bool_), selection, 0)
@@ -237,6 +272,14 @@ class SealedFile:
         records = np.empty(group["record_count"], dtype)
         self._read_pages(int(group["first_page"]), int(group["zone_page"]), columns, records)
         return records
+
+    def read_entries(self, group_index: int) -> Records:
+        """Return the index of a group of rows, as ENTRY_DTYPE records in their order."""
+        group = self.groups[group_index]
+        entries = np.empty(group["record_count"], groups.ENTRY_DTYPE)
+        page_range = int(group["index_page"]), int(group["end_page"]) - 1
+        self._read_pages(*page_range, groups.ENTRY_COLUMNS, entries)
+        return entries
 
     def read_unindexed_records(self, columns: Words, output: Records) -> None:
         """Fill `output` with all records of a file whose groups have no zone maps or index."""

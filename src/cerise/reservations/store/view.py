@@ -12,10 +12,10 @@ from cerise.protocol.codes import Status
 from cerise.protocol.records import Records, join_records
 from cerise.reservations.records import ATTESTATION_STATUS, ROW_DTYPE
 from cerise.reservations.store.file_set import Catalog
-from cerise.reservations.store.kernels.zones import find_matching_zones, merge_zones
+from cerise.reservations.store.kernels.zones import merge_zones
 from cerise.reservations.store.sealed_file import MIN_KEY, Key, SealedFile, get_key
 from cerise.reservations.table import scanning
-from cerise.reservations.table.scanning import ANY, REFUSED_MASK, Selection
+from cerise.reservations.table.scanning import ANY, MAX_INTEGER, REFUSED_MASK, Selection
 
 _PAGE_ROW_COUNT = 32_768
 # A result ends early once this many 4 KiB pages were read for it, even if few rows have matched.
@@ -96,6 +96,18 @@ class GroupReader:
         self._open_groups = open_groups
         self._is_read: dict[SealedFile, NDArray[np.bool_]] = {}
 
+    def get_marks(self, file: SealedFile, selection: Selection) -> NDArray[np.bool_]:
+        """Return which groups of `file` were read, or need not be."""
+        if (is_read := self._is_read.get(file)) is None:
+            is_read = self._is_read[file] = np.full(
+                file.info.group_count, selection.site_key != ANY
+            )
+            if selection.site_key != ANY:
+                is_read[file.find_groups(Selection(site_key=selection.site_key))] = False
+            if self._open_groups is not None:
+                is_read |= _mark_unrelated_groups(self._open_groups, file)
+        return is_read
+
     def append_rows(
         self,
         parts: list[Records],
@@ -108,12 +120,7 @@ class GroupReader:
 
         Return the numbers of rows and of pages.
         """
-        if (is_read := self._is_read.get(file)) is None:
-            is_read = self._is_read[file] = (
-                np.zeros(file.info.group_count, np.bool_)
-                if self._open_groups is None
-                else _mark_unrelated_groups(self._open_groups, file)
-            )
+        is_read = self.get_marks(file, selection)
         if is_read[index]:
             return 0, 0
         marks = is_read[index : None if ahead_count > 0 else index + 1]
@@ -187,24 +194,44 @@ class StoreView:
             None if self.selection.include_settled else self._list_open_groups(stored)
         )
         row_budget = max(row_count or _PAGE_ROW_COUNT, _PAGE_ROW_COUNT // 8)
-        page_budget = MAX_READ_PAGE_COUNT
+        page_budget = MAX_READ_PAGE_COUNT * min(max(row_count // _PAGE_ROW_COUNT, 1), 4)
+        # The groups of `overlay` files that began before `start_key`, and may end much later.
+        spanning_groups: list[tuple[SealedFile, int]] = []
+
+        def read_spanning_groups(start_ms: int, end_ms: int) -> None:
+            selection = stored._replace(
+                min_id_time_ms=max(stored.min_id_time_ms, start_ms),
+                max_id_time_ms=min(stored.max_id_time_ms, end_ms),
+            )
+            parts.extend(file.scan_group(index, selection)[0] for file, index in spanning_groups)
+
         for fields, file, index in self.catalog.iterate_groups(stored, itemgetter("first_key")):
             if (first_key := tuple(fields)) > start_key and min(row_budget, page_budget) <= 0:
+                # The reader of a page takes only this range, so their later rows are read after it.
+                read_spanning_groups(0, (first_key[0] >> 16) + 1)
                 yield self._take_range(parts, stored, start_key, first_key), first_key
+                read_spanning_groups((first_key[0] >> 16) + 1, MAX_INTEGER)
+                spanning_groups.clear()
                 start_key = first_key
-                row_budget, page_budget = max(_PAGE_ROW_COUNT, len(parts[0])), MAX_READ_PAGE_COUNT
-            if tuple(file.groups["last_key"][index].tolist()) >= start_key:
-                is_dense = file.info.category in ("accepted", "refused")
-                ahead_count = is_dense * min(_PAGE_ROW_COUNT // 4, max(row_budget, 0))
-                row_count, page_count = reader.append_rows(parts, file, index, stored, ahead_count)
-                # Groups that earlier ranges have read in part must not use up this one's budget.
-                if first_key >= start_key:
-                    row_budget, page_budget = row_budget - row_count, page_budget - page_count
+                row_budget = max(_PAGE_ROW_COUNT, sum(map(len, parts)))
+                page_budget = MAX_READ_PAGE_COUNT
+            if tuple(file.groups["last_key"][index].tolist()) < start_key:
+                continue
+            if first_key < start_key and file.info.category == "overlay":
+                spanning_groups += [] if reader.get_marks(file, stored)[index] else [(file, index)]
+                continue
+            is_dense = file.info.category in ("accepted", "refused")
+            ahead_count = is_dense * min(_PAGE_ROW_COUNT // 4, max(row_budget, 0))
+            row_count, page_count = reader.append_rows(parts, file, index, stored, ahead_count)
+            # Groups that earlier ranges have read in part must not use up this one's budget.
+            if first_key >= start_key:
+                row_budget, page_budget = row_budget - row_count, page_budget - page_count
+        read_spanning_groups(0, MAX_INTEGER)
         yield self._take_range(parts, stored, start_key, None), None
 
     def _list_open_groups(self, stored: Selection) -> list[Records]:
         files = [file for file in self.catalog.files if file.info.category == "open"]
-        return [file.groups.take(find_matching_zones(file.groups, stored)) for file in files]
+        return [file.groups.take(file.find_groups(stored)) for file in files]
 
     def _take_range(
         self, parts: list[Records], stored: Selection, start_key: Key, end_key: Key | None

@@ -5,7 +5,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from cerise.config.routes import MAX_ROUTE_LENGTH
 from cerise.jit import compile_kernel, compile_subroutine
+from cerise.protocol.codes import NO_DIRECTION, SINK_COUNTER_BASE
 from cerise.protocol.records import Records
 from cerise.reservations.records import ROW_DTYPE
 from cerise.reservations.store.kernels.groups import (
@@ -53,6 +55,10 @@ _ZONE_OPERATOR_COLUMN = find_column_index(ZONE_COLUMNS, ZONE_DTYPE, "operator_ma
 _ROW_START_COLUMN = find_column_index(ROW_COLUMNS, ROW_DTYPE, "start_interval")
 _ROW_COUNT_COLUMN = find_column_index(ROW_COLUMNS, ROW_DTYPE, "interval_count")
 _ROW_OPERATOR_COLUMN = find_column_index(ROW_COLUMNS, ROW_DTYPE, "site_key") + 1
+_ROW_ID_TIME_COLUMN = find_column_index(ROW_COLUMNS, ROW_DTYPE, "id_high") + 1
+_ROW_SINK_COLUMN = find_column_index(ROW_COLUMNS, ROW_DTYPE, "route") + MAX_ROUTE_LENGTH - 2
+# Unpacking this many rows costs as much as starting another run of rows.
+_MAX_GAP_ROW_COUNT = 2
 
 
 @compile_subroutine
@@ -74,23 +80,37 @@ def _is_narrow(selection: Selection) -> Any:
 
 @compile_subroutine
 def _decode_candidates(page: Words, selection: Selection, output: Records) -> Any:
-    """Like `decode_page`, from the first to the last row that has the operator and an interval."""
-    if not _is_narrow(selection):
-        return decode_page(page, ROW_COLUMNS, output)
+    """Like `decode_page`, for the rows whose operator, intervals, ID time and sink may match."""
     operators = seek_column(page, ROW_COLUMNS, _ROW_OPERATOR_COLUMN)
     starts = seek_column(page, ROW_COLUMNS, _ROW_START_COLUMN)
     counts = seek_column(page, ROW_COLUMNS, _ROW_COUNT_COLUMN)
-    first_index = count = 0
-    for index in range(get_record_count(page)):
-        start = read_value(page, starts, index)
-        if (
-            start < selection.end_interval
-            and start + read_value(page, counts, index) > selection.start_interval
-            and selection.operator_index in (ANY, read_value(page, operators, index))
+    times_ms = seek_column(page, ROW_COLUMNS, _ROW_ID_TIME_COLUMN)
+    low_sinks = seek_column(page, ROW_COLUMNS, _ROW_SINK_COLUMN)
+    high_sinks = seek_column(page, ROW_COLUMNS, _ROW_SINK_COLUMN + 1)
+    record_count, count, run_start, run_end = get_record_count(page), 0, 0, 0
+    for index in range(record_count + 1):
+        if index < record_count and not (
+            selection.operator_index in (ANY, read_value(page, operators, index))
+            and (
+                selection.direction < SINK_COUNTER_BASE
+                or read_value(page, low_sinks, index) & read_value(page, high_sinks, index)
+                != NO_DIRECTION
+            )
+            and selection.start_interval - read_value(page, counts, index)
+            < read_value(page, starts, index)
+            < selection.end_interval
+            and selection.min_id_time_ms
+            <= read_value(page, times_ms, index)
+            < selection.max_id_time_ms
         ):
-            first_index = first_index if count > 0 else index
-            count = index + 1 - first_index
-    unpack_records(page, ROW_COLUMNS, first_index + 0, output[:count].view(np.int64))
+            continue
+        if index == record_count or index > run_end + _MAX_GAP_ROW_COUNT:
+            if run_start < run_end:
+                rows = output[count : count + run_end - run_start]
+                unpack_records(page, ROW_COLUMNS, run_start + 0, rows.view(np.int64))
+                count += run_end - run_start
+            run_start = index
+        run_end = index + 1
     return count
 
 
