@@ -62,7 +62,6 @@ The rated p99 needs an idle machine with 32 cores: `cerise bench shifts`, with a
 ## Open
 
 - A daemon has one sink for each region, and plans its accepted shifts as if they cost nothing more.
-- A new interface blocks its region while it counts the stored shifts. That was not measured; the recount of site shares takes about 1 s for each million.
 - Interfaces have no site shares.
 - A shift has one attestation for each line, so `line attest` on an interface attests its lines. The interface's owner alone may not, because that would free lines that others own.
 - A gateway reaches only its own region, so `/v1/capacity` cannot include a sink. The Python client reads both regions.

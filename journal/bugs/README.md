@@ -77,6 +77,8 @@ Most said `applied`, or gave a count, from what one region or one call had seen.
 - [A schedule was applied again after 1,100 later loads](limits/repeated-schedule-is-applied-again.md)
 - [Unacknowledged replacements kept a curtailment from revoking anything](limits/replaced-shifts-block-curtailment.md)
 - [A series for one line or area limited the whole border](limits/series-of-one-line-limits-border.md)
+- [A new interface or site share stopped its region](limits/new-interface-stops-region.md)
+- [A new import interface counted a replacement twice](limits/new-interface-counts-replacement-twice.md)
 - [Attesting a line that region 0 did not know freed that region's import interface](limits/unknown-line-attestation-frees-interface.md)
 - [Curtailing a line to a silent region deposed its owner's leaders](limits/unprotected-revocations-depose-leaders.md)
 - [A document of offered capacity was said to have no capacities](limits/unsupported-document-error.md)

@@ -145,9 +145,9 @@ class ScriptedRegion:
         """Lose the leader's scans and the commands that it has not committed."""
         self._bulk_work = BackgroundScans(self.machine, self)
 
-    def run_bulk_work(self):
+    def run_bulk_work(self, tick_count=20):
         """Commit the curtailments and resends that a leader would."""
-        for _ in range(20):
+        for _ in range(tick_count):
             self._bulk_seconds += 1
             if command := self._bulk_work.take_command(self._bulk_seconds):
                 self.commit(commands=[command])

@@ -46,6 +46,11 @@ class Kind(IntEnum):
     REQUEST_BOOKING = 23
     # From version 6: send an unprotected release to another witness.
     REPLACE_WITNESS = 24
+    # From version 7: leave later counts of the stored shifts to the leader; pair replaced shifts
+    # with their replacements; add the usage that the leader has counted.
+    DEFER_RECOUNTS = 25
+    PAIR_SHIFTS = 26
+    CORRECT_USAGE = 27
     # From version 6, after a cold start: decide an earlier hold; append LINE_CHANGED to every
     # stream; end the cold start.
     DECIDE_HOLD = 29

@@ -14,7 +14,15 @@ Result = TypeVar("Result")
 Payload = bytes | memoryview
 # A long job must not delay those of another kind, so each kind has its own threads.
 JobQueue = Literal[
-    "sealing", "tables", "maintenance", "repair", "leader", "open_shifts", "queries", "rows"
+    "sealing",
+    "tables",
+    "maintenance",
+    "repair",
+    "leader",
+    "recounts",
+    "open_shifts",
+    "queries",
+    "rows",
 ]
 THREAD_COUNTS: dict[JobQueue, int] = {"open_shifts": 2, "queries": 3, "rows": 8}
 

@@ -26,7 +26,11 @@ from cerise.reservations.apply.requests import apply_requests
 from cerise.reservations.capacity.counter_recount import add_counter_outcomes, add_counter_usage
 from cerise.reservations.capacity.hints import encode_runs
 from cerise.reservations.capacity.site_hints import encode_site_ranges
-from cerise.reservations.capacity.site_recount import add_site_usage, subtract_site_overlaps
+from cerise.reservations.capacity.site_recount import (
+    add_site_rows,
+    add_site_usage,
+    subtract_site_overlaps,
+)
 from cerise.reservations.entry.layout import EPOCHS_DTYPE
 from cerise.reservations.leader import planning
 from cerise.reservations.leader.cold.precompile import load_cold_kernels
@@ -63,8 +67,10 @@ from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.view import select_rows, sort_current_rows
 from cerise.reservations.table import scanning
 from cerise.reservations.table.clock import compute_first_unfinished_interval
+from cerise.reservations.table.layout import RING_LENGTH
 from cerise.reservations.table.source_times import move_times_to_timestamps
 from cerise.reservations.transitions import protection
+from cerise.reservations.transitions.replacement import pair_replacements
 
 
 def _create_machine() -> StateMachine:
@@ -136,6 +142,8 @@ def _load_query_kernels() -> None:
     compute_first_unfinished_interval(machine.register_array)
     add_site_usage(state, rows)
     subtract_site_overlaps(state, rows)
+    add_site_rows(state, np.empty(0, np.int64), np.empty((0, RING_LENGTH), np.int64))
+    pair_replacements(state, np.empty(0, KEY_DTYPE), 0)
     add_counter_usage(state, 0, rows, False)
     add_counter_outcomes(state, 0, machine.unprotected.list_outcomes())
     protection.void_sequences(state, 0)

@@ -112,6 +112,9 @@ def create_account(
     owned_index = ledger.owned_indexes[counter]
     quota_kw = ledger.quota_kw[owned_index, operator_index]
     has_shares = quota_kw == NO_QUOTA_KW and counter < SINK_COUNTER_BASE
+    site_percent = registers.site_share_percent if is_line(state, counter) else UNLIMITED_PERCENT
+    # Until the sites' earlier shifts are counted, each may hold all that its operator holds.
+    max_percent = site_percent if registers.site_recount_number != 0 else UNLIMITED_PERCENT
     return Account(
         ledger.cells[owned_index],
         ledger.tolerated_kw[owned_index],
@@ -121,8 +124,8 @@ def create_account(
         np.int64(site_row),
         quota_kw,
         registers.first_shared_interval if has_shares else _UNREACHED_INTERVAL,
-        registers.operator_share_percent,
-        registers.site_share_percent if is_line(state, counter) else UNLIMITED_PERCENT,
+        min(registers.operator_share_percent, max_percent),
+        site_percent,
         credit,
     )
 

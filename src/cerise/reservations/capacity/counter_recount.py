@@ -1,6 +1,6 @@
 """Adds stored shifts to a new interface or sink (`state/recounting.py`)."""
 
-from cerise.jit import compile_loop_kernel, compile_subroutine
+from cerise.jit import compile_kernel, compile_subroutine
 from cerise.protocol.records import Records
 from cerise.reservations.capacity.counters import (
     Charge,
@@ -21,7 +21,7 @@ def _find_charge(state: State, shift: Record, counter: int) -> Charge:
     return Charge(counter, 0, 0)
 
 
-@compile_loop_kernel
+@compile_kernel
 def add_counter_usage(state: State, counter: int, shifts: Records, are_pairs: bool) -> None:
     """Count `shifts` on `counter`. With `are_pairs`, paired shifts are adjacent."""
     for index, shift in enumerate(shifts):
@@ -31,7 +31,7 @@ def add_counter_usage(state: State, counter: int, shifts: Records, are_pairs: bo
             update_charged_usage(state, shift, charge, Usage(0, 0, 0, 0, 0), other, is_second)
 
 
-@compile_loop_kernel
+@compile_kernel
 def add_counter_outcomes(state: State, counter: int, outcomes: Records) -> None:
     """Hold on `counter` what the unprotected `outcomes` will free."""
     for outcome in outcomes:

@@ -319,7 +319,9 @@ def _update_shared_usage(state: State, shift: Record, direction: int, old_usage:
             )
         _unpair_if_released(state, shift)
     site_row = find_site_row(state.ledger, shift, direction)
-    if site_row < 0 and usage.site_kw > old_usage.site_kw:
+    # Until the earlier shifts are counted, the release of one makes its site's usage negative.
+    is_uncounted = usage.site_kw < old_usage.site_kw and state.registers[0].site_recount_number != 0
+    if site_row < 0 and (usage.site_kw > old_usage.site_kw or is_uncounted):
         site_row = allocate_site_row(state.ledger, shift, direction)
     start, end = clip_to_ring(state, shift.start_interval, get_end_interval(shift))
     bounds = _split_at_overlap(start, end, overlap_start, overlap_end)

@@ -2,17 +2,20 @@
 
 from typing import Any
 
-from cerise.jit import compile_loop_kernel, compile_subroutine
+import numpy as np
+from numpy.typing import NDArray
+
+from cerise.jit import compile_kernel, compile_loop_kernel, compile_subroutine
 from cerise.protocol.records import Records
 from cerise.reservations.capacity.counters import find_owned_direction
 from cerise.reservations.capacity.ledger import clip_to_ring, holds_owned_line
 from cerise.reservations.capacity.site_usage import allocate_site_row, find_site_row
-from cerise.reservations.table.layout import RING_MASK, State
+from cerise.reservations.table.layout import RING_LENGTH, RING_MASK, Key, State
 from cerise.reservations.table.memory import Record
 from cerise.reservations.table.shifts import get_end_interval
 
 
-@compile_loop_kernel
+@compile_kernel
 def add_site_usage(state: State, shifts: Records) -> None:
     """Count each of `shifts` with its full power."""
     for shift in shifts:
@@ -21,7 +24,7 @@ def add_site_usage(state: State, shifts: Records) -> None:
         )
 
 
-@compile_loop_kernel
+@compile_kernel
 def subtract_site_overlaps(state: State, pairs: Records) -> None:
     """Subtract what `add_site_usage` has counted twice. Paired shifts are adjacent in `pairs`."""
     for index in range(0, len(pairs), 2):
@@ -30,6 +33,21 @@ def subtract_site_overlaps(state: State, pairs: Records) -> None:
             start = max(first.start_interval, second.start_interval) + 0
             end = min(get_end_interval(first), get_end_interval(second))
             _add_power(state, first, start, end, -min(first.power_kw + 0, second.power_kw + 0))
+
+
+@compile_loop_kernel
+def add_site_rows(state: State, keys: NDArray[np.int64], values_kw: NDArray[np.int64]) -> None:
+    """Add a row of `values_kw` to the usage of each of `keys`, which `list_site_rows` defines."""
+    for index, key in enumerate(keys):
+        site_row = _ensure_site_row(state, Key(0, 0, key >> 8), key & 0xFF)
+        for position in range(RING_LENGTH):
+            state.ledger.site_kw[site_row, position] += values_kw[index, position]
+
+
+@compile_subroutine
+def _ensure_site_row(state: State, shift: Record, direction: Any) -> Any:
+    site_row = find_site_row(state.ledger, shift, direction)
+    return site_row if site_row >= 0 else allocate_site_row(state.ledger, shift, direction)
 
 
 @compile_subroutine
@@ -42,9 +60,7 @@ def _add_power(state: State, shift: Record, start: Any, end: Any, power_kw: Any)
     direction = _find_held_direction(state, shift)
     if direction < 0:
         return
-    site_row = find_site_row(state.ledger, shift, direction)
-    if site_row < 0:
-        site_row = allocate_site_row(state.ledger, shift, direction)
+    site_row = _ensure_site_row(state, shift, direction)
     start, end = clip_to_ring(state, start, end)
     for interval in range(start, end):
         state.ledger.site_kw[site_row, interval & RING_MASK] += power_kw

@@ -7,6 +7,7 @@
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from cerise.jit import compile_subroutine
 from cerise.reservations.capacity.row_storage import extend_rows
@@ -73,6 +74,12 @@ def count_rows_by_direction(ledger: CapacityLedger) -> list[int]:
     directions = ledger.site_entries[: count_site_rows(ledger)] >> _ROW_BITS & 0xFF
     counts: list[int] = np.bincount(directions, minlength=0x100).tolist()
     return counts
+
+
+def list_site_rows(ledger: CapacityLedger) -> tuple[NDArray[np.int64], NDArray[np.int32]]:
+    """Return `site_key << 8 | direction` for each used row, sorted, and a copy of those rows."""
+    entries = ledger.site_entries[: count_site_rows(ledger)]
+    return entries >> _ROW_BITS, ledger.site_kw.take(entries & _ROW_MASK, axis=0)
 
 
 def dump_site_rows(ledger: CapacityLedger) -> tuple[bytes, bytes]:

@@ -1,4 +1,4 @@
-"""Commands that come from scans of the store: curtailment, and resends after a recovery.
+"""Commands that come from scans of the store: curtailments, recounts and resends.
 
 They are released a few hundred at a time, so that prepares never queue behind them.
 """
@@ -20,6 +20,7 @@ from cerise.reservations.host import ReplicaHost
 from cerise.reservations.leader.changed_rows import create_page_reader, create_totals_search
 from cerise.reservations.leader.curtailment_scheduler import RESCAN_SECONDS, CurtailmentScheduler
 from cerise.reservations.leader.declarations import AttestationRerun
+from cerise.reservations.leader.recounts import Recounts
 from cerise.reservations.leader.stages.commands import MAX_SCAN_KEY_COUNT
 from cerise.reservations.records import (
     FIRST_WITNESS_CODE,
@@ -97,12 +98,14 @@ class BackgroundScans:
         self._is_attesting = False
         self._curtailments = CurtailmentScheduler(machine, host)
         self._is_curtailment_turn = False
+        self._recounts = Recounts(machine, host)
         # Where the scan for shifts without a booking continues, or None once it is complete.
         self._routeless_scan_key: Key | None = MIN_KEY
 
     def get_due_seconds(self) -> float:
         """Return the time from which `take_command` must be called at each tick."""
-        if self._commands or self._is_scanning or self._machine.get_register("resending_mask"):
+        is_busy = self._commands or self._is_scanning or self._recounts.is_busy
+        if is_busy or self._machine.get_register("resending_mask"):
             return 0.0
         return min(self._next_scan_seconds, self._curtailments.get_due_seconds())
 
@@ -133,7 +136,9 @@ class BackgroundScans:
         command = (
             curtailments.take_command(unapplied_changes) if self._is_curtailment_turn else None
         )
-        return command or (self._commands.popleft() if has_commands else None)
+        return command or (
+            self._commands.popleft() if has_commands else self._recounts.take_command(now)
+        )
 
     def _start_scan(self, scan: Callable[[], list[LeaderCommand]]) -> None:
         def finish_scan(commands: list[LeaderCommand] | None) -> None:

@@ -68,6 +68,12 @@ def prepare_change(
         is_copy = other.change_id == change.change_id and (other != change or is_refusable(change))
         if is_copy or (depends_on_direction and other.direction == change.direction):
             raise UnavailableError("an earlier change is being committed; repeat the call")
+    depends_on_load = control.LimitSetting | control.OfferSink | control.ConfirmLimits
+    if change.direction in machine.lines.uncounted_counters and isinstance(change, depends_on_load):
+        raise UnavailableError(
+            "the region is still counting the stored shifts of this new interface or sink; "
+            "repeat the call, or change the limits of its lines"
+        )
     if change.preview:
         # Otherwise it would describe the recorded change that has the same ID.
         change = replace(change, change_id=_PREVIEW_CHANGE_ID)

@@ -116,7 +116,7 @@ class Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class LeaderCommand(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The leader's own operations of one Kind, as keys or, for RESEND_TOTALS, messages."""
+    """The leader's own operations of one Kind, as keys, messages or a usage correction."""
 
     kind: int
     # The shifts' source or, for a resend, the peer.

@@ -9,7 +9,7 @@ import numpy as np
 from cerise.config.version_rules import has_fixed_entry_header
 from cerise.errors import CeriseError
 from cerise.native.buffers import copy_to_array
-from cerise.protocol.codes import NO_REGION
+from cerise.protocol.codes import NO_REGION, Kind
 from cerise.protocol.control import LineChange
 from cerise.raft.core.messages import MAX_ENTRY_BYTES
 from cerise.raft.storage.force_recovery import CommitRecord
@@ -136,7 +136,10 @@ def encode_batch(batch: Batch) -> bytes:
     header["starts_term"], header["is_rolled_back"] = batch.starts_term, batch.is_rolled_back
     header["responsive_peers"][0, : len(batch.responsive_peers)] = list(batch.responsive_peers)
     # Commands keep their order, so either all of them are rare content or none is.
-    is_rare = any(x.epochs is not None or x.page_key is not None for x in batch.commands)
+    is_rare = any(
+        x.epochs is not None or x.page_key is not None or x.kind == Kind.CORRECT_USAGE
+        for x in batch.commands
+    )
     _write_sections(entry, batch, () if is_rare else batch.commands)
     return finish_entry(
         entry,

@@ -108,6 +108,8 @@ class OwnedLines:
         # Those of `settings.sinks` that have a row in the ledger, in their order there.
         self._sink_counters: dict[int, None] = {}
         self.inactive_operator_indexes: tuple[int, ...] = ()
+        # Those whose earlier shifts the leader has yet to count (`recounting.py`).
+        self.uncounted_counters: set[int] = set()
         self.settings = LineSettings()
         # False until `settings` are first sent to the peers, in cluster version 6. Until then the
         # audit trail has every effective change, and any recovery may have lost some.
@@ -192,6 +194,18 @@ class OwnedLines:
             self._derive_direction(counter)
         return new_counters
 
+    def set_uncounted(self, counter: int, is_uncounted: bool) -> None:
+        self.uncounted_counters.discard(counter)
+        if is_uncounted:
+            self.uncounted_counters.add(counter)
+        self._derive_cells([counter])
+
+    def _lacks_earlier_shifts(self, counter: int) -> bool:
+        """An uncounted export interface has an upper bound of them instead."""
+        if counter not in self.uncounted_counters:
+            return False
+        return (counter, Flag.ATTESTED) not in self.ledger.interfaces.tolist()
+
     def reserve_site_rows(self, row_count: int) -> bool:
         """Make room for `row_count` more rows of site usage. Return whether `ledger` is new."""
         used_count = count_site_rows(self.ledger)
@@ -231,6 +245,9 @@ class OwnedLines:
             return np.zeros(max(end_interval - start_interval, 0), CELL_DTYPE)
         positions = np.arange(start_interval, end_interval) & RING_MASK
         cells: Records = self.ledger.cells[self.ledger.owned_indexes[direction]].take(positions)
+        if direction in self.uncounted_counters:
+            # The releases of earlier shifts may outweigh the later bookings.
+            np.maximum(cells.view(np.int64), 0, out=cells.view(np.int64))
         return cells
 
     def create_cells(self, direction: int, start_interval: int, end_interval: int) -> Records:
@@ -247,7 +264,11 @@ class OwnedLines:
         columns = np.empty((3, len(directions), end - start), np.int64)
         limits_kw, closed, tolerated_kw = columns
         limits_kw.T[:] = [self.initial_limits_kw.get(each, 0) for each in directions]
-        closed.T[:] = bits = [UNCONFIRMED_BIT * self.is_unconfirmed(each) for each in directions]
+        closed.T[:] = bits = [
+            UNCONFIRMED_BIT * self.is_unconfirmed(each)
+            | CLOSED_BIT * self._lacks_earlier_shifts(each)
+            for each in directions
+        ]
         tolerated_kw.T[:] = list(map(self._get_tolerance, directions))
         for row, direction in enumerate(directions):
             for step in self.settings.list_steps(direction, LIMIT_SUBJECT, start, end):
@@ -293,6 +314,7 @@ class OwnedLines:
         retained_kw = cells["booked_kw"] + cells["held_kw"] - cells["curtailing_kw"]
         thresholds_kw = np.maximum(cells["limit_kw"], self.ledger.tolerated_kw[:count])
         is_exceeded = (retained_kw > thresholds_kw).any(axis=1)
+        is_exceeded[[indexes[x] for x in self.uncounted_counters if x < SINK_COUNTER_BASE]] = False
         return [each for each in self.initial_limits_kw if is_exceeded[indexes[each]]]
 
     def compute_excess_kw(

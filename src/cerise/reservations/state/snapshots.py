@@ -87,6 +87,8 @@ class Image(msgspec.Struct, frozen=True, array_like=True):
     quota_refusals: bytes = b""
     # In the order of their rows, which follow the others in `cells`.
     sink_counters: list[int] = []
+    # From version 7.
+    uncounted_counters: list[int] = []
 
 
 def create_image(machine: StateMachine) -> Image:
@@ -120,6 +122,7 @@ def create_image(machine: StateMachine) -> Image:
         remote_site_ranges=dump_site_ranges(machine.routing.hints),
         quota_refusals=machine.routing.quota_refusals.tobytes().rstrip(b"\0"),
         sink_counters=counters[len(lines.initial_limits_kw) :],
+        uncounted_counters=sorted(lines.uncounted_counters),
         cold_region_count=machine.recovery.cold_region_count,
         recovered_acceptances=machine.recovery.accepted_shifts.tobytes(),
     )
@@ -205,6 +208,7 @@ def restore_machine(
     else:
         open_rows = version_2.convert_rows(image.open_rows)
         version_2.load_cells(lines.ledger, image.cells, open_rows, lines.current_interval)
+    lines.uncounted_counters = set(image.uncounted_counters)
     lines.ledger = load_site_rows(lines.ledger, image.site_rows)
     lines.ledger.operator_kw.reshape(-1).view(np.uint8).data[:] = image.operator_kw
     machine.unprotected = UnprotectedOutcomes(image.unprotected)

@@ -91,6 +91,7 @@ from cerise.reservations.state.recounting import recount_counters, recount_site_
 from cerise.reservations.state.refused_limits import INVALID_EXCESS
 from cerise.reservations.state.routing import create_routing
 from cerise.reservations.state.streams import Streams
+from cerise.reservations.state.usage_corrections import apply_correction
 from cerise.reservations.store.file_set import FileSet
 from cerise.reservations.store.retention import StoreTimes
 from cerise.reservations.store.shift_store import (
@@ -110,6 +111,7 @@ from cerise.reservations.table.layout import (
     State,
 )
 from cerise.reservations.table.scanning import Selection, create_direction_masks
+from cerise.reservations.transitions.replacement import pair_replacements
 
 _REGISTER_INDEXES = {name: field[1] // 8 for name, field in (REGISTERS_DTYPE.fields or {}).items()}
 
@@ -426,6 +428,8 @@ class StateMachine:
         self.advance_time(time_ms)
         if self._get_first_counted_interval() < first_counted_interval:
             recount_site_usage(self)
+        elif self._get_first_counted_interval() == math.inf:
+            self._set_register("site_recount_number", 0)
         for counter in filter(self.list_members, new_counters):
             recount_counters(self, counter, [counter])
         self.recovery.start_entry(
@@ -524,6 +528,13 @@ class StateMachine:
             send_change_markers(self.arrays)
         elif command.kind == Kind.CONFIRM_LOG:
             self.recovery.cold_region_count = 0
+        elif command.kind == Kind.DEFER_RECOUNTS:
+            self._set_register("defers_recounts", 1)
+        elif command.kind == Kind.PAIR_SHIFTS:
+            keys = copy_to_array(command.keys).view(KEY_DTYPE)
+            pair_replacements(self.arrays, keys, command.region)
+        elif command.kind == Kind.CORRECT_USAGE:
+            apply_correction(self, command.keys, self._operation_count)
         else:
             keys = copy_to_array(command.keys)
             apply_commands(self.arrays, keys, int(command.kind), command.region)

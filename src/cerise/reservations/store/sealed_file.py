@@ -6,8 +6,10 @@ ordinary result.
 
 import bisect
 import contextlib
+import copy
 import os
 import struct
+import weakref
 import zlib
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain
@@ -148,6 +150,7 @@ class SealedFile:
         self._path_address: int = self._path.ctypes.data
         self._groups = np.empty(info.group_count, groups.GROUP_DTYPE)
         self._has_footer = False
+        self._original: SealedFile | None = None
         # A background thread may set these at any time. The next SearchIndex then uses them.
         self.bloom_filter: Words | None = None
         self.location_run: LocationRun | None = None
@@ -165,6 +168,22 @@ class SealedFile:
         group_count = info.group_count if self._has_footer else -1
         fields = (*info.zone, first_key, info.file_id, *addresses, group_count)
         self.descriptor = np.array([fields], groups.FILE_DTYPE).tobytes()
+
+    def pin_content(self) -> "SealedFile":
+        """Return a copy for scans, which holds a descriptor and so outlasts the file's deletion."""
+        try:
+            descriptor = os.open(self._storage.get_path(self.name), os.O_RDONLY)
+        except OSError as error:
+            if not is_content_lost(error):
+                raise
+            self.report_corruption()
+        pinned = copy.copy(self)
+        weakref.finalize(pinned, os.close, descriptor)
+        pinned._path = np.frombuffer(b"/proc/self/fd/%d\0" % descriptor, np.uint8)
+        pinned._path_address = pinned._path.ctypes.data
+        # Its `descriptor` has the address of this object's path.
+        pinned._original = self
+        return pinned
 
     @property
     def groups(self) -> Records:

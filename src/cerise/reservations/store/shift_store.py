@@ -149,6 +149,11 @@ class ShiftStore:
         if self._read_error is not None:
             raise self._read_error
 
+    def count_rows(self) -> int:
+        """Return the number of rows in the tables and files, with outdated copies."""
+        tables = [self.live_rows, *(table.records.rows for table in self._frozen_tables)]
+        return sum(map(len, tables)) + sum(x.info.record_count for x in self.file_set.rows.files)
+
     def create_view(self, selection: Selection) -> StoreView:
         """Return the selected shifts as they are now. Only matching live rows are copied."""
         live_rows = self._select_live_rows(widen_selection(selection))

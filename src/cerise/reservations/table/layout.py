@@ -103,6 +103,10 @@ REGISTERS_DTYPE = np.dtype(
         # The registers from here on are 0 before version 7.
         # The last import of a total that may count an event which this region has missed.
         ("forgotten_total_timestamp", "<i8"),
+        # 1 once the store is too large for an entry to count it (`state/recounting.py`).
+        ("defers_recounts", "<i8"),
+        # While `site_kw` lacks the earlier shifts, a number that no other such period has. Else 0.
+        ("site_recount_number", "<i8"),
     ]
 )
 VERSION_5_REGISTER_COUNT = REGISTERS_DTYPE.fields["max_vote_delay_ms"][1] // 8  # type: ignore[index]

@@ -9,8 +9,9 @@ from cerise.config.version_rules import (
     refuses_missing_replaced_shifts,
     refuses_preempted_replacements,
 )
-from cerise.jit import compile_cold_subroutine, compile_subroutine
+from cerise.jit import compile_cold_subroutine, compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import InvalidField, Reason, Status
+from cerise.protocol.records import Records
 from cerise.reservations.capacity.counters import holds_any_counter, holds_counter_of
 from cerise.reservations.capacity.ledger import load_paired_shift, set_booking, set_paired_shift
 from cerise.reservations.table.index import find_live_row, load_row
@@ -138,3 +139,11 @@ def restore_pair(state: State, message: Record, source: int) -> None:
             set_paired_shift(state, load_paired_shift(state, replaced), np.uint64(0), np.uint64(0))
         pair_shifts(state, replaced, shift)
         set_booking(state, replaced, status, flags, power_kw)
+
+
+@compile_loop_kernel
+def pair_replacements(state: State, keys: Records, source: int) -> None:
+    """Call `restore_pair` for the second of every two `keys`. The first is its replaced shift's."""
+    for index in range(1, len(keys), 2):
+        if load_row(state, keys[index], source) >= 0:
+            restore_pair(state, keys[index], source)

@@ -155,7 +155,7 @@ class ColdRows:
         self._reader.set_files(FileSet())
 
     def _attach_rows(self, command: LeaderCommand) -> bool:
-        if command.kind in (Kind.RESEND_TOTALS, Kind.FINISH_RESEND):
+        if command.kind in (Kind.RESEND_TOTALS, Kind.FINISH_RESEND, Kind.CORRECT_USAGE):
             return True
         machine, keys = self._machine, copy_to_array(command.keys).view(KEY_DTYPE)
         source = machine.region if command.kind == Kind.RESEND_AS_SOURCE else command.region
