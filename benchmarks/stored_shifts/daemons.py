@@ -15,7 +15,7 @@ import uvloop
 
 from benchmarks.stored_shifts.generation import NORTH
 from cerise.bench.load.generator import issue_site_tokens
-from cerise.bench.workers import receive_from_parent, send_to_parent
+from cerise.bench.workers import exit_with_parent, receive_from_parent, send_to_parent
 from cerise.client.channel import RegionChannel
 from cerise.client.manifest import ManifestTracker
 from cerise.config.alliance import Role, load_alliance
@@ -107,5 +107,6 @@ async def _run_daemons(plan: DaemonPlan) -> None:
 
 
 if __name__ == "__main__":
+    exit_with_parent()
     raise_file_limit()
     uvloop.run(_run_daemons(receive_from_parent(DaemonPlan)))
