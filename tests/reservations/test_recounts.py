@@ -121,12 +121,14 @@ def test_site_stays_within_a_new_share_during_the_count():
 def test_count_outlasts_the_deletion_of_its_files_and_a_turn_of_the_ring():
     grid = create_grid()
     north, central, _ = grid.regions
-    for _ in range(50):
-        grid.book_shift(north, central, 1)
+    for _ in range(200):
+        grid.time_ms += 1
+        grid.book_shift(north, central, 2)
     snapshot = north.take_snapshot()
     finish_recounts(grid)
     add_interfaces(grid, replace(EXPORTS, weights=(1500, 500)))
     north.run_bulk_work(1)
+    assert north.get_reserved_kw(COUNTER) == 200 * 4
 
     for name in snapshot.file_names:
         north.files.delete_file(name)
@@ -134,6 +136,7 @@ def test_count_outlasts_the_deletion_of_its_files_and_a_turn_of_the_ring():
     north.commit()
     finish_recounts(grid)
 
+    assert not north.files.corrupt_names
     assert not usage_corrections.copy_usage(north.machine, COUNTER).values_kw.any()
 
 
