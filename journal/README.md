@@ -128,6 +128,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Further sources of time for a region](time-sources.md)
 - [Elections during a curtailment](curtailment-elections.md)
 - [A curtailment in steps](curtailment-steps.md)
+- [The first revocation of a large curtailment](curtailment-proofs.md)
 - [A degraded machine stops leading](degraded-leader.md)
 - [A fixed election timeout](fixed-election-timeout.md)
 - [Learners: moving a replica, and growing a region](learners.md)

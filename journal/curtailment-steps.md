@@ -55,7 +55,7 @@ The process peaked at 232 MiB. The early stop gains nothing unless every interva
 - **That every running curtailment can be checked at once.** Sinks start faster than their commands drain, so hundreds were read in one tick. They now share the 32 checks.
 
 ## Left
-- A limit above 0 revokes nothing until the first two passes have ended.
+- A limit above 0 revoked nothing until the first two passes had ended. [Proofs](curtailment-proofs.md) now precede them.
 - A sink and an import interface select separately, so one may revoke a shift that fits once the other's victims are gone.
 - Victims go newest first only within a band. After a cancellation, an old victim of an early band may still be revoked for a later interval whose newer victims have not gone yet (by reading).
 - The second pass holds the shifts whose IDs are out of order with their decisions: up to an admission window of them, if a site's clock is that far ahead.

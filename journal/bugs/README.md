@@ -87,6 +87,8 @@ Most said `applied`, or gave a count, from what one region or one call had seen.
 - [A withdrawn curtailment kept revoking under a cap](limits/withdrawn-curtailment-keeps-revoking.md)
 - [A withdrawn document set its limits](limits/withdrawn-document-raises-limit.md)
 - [A large curtailment revoked older shifts before newer ones](limits/curtailment-revokes-older-shifts-first.md)
+- [A limit above 0 revoked nothing for a minute and a half](limits/curtailment-reads-victims-first.md)
+- [A withdrawn limit's victims were revoked for another 0.15 s](limits/withdrawn-limit-revokes-briefly.md)
 - [Curtailing a line and its interface revoked another line's shifts that fitted](limits/interface-revokes-fitting-shifts.md)
 - [A limit that 0.5.0 refused was applied under cluster version 7](limits/old-refusal-applied-after-upgrade.md)
 - [`line show` did not mark an overwritten curtailment as pending](limits/overwritten-limit-listed-in-force.md)
