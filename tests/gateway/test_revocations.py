@@ -1,6 +1,7 @@
 """The gateway's copy of the revocations, and its paced delivery."""
 
 import random
+import tracemalloc
 
 import numpy as np
 import pytest
@@ -10,6 +11,7 @@ from cerise.gateway.http.revocations import read_revocations
 from cerise.gateway.revocations import RevocationRegistry, Subscription
 from cerise.protocol.codes import Flag
 from cerise.protocol.records import RESPONSE_DTYPE
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 
 def create_records(ids, site_key=1, flags=Flag.UNACKNOWLEDGED):
@@ -118,3 +120,20 @@ def test_scan_of_a_rebuilding_region_ends_only_with_the_complete_set(count):
     while cursor:
         cursor = read_next_page()
     assert ids == set(range(count + 1))
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a gateway keeps every revocation")
+def test_memory_does_not_grow_with_the_revocations_of_a_site_that_is_not_connected():
+    def measure_bytes(count):
+        registry, records = RevocationRegistry(lambda: None), create_records(range(count))
+        tracemalloc.start()
+        try:
+            registry.apply_revocations(records)
+            return tracemalloc.get_traced_memory()[0]
+        finally:
+            tracemalloc.stop()
+
+    small_size, large_size = measure_bytes(2000), measure_bytes(20_000)
+
+    with check_required_behavior():
+        assert large_size <= 1.5 * small_size

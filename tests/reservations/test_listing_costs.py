@@ -9,7 +9,7 @@ import pytest
 
 from cerise.errors import UnavailableError
 from cerise.protocol import control
-from cerise.protocol.codes import INTERVAL_MS, Flag, Kind
+from cerise.protocol.codes import INTERVAL_MS, SITE_INDEX_BITS, Flag, Kind
 from cerise.reservations.leader.background_scans import create_commands
 from cerise.reservations.node.line_reports import serve_line_report
 from cerise.reservations.queries import curtailed_sites
@@ -155,15 +155,16 @@ def test_sites_and_open_shifts_equal_those_of_a_full_scan(seed, monkeypatch):
     generator, grid, requests, jobs = random.Random(seed), ScriptedGrid(), [], []
     monkeypatch.setattr(curtailed_sites, "_MAX_INDEXED_SITE_COUNT", 1)
     regions, open_counts = grid.regions[:2], []
+    all_keys = [operator << SITE_INDEX_BITS | site for operator in range(3) for site in range(4)]
     sites = [CurtailedSites(region.machine, region) for region in regions]
     with shrink_store(3 * (seed % 2)):
         for step in range(40):
-            source, site_keys = generator.choice([NORTH, CENTRAL]), generator.sample(range(12), 3)
+            source, site_keys = generator.choice([NORTH, CENTRAL]), generator.sample(all_keys, 3)
             requests += [(source, x) for x in book_shifts(grid, 6, START + step, source, site_keys)]
             curtail_interval(grid, START + generator.randint(max(step - 2, 0), step))
             if generator.random() < 0.7:
                 grid.exchange_messages()
-            for site_key in generator.sample(range(12), 2):
+            for site_key in generator.sample(all_keys, 2):
                 for source, request in requests:
                     if request["site_key"] == site_key and generator.random() < 0.8:
                         kind = generator.choice([Kind.ACKNOWLEDGE_REVOCATION] * 3 + [Kind.ATTEST])

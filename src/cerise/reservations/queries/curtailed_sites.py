@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from cerise.errors import UnavailableError
-from cerise.protocol.codes import Flag
+from cerise.protocol.codes import SITE_INDEX_BITS, Flag
 from cerise.protocol.control import Excess
 from cerise.protocol.records import Records
 from cerise.reservations.host import ReplicaHost
@@ -34,8 +34,8 @@ from cerise.reservations.table.scanning import Selection
 UNREADABLE_REVOCATIONS = "a file of revocations is unreadable; repeat the call"
 # The event loop samples up to this many open shifts itself, if none is sealed.
 _MAX_LOOP_ROW_COUNT = 2048
-# For more sites, one scan of all open shifts is cheaper than a search of the indexes for each.
-_MAX_INDEXED_SITE_COUNT = 16
+# For more of an operator's sites, one scan is cheaper than a search of the indexes for each.
+_MAX_INDEXED_SITE_COUNT = 4
 
 
 class _Holders(NamedTuple):
@@ -77,22 +77,20 @@ def _read_current_rows(rows: Records, table_rows: Records, search_index: SearchI
 
 def _search_classes(view: StoreView, lost_rows: Records) -> Iterator[Records]:
     """Yield open rows, among them one of each class of `lost_rows` that still has any."""
-    site_keys = np.unique(lost_rows["site_key"])
-    searches = [(view, lost_rows)]
-    if len(site_keys) <= _MAX_INDEXED_SITE_COUNT:
-        searches = [
-            (
-                replace(view, selection=view.selection._replace(site_key=site_key)),
-                lost_rows.compress(lost_rows["site_key"] == site_key),
-            )
-            for site_key in site_keys.tolist()
-        ]
-    for site_view, rows in searches:
-        for page in site_view.iterate_pages():
-            sample = sample_curtailed_rows([page.compress(np.isin(page["site_key"], site_keys))])
-            yield sample
-            if len(rows := _drop_known_classes(rows, sample)) == 0:
-                break
+    operator_indexes = lost_rows["site_key"] >> SITE_INDEX_BITS
+    for operator_index in np.unique(operator_indexes).tolist():
+        rows = lost_rows.compress(operator_indexes == operator_index)
+        if len(site_keys := np.unique(rows["site_key"])) > _MAX_INDEXED_SITE_COUNT:
+            selections = [Selection(operator_index=operator_index, include_settled=False)]
+        else:
+            selections = [Selection(site_key=x, include_settled=False) for x in site_keys.tolist()]
+        for selection in selections:
+            # The lost rows are curtailed, and so open.
+            missing_rows = select_rows(rows, selection)
+            for page in replace(view, selection=selection).iterate_pages():
+                yield (sample := sample_curtailed_rows([page]))
+                if len(missing_rows := _drop_known_classes(missing_rows, sample)) == 0:
+                    break
 
 
 def _drop_known_classes(rows: Records, known_rows: Records) -> Records:
