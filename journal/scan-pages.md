@@ -30,3 +30,9 @@ in three runs on a loaded machine. The last row is from a later measurement, in 
 | 32,768 | 1.23 to 1.27 |
 | 65,536 | 0.90 to 0.94 |
 | **50,000**, which keeps a page near its earlier size | 0.67 to 0.74, in two runs |
+
+## Later: a last step that reads only the missing rows
+
+Each step now gets the number of rows that its page lacks. Keeping the surplus for the next page (considered) would have served rows from before that call's start.
+For one of 14 operators in 20 million shifts, on a loaded machine, single steps took 0.66 to 0.67 s. Pages took 0.58, 0.99 and 0.99 s before, and 0.87 to 0.90 s now, including a checksum of the rows.
+So about a third of the cost is won back. The rest is the group in which a page ends, which is not in ID order and is read twice.

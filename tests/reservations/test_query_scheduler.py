@@ -16,8 +16,8 @@ class ScriptedQueries:
             )
         )
 
-    def add_queries(self, operator_index, site_key, count=1):
-        caller = Caller((operator_index, None), site_key)
+    def add_queries(self, operator_index, site_key, count=1, starts_listing=False):
+        caller = Caller((operator_index, None), site_key, starts_listing)
         for _ in range(count):
             self.scheduler.add_query(caller, lambda: lambda: site_key, self.results.append)
 
@@ -49,3 +49,28 @@ def test_abandoned_and_excess_queries_do_not_run():
 
     errors = [result for result in queries.results if isinstance(result, UnavailableError)]
     assert (len(errors), queries.results.count("busy")) == (19, 1)
+
+
+def test_listings_of_all_sites_delay_no_operators_own_query():
+    queries = ScriptedQueries()
+    for operator_index in range(14):
+        for site_key in range(8):
+            queries.add_queries(operator_index, site_key)
+    assert len(queries.jobs) == 2
+
+    queries.add_queries(0, None)
+
+    assert [job() for job, _ in queries.jobs] == [0, 0, None]
+
+
+def test_overloaded_threads_finish_started_listings_and_drop_new_ones():
+    queries = ScriptedQueries()
+    queries.add_queries(0, "running")
+    queries.add_queries(0, "new", starts_listing=True)
+    queries.add_queries(0, "started")
+    queries.now = 1.0
+
+    queries.finish_jobs()
+
+    assert isinstance(queries.results.pop(1), UnavailableError)
+    assert queries.results == ["running", "started"]

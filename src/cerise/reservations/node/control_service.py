@@ -224,7 +224,8 @@ def _serve_call(replica: Replica, leader: RegionLeader, call: LeaderCall, reply:
             )
 
         def add_query(prepare_job: Callable[[], Job]) -> None:
-            caller = _identify_caller(call.filter)
+            starts_listing = isinstance(call, control.ListShifts) and not call.cursor
+            caller = _identify_caller(call.filter)._replace(starts_listing=starts_listing)
             # The result may show an acceptance whose response still waits.
             delayed_reply = partial(reply_after_commit_record, leader, reply)
             add_protected_query(machine, leader, caller, call, delayed_reply, prepare_job)

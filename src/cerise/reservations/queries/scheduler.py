@@ -16,6 +16,9 @@ Job = Callable[[], msgspec.Struct]
 # Half of a gateway's timeout. In a full queue, every query waits this long, and the rest must
 # suffice to run it. Otherwise no result would reach its caller.
 MAX_WAIT_SECONDS = 2.0
+# A site daemon awaits a page for 2 s. While all sites list at once, a longer wait would have the
+# threads work for callers that have left. Later steps may wait longer, so started listings finish.
+_MAX_SITE_START_WAIT_SECONDS = 0.5
 _MAX_WAITING_COUNT_PER_CALLER = 16
 NOT_LEADER_MESSAGE = "this replica is not the leader; repeat the call"
 
@@ -25,6 +28,12 @@ class Caller(NamedTuple):
 
     tenant: tuple[int | None, int | None]
     site_key: int | None = None
+    starts_listing: bool = False
+
+
+class _Tenant(NamedTuple):
+    name: object
+    has_sites: bool
 
 
 class _Query(NamedTuple):
@@ -41,13 +50,16 @@ def _run_job(job: Job) -> Result:
 
 
 class QueryScheduler:
-    """Runs one query of a tenant at a time, round-robin. Every query reads a bounded amount."""
+    """Runs one query of a tenant at a time, round-robin. Every query reads a bounded amount.
+
+    An operator's sites are a tenant of their own, and all sites leave one thread to the others.
+    """
 
     def __init__(self, host: ReplicaHost) -> None:
         self._host = host
         # Both levels are in the order of service, and hold nothing empty.
-        self._queues: dict[object, dict[int | None, deque[_Query]]] = defaultdict(dict)
-        self._running_tenants: set[object] = set()
+        self._queues: dict[_Tenant, dict[int | None, deque[_Query]]] = defaultdict(dict)
+        self._running_tenants: set[_Tenant] = set()
         self._replies_by_key: dict[str, list[Reply]] = {}
         self._is_closed = False
 
@@ -70,13 +82,14 @@ class QueryScheduler:
         if self._is_closed:
             reply(UnavailableError(NOT_LEADER_MESSAGE))
             return
-        queue = self._queues[caller.tenant].setdefault(caller.site_key, deque())
+        tenant = _Tenant(caller.tenant, caller.site_key is not None)
+        queue = self._queues[tenant].setdefault(caller.site_key, deque())
         if len(queue) >= _MAX_WAITING_COUNT_PER_CALLER:
             reply(UnavailableError(f"this caller has {len(queue)} calls waiting; retry later"))
             return
-        queue.append(
-            _Query(self._host.get_monotonic_seconds() + MAX_WAIT_SECONDS, create_job, reply)
-        )
+        is_site_start = tenant.has_sites and caller.starts_listing
+        wait_seconds = _MAX_SITE_START_WAIT_SECONDS if is_site_start else MAX_WAIT_SECONDS
+        queue.append(_Query(self._host.get_monotonic_seconds() + wait_seconds, create_job, reply))
         self._start_queries()
 
     def close(self) -> None:
@@ -89,7 +102,10 @@ class QueryScheduler:
 
     def _start_queries(self) -> None:
         while len(self._running_tenants) < THREAD_COUNTS["queries"]:
-            tenant = next((x for x in self._queues if x not in self._running_tenants), None)
+            site_count = sum(each.has_sites for each in self._running_tenants)
+            admits_sites = site_count < THREAD_COUNTS["queries"] - 1
+            idle_tenants = (x for x in self._queues if x not in self._running_tenants)
+            tenant = next((x for x in idle_tenants if admits_sites or not x.has_sites), None)
             if tenant is None:
                 return
             callers = self._queues[tenant]
@@ -102,7 +118,7 @@ class QueryScheduler:
                 del self._queues[tenant]
             self._start_query(tenant, query)
 
-    def _start_query(self, tenant: object, query: _Query) -> None:
+    def _start_query(self, tenant: _Tenant, query: _Query) -> None:
         def finish_query(result: Result) -> None:
             self._running_tenants.remove(tenant)
             if tenant in self._queues:

@@ -20,6 +20,10 @@ from cerise.reservations.table.scanning import ANY, MAX_INTEGER, REFUSED_MASK, S
 _PAGE_ROW_COUNT = 32_768
 # A result ends early once this many 4 KiB pages were read for it, even if few rows have matched.
 MAX_READ_PAGE_COUNT = 4096
+# A site's rows each have their own page, so its results may read this many times as much.
+_SITE_PAGE_FACTOR = 8
+_DENSE_CATEGORIES = ("accepted", "refused")
+_AHEAD_GROUP_COUNT = 16
 
 
 def select_rows(rows: Records, *selections: Selection) -> Records:
@@ -123,7 +127,9 @@ class GroupReader:
         is_read = self.get_marks(file, selection)
         if is_read[index]:
             return 0, 0
-        marks = is_read[index : None if ahead_count > 0 else index + 1]
+        # The groups of other files span many pages, so their later rows would be read again.
+        max_count = len(is_read) if file.info.category in _DENSE_CATEGORIES else _AHEAD_GROUP_COUNT
+        marks = is_read[index : index + (max_count if ahead_count > 0 else 1)]
         rows, page_count = file.scan_groups(index, marks, selection, ahead_count)
         parts.append(rows)
         return len(rows), page_count
@@ -194,7 +200,9 @@ class StoreView:
             None if self.selection.include_settled else self._list_open_groups(stored)
         )
         row_budget = max(row_count or _PAGE_ROW_COUNT, _PAGE_ROW_COUNT // 8)
-        page_budget = MAX_READ_PAGE_COUNT * min(max(row_count // _PAGE_ROW_COUNT, 1), 4)
+        has_site = stored.site_key != ANY
+        factor = _SITE_PAGE_FACTOR if has_site else min(max(row_count // _PAGE_ROW_COUNT, 1), 4)
+        page_budget = factor * MAX_READ_PAGE_COUNT
         # The groups of `overlay` files that began before `start_key`, and may end much later.
         spanning_groups: list[tuple[SealedFile, int]] = []
 
@@ -215,13 +223,14 @@ class StoreView:
                 start_key = first_key
                 row_budget = max(_PAGE_ROW_COUNT, sum(map(len, parts)))
                 page_budget = MAX_READ_PAGE_COUNT
-            if tuple(file.groups["last_key"][index].tolist()) < start_key:
+            is_read = reader.get_marks(file, stored)[index]
+            if is_read or tuple(file.groups["last_key"][index].tolist()) < start_key:
                 continue
             if first_key < start_key and file.info.category == "overlay":
-                spanning_groups += [] if reader.get_marks(file, stored)[index] else [(file, index)]
+                spanning_groups.append((file, index))
                 continue
-            is_dense = file.info.category in ("accepted", "refused")
-            ahead_count = is_dense * min(_PAGE_ROW_COUNT // 4, max(row_budget, 0))
+            reads_ahead = has_site or file.info.category in _DENSE_CATEGORIES
+            ahead_count = reads_ahead * min(_PAGE_ROW_COUNT // 4, max(row_budget, 0))
             row_count, page_count = reader.append_rows(parts, file, index, stored, ahead_count)
             # Groups that earlier ranges have read in part must not use up this one's budget.
             if first_key >= start_key:
