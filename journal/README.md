@@ -52,6 +52,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Further counters: interfaces and sinks](further-counters.md)
 - [The price that a buyer has read](sink-prices.md)
 - [Pages that depend only on the reader's shifts](scan-pages.md)
+- [Calls that cost in proportion to their output](call-costs.md)
 
 ## The request path's speed
 

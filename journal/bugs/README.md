@@ -42,6 +42,10 @@ Most said `applied`, or gave a count, from what one region or one call had seen.
 - [An interrupted attestation became `applied` without its rest](limits/interrupted-attestation-reads-applied.md)
 - [A limit reads `applied` if the region and its caller are both ahead](limits/limit-applied-when-caller-is-ahead.md)
 - [During a backlog, line reports made other sites' listings fail](limits/line-reports-starve-site-listings.md)
+- [After 10,000 unacknowledged revocations, a line listing read all later shifts](limits/open-file-blocks-line-listing.md)
+- [With millions of unacknowledged revocations, a line listing timed out](limits/many-revocations-block-line-listing.md)
+- [With full audit trails, line listings caused elections](limits/line-listing-deposes-leader.md)
+- [Sites' listings of 127 lines made other sites' decisions late](limits/line-listings-stall-leader.md)
 - [`line show` named the sites of the previous call](limits/line-show-names-stale-sites.md)
 - [After a step of over 21 hours, `line show` marked nothing as pending](limits/long-step-hides-pending-limit.md)
 - [Many line changes stalled a region in every interval](limits/many-changes-stall-region.md)
@@ -126,6 +130,7 @@ A transit region served a period whose terminations it had not received, or a cu
 - [A listing's cursor was the key of another operator's shift](exports/listing-cursor-names-foreign-shifts.md)
 - [A sink's owner read the terms of a competitor's job](exports/sink-owner-reads-job-terms.md)
 - [A sink's owner read the power of a replacement in a competitor's sink](exports/sink-owner-reads-replacement.md)
+- [With quarter-hour prices, `sink export` never completed](exports/sink-export-fails-with-prices.md)
 
 ## Recovering a region
 
@@ -360,6 +365,7 @@ The plan, the bookings and the equipment followed different clocks or different 
 - [An operator's lead of over 300 s released a running interval](sites/large-operator-lead-unbooks-load.md)
 - [Jobs of a large plan lost the partial intervals of their windows](sites/large-plans-are-approximate.md) (superseded)
 - [Sites that listed their shifts at once could not request any](sites/listings-of-all-sites-unmeasured.md)
+- [After a leader change, the sites' listings never finished on a large store](sites/listings-collapse-large-store.md)
 - [A lower power cap left an impossible job admitted](sites/lowered-cap-keeps-admission.md)
 - [A bank with a lowered capacity was discharged when empty](sites/lowered-capacity-discharges-empty-bank.md)
 - [A new site with a failing apply_command kept its whole booking](sites/new-failing-site-keeps-bookings.md)
