@@ -69,6 +69,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Rounds beside the reservation logs](round-interference.md)
 - [Separate machines](scale.md)
 - [Snapshots and sealed rows under load](snapshot-stalls.md)
+- [The cost of one step](step-cost.md)
 - [Stalls on 18 machines](stalls.md)
 - [A leader whose host withholds its cores](starved-leader.md)
 - [TLS between nodes](transport.md)

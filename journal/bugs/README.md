@@ -100,6 +100,10 @@ Most said `applied`, or gave a count, from what one region or one call had seen.
 - [A rolled-back region committed old changes, and its recovery kept them](limits/rolled-back-region-applies-old-change.md)
 - [A withdrawal that no peer had stored was reported as recorded](limits/recovery-forgets-withdrawal.md)
 - [A region on old disks still raised a curtailed limit](limits/rolled-back-region-raises-limit.md)
+- [A batch of long cancellations blocked every replica of a region](limits/cancellation-batch-stalls-region.md)
+- [After a partition, a backlog drained for minutes](limits/old-backlog-refuses-for-minutes.md)
+- [Adding a line beside long schedules stopped every region](limits/added-line-stalls-regions.md)
+- [With 127 lines and 32 operators, an idle region kept changing its leader](limits/many-lines-stall-leader.md)
 - [The sink of an operator that had left took and billed shifts](limits/departed-owner-sink-stays-bookable.md)
 - [A withdrawal blocks another sender's document with the same mRID (open)](limits/withdrawal-blocks-other-border.md)
 
@@ -277,6 +281,7 @@ One connection or site could use an unbounded share of the loop, the memory or t
 - [A gateway sent STREAM frames above 1 MiB](gateways/fleet-stream-frame-exceeds-limit.md)
 - [An HTTP batch said `accepted` after the shift's revocation was acknowledged](gateways/http-batch-accepts-acknowledged-shift.md)
 - [WATCH missed a cancellation whose response went to a lookup](gateways/watch-misses-change-after-lookup.md)
+- [One site's polls of its revocations still stalled both gateways](gateways/untimed-handlers-stall-gateways.md)
 
 ## The Python client
 
@@ -637,6 +642,7 @@ A node or command trusted its own stored copy before it had heard from the other
 - [A node that a revocation has not reached accepts the token](identity/unreached-node-accepts-revoked-token.md) (superseded)
 - [A node started with a corrupt manifest](identity/unverified-manifest.md)
 - [`token inspect` accepted a fleet's token for a revoked site](identity/inspect-accepts-revoked-fleet-site.md)
+- [With many revoked tokens, each `token revoke` stalled all regions](identity/long-revocation-list-stalls-regions.md)
 
 ## Backups, membership and upgrades
 

@@ -3,10 +3,13 @@
 from unittest import mock
 
 import numpy as np
+import pytest
 
+from cerise.config.sharing import SharingSettings
 from cerise.config.topology import FULL_WEIGHT, Interface
 from cerise.protocol.codes import Kind, Status
 from cerise.protocol.records import REQUEST_DTYPE
+from cerise.reservations.capacity.site_usage import count_site_rows
 from cerise.reservations.peers import peer_streams
 from cerise.reservations.peers.frame import MESSAGE_SIZE
 from cerise.reservations.state.batch import create_configuration
@@ -25,6 +28,7 @@ from tests.reservations.support import (
     disable_apply_stage,
 )
 from tests.reservations.test_schedules import commit_change, create_schedule
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 
 def book_shifts(grid, shift_count, interval_count=1, batch_size=500):
@@ -185,3 +189,20 @@ def test_old_backlog_drains_at_a_rate_that_the_round_trip_does_not_limit():
 
     drained_count = start_count - replica.peers.count_backlog(CENTRAL)
     assert drained_count / (grid.simulation.now - start_seconds) > 25_000
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a new site row is charged no work")
+def test_entry_allocates_a_bounded_number_of_site_rows(monkeypatch):
+    disable_apply_stage(monkeypatch)
+    grid = SimulatedGrid(0, sharing=SharingSettings(site_percent=50, beyond_hours=0))
+    replica = grid.groups[NORTH].get_leader().application
+    replica.host.send_to_gateway, batches = mock.Mock(), record_batches(replica.machine)
+    request = create_request(grid.get_time_ms(), CENTRAL, 1, grid.get_current_interval() + 2)
+    requests = change_fields(request.repeat(2000), site_key=np.arange(2000))
+
+    replica.handle_requests(0, requests.tobytes())
+    grid.simulation.run_for(0.2)
+
+    assert count_site_rows(replica.machine.lines.ledger) > 0
+    with check_required_behavior():
+        assert max(len(batch.requests) for batch in batches) <= 600 * REQUEST_DTYPE.itemsize
