@@ -31,7 +31,7 @@ from cerise.bench.load.workload import (
 from cerise.config.routes import compute_routes
 from cerise.config.topology_file import load_topology
 from cerise.errors import InputError
-from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, Kind
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_SECONDS, Kind
 from tests.bench.histories import TOPOLOGY, TRACE_HEADER, create_observations
 
 WORKLOAD = Workload(
@@ -44,6 +44,22 @@ def generate_partitions(workload: Workload) -> list[Rows]:
         generate_schedule(workload, load_topology(), each)
         for each in split_workload(workload, 6, 2)
     ]
+
+
+@pytest.mark.parametrize("traffic", list(Traffic))
+def test_late_request_expires_before_its_start_is_past(traffic: Traffic) -> None:
+    """Otherwise a right `past_window` is an `answer_status` violation."""
+    workload = replace(WORKLOAD, rate=200, duration_seconds=650, traffic=traffic, is_flexible=True)
+    workload, topology = replace(workload, flood=Flood.PLAIN, flood_rate=200), load_topology()
+    flood = Partition(3, 4, [find_flood_site(workload, topology)], is_flood=True)
+    parts = [*generate_partitions(workload), generate_flood(workload, topology, flood)]
+    rows = concatenate_rows(parts, REQUEST_DTYPE)
+    rows = rows[rows["action"] == Action.RESERVE]
+
+    # Interval 0 begins with the run at the earliest.
+    past_times = (rows["start"] + 1) * INTERVAL_SECONDS
+
+    assert np.all(past_times > rows["time"] + topology.reservations.admission_window_seconds)
 
 
 def test_stored_shifts_fit_the_horizon_if_an_interval_starts_before_the_run() -> None:

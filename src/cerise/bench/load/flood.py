@@ -11,9 +11,9 @@ from cerise.bench.load.workload import (
     compute_pair_shares,
     compute_site_keys,
     compute_store_times,
+    get_send_intervals,
 )
 from cerise.config.topology import Topology
-from cerise.protocol.codes import INTERVAL_SECONDS
 
 FLOOD_BATCH_SIZE = 100
 _DAY_INTERVAL_COUNT = 288
@@ -43,7 +43,7 @@ def generate_flood(workload: Workload, topology: Topology, partition: Partition)
     rows["source"], rows["power_kw"], rows["interval_count"] = source, 1, 1
     destinations = np.argsort(-compute_pair_shares(topology)[0][source])[: region_count - 1]
     rows["destination"] = destinations[0]
-    rows["start"] = rows["time"].clip(min=0) // INTERVAL_SECONDS
+    rows["start"] = get_send_intervals(rows, topology)
     if workload.flood is Flood.UNFIT:
         # Every start, destination and route is tried, and none has room for the minimum.
         alternatives = destinations[1:4]

@@ -39,6 +39,7 @@ STORE_BATCH_SIZE = 100
 _FLOOD_STORE_RATE = 20_000
 _MAX_FLOOD_STORED_COUNT = 100_000
 _MAX_SEALING_WAIT_SECONDS = 10.0
+_CLOCK_MARGIN_SECONDS = 1.0
 
 
 class Mix(StrEnum):
@@ -325,7 +326,7 @@ def _draw_reservations(
     rows["power_kw"] = _draw_powers_kw(workload, topology, generator, len(rows))
     start_shares = _compute_start_shares(workload.mix)
     starts = generator.choice(len(start_shares), len(rows), p=start_shares)
-    rows["start"] = starts + _get_send_intervals(rows)
+    rows["start"] = starts + get_send_intervals(rows, topology)
     interval_counts = generator.geometric(1 / _MEAN_INTERVAL_COUNT, len(rows))
     rows["interval_count"] = np.minimum(interval_counts, _MAX_INTERVAL_COUNT)
     return messages
@@ -364,7 +365,7 @@ def _add_real_traffic(
         indexes = np.flatnonzero(purposes == purpose)
         _refer_to_messages(messages, indexes, targets[indexes], action)
     indexes = np.flatnonzero(purposes == Purpose.REPLACE)
-    _replace_messages(messages, indexes, targets[indexes], generator)
+    _replace_messages(messages, indexes, targets[indexes], topology, generator)
 
 
 def _add_young_traffic(
@@ -375,14 +376,19 @@ def _add_young_traffic(
         messages[field][rebooking] = messages[field][cancelled]
     if workload.is_flexible:
         _add_random_options(messages.reshape(-1), 0.5, topology, generator)
-        _replace_messages(messages, cancelling[::2], cancelled[::2], generator)
+        _replace_messages(messages, cancelling[::2], cancelled[::2], topology, generator)
         cancelling, cancelled = cancelling[1::2], cancelled[1::2]
     _refer_to_messages(messages, cancelling, cancelled, Action.CANCEL)
 
 
-def _get_send_intervals(rows: Rows) -> Rows:
-    """Return the first interval that has not begun when each of `rows` is sent."""
-    return np.asarray((rows["time"].clip(min=0) / INTERVAL_SECONDS).astype(np.int32))
+def get_send_intervals(rows: Rows, topology: Topology) -> Rows:
+    """Return the first interval that lasts until the ID of each of `rows` has expired.
+
+    Interval 0 may begin with the run. A request that is sent late must not find its start past.
+    """
+    window_seconds = min(topology.reservations.admission_window_seconds, INTERVAL_SECONDS)
+    expiry_times = rows["time"].clip(min=0) + window_seconds + _CLOCK_MARGIN_SECONDS
+    return np.asarray((expiry_times / INTERVAL_SECONDS).astype(np.int32))
 
 
 def _add_random_options(
@@ -404,14 +410,18 @@ def _refer_to_messages(messages: Rows, indexes: Rows, targets: Rows, action: Act
 
 
 def _replace_messages(
-    messages: Rows, indexes: Rows, replaced_indexes: Rows, generator: np.random.Generator
+    messages: Rows,
+    indexes: Rows,
+    replaced_indexes: Rows,
+    topology: Topology,
+    generator: np.random.Generator,
 ) -> None:
     """Turn `messages[indexes]` into changes of the power and duration of earlier shifts."""
     rows, replaced = select_rows(messages, indexes), select_rows(messages, replaced_indexes)
     set_replaced_shifts(rows, replaced)
     for field in ("site_key", "source", "destination"):
         rows[field] = replaced[field]
-    rows["start"] = np.maximum(replaced["start"], _get_send_intervals(rows))
+    rows["start"] = np.maximum(replaced["start"], get_send_intervals(rows, topology))
     rows["power_kw"] = np.ceil(replaced["power_kw"] * generator.uniform(0.5, 1.5, rows.shape))
     rows["min_power_kw"] = rows["max_delay"] = rows["alternative_count"] = rows["alternatives"] = 0
     get_row_bytes(messages)[indexes] = get_row_bytes(rows)
