@@ -147,10 +147,13 @@ class Connection:
                 self._decide_requests(payload, now)
             elif kind == SiteFrame.CAPACITY:
                 assert gateway.knows_capacity
-                if gateway.has_leader and gateway.outcome[1] != Reason.OVERLOADED:
+                if self._has_spare_capacity(now):
                     self.send_frame(SiteFrame.CAPACITY)
             elif gateway.has_leader:
                 self.send_frame(SiteFrame.PING)
+
+    def _has_spare_capacity(self, _now):
+        return self._gateway.has_leader and self._gateway.outcome[1] != Reason.OVERLOADED
 
     def _decide_requests(self, records, now):
         gateway = self._gateway

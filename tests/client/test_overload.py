@@ -222,3 +222,33 @@ def test_request_is_never_abandoned_for_lack_of_budget(case, pause_ms):
     network.advance_time(1)
 
     assert list(site.statuses.values()) == [Status.ACCEPTED]
+
+
+def test_rejected_cancellation_is_repeated_although_later_ones_extend_the_pause():
+    network, gateway, site = create_overloaded_site(pause_ms=500)
+    site.submit_requests(kinds=[Kind.CANCEL], timeout_seconds=60)
+    (tag,) = site.send_times
+    for _ in range(15):
+        gateway.outcome = OVERLOADED
+        site.submit_requests(kinds=[Kind.CANCEL])
+        network.advance_time(0.002)
+        gateway.outcome = ACCEPTED
+        network.advance_time(0.098)
+
+    assert site.statuses.get(tag) == Status.ACCEPTED
+
+
+@pytest.mark.parametrize(("request_count", "max_frame_count"), [(15, 60), (300, 450)])
+def test_repeats_during_an_outage_share_frames(request_count, max_frame_count):
+    network, gateway, site = create_overloaded_site(pause_ms=0)
+    gateway.outcome = (Status.REJECTED, Reason.REBUILDING)
+    for _ in range(request_count):
+        site.submit_requests()
+        network.advance_time(1 / request_count)
+    network.advance_time(3)
+    frame_count = gateway.frame_counts[SiteFrame.REQUESTS]
+    gateway.outcome = ACCEPTED
+    network.advance_time(0.51)
+
+    assert frame_count <= max_frame_count
+    assert Counter(site.statuses.values()) == {Status.ACCEPTED: request_count}

@@ -24,13 +24,15 @@ class Retry(msgspec.Struct, gc=False):
     # The most informative answer so far, or empty.
     response: bytes = b""
 
+    def is_urgent(self) -> bool:
+        return self.record[KIND_OFFSET] in URGENT_KINDS
+
     def is_sheddable(self) -> bool:
         """Return whether the request may end as `overloaded` before its deadline."""
         return (
             bool(self.response)
             and self.response[RESPONSE_REASON_OFFSET] == _OVERLOADED
-            and not (self.is_uncertain or self.is_persistent)
-            and self.record[KIND_OFFSET] not in URGENT_KINDS
+            and not (self.is_uncertain or self.is_persistent or self.is_urgent())
         )
 
     def record_failure(self, response: bytes) -> None:

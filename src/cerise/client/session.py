@@ -54,6 +54,8 @@ _CAPACITY_MARGIN_SECONDS = 0.005
 _SPARE_SECONDS = 0.5
 # The kernel reports the age of an acknowledgement in ticks of up to this length.
 _KERNEL_TICK_SECONDS = 0.01
+# A gateway admits a frame as a whole, so a large one would rarely fit a full window.
+_MAX_SHARED_RETRY_COUNT = 64
 _RESPONSE_SIZE = wire.RESPONSE_RECORD.size
 _REQUESTS = SiteFrame.REQUESTS.value
 _RESPONSES = SiteFrame.ANSWERS.value
@@ -95,6 +97,10 @@ class SiteSession:
         self._retries: dict[int, Retry] = {}
         # The retries that wait for an open link.
         self._unsent: dict[int, Retry] = {}
+        # A gateway's cost is mostly for each frame, so retries with one time share a frame. Those
+        # beyond the retry budget get `_shared_retry_time`.
+        self._retries_by_time: dict[float, dict[int, Retry]] = {}
+        self._shared_retry_time = float("-inf")
         self._failover_budget = _MAX_FAILOVER_BURST
         self._failover_time = float("-inf")
 
@@ -378,7 +384,10 @@ class SiteSession:
     ) -> None:
         failure_count = min(retry.failure_count for retry in retries)
         delay_seconds = max(compute_backoff_seconds(failure_count, self._random), min_delay_seconds)
-        self._resend_at(retries, now + delay_seconds, now)
+        if min_delay_seconds and self._shared_retry_time < now + MAX_WAIT_SECONDS:
+            self._shared_retry_time = now + delay_seconds
+        retry_time = self._shared_retry_time if min_delay_seconds else now + delay_seconds
+        self._resend_at(retries, retry_time, now)
 
     def _resend_at(self, retries: list[Retry], retry_time: float, now: float) -> None:
         """Send the requests at `retry_time` or after the pause, or end them if that is too late."""
@@ -391,17 +400,30 @@ class SiteSession:
             (expired if is_expired else timely).append(retry)
         if expired:
             self._expire_requests(expired, now)
-        if timely:
-            self._driver.call_at(retry_time, functools.partial(self._resend_requests, timely))
+        if not timely:
+            return
+        group = self._retries_by_time.get(retry_time)
+        if group is None or len(group) + len(timely) > _MAX_SHARED_RETRY_COUNT:
+            group = self._retries_by_time[retry_time] = {}
+            resend = functools.partial(self._resend_group, retry_time, group)
+            self._driver.call_at(retry_time, resend)
+        group.update((retry.tag, retry) for retry in timely)
+
+    def _resend_group(self, retry_time: float, group: dict[int, Retry], now: float) -> None:
+        self._retries_by_time.pop(retry_time, None)
+        self._resend_requests(list(group.values()), now)
 
     def _get_pause_end_time(self, retries: list[Retry]) -> float:
         return self.throttle.get_pause_end_time(bytes(each.record[KIND_OFFSET] for each in retries))
 
     def _resend_requests(self, retries: list[Retry], now: float) -> None:
         retries = [retry for retry in retries if retry.tag in self._retries]
-        if now < self._get_pause_end_time(retries):
-            self._resend_at(retries, now, now)
-        elif (link := self.pool.primary) is not None:
+        paused = [retry for retry in retries if not retry.is_urgent()]
+        if paused and now < self._get_pause_end_time(paused):
+            # An urgent repeat has waited for one pause. A busy site's next one follows at once.
+            self._resend_at(paused, now, now)
+            retries = [retry for retry in retries if retry.is_urgent()]
+        if (link := self.pool.primary) is not None:
             self._send_copies(link, [each for each in retries if each.tag not in link.pending], now)
         elif not self.pool.is_running:
             self._expire_requests(retries, now)
