@@ -11,7 +11,7 @@ import math
 from typing import Any
 
 import numpy as np
-from numba import int64
+from numba import float64, int64
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.gateway.kernels.checked import compile_checked_kernel, compile_checked_subroutine
@@ -130,20 +130,30 @@ def is_excess_repeat(state: State, sender: Record, record: Words, now: float) ->
 
 
 @compile_checked_subroutine
+def _interpolate_limit(state: State, limits: Any, usage: float, exponent: float) -> Any:
+    """Return `limits[0]` for the highest usage, and `limits[1]` for none."""
+    weight = max(1 - usage / max(1.0, state.max_usage), 0.0) ** exponent
+    return limits[0] + weight * (limits[1] - limits[0])
+
+
+@compile_checked_subroutine
 def admit_frame(
     state: State, sender: Record, count: int, urgent_count: int, priority: Any, now: float
 ) -> bool:
     """Add `count` requests, `urgent_count` of them urgent, to the usage if the window has room."""
     operator, total_count = _get_operator(state, sender), state.open_count + count
     window = state.window
-    limits = (window.region_limits if are_pauses_ignored(state) else window.limits)[priority]
-    low_limit, high_limit = limits[0], limits[1]
+    limits = window.region_limits if are_pauses_ignored(state) else window.limits
     if total_count > MAX_OPEN_COUNT:
         return False
-    if state.open_count and total_count > low_limit:
-        usage = operator.urgent_usage if priority == URGENT_PRIORITY else operator.usage
-        weight = (1 - usage / max(1.0, state.max_usage)) ** 2
-        if total_count > low_limit + weight * (high_limit - low_limit):
+    if state.open_count and total_count > limits[priority, 0]:
+        own_limits = limits[min(priority, RESERVATION_PRIORITY)]
+        limit = _interpolate_limit(state, own_limits, operator.usage, float64(2))
+        if priority == URGENT_PRIORITY:
+            # The root keeps their priority while urgent requests are most of the usage.
+            usage = operator.urgent_usage
+            limit = max(limit, _interpolate_limit(state, limits[priority], usage, float64(0.5)))
+        if total_count > limit:
             if priority != LOOKUP_PRIORITY:
                 window.has_shed = True
                 if state.leader_destination != NO_LEADER:

@@ -32,7 +32,11 @@ from cerise.gateway.kernels.outputs import (
     add_to_field,
     get_byte,
 )
-from cerise.gateway.kernels.window import URGENT_PRIORITY, record_responses
+from cerise.gateway.kernels.window import (
+    URGENT_PRIORITY,
+    record_expired_responses,
+    record_responses,
+)
 from cerise.protocol.codes import NO_DIRECTION, Flag, Kind, Reason, Status
 from cerise.protocol.health import LATENCY_BOUNDS_SECONDS
 from cerise.protocol.outcomes import DECISIONS, is_final
@@ -118,8 +122,10 @@ def _handle_response(state: State, response: Words, now: float) -> None:
     needs_repeat = get_byte(response, int64(FLAGS_OFFSET)) & _REPEAT_FLAG != 0
     if not state.sequences[slot]:
         slot = find_successor(state, slot, _IS_DECISION[status] or is_rejection or needs_repeat)
+        state.expired_count += _IS_DECISION[status]
         if slot < 0:
             return
+        state.merged_count += _IS_DECISION[status]
         # This rejection may be older than the repeat, which therefore asks for itself.
         needs_repeat, is_rejection = needs_repeat or is_rejection, False
     request = state.requests[slot]
@@ -161,10 +167,13 @@ def handle_responses(states: Any, words: Words, source: int, now: float) -> None
     if source == state.leader_destination:
         state.leader_time = now
     state.timely_count, state.call_latency_seconds, open_count = 0, 0.0, state.open_count
+    state.expired_count = state.merged_count = 0
     for start in range(0, len(words), RESPONSE_WORD_COUNT):
         _handle_response(state, words[start : start + RESPONSE_WORD_COUNT], now)
     count = open_count - state.open_count
-    if count:
+    if state.expired_count and count == state.merged_count:
+        record_expired_responses(state.window, now)
+    elif count:
         latency_seconds = state.call_latency_seconds / count
         record_responses(state.window, count, state.timely_count, latency_seconds, now)
 

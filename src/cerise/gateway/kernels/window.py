@@ -18,10 +18,22 @@ from cerise.gateway.kernels.checked import compile_checked_kernel, compile_check
 Window = Any
 
 # What a region's gateways together admit beyond their recent throughput. It absorbs a burst or
-# an election. Under overload it would only be a queue, so it shrinks while requests are shed.
+# an election. Under overload it would only be a queue, so it shrinks.
 REGION_HEADROOM = 8192
 _OVERLOADED_HEADROOM = 1024
 _OVERLOAD_MEMORY_SECONDS = 0.5
+# A slow region needs a deadline for that headroom alone, so it decays while answers are congested.
+# A longer gap between answers is a stall, and does not count.
+_HEADROOM_HALF_LIFE_SECONDS = 0.1
+_MAX_RESPONSE_GAP_SECONDS = 0.02
+# Once the queue is gone it grows slowly, because the sites' pauses hide their demand.
+_HEADROOM_DOUBLING_SECONDS = 0.5
+_MIN_HEADROOM = 128
+# Below this multiple of _MIN_HEADROOM, the limit includes almost no throughput.
+_LOWEST_LIMIT_FACTOR = 1.25
+# A region is also overloaded once it has answered only expired requests for this long. After a
+# stall, newer ones follow sooner.
+_BACKLOG_SECONDS = 0.1
 MAX_LIMIT = 65_536
 # The estimate of the throughput outlasts an election.
 _HALF_LIFE_SECONDS = 0.3
@@ -87,6 +99,10 @@ WINDOW_DTYPE = np.dtype(
         ("has_shed", "<i8"),
         ("shed_time", "<f8"),
         ("slow_time", "<f8"),
+        # Below REGION_HEADROOM during and after an overload.
+        ("region_headroom", "<f8"),
+        # Since when every answer has been for an expired request, or infinity.
+        ("backlog_start_time", "<f8"),
         ("saturated_time", "<f8"),
         # The lowest limit until that time, and 0 after it.
         ("failover_limit", "<f8"),
@@ -141,18 +157,20 @@ def _fill_limits(
 def _set_limits(window: Window, latency_seconds: float, headroom: float, max_limit: float) -> None:
     region_limit = max(window.peak_rate * latency_seconds + headroom, window.failover_limit)
     region_limit = min(region_limit, MAX_LIMIT)
-    margin = window.peak_rate * _PRIORITY_SECONDS + REGION_HEADROOM / window.gateway_count
+    margin = window.peak_rate * _PRIORITY_SECONDS + window.region_headroom / window.gateway_count
     # After an outage every site looks up its shifts, which must leave room for new requests.
     lookup_limit = region_limit - min(headroom, region_limit) / 2
-    # A rejected urgent request returns, so it does not relieve the gateway.
-    urgent_limit = region_limit + 2 * margin
+    # A rejected urgent request returns, so it does not relieve the gateway. But one that expires
+    # leaves the window, so a limit beyond a deadline's throughput would not bound the queue.
+    is_overloaded = window.region_headroom < REGION_HEADROOM
+    urgent_limit = 2 * region_limit if is_overloaded else region_limit + 2 * margin
     _fill_limits(
         window.region_limits, lookup_limit, region_limit, region_limit + margin, urgent_limit
     )
     limit = min(region_limit, max_limit)
     light_limit = min(4 * max_limit, limit + margin)
     fast_limit = window.peak_rate * _FAST_TARGET_SHARE * window.target_seconds
-    window.repeat_limit = fast_limit + _OVERLOADED_HEADROOM / window.gateway_count / 2
+    window.repeat_limit = fast_limit + _MIN_HEADROOM / window.gateway_count / 2
     _fill_limits(window.limits, lookup_limit, limit, light_limit, urgent_limit)
 
 
@@ -163,24 +181,25 @@ def _update_limits(window: Window, now: float) -> None:
         window.has_shed, window.shed_time = False, now
         if is_saturated and window.socket_delay_seconds > TARGET_DELAY_SECONDS:
             window.saturated_time = now
-    seconds, headroom = window.target_seconds, REGION_HEADROOM
+    seconds = window.target_seconds
     if now >= window.failover_end_time:
         window.failover_limit = 0.0
     stall_count = 0.0
     if now - window.slow_time > _OVERLOAD_MEMORY_SECONDS:
         seconds *= _FAST_FACTOR
     elif now - window.shed_time < _OVERLOAD_MEMORY_SECONDS:
-        headroom = _OVERLOADED_HEADROOM
+        window.region_headroom = min(window.region_headroom, _OVERLOADED_HEADROOM)
         if now - window.late_time < _RATE_SECONDS:
             seconds -= _SHEDDING_MARGIN_SECONDS
-    else:
+    elif window.region_headroom == REGION_HEADROOM:
         stall_count = window.sustained_rate * _STALL_TARGET_SHARE * seconds
     max_limit = math.inf
     if is_saturated:
         delay_seconds = max(window.socket_delay_seconds, _MIN_DELAY_SECONDS)
         share = (TARGET_DELAY_SECONDS / delay_seconds) ** _DELAY_EXPONENT
         max_limit = window.peak_rate * window.usual_latency_seconds * share
-    _set_limits(window, seconds, headroom / window.gateway_count + stall_count, max_limit)
+    headroom = window.region_headroom / window.gateway_count + stall_count
+    _set_limits(window, seconds, headroom, max_limit)
 
 
 @compile_checked_subroutine
@@ -209,8 +228,12 @@ def _sample_latency(window: Window, count: int, latency_seconds: float, now: flo
         return
     mean_seconds = window.sample_sum_seconds / window.sample_response_count
     window.sample_response_count, window.sample_sum_seconds = 0, 0.0
-    # Under overload the latency includes the queue, which must not raise its own target.
-    if not window.sample_count or now - window.shed_time >= _OVERLOAD_MEMORY_SECONDS:
+    # Under overload the latency includes the queue, which must not raise its own target. But a
+    # latency that the lowest limit does not reduce is the region's own.
+    is_lowest = window.region_limits[RESERVATION_PRIORITY, 0] * window.gateway_count < (
+        _MIN_HEADROOM * _LOWEST_LIMIT_FACTOR
+    )
+    if is_lowest or not window.sample_count or now - window.shed_time >= _OVERLOAD_MEMORY_SECONDS:
         window.latency_samples[window.sample_count % _SAMPLE_COUNT] = mean_seconds
         window.sample_count += 1
         _set_target(window, _find_median(window.latency_samples[: window.sample_count]))
@@ -233,6 +256,25 @@ def _count_decisions(window: Window, count: int, now: float) -> None:
     window.period_decision_count += count
 
 
+@compile_checked_subroutine
+def _record_decisions(window: Window, count: int, latency_seconds: float, now: float) -> None:
+    _count_decisions(window, count, now)
+    seconds, headroom = max(now - window.peak_time, 0.0), window.region_headroom
+    if latency_seconds < window.usual_latency_seconds + _QUEUE_SECONDS / 2:
+        headroom /= 0.5 ** min(seconds / _HEADROOM_DOUBLING_SECONDS, 10.0)
+    elif latency_seconds > window.congested_seconds and headroom <= _OVERLOADED_HEADROOM:
+        headroom *= 0.5 ** (min(seconds, _MAX_RESPONSE_GAP_SECONDS) / _HEADROOM_HALF_LIFE_SECONDS)
+    window.region_headroom = min(max(headroom, _MIN_HEADROOM), REGION_HEADROOM)
+    decay = 0.5 ** (seconds / _HALF_LIFE_SECONDS)
+    window.peak_rate = max(window.decision_count / _RATE_SECONDS, window.peak_rate * decay)
+    window.peak_time = now
+    if latency_seconds > _FAST_TARGET_SHARE * window.target_seconds:
+        window.slow_time = now
+    if latency_seconds > window.target_seconds:
+        window.late_time = now
+    _update_limits(window, now)
+
+
 @compile_checked_kernel
 def record_responses(
     window: Window, count: int, decision_count: int, latency_seconds: float, now: float
@@ -241,16 +283,18 @@ def record_responses(
 
     `decision_count` of them are not `rejected`, and took at most `congested_seconds`.
     """
+    window.backlog_start_time = math.inf
     _sample_latency(window, count, latency_seconds, now)
-    _count_decisions(window, decision_count, now)
-    decay = 0.5 ** (max(now - window.peak_time, 0.0) / _HALF_LIFE_SECONDS)
-    window.peak_rate = max(window.decision_count / _RATE_SECONDS, window.peak_rate * decay)
-    window.peak_time = now
-    if latency_seconds > _FAST_TARGET_SHARE * window.target_seconds:
-        window.slow_time = now
-    if latency_seconds > window.target_seconds:
-        window.late_time = now
-    _update_limits(window, now)
+    _record_decisions(window, decision_count, latency_seconds, now)
+
+
+@compile_checked_kernel
+def record_expired_responses(window: Window, now: float) -> None:
+    """Adapt the limits after answers that all came too late for their requests."""
+    window.backlog_start_time = min(window.backlog_start_time, now)
+    if now - window.backlog_start_time >= _BACKLOG_SECONDS:
+        window.shed_time = now
+        _record_decisions(window, int64(0), window.deadline_seconds, now)
 
 
 @compile_checked_kernel
@@ -282,7 +326,7 @@ def record_failover(window: Window, now: float) -> None:
 def set_gateway_count(window: Window, gateway_count: int) -> None:
     """Take this gateway's share of the region's headroom."""
     window.gateway_count = gateway_count
-    _set_limits(window, window.target_seconds, REGION_HEADROOM / gateway_count, math.inf)
+    _set_limits(window, window.target_seconds, window.region_headroom / gateway_count, math.inf)
 
 
 @compile_checked_kernel
@@ -290,5 +334,6 @@ def initialize_window(window: Window, deadline_seconds: float) -> None:
     """Set up a zeroed window for the region's only gateway."""
     window.deadline_seconds, window.delay_start_time = deadline_seconds, math.inf
     window.shed_time = window.slow_time = window.saturated_time = window.late_time = -math.inf
+    window.region_headroom, window.backlog_start_time = REGION_HEADROOM, math.inf
     _set_target(window, _MIN_TARGET_SHARE * deadline_seconds - _QUEUE_SECONDS)
     set_gateway_count(window, int64(1))
