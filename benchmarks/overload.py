@@ -25,7 +25,7 @@ from cerise.bench.load.workload import Mix, Traffic, Workload
 from cerise.bench.resources import read_scheduler_seconds
 from cerise.bench.shifts.options import RunOptions
 from cerise.bench.shifts.run import ShiftRun
-from cerise.cli.output import format_table
+from cerise.cli.common import format_table
 from cerise.protocol.codes import Reason
 
 DEADLINE_SECONDS = 0.2
