@@ -42,7 +42,7 @@ So the time is now always in the frame, and only `has_echo` is withheld.
 - A site whose clock is behind gets `expired` for that long after a recovery.
 
 ## Limits
-- The rule assumes that every peer of the old group is current. [Two replaced groups that hear each other](bugs/recovery/replaced-groups-grant-each-other-leases.md) keep refusing and accepting. That bug is open.
+- The rule assumes that every peer of the old group is current. The authority ensures that for [two replaced groups](bugs/recovery/replaced-groups-grant-each-other-leases.md), unless an administrator overrides it.
 - An ID from a clock that is ahead can be above the floor, so [another region stores its refusal](bugs/recovery/refusal-of-future-id-is-lost.md).
 - A region that is rolled back, and whose lost entries reached no peer, looks restarted. Raising the floor after every power loss (considered only) would expire each request that waited for the restart.
 - A deposed leader of a peer may echo the old group until it steps down. The margin for that and for the clocks' rates is 0.2 s.

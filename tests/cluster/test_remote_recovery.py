@@ -105,3 +105,40 @@ def test_group_that_was_only_cut_off_stays_out_of_its_successor(
         for name in NORTH_REPLICAS:
             assert new_machines.get_node_status(name)["epoch"] == epoch
             assert old_machines.get_node_status(name).get("accepted_count", 1) == 1
+
+
+def test_second_of_two_unreachable_groups_is_replaced_only_after_a_declaration(
+    deployment, tmp_path, monkeypatch
+):
+    old_machines, authority = deployment.machines, deployment.authority
+    names = [f"{region}-replica-{index}" for region in ("north", "south") for index in range(3)]
+    for name in names:
+        old_machines.pause_node(name)
+    topology = MOVED_TOPOLOGY.replace(
+        '["127.0.0.21", "127.0.0.22", "127.0.0.23"]', '["127.0.0.51", "127.0.0.52", "127.0.0.53"]'
+    )
+    apply_topology(authority, parse_topology(topology))
+    with LocalCluster(tmp_path / "new") as new_machines:
+        new_machines.path.mkdir(exist_ok=True)
+        shutil.copy(authority.path / "alliance.json", new_machines.path)
+        for name in names:
+            directory = new_machines.get_node_directory(name)
+            ignore = shutil.ignore_patterns("data", "node.lo*")
+            shutil.copytree(
+                old_machines.get_node_directory(name).path, directory.path, ignore=ignore
+            )
+            install_approval(directory, read_manifest(authority.path), "test")
+            new_machines.start_node(name, wait=False)
+        wait_until(lambda: all("epoch" in new_machines.get_node_status(name) for name in names))
+        region_recovery.start_recovery(LocalCluster(authority.path), 0, None, False, print)
+        monkeypatch.setattr(region_recovery, "_REPLICA_TIMEOUT_SECONDS", 0)
+
+        with pytest.raises(UnavailableError, match="of south and of north may still run"):
+            region_recovery.start_recovery(LocalCluster(authority.path), 1, None, False, print)
+
+        assert len(load_alliance(authority.path).recoveries) == 1
+        plan = run_cerise("region", "recover", "south", "--cluster", authority.path).stdout
+        assert "--old-replicas-stopped" in plan
+        old_machines.kill_node(*names)
+        assert recover_region(authority.path, "--old-replicas-stopped", region="south")["serving"]
+        assert recover_region(authority.path)["step"] == "none"

@@ -1,4 +1,4 @@
-# Two replaced groups that hear each other keep refusing and accepting (open)
+# Two replaced groups that hear each other kept refusing and accepting
 
 Case `replaced_groups_grant_each_other_leases`, found by an independent tester (a model). Release 0.5.0 has it too.
 
@@ -6,22 +6,35 @@ Case `replaced_groups_grant_each_other_leases`, found by an independent tester (
   North's old and new group then each accepted 300 MW on one 400 MW line. The old one also refused an ID that the new one had accepted, and the new one did not find the old one's shift.
 - **Cause.** [The lease](../../final-answers.md) rests on "a rebuild needs every peer, and a peer echoes no group that it knows to be replaced". The peer that answers the rebuild is central's
   *new* group. Its old group learns of neither epoch, so it echoes, votes and witnesses without end. It takes overlapping recoveries: if one ends first, the other region's group knows its epoch.
-- **Test.** `tests/reservations/simulation/region_loss/test_replaced_groups.py` has the second acceptance and the refusal as expected failures. Both pass if the old groups are also cut off from each other.
-  The random scenario has not shown it: each replaced group runs on with a probability of 0.2 in an overlap, for 1.8 s, and is destroyed before the lines are confirmed.
-- **Wrong guess.** The manual asked to stop old replicas only because of their lookups. It and `cerise region recover` now say that they must be stopped. That is no fix.
+- **Wrong guess.** The manual asked to stop old replicas only because of their lookups. Then it and `cerise region recover` said that they must be stopped. That was no fix.
+- **Fix.** The authority signs a second, overlapping recovery only if one of the two old groups is *fenced* (`cluster/fencing.py`): every replica of its region answers with the current revision, or is stopped in the authority's directory,
+  and at most a minority has ever got another key or host. Otherwise the command waits 30 s, changes nothing and exits with 4, unless `--old-replicas-stopped` declares the machines off.
+  Until then the first new group rebuilds and decides nothing, so the old groups are the only ones that answer. Commands that run at once are checked again, since the revisions are signed one by one.
+- **Cost.** Two regions that lose their machines together need the option. So may two that lose only their disks, if most machines of both were ever replaced or moved. The manifest gains `relocated_names`. Replicas run no new code.
+- **What remains.** A false declaration brings the bug back. So does a new machine with both the key and the host name of one that still runs, or a change of hosts that release 0.5.0 signed and that kept the keys.
+- **Test.** `tests/reservations/simulation/region_loss/test_replaced_groups.py`, whose last test shows the overload without the check, `tests/reservations/test_fenced_groups.py`, and the last test of `tests/cluster/test_remote_recovery.py`.
+  The simulated cases with connected and with restarted old groups also passed with 30 further seeds. With real processes and two simultaneous commands, one recovery was signed. After old central was stopped and the other was signed, old north rejected every request.
+
+## Why no rule can do without the administrator
+
+The old groups receive exactly what two regions receive while the third is down, and those must keep accepting shifts between them. The new groups and the third region receive exactly what they would if the old machines had burnt, and must then be recoverable.
+Both sides cannot decide. So a rule gives up one of the two, or takes a person's word about machines that do not answer.
+
+In numbers: if a lease needs L of R regions, R - L may be down, and L - 1 can be recovered together without trust. With three regions, today's lease is already a majority.
 
 ## Options
-All were only considered. None was built, so there are no numbers.
 
-The old groups receive exactly what two regions receive that are merely cut off from the rest. So a fix either stops those too, or makes the new groups wait until the old ones cannot decide.
+`experiments/lease_quorums.py` ran the first two in the simulator, with 5 seeds, and with the authority's check overridden.
 
-| Option | Assessment |
+| Option | Overloaded runs | Shifts accepted between two regions while the third is down | Assessment |
+| --- | --- | --- | --- |
+| A lease from most regions (2 of 3) | 5 of 5 | 100 of 100 | It helps only from four regions on, where it also stops every pair that is cut off |
+| A lease from all regions | 0 of 5 | 0 of 100 | Any region's outage stops the alliance |
+| The authority's check | None without a false declaration | Unchanged | Chosen |
+
+| Option (only considered) | Assessment |
 | --- | --- |
-| Holds and refusals need a lease from most regions | It stops the minority in every partition. It is also incomplete: in this case the old groups are two of three regions |
 | A lease from the authority | It would stop every region whenever the authority is off, which is its normal state |
-| `line confirm` fails while a replaced group of both ends may have a quorum | Insufficient. The old group still refuses IDs that the new one accepts on other lines, and accepts shifts that nobody settles. A recovered source that is no line's owner is not covered |
+| `line confirm` fails while a replaced group of both ends may have a quorum | Insufficient. The old group still refuses IDs that the new one accepts on other lines, and accepts shifts that nobody settles |
 | Take a retired key, or a replaced machine, as proof | Wrong. The old groups never get the revision that retires it |
-| An overlapping recovery ends only once, for all but one of its regions, most old members have reported the new epoch from their own keys | Left to try. It is automatic where the machines survive and only disks are lost. It never ends if the machines are gone or cut off, so it needs the next row. The manifest must record the old members, since `member approve --replace` precedes the recovery |
-| The administrator declares the old machines stopped, in the signed revision | Left to try, with the previous row. It is the only evidence about a machine that does not answer, and a false declaration brings the bug back. It adds a step to the recovery of two regions, and must cover the simultaneous commands and the promotion |
-
-The last two together change the manifest and the end of a rebuild. They need the region-loss simulator to keep connected old groups running through the confirmation first.
+| Sign at once, and hold the end of the rebuild until the evidence or a declaration arrives | The same guarantee, with new replicated state and a second revision |

@@ -7,6 +7,7 @@ from pathlib import Path
 import click
 
 from cerise.cli.common import cluster_option, format_option, format_table, print_result
+from cerise.cluster.fencing import describe_unfenced_regions, find_unfenced_regions
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.recovery_plan import RecoveryPlan, create_plan
 from cerise.cluster.region_recovery import start_recovery, wait_until_serving
@@ -43,6 +44,11 @@ def command() -> None:
     help="Start from this replica's disk. Default: the standby, or else the newest disk.",
 )
 @click.option("--discard-log", is_flag=True, help="Start from an empty log, and use no disk.")
+@click.option(
+    "--old-replicas-stopped",
+    is_flag=True,
+    help="Declare that the region's replaced or unreachable machines are off for good.",
+)
 @click.option("--confirm", is_flag=True, help="Carry out the plan. Without it, nothing is changed.")
 @click.option("--wait", help="Exit with 4 if the region does not serve after this long.")
 @format_option
@@ -51,6 +57,7 @@ def recover_region(
     cluster_directory: Path,
     source_name: str | None,
     discard_log: bool,
+    old_replicas_stopped: bool,
     confirm: bool,
     wait: str | None,
 ) -> None:
@@ -67,8 +74,12 @@ def recover_region(
     if source_name is not None:
         source_name = cluster.alliance.get_node(Path(source_name).name).name
     if not confirm:
-        plan = create_plan(ReplicaAccess(cluster), region_index, source_name, discard_log)
+        access = ReplicaAccess(cluster)
+        plan = create_plan(access, region_index, source_name, discard_log)
         next_step = "" if plan.step == "none" else " Repeat the command with --confirm."
+        is_checked = plan.step == "recover" and not old_replicas_stopped
+        if is_checked and (names := find_unfenced_regions(access, region_index)):
+            next_step += f" At present, {describe_unfenced_regions(region_name, names)}."
         print_result(
             {"region": region_name, "serving": plan.step == "none", **_describe_plan(plan)},
             lambda: f"{_format_plan(region_name, plan)}\nNothing was changed.{next_step}",
@@ -82,7 +93,14 @@ def recover_region(
             last_message = message
             click.echo(message, err=True)
 
-    plan = start_recovery(cluster, region_index, source_name, discard_log, report_progress)
+    plan = start_recovery(
+        cluster,
+        region_index,
+        source_name,
+        discard_log,
+        report_progress,
+        are_old_replicas_stopped=old_replicas_stopped,
+    )
     report_progress(_format_plan(region_name, plan))
     status, shifts = wait_until_serving(cluster, region_index, timeout_seconds, report_progress)
     rows = _describe_shifts(topology, shifts)
@@ -92,8 +110,7 @@ def recover_region(
     if status["unconfirmed_lines"]:
         lines.append(
             f"Changes to {', '.join(status['unconfirmed_lines'])} may be lost. These lines take no "
-            "new shifts until their owners check them and run `cerise line confirm`. Before that, "
-            "the old replicas of every recovered region must be stopped."
+            "new shifts until their owners check them and run `cerise line confirm`."
         )
     if rows:
         header = [key.upper() for key in rows[0]]
@@ -168,10 +185,7 @@ def _format_plan(region_name: str, plan: RecoveryPlan) -> str:
             f"Region {region_name} restarts from {source}, and gets the rest from the other "
             "regions. Each replica keeps its old log in data/raft-before-*."
         )
-        lines.append(
-            "Old replicas that still run behind a partition must be stopped. Together with those "
-            "of another recovered region, they keep accepting shifts, and can overload a line."
-        )
+        lines.append("Old replicas that still run behind a partition must be stopped.")
     if plan.unreachable_names:
         lines.append(
             f"No answer from {', '.join(plan.unreachable_names)}, which may have a better "

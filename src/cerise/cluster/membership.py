@@ -148,13 +148,15 @@ def apply_topology(directory: ClusterDirectory, topology: Topology) -> Alliance:
             _check_learner_version(alliance, "standby_region")
         growths = (*alliance.growths, *_list_new_growths(alliance, topology))
         old_node_by_name = {node.name: node for node in alliance.nodes}
-        nodes = []
+        nodes, relocated_names = [], set(alliance.relocated_names)
         for node in place_nodes(topology, alliance.nodes):
             old_node = old_node_by_name.get(node.name)
             if old_node is not None and old_node != node and old_node.key_fingerprint:
                 # A moved node keeps its key, and its certificate must name the new host.
                 moved = replace(node, is_founder=old_node.is_founder)
                 nodes.append(certify_node(authority, alliance, moved, _get_public_key(old_node)))
+                if node.role is Role.REPLICA and node.host != old_node.host:
+                    relocated_names.add(node.name)
             else:
                 nodes.append(node)
         new_operator_count = len(topology.operators) - len(alliance.topology.operators)
@@ -163,6 +165,7 @@ def apply_topology(directory: ClusterDirectory, topology: Topology) -> Alliance:
             topology=topology,
             growths=growths,
             nodes=tuple(nodes),
+            relocated_names=tuple(sorted(relocated_names)),
             operator_public_keys=alliance.operator_public_keys + (b"",) * new_operator_count,
         )
         return generate_missing_keys(directory, authority, revised)

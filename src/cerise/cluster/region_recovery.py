@@ -10,6 +10,7 @@ from collections.abc import Callable, Mapping, Sequence
 
 from msgspec.structs import replace
 
+from cerise.cluster.fencing import describe_unfenced_regions, find_unfenced_regions
 from cerise.cluster.local import LocalCluster
 from cerise.cluster.membership import revise_manifest
 from cerise.cluster.publishing import publish_directory, synchronize_authority
@@ -44,6 +45,8 @@ def start_recovery(
     source_name: str | None,
     discard_log: bool,
     report_progress: ProgressReporter,
+    *,
+    are_old_replicas_stopped: bool = False,
 ) -> RecoveryPlan:
     """Sign a recovery unless the region works or has one under way, and publish the manifest."""
     directory = ClusterDirectory(cluster.path)
@@ -55,6 +58,7 @@ def start_recovery(
         cluster.start_node(standby.name, wait=False)
     deadline = time.monotonic() + _REPLICA_TIMEOUT_SECONDS
     while True:
+        access = ReplicaAccess(cluster)
         plan = create_plan(access, region_index, source_name, discard_log)
         is_choice_made = source_name is not None or discard_log
         has_founder = plan.founder not in (None, *plan.unreachable_names)
@@ -63,9 +67,22 @@ def start_recovery(
             break
         # Unless the source is given, any replica may have a better copy.
         if not awaited_names or (is_choice_made and has_founder):
+            if not are_old_replicas_stopped and (
+                other_names := find_unfenced_regions(access, region_index)
+            ):
+                region_name = access.alliance.topology.regions[region_index].name
+                cause = describe_unfenced_regions(region_name, other_names)
+                if time.monotonic() > deadline:
+                    raise UnavailableError(f"nothing was changed, because {cause}")
+                report_progress(f"Waiting, because {cause}.")
+                # A replica may only lack the latest revision.
+                publish_directory(cluster.path)
+                time.sleep(10 * _POLL_SECONDS)
+                continue
             if (frozen := plan.promotion or _freeze_source(access, plan)) is not None:
-                _sign_recovery(access, directory, region_index, plan, frozen)
-                break
+                if _sign_recovery(access, directory, region_index, plan, frozen):
+                    break
+                continue
             awaited_names = [str(plan.founder)]
         names = ", ".join(awaited_names)
         if time.monotonic() > deadline:
@@ -102,12 +119,15 @@ def _sign_recovery(
     region_index: int,
     plan: RecoveryPlan,
     frozen: FrozenCopy,
-) -> None:
-    """Sign the revision that starts from `frozen`."""
+) -> bool:
+    """Sign the revision that starts from `frozen`. Return False if the plan must be made again."""
 
     def add_recovery(_authority: Authority, alliance: Alliance) -> Alliance:
         if alliance.list_recoveries(region_index) != access.alliance.list_recoveries(region_index):
             raise UnavailableError("another command has recovered the region; repeat this one")
+        if alliance.recoveries != access.alliance.recoveries:
+            # `find_unfenced_regions` has not seen the recovery of another region.
+            return alliance
         recorded = [
             RegionRecovery(index, epoch)
             for index, epoch in plan.unrecorded_epochs.items()
@@ -125,7 +145,8 @@ def _sign_recovery(
         )
         return replace(alliance, recoveries=(*alliance.recoveries, recovery))
 
-    revise_manifest(directory, add_recovery)
+    revised = revise_manifest(directory, add_recovery)
+    return revised.list_recoveries(region_index) != access.alliance.list_recoveries(region_index)
 
 
 def wait_until_serving(

@@ -164,6 +164,8 @@ class Alliance(msgspec.Struct, frozen=True):
     learners: tuple[Node, ...] = ()
     moves: tuple[Move, ...] = ()
     growths: tuple[Growth, ...] = ()
+    # The replicas that have ever got another host. The previous machine may still have the key.
+    relocated_names: tuple[str, ...] = ()
 
     def list_nodes(
         self, role: Role, region_index: int | None = None, *, includes_standby: bool = False

@@ -204,7 +204,7 @@ class Deployment:
     def is_usable(self, region, copy):
         return is_committed_prefix(copy.log_copy, self.manifest.alliance.list_recoveries(region))
 
-    def recover_region(self, region, copy):
+    def recover_region(self, region, copy, unreachable_groups=()):
         """Do what `cerise region recover` does. Only the new group has the revision at first."""
         alliance, source = self.manifest.alliance, copy.log_copy
         time_seconds = self.simulation.get_true_time_ms() / 1000
@@ -225,7 +225,8 @@ class Deployment:
             node.has_lost_data = True
         for other in self.regions:
             delay_seconds = self.generator.choice([0.01, 0.1, 0.5])
-            for node in self.groups[other].nodes if other != region else ():
+            is_reached = other != region and self.groups[other] not in unreachable_groups
+            for node in self.groups[other].nodes if is_reached else ():
                 install = partial(self._install_manifest, node, self.manifest)
                 self.simulation.call_later(delay_seconds * self.generator.uniform(0.5, 1), install)
         for gateway in self.gateways[region]:
