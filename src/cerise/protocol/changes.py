@@ -22,6 +22,7 @@ MAX_REVISION = _MAX_EPOCH = 2**32 - 1
 # A schedule with this end is invalid in every release, and so sets no limit. From cluster version
 # 7, the direction remembers its document's revision for ever.
 WITHDRAWAL_END_INTERVAL = 1
+_SENDER_SEPARATOR = " of sender "
 
 # What a limit does where more is reserved: keep those shifts, revoke some, or change nothing.
 OnExcess = Literal["cap", "curtail", "refuse"]
@@ -159,6 +160,17 @@ LineChange = (
     | SiteAcknowledgement
     | SiteAttestation
 )
+
+
+def add_sender(document: str, sender: str) -> str:
+    """Return the key of a withdrawal of `document` that applies to no other sender's."""
+    key = f"{document}{_SENDER_SEPARATOR}{sender}"
+    return key if document and sender and len(key) <= MAX_DOCUMENT_LENGTH else document
+
+
+def remove_sender(key: str) -> str:
+    """Return the key of the loaded revisions, which release 0.5.0 has stored without a sender."""
+    return key.partition(_SENDER_SEPARATOR)[0]
 
 
 def convert_to_interval(name: str, moment: datetime | None, *, round_up: bool) -> int | None:

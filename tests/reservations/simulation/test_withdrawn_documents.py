@@ -27,7 +27,6 @@ from tests.reservations.simulation.test_dependent_answers import copy_first_disk
 from tests.reservations.simulation.test_line_changes import call_leader, get_line_status
 from tests.reservations.simulation.test_stale_reads import isolate_replicas
 from tests.reservations.support import CENTRAL, create_change
-from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 WITHDRAWAL = format_document(format_status("A13"), revision=2).encode()
 
@@ -107,7 +106,6 @@ def test_withdrawal_and_its_repetition_are_unavailable_until_a_peer_stores_it():
     assert isinstance(call_leader(grid, withdrawal), InputError)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a document's key has no sender")
 def test_withdrawal_supersedes_no_document_of_another_sender_and_direction(tmp_path):
     topology, path, withdrawn_keys = parse_topology(TOPOLOGY_TEXT), tmp_path / "limits", set()
     read_file = partial(read_schedules, path, on_excess="cap", preview=False, reason="", actor="")
@@ -127,5 +125,34 @@ def test_withdrawal_supersedes_no_document_of_another_sender_and_direction(tmp_p
     ((direction, schedule),) = read_file(topology).items()
 
     assert withdrawn_keys and schedule.document
-    with check_required_behavior():
-        assert (direction, schedule.document) not in withdrawn_keys
+    keys = schedule.document, *schedule.documents
+    assert withdrawn_keys.isdisjoint((direction, key) for key in keys)
+
+
+def test_withdrawal_blocks_only_its_sender_and_loaded_revisions_block_all(tmp_path):
+    grid, path = SimulatedGrid(0), tmp_path / "limits"
+
+    def format_sender(sender):
+        return f"<sender_MarketParticipant.mRID>{sender}</sender_MarketParticipant.mRID>"
+
+    def load_archive(sender, revision):
+        """The document is not the last of the archive, and so not the schedule's `document`."""
+        path.write_bytes(
+            create_archive(
+                format_document(format_sender(sender), format_hour(), revision=revision),
+                format_document(format_hour(), name="ntc-2"),
+            )
+        )
+        options = {"on_excess": "cap", "preview": False, "reason": "", "actor": ""}
+        (schedule,) = read_schedules(path, parse_topology(TOPOLOGY_TEXT), **options).values()
+        steps, documents = [(START_INTERVAL, START_INTERVAL + 9, 1)], [*schedule.documents.items()]
+        return call_leader(grid, create_change(SetSchedule, steps=steps, documents=documents))
+
+    withdrawal = format_document(format_sender("A"), format_status("A13"), revision=5)
+    with pytest.raises(InputError, match="withdrawn"):
+        load_file(grid, path, withdrawal.encode())
+
+    assert "superseded by revision 6" in str(load_archive("A", 5))
+    assert load_archive("B", 2).status == "applied"
+    assert "superseded by revision 2" in str(load_archive("B", 1))
+    assert "superseded by revision 2" in str(load_revision(grid, 1))

@@ -23,7 +23,7 @@ from cerise.learning.history.formats.xml_elements import (
     get_text,
     read_elements,
 )
-from cerise.protocol.changes import MAX_DOCUMENT_LENGTH, MAX_REVISION
+from cerise.protocol.changes import MAX_DOCUMENT_LENGTH, MAX_REVISION, add_sender
 from cerise.protocol.lines import select_directions
 
 # The platform's areas count their days in one of these.
@@ -31,7 +31,8 @@ _MARKET_TIMEZONES = ("Europe/Brussels", "Europe/Helsinki", "Europe/Lisbon", "UTC
 _SECONDS_BY_UNIT = {"M": 60, "H": 3600}
 # The (months, days) of each unit.
 _CALENDAR_STEP_BY_UNIT = {"D": (0, 1), "W": (0, 7), "M": (1, 0), "Y": (12, 0)}
-_IDENTITY_TAGS = ("mRID", "revisionNumber", "type")
+_SENDER_TAG = "sender_MarketParticipant.mRID"
+_IDENTITY_TAGS = ("mRID", "revisionNumber", "type", _SENDER_TAG)
 _LINE_PATH = "connectingLine_RegisteredResource.mRID"
 
 
@@ -81,7 +82,7 @@ def find_withdrawal(source: Source) -> tuple[str, int] | None:
 
 
 def _read_identity(header: Element) -> tuple[str, int]:
-    """Return the document's ID and revision."""
+    """Return the document's ID, which is unique only with its sender, and its revision."""
     if (document_type := get_text(header, "type")) != "A61":
         raise InputError(
             f"ENTSO-E document type {document_type[:20]!r} is not supported; request "
@@ -90,7 +91,7 @@ def _read_identity(header: Element) -> tuple[str, int]:
     document, revision = get_text(header, "mRID", ""), get_integer(header, "revisionNumber", "1")
     if len(document) > MAX_DOCUMENT_LENGTH or not 0 <= revision <= MAX_REVISION:
         raise InputError("the document's mRID or revisionNumber is too long; correct it")
-    return document, revision
+    return add_sender(document, get_text(header, _SENDER_TAG, "")), revision
 
 
 def _describe_border(series: Element) -> str:

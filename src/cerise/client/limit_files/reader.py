@@ -17,7 +17,13 @@ from cerise.config.units import format_power, format_time
 from cerise.errors import InputError
 from cerise.learning.history.formats.source import list_sources
 from cerise.paths import is_regular_file
-from cerise.protocol.changes import MAX_REVISION, WITHDRAWAL_END_INTERVAL, LimitStep, ScheduleChange
+from cerise.protocol.changes import (
+    MAX_REVISION,
+    WITHDRAWAL_END_INTERVAL,
+    LimitStep,
+    ScheduleChange,
+    remove_sender,
+)
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.control import MAX_SCHEDULE_DOCUMENT_COUNT, MAX_SCHEDULE_STEP_COUNT
 from cerise.protocol.lines import get_direction_names
@@ -163,7 +169,9 @@ def _create_schedule(rows: list[FileRow], topology: Topology) -> ScheduleChange:
             f"the limits of {subject} come from {len(revisions)} documents; load at most "
             f"{MAX_SCHEDULE_DOCUMENT_COUNT} at once"
         )
-    document, revision = revisions.popitem() if revisions else ("", 0)
+    key, revision = revisions.popitem() if revisions else ("", 0)
+    if (document := remove_sender(key)) != key:
+        revisions[key] = revision
     return ScheduleChange(
         steps=[
             LimitStep(

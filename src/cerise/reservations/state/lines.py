@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.config.version_rules import applies_version_7_rules
+from cerise.protocol.changes import remove_sender
 from cerise.protocol.codes import INTERVAL_MS, SINK_COUNTER_BASE, TIMESTAMP_COUNTER_BITS, Flag
 from cerise.protocol.control import (
     AcknowledgeSite,
@@ -551,7 +552,8 @@ class OwnedLines:
         else:
             update = convert_to_update(record)
         if isinstance(change, SetSchedule) and applies_version_7_rules(self.entry_version):
-            tombstones = create_document_tombstones(record, change.documents)
+            revisions = [(remove_sender(key), revision) for key, revision in change.documents]
+            tombstones = create_document_tombstones(record, revisions)
             update = replace(update, tombstones=encode_tombstones(tombstones))
         if isinstance(change, OfferSink):
             update = add_offer(self.settings, update, change, timestamp)

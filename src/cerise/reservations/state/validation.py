@@ -5,6 +5,7 @@ import re
 from cerise.config.topology import MAX_OPERATOR_COUNT
 from cerise.config.version_rules import stores_line_changes_at_peers
 from cerise.errors import InputError, UnavailableError
+from cerise.protocol.changes import remove_sender
 from cerise.protocol.codes import (
     INTERVAL_MS,
     MAX_POWER_KW,
@@ -211,7 +212,11 @@ def _check_same_terms(offer: OfferSink, sink: SinkTerms) -> None:
 def _check_schedule(change: SetSchedule, lines: OwnedLines) -> None:
     if change.end_interval <= lines.current_interval:
         raise InputError("every step of the schedule has ended; load a current one")
-    revisions = change.list_revisions()
+    revisions = [
+        (document, revision)
+        for key, revision in change.list_revisions()
+        for document in (remove_sender(key), key)
+    ]
     highest = lines.settings.trail.find_revisions(change.direction, dict(revisions))
     for document, revision in revisions:
         if highest[document] > revision:
