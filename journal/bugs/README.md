@@ -105,7 +105,7 @@ Most said `applied`, or gave a count, from what one region or one call had seen.
 - [Adding a line beside long schedules stopped every region](limits/added-line-stalls-regions.md)
 - [With 127 lines and 32 operators, an idle region kept changing its leader](limits/many-lines-stall-leader.md)
 - [The sink of an operator that had left took and billed shifts](limits/departed-owner-sink-stays-bookable.md)
-- [A withdrawal blocks another sender's document with the same mRID (open)](limits/withdrawal-blocks-other-border.md)
+- [A withdrawal blocked another sender's document with the same mRID](limits/withdrawal-blocks-other-border.md)
 
 ## Exports and event feeds
 
