@@ -24,6 +24,7 @@ from cerise.reservations.store.row_files import encode_rows
 from cerise.reservations.store.sealed_file import FileWriter, SealedFile
 from cerise.reservations.store.sealing import seal_table
 from cerise.reservations.store.shift_store import FrozenTable
+from cerise.reservations.store.table_pool import create_table
 from cerise.reservations.store.totals import TableRecords
 
 # The new shifts a second of the busiest region, at 25,000 requests a second in the alliance.
@@ -145,7 +146,7 @@ def write_history(history: History, directory: Path, thread_count: int) -> FileS
         )
         after_timestamp, times = history.get_times(start_ms).timestamp, history.get_times(end_ms)
         records = TableRecords(after_timestamp, rows, no_rows, no_messages, no_rows)
-        previous, table = file_set, FrozenTable(records, None, 0, True)  # type: ignore[arg-type]
+        previous, table = file_set, FrozenTable(records, create_table(1), 0, True)
         file_set = seal_table(storage, previous, changes, table, 0, times)
         for file in set(previous.files).difference(file_set.files):
             storage.delete_file(file.name)

@@ -437,3 +437,22 @@ def test_replacement_of_a_sealed_shift_is_timely_on_slow_disks(read_budget, monk
 
     assert replacement.last_status == Status.ACCEPTED
     assert replacement.answer_seconds < 0.2
+
+
+def count_sealed_rows(grid, region):
+    stores = [node.application.machine.store for node in grid.groups[region].nodes]
+    return [sum(file.info.record_count for file in x.file_set.rows.files) for x in stores]
+
+
+@pytest.mark.parametrize("kind", [Kind.LOOKUP, Kind.RESERVE])
+def test_request_that_changes_nothing_seals_no_row(grid, old_shift, monkeypatch, kind):
+    set_read_budget(grid, monkeypatch, 100)
+    leader = grid.groups[NORTH].get_leader().application
+    responses = record_responses(leader)
+    assert count_sealed_rows(grid, NORTH) == [1, 1, 1]
+
+    leader.handle_requests(0, change_fields(old_shift.request, kind=kind).tobytes())
+    grid.simulation.run_for(2.5)
+
+    assert [each["status"] for each in responses] == [Status.ACCEPTED]
+    assert count_sealed_rows(grid, NORTH) == [1, 1, 1]

@@ -27,6 +27,7 @@ def load_store_kernels() -> None:
     rows, words, live = np.empty(0, ROW_DTYPE), np.empty(0, np.int64), create_table(1)
     index.find_carried_rows(rows, 0, words)
     index.add_to_filter(np.empty(0, np.uint32), 0, rows, words)
+    index.list_unchanged_rows(live)
     reference = create_reference(live)
     residency.load_stored_rows(live, view_records(b"", ROW_DTYPE), 0)
     residency.refresh_rows(reference, rows, 0)

@@ -11,7 +11,7 @@ from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS
 from cerise.protocol.records import Records
 from cerise.reservations.host import FileStorage
 from cerise.reservations.store.file_set import FileChange, FileSet
-from cerise.reservations.store.kernels.groups import RowCategory, classify_rows
+from cerise.reservations.store.kernels.groups import OMITTED_CLASS, RowCategory, classify_rows
 from cerise.reservations.store.kernels.pages import Words
 from cerise.reservations.store.retention import (
     StoreTimes,
@@ -28,18 +28,21 @@ from cerise.reservations.store.sealed_file import FileWriter
 from cerise.reservations.store.shift_store import FrozenTable
 from cerise.reservations.store.totals import TableRecords, compute_table_totals, encode_totals
 from cerise.reservations.store.view import sort_by_key
+from cerise.reservations.table.index import list_unchanged_rows
 
 _USUAL_ID_AGE_MS = 500
+_NO_INDEXES = np.empty(0, np.int64)
 
 
 def split_rows(
-    rows: Records, recent_floor_ms: int, carried_index: int
+    rows: Records, recent_floor_ms: int, carried_index: int, omitted_indexes: Words = _NO_INDEXES
 ) -> Iterator[tuple[RowCategory, Words]]:
     """Yield the indexes of each file's `rows`, which have distinct keys, in key order.
 
-    Open rows from `carried_index` on are left out.
+    Open rows from `carried_index` on are left out, and the rows at `omitted_indexes`.
     """
     classes, id_highs = classify_rows(rows, recent_floor_ms, carried_index)
+    classes[omitted_indexes] = OMITTED_CLASS
     for class_index, (category, _) in enumerate(product(get_args(RowCategory), range(2))):
         if len(indexes := np.flatnonzero(classes == class_index)) > 0:
             yield category, sort_by_key(rows, indexes, id_highs[indexes])
@@ -67,8 +70,12 @@ def seal_table(
     """Return the files that follow `previous`: with `table` and `changes`, without the expired."""
     filters = {file: each for file, each in previous.filters.items() if times.is_recent(file.info)}
     records = table.records
+    # A lookup or a repeated request loads a row that an earlier file already has.
+    unchanged_indexes = list_unchanged_rows(table.table)
     with FileWriter(storage) as writer:
-        for category, order in split_rows(records.rows, times.recent_floor_ms, table.carried_index):
+        for category, order in split_rows(
+            records.rows, times.recent_floor_ms, table.carried_index, unchanged_indexes
+        ):
             old_order, new_order = _separate_old_rows(records, order)
             groups = chain(
                 encode_indexed_rows(records.rows, old_order, region, category, are_old=True),

@@ -49,7 +49,8 @@ def create_table(capacity: int) -> Table:
     slots = slots[-slots.ctypes.data // slots.itemsize % BUCKET_SLOT_COUNT :][:slot_count]
     id_times = np.zeros(ID_TIME_WORD_COUNT, np.uint32)
     stored = np.empty(0, FROZEN_TABLE_DTYPE), np.empty(0, FILTER_DTYPE)
-    return Table(header, np.empty(capacity, ROW_DTYPE), slots, id_times, *stored)
+    rows, digests = np.empty(capacity, ROW_DTYPE), np.zeros(capacity, np.int64)
+    return Table(header, rows, slots, id_times, digests, *stored)
 
 
 def _create_resident_table(row_count: int, retired_tables: list[Table]) -> Table:
@@ -57,7 +58,7 @@ def _create_resident_table(row_count: int, retired_tables: list[Table]) -> Table
     # Freeing them may shrink the heap, which takes milliseconds.
     retired_tables.clear()
     table = create_table(max(row_count, MIN_TABLE_CAPACITY))
-    for records in (table.slots, table.rows[:row_count]):
+    for records in (table.slots, table.rows[:row_count], table.stored_digests[:row_count]):
         records.view(np.uint8)[:: mmap.PAGESIZE] = 0
     return table
 

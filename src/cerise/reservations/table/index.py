@@ -335,6 +335,32 @@ def clear_row(row: Record, key: Record, source: Any) -> None:
     )
 
 
+@compile_subroutine
+def _hash_row(table: Table, row_index: Any) -> Any:
+    digest = np.uint64(table.header[0].hash_seed)
+    for word in table.rows[row_index : row_index + 1].view(np.uint64):
+        digest = mix_word(digest, word)
+    return np.int64(digest) | 1
+
+
+@compile_subroutine
+def mark_as_stored(table: Table, row_index: Any) -> None:
+    """Note that a frozen table or a file has the live row as it is now."""
+    table.stored_digests[row_index] = _hash_row(table, row_index)
+
+
+@compile_kernel
+def list_unchanged_rows(table: Table) -> Any:
+    """Return the indexes of the settled rows that are as `mark_as_stored` found them."""
+    indexes, count = np.empty(table.header[0].row_count, np.int64), 0
+    for index in range(len(indexes)):
+        digest = table.stored_digests[index]
+        if digest != 0 and not is_open(table.rows[index]) and digest == _hash_row(table, index):
+            indexes[count] = index
+            count += 1
+    return indexes[:count]
+
+
 @compile_cold_subroutine
 def _load_stored_row(table: Table, key: Key, source: Any) -> Any:
     address = find_frozen_row(table, key, source, True)
@@ -346,6 +372,7 @@ def _load_stored_row(table: Table, key: Key, source: Any) -> Any:
     else:
         clear_row(table.rows[row_index], key, source)
         call_store(table, StoreCall.READ_ROW.value, row_index)
+    mark_as_stored(table, row_index)
     return row_index
 
 

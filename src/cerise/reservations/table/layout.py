@@ -281,6 +281,8 @@ class Table(NamedTuple):
     slots: Records
     # A bit for each millisecond, modulo their number, that the ID of a live row has.
     id_times: NDArray[np.uint32]
+    # By row, its digest when it was copied from a frozen table or a file, or 0.
+    stored_digests: NDArray[np.int64]
     frozen_tables: Records
     # By descending `max_id_time_ms`.
     filters: Records

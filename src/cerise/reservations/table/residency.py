@@ -13,6 +13,7 @@ from cerise.reservations.table.index import (
     allocate_row,
     find_frozen_row,
     find_live_row,
+    mark_as_stored,
     may_be_in_file,
 )
 from cerise.reservations.table.layout import Table
@@ -31,7 +32,9 @@ def load_stored_rows(table: Table, rows: Records, read_timestamp: int) -> None:
             and find_frozen_row(table, row, source, True) == 0
             and not may_be_in_file(table, row, read_timestamp)
         ):
-            table.rows[allocate_row(table, row, source)] = row
+            row_index = allocate_row(table, row, source)
+            table.rows[row_index] = row
+            mark_as_stored(table, row_index)
 
 
 @compile_loop_kernel

@@ -62,6 +62,7 @@ _CACHE_LINE_SIZE = 64
 # `open` files hold the open shifts for which the live table has no room.
 RowCategory = Literal["accepted", "refused", "overlay", "open"]
 _ACCEPTED, _REFUSED, _OVERLAY, _OPEN, _OMITTED = range(5)
+OMITTED_CLASS = 2 * _OMITTED
 # `accepted` and `overlay` files hold either shifts that end within this many intervals of their ID,
 # or later ones. A scan of one moment then skips the former but for the last few hours, and finds
 # more of its rows in each page of the latter. journal/sealed-files.md has the measurements.
@@ -130,7 +131,7 @@ def classify_rows(
         prefetch_row(rows, min(index + GATHER_DISTANCE, len(rows) - 1))
         id_highs[index] = row.id_high
         if row.status == 0 or row.status == Status.PENDING:
-            classes[index] = 2 * _OMITTED
+            classes[index] = OMITTED_CLASS
         elif is_open(row):
             classes[index] = 2 * (_OPEN if index < carried_index else _OMITTED)
         elif row.status == Status.REFUSED and not is_retained_release(row):
