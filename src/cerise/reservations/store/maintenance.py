@@ -44,7 +44,7 @@ class Maintenance:
         merged = [change for change in changes if change is not None]
         removed = {file for change in merged for file in change.removed}
         files = [file for file in file_set.rows.files if file not in removed]
-        files += [file for change in merged for file in change.added]
+        files += [x for change in merged for x in change.added if x.info.category != "totals"]
         for file in files:
             if file.info.category == "open":
                 run_file_job(partial(load_curtailed_sample, file))

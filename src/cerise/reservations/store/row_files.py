@@ -96,6 +96,9 @@ def create_bloom_filter(file: SealedFile, blocks: Iterable[tuple[Records, Words]
 
 def iterate_blocks(file: SealedFile) -> Iterator[tuple[Records, Words]]:
     """Yield the rows of each group of `file`, with all their indexes."""
+    if file.info.category == "totals":
+        # The kernel would read past the end of a page that has other columns.
+        raise ValueError(f"sealed file {file.name} has totals, which cannot be decoded as rows")
     for group_index in range(len(file.groups)):
         rows = file.read_group(group_index, ROW_DTYPE, groups.ROW_COLUMNS)
         yield rows, np.arange(len(rows))
