@@ -73,3 +73,27 @@ def test_lasting_rise_of_the_latency_is_not_taken_for_a_queue():
     region.offer_load(0, DEADLINE_SECONDS)
 
     assert measure_period(region, *period)[0] > 0.9 * 15_000
+
+
+def test_slight_overload_is_rejected_before_decisions_are_late():
+    """The whole headroom would be a queue of 400 ms."""
+    region = SaturatedRegion(20_000, 15)
+    region.offer_load(NORMAL_SHARE * region.capacity, 1)
+
+    period = region.offer_load(1.15 * region.capacity, 4)
+    check_recovery(region)
+
+    timely_rate, late_share = measure_period(region, *period)
+    assert timely_rate > 0.9 * region.capacity
+    assert late_share < 0.01
+
+
+def test_rise_of_the_latency_at_a_constant_load_rejects_nothing():
+    region = SaturatedRegion(60_000, 10)
+    region.offer_load(15_000, 1.05)
+
+    region.decision_seconds = 0.15
+    period = region.offer_load(15_000, 4)
+    region.offer_load(0, DEADLINE_SECONDS)
+
+    assert set(region.list_results(*period)[0]) == {Status.ACCEPTED}

@@ -34,6 +34,10 @@ _LOWEST_LIMIT_FACTOR = 1.25
 # A region is also overloaded once it has answered only expired requests for this long. After a
 # stall, newer ones follow sooner.
 _BACKLOG_SECONDS = 0.1
+# So is one whose latency has become congested in this many rises between consecutive samples. A
+# stall or a slower disk causes at most two.
+_QUEUE_RISE_COUNT = 3
+_MIN_RISE_SECONDS = 0.005
 MAX_LIMIT = 65_536
 # The estimate of the throughput outlasts an election.
 _HALF_LIFE_SECONDS = 0.3
@@ -216,6 +220,15 @@ def _find_median(values: Any) -> float:
 
 
 @compile_checked_subroutine
+def _is_latency_rising(window: Window) -> bool:
+    samples, is_rising = window.latency_samples, window.sample_count > _QUEUE_RISE_COUNT
+    for number in range(window.sample_count - _QUEUE_RISE_COUNT, window.sample_count):
+        rise_seconds = samples[number % _SAMPLE_COUNT] - samples[(number - 1) % _SAMPLE_COUNT]
+        is_rising &= rise_seconds > _MIN_RISE_SECONDS
+    return bool(is_rising)
+
+
+@compile_checked_subroutine
 def _sample_latency(window: Window, count: int, latency_seconds: float, now: float) -> None:
     if not window.sample_response_count:
         window.sample_start_time = now
@@ -237,6 +250,8 @@ def _sample_latency(window: Window, count: int, latency_seconds: float, now: flo
         window.latency_samples[window.sample_count % _SAMPLE_COUNT] = mean_seconds
         window.sample_count += 1
         _set_target(window, _find_median(window.latency_samples[: window.sample_count]))
+        if mean_seconds > window.congested_seconds and _is_latency_rising(window):
+            window.shed_time = now
 
 
 @compile_checked_subroutine
