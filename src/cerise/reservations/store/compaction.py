@@ -11,7 +11,7 @@ from cerise.reservations.store.kernels.groups import MAX_SHORT_LEAD_INTERVAL_COU
 from cerise.reservations.store.retention import StoreTimes
 from cerise.reservations.store.row_files import encode_rows
 from cerise.reservations.store.sealed_file import FileInfo, FileWriter, SealedFile
-from cerise.reservations.store.totals import encode_totals, merge_totals
+from cerise.reservations.store.totals import encode_totals, merge_large_totals, merge_totals
 from cerise.reservations.store.view import StoreView
 from cerise.reservations.table.scanning import Selection
 
@@ -77,6 +77,8 @@ def plan_merges(file_set: FileSet, times: StoreTimes) -> Iterator[Sequence[Seale
             if end - start == file_count or total >= record_count:
                 yield files[start:end]
                 start, total = end, 0
+    if files := _find_overlapping_totals(file_set):
+        yield files
     if files := [file for file in file_set.list_files("open") if file not in file_set.filters]:
         counts = sorted(file.info.record_count for file in files)
         age_ms = (
@@ -87,13 +89,31 @@ def plan_merges(file_set: FileSet, times: StoreTimes) -> Iterator[Sequence[Seale
             yield files
 
 
+def _find_overlapping_totals(file_set: FileSet) -> list[SealedFile]:
+    """Return full files that share an interval, if there are enough. They may repeat every key."""
+    files = [file for file in file_set.totals.files if _is_full(file.info)]
+    file_count, _ = MERGE_LIMITS["totals"]
+    overlapping: list[SealedFile] = []
+    for file in sorted(files, key=lambda file: file.info.zone.start_interval):
+        start = file.info.zone.start_interval
+        overlapping = [each for each in overlapping if each.info.zone.end_interval > start]
+        overlapping.append(file)
+        if len(overlapping) == file_count:
+            return overlapping
+    return []
+
+
 def merge_files(
     writer: FileWriter, files: Sequence[SealedFile], file_set: FileSet, region: int
 ) -> None:
-    """Write the file that replaces `files`."""
+    """Write the files that replace `files`."""
     category = files[0].info.category
     timestamp = max(file.info.sealed_timestamp for file in files)
     checked_timestamp = max(file.info.checked_timestamp for file in files)
+    if category == "totals" and _is_full(files[0].info):
+        for totals in merge_large_totals(files, MERGE_LIMITS[category][1] // 2):
+            writer.write_file(category, encode_totals(totals), timestamp, checked_timestamp)
+        return
     if category == "totals":
         content = encode_totals(merge_totals(files))
     elif category == "open":

@@ -102,6 +102,16 @@ def merge_totals(files: Sequence[SealedFile]) -> Records:
     return kernels.combine_totals(totals)
 
 
+def merge_large_totals(files: Sequence[SealedFile], min_count: int) -> Iterator[Records]:
+    """Yield `merge_totals` in disjoint ranges of intervals, of `min_count` totals but the last."""
+    parts = []
+    for totals, next_interval in TotalsView(Selection(), Catalog(files)).iterate_ranges():
+        parts.append(totals)
+        if next_interval is None or sum(map(len, parts)) >= min_count:
+            yield join_records(parts, TOTAL_DTYPE)
+            parts.clear()
+
+
 def salvage_totals(file: SealedFile, page_indexes: range) -> tuple[Records, list[Selection]]:
     """Return the totals of the intact pages, and selections that cover those of the others.
 
