@@ -87,6 +87,9 @@ class _Stream:
     def set_owner(self, owner: int) -> None:
         self.owner = owner
 
+    def record_unfinished_input(self, _byte_count: int) -> None:
+        pass
+
     def mark_authenticated(self) -> None:
         pass
 

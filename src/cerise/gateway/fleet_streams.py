@@ -17,11 +17,12 @@ from cerise.protocol.wire import (
 )
 from cerise.transport.batch.segments import NO_DESCRIPTOR
 from cerise.transport.batch.server import BatchStream
+from cerise.transport.input_budget import InputBudget
 from cerise.transport.streams import StreamHandler
 
 # For all fleets of one operator on one gateway.
 MAX_STREAM_COUNT = 3 * MAX_FLEET_SITE_COUNT
-# The input that the paused streams of one connection may hold.
+# The input that the paused streams of one connection may hold, and that of its unfinished frames.
 _MAX_HELD_BYTES = 8 << 20
 _STEP_SECONDS = 0.001
 
@@ -61,6 +62,9 @@ class FleetStream:
         elif self.held_input is None:
             self.held_input = bytearray()
 
+    def record_unfinished_input(self, byte_count: int) -> None:
+        self._streams.record_unfinished_input(self, 0 if self.is_closed else byte_count)
+
     def mark_authenticated(self) -> None:
         """Do nothing: the fleet's connection is authenticated already."""
 
@@ -90,6 +94,7 @@ class FleetStreams:
         self._last_number = -1
         self._frames: deque[tuple[int, bytes]] = deque()
         self._held_byte_count = 0
+        self._input_budget = InputBudget(_MAX_HELD_BYTES)
         self._is_deferred = False
 
     @property
@@ -111,6 +116,11 @@ class FleetStreams:
             payload = STREAM_HEADER.pack(number) + data[start : start + MAX_STREAM_BYTES]
             self.connection.write(encode_frame(SiteFrame.STREAM, payload))
 
+    def record_unfinished_input(self, stream: FleetStream, byte_count: int) -> None:
+        """The listener counts the streams' sum, since a token may open many connections."""
+        self._input_budget.set_count(stream, byte_count)
+        self.connection.record_unfinished_input(self._input_budget.byte_count)
+
     def resume_stream(self, stream: FleetStream) -> None:
         """Deliver the held input before the stream's later frames, but not during this call."""
         held_input, stream.held_input = stream.held_input, None
@@ -125,7 +135,10 @@ class FleetStreams:
             stream.is_closed = True
             self._services.stream_counts[self._operator_index] -= 1
             self.resume_stream(stream)
+            stream.record_unfinished_input(0)
             stream.handler.handle_close()
+            # Only a full garbage collection would free the cycle.
+            del stream.handler
             self.send_bytes(stream.number, b"")
 
     def close(self) -> None:

@@ -109,6 +109,12 @@ class SiteConnection:
                 self._stream.set_owner(NO_OWNER)
                 self._stream.set_reading_paused(True)
                 scheduler.defer_call(caller, lambda: self._resume_reading(caller))
+        self._record_unfinished_input()
+
+    def _record_unfinished_input(self) -> None:
+        if self._fleet_streams is None:
+            byte_count = len(self._unparsed) + len(self._parser.partial_frame)
+            self._stream.record_unfinished_input(byte_count)
 
     def _handle_fleet_data(self, streams: FleetStreams, data: bytes) -> None:
         try:
@@ -123,6 +129,7 @@ class SiteConnection:
             self._stream.set_reading_paused(False)
             self._services.scheduler.run_step(caller, self._process_data)
             self._services.request_step()
+            self._record_unfinished_input()
         except Exception as error:
             self._stream.abort()
             context = {"message": "site connection failed", "exception": error}

@@ -6,6 +6,9 @@ from typing import Protocol
 class Stream(Protocol):
     """One accepted connection. Writing to a closed stream does nothing."""
 
+    def record_unfinished_input(self, byte_count: int) -> None:
+        """Report the input that the handler buffers. That may abort this stream or others."""
+
     def mark_authenticated(self) -> None:
         """Lift the time and rate limits that apply before authentication."""
 

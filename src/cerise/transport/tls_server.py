@@ -6,6 +6,8 @@ reconnect storm does not delay the others (journal/gateway-event-loop.md).
 """
 
 import asyncio
+import os
+import resource
 import select
 import socket
 import ssl
@@ -14,6 +16,7 @@ from collections.abc import Callable
 
 from cerise.errors import UnavailableError
 from cerise.transport.addresses import create_listening_socket
+from cerise.transport.input_budget import InputBudget
 from cerise.transport.sockets import permit_delayed_acknowledgements
 from cerise.transport.streams import StreamHandler
 from cerise.transport.tls_stream import TlsStream
@@ -28,6 +31,8 @@ WRITE_TIMEOUT_SECONDS = 20.0
 # A write to a client with more than this buffered drops the client.
 MAX_OUTPUT_BYTES = 8 << 20
 MAX_UNAUTHENTICATED_OUTPUT_BYTES = 64 << 10
+# The unfinished messages of all clients together.
+MAX_INPUT_BYTES = 256 << 20
 
 _READ_BYTES = 65_536
 _MAX_WRITE_BYTES = 128 << 10
@@ -40,6 +45,8 @@ _SETUP_TIME_SHARE = 0.25
 _MAX_SETUP_SLICE_SECONDS = 0.002
 _LISTEN_BACKLOG = 65_535
 _KEEPALIVE_IDLE_SECONDS = 60
+# Clients get none of the highest descriptors, so that the process can still reach other nodes.
+_RESERVED_DESCRIPTOR_SHARE = 1 / 16
 
 
 class AcceptedStream:
@@ -86,6 +93,10 @@ class AcceptedStream:
         """Stop or resume reading from the socket."""
         self._is_paused = is_paused
         self._update_event_mask()
+
+    def record_unfinished_input(self, byte_count: int) -> None:
+        """Report what the handler buffers. That may abort this stream or others."""
+        self._server.input_budget.set_count(self, 0 if self._handler is None else byte_count)
 
     def write(self, data: bytes | memoryview) -> None:
         """Send `data` now, and buffer what the socket does not take."""
@@ -139,7 +150,7 @@ class AcceptedStream:
             return
         self.is_closed = True
         self._poller.unregister(self.descriptor)
-        self._tls.socket.close()
+        self._tls.close()
         del self._server.streams[self.descriptor]
         self._server.accept_times.pop(self, None)
         self._server.write_times.pop(self, None)
@@ -176,6 +187,7 @@ class AcceptedStream:
     def _release_handler(self) -> None:
         handler, self._handler = self._handler, None
         if handler is not None:
+            self.record_unfinished_input(0)
             handler.handle_close()
 
     def _await_progress(self) -> None:
@@ -233,6 +245,7 @@ class TlsServer:
         # The last progress of each stream that has buffered output or is closing.
         self.write_times: dict[AcceptedStream, float] = {}
         self.slow_reader_count = 0
+        self.input_budget = InputBudget(MAX_INPUT_BYTES)
         self.poller = select.epoll()
         # Holds the listener and the unauthenticated streams.
         self.setup_poller = select.epoll()
@@ -308,6 +321,8 @@ class TlsServer:
             ):
                 break
             try:
+                if self._is_next_descriptor_reserved():
+                    break
                 connection, _address = self._listener.accept()
             except (BlockingIOError, ConnectionAbortedError):
                 return
@@ -320,6 +335,12 @@ class TlsServer:
             return
         # At a connection or descriptor limit. The next sweep resumes accepting.
         self.setup_poller.modify(self._listener, 0)
+
+    def _is_next_descriptor_reserved(self) -> bool:
+        """A new descriptor always has the lowest free number."""
+        os.close(descriptor := os.dup(self._listener.fileno()))
+        limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+        return descriptor >= limit * (1 - _RESERVED_DESCRIPTOR_SHARE)
 
     def _sweep_streams(self) -> None:
         self._sweep_timer = self._loop.call_later(_SWEEP_SECONDS, self._sweep_streams)

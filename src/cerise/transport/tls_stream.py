@@ -132,7 +132,9 @@ class TlsStream:
             self._unsent_chunks.popleft()
 
     def close(self) -> None:
+        """Close the socket, and free the unsent output."""
         self.socket.close()
+        self._unsent_chunks.clear()
 
     def _send_ciphertext(self) -> None:
         ciphertext = self._outgoing.read()

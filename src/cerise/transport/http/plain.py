@@ -49,6 +49,9 @@ class _PlainStream(asyncio.Protocol):
         self._writable.set()
         self._transport.resume_reading()
 
+    def record_unfinished_input(self, byte_count: int) -> None:
+        """Do nothing: `max_connection_count` bounds it."""
+
     def mark_authenticated(self) -> None:
         self._timer.cancel()
 

@@ -159,6 +159,8 @@ class HttpConnection(Generic[PrincipalT]):
         self._url = b""
         self._headers: dict[bytes, bytes] = {}
         self._body_parts: list[bytes] = []
+        self._body_size = 0
+        self._has_reported_body = False
         # The bytes that may still be received before the current head or body must end.
         self._remaining_bytes = MAX_HEAD_BYTES
         self._current: tuple[Route[PrincipalT], Request[PrincipalT]] | CeriseError | None = None
@@ -202,11 +204,15 @@ class HttpConnection(Generic[PrincipalT]):
             self._fail_connection(HttpError(400, f"malformed HTTP/1.1 request: {error}"))
         except CeriseError as error:
             self._fail_connection(error)
+        if self._body_size or self._has_reported_body:
+            self._has_reported_body = self._body_size > 0
+            self._stream.record_unfinished_input(self._body_size)
 
     def handle_close(self) -> None:
         """Cancel the running handler."""
         self._parser = self._current = None
         self._unparsed = b""
+        self._body_parts.clear()
         self._queue.clear()
         self._started.clear()
         if self._task is not None:
@@ -254,6 +260,7 @@ class HttpConnection(Generic[PrincipalT]):
     def on_body(self, body: bytes) -> None:
         if type(self._current) is tuple:
             self._body_parts.append(body)
+            self._body_size += len(body)
 
     def on_message_complete(self) -> None:
         current = self._current
@@ -269,6 +276,7 @@ class HttpConnection(Generic[PrincipalT]):
         if isinstance(current, tuple):
             current[1].body = b"".join(self._body_parts)
             self._body_parts.clear()
+            self._body_size = 0
             if len(current[1].body) > current[0].max_body_bytes:
                 raise self._create_size_error()
         else:

@@ -1,4 +1,4 @@
-"""Open bugs in which a server counts a connection's time, memory or descriptor too late."""
+"""A server bounds the memory and descriptors of its connections."""
 
 import asyncio
 import contextlib
@@ -7,19 +7,18 @@ import subprocess
 import sys
 from unittest import mock
 
-import pytest
-
 from cerise.gateway.fleet_streams import FleetStreams
 from cerise.gateway.site_connection import SiteConnection
 from cerise.identity.tls import NodeTls, create_site_context, get_server_name
 from cerise.protocol import wire
 from cerise.runtime.context import NodeContext
+from cerise.transport.http.messages import Response
+from cerise.transport.http.server import HttpApplication, Route
 from cerise.transport.tls_server import TlsServer
 from tests.gateway.scripted_dispatcher import create_services
 from tests.gateway.test_listener import EchoHandler
 from tests.support.clusters import create_cluster, issue_test_token
 from tests.support.event_loop import run_in_loop, wait_until_true
-from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 GATEWAY = "north-gateway-0"
 # Prints its port, awaits a line, accepts what it can, and prints whether it can open a socket.
@@ -49,7 +48,6 @@ asyncio.run(run_server())
 """
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="`abort` keeps the unsent output")
 @run_in_loop
 async def test_dropped_connection_keeps_no_output(tmp_path):
     """Case `closed_connections_keep_output`. A reference cycle keeps a fleet's stream alive."""
@@ -75,11 +73,9 @@ async def test_dropped_connection_keeps_no_output(tmp_path):
         writer.transport.abort()
 
     assert server.slow_reader_count == 1
-    with check_required_behavior():
-        assert sum(map(len, streams[0]._tls._unsent_chunks)) == 0
+    assert sum(map(len, streams[0]._tls._unsent_chunks)) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="unfinished frames are not counted")
 @run_in_loop
 async def test_fleet_connection_buffers_at_most_8_mib_of_unfinished_frames(tmp_path):
     """Case `fleet_connection_pins_gateway_memory`."""
@@ -104,11 +100,38 @@ async def test_fleet_connection_buffers_at_most_8_mib_of_unfinished_frames(tmp_p
 
     assert connections
     byte_count = sum(len(each._parser.partial_frame) + len(each._unparsed) for each in connections)
-    with check_required_behavior():
-        assert byte_count <= 8 << 20
+    assert byte_count <= 8 << 20
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="the listener accepts until EMFILE")
+@run_in_loop
+async def test_listener_drops_the_oldest_unfinished_bodies_beyond_its_budget(tmp_path, monkeypatch):
+    monkeypatch.setattr("cerise.transport.tls_server.MAX_INPUT_BYTES", 2500)
+    cluster = create_cluster(tmp_path)
+    node = cluster.alliance.get_node(GATEWAY)
+    tls = NodeTls(cluster.alliance, cluster.get_node_directory(GATEWAY))
+    route = Route("POST", "/", lambda _: Response(b""), max_body_bytes=2000)
+    create_handler = HttpApplication([route], bytes).create_connection
+    head = b"POST / HTTP/1.1\r\nAuthorization: Bearer a\r\nContent-Length: 1001\r\n\r\n"
+    options = {
+        "ssl": create_site_context(cluster.alliance),
+        "server_hostname": get_server_name(node),
+    }
+
+    with contextlib.closing(TlsServer(node.host, 0, tls.public_server, create_handler)) as server:
+        connections = []
+        for _ in range(3):
+            connections.append(await asyncio.open_connection(node.host, server.port, **options))
+            connections[-1][1].write(head + bytes(1000))
+            await wait_until_true(lambda: not server.accept_times)
+        assert await connections[0][0].read() == b""
+        for reader, writer in connections[1:]:
+            writer.write(b"0")
+            assert await reader.readline() == b"HTTP/1.1 200 OK\r\n"
+        assert server.input_budget.byte_count == 0
+        for _, writer in connections:
+            writer.transport.abort()
+
+
 def test_listener_leaves_descriptors_for_other_connections():
     """Case `file_limit_ends_gateway_lease`. Each renewal of a lease needs a new socket."""
     command = [sys.executable, "-c", LIMITED_SERVER_SCRIPT]
@@ -124,5 +147,4 @@ def test_listener_leaves_descriptors_for_other_connections():
         output = process.communicate("\n")[0].strip()
 
     assert output in ("opened", "EMFILE")
-    with check_required_behavior():
-        assert output == "opened"
+    assert output == "opened"
