@@ -214,6 +214,7 @@ Clocks that were wrong together confirmed each other, since a region had no evid
 
 One damaged page or failed read cost a whole file or replica, or a disk read ran where other requests waited for it.
 
+- [Settlement totals stopped merging](storage/totals-files-grow-without-bound.md)
 - [A cold cache makes requests about old shifts late](storage/cold-cache-delays-old-shifts.md)
 - [The leader guessed which requests form a batch](storage/cold-replacement-batch-boundary.md)
 - [A corrupt first page of a sealed file was never repaired](storage/corrupt-header-page-not-repaired.md)
@@ -280,6 +281,9 @@ One connection or site could use an unbounded share of the loop, the memory or t
 - [Two slow readers blocked a gateway's model downloads](gateways/slow-readers-block-model-downloads.md)
 - [A gateway sent STREAM frames above 1 MiB](gateways/fleet-stream-frame-exceeds-limit.md)
 - [An HTTP batch said `accepted` after the shift's revocation was acknowledged](gateways/http-batch-accepts-acknowledged-shift.md)
+- [A dropped connection kept its output](gateways/closed-connections-keep-output.md)
+- [Unfinished frames pinned a gateway's memory](gateways/fleet-connection-pins-gateway-memory.md)
+- [A gateway at its file limit lost its lease](gateways/file-limit-ends-gateway-lease.md)
 - [WATCH missed a cancellation whose response went to a lookup](gateways/watch-misses-change-after-lookup.md)
 - [One site's polls of its revocations still stalled both gateways](gateways/untimed-handlers-stall-gateways.md)
 
