@@ -46,6 +46,9 @@ Times are its thread's CPU time, from one run each on a busy machine.
 The old and new passes found equal counts and checksums of victims. At 50% the proof found 3,253,577 of the running victims, which last for 65 s. At 97% for ever it found 59,381 of 568,325. None was wrong.
 The longest step took 0.56 s. The bounds had 13,236 records and 67 kB on disk. Building them took 0.11 s for each million rows.
 
+A real cluster on that store had 13 processes on three cores, and no other load. Its replicas covered their files in 103 s. A limit of 7,000 MW under a load of 390,000 MW was then followed by
+a revocation after 0.28 s, and by 15,000 a second, without an election and in 0.9 GB. The call was answered after 20 s, with the lower bound 1: its count still awaits the passes for 64 steps.
+
 Naive models agreed in 1,500 seeds of the proof alone, and in 870 with state machines, seals, replacements, weights and elections.
 Six parts of the proof were removed one at a time. Tests failed for three, and the other three each got a test.
 
@@ -55,6 +58,7 @@ Six parts of the proof were removed one at a time. Tests failed for three, and t
 - **That reading an hour costs an hour's victims.** The passes read every exceeded interval back to the oldest victim of any.
 
 ## Left
+- A new leader reads the revoked range again before it finds the next victim. After 600,000 revocations on those three cores, that took 10 to 15 s. Skipping it needs the load of the shifts that were passed over, by time.
 - The short running shifts wait for the two passes. Revocations pause if the proven ones run out first, as at 97%.
 - Nothing is proven while over 8 million unfinished rows are not covered, after an upgrade or a wipe. Each snapshot covers 8 million more.
 - Cancelled long shifts stay in the bounds, and a sink has only those of its region's lines. With more such load than excess, only the longest windows or none are proven.

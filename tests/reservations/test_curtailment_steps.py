@@ -30,6 +30,7 @@ from tests.reservations.support import (
 )
 from tests.reservations.test_curtailment import StubLeader
 from tests.reservations.test_sinks import send_offer
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 PAGE_ROW_COUNT = 4
 INTERFACE_COUNTER = 253
@@ -473,6 +474,28 @@ def test_running_shifts_of_a_mixed_load_are_revoked_after_a_few_pages(
 
     assert ids[0] == get_id(running[-1])
     assert sum(read_counts) <= 20 * PAGE_ROW_COUNT
+
+
+@pytest.mark.xfail(
+    strict=True, raises=KnownBugError, reason="a new leader reads the revoked shifts again"
+)
+def test_new_leader_continues_a_curtailment_after_a_few_pages(read_counts):
+    grid = ScriptedGrid()
+    _, central, south = grid.regions
+    book_shifts(grid, central, south, 400)
+    set_limit(central, 50)
+    leader, selected_ids = TickedLeader(central), []
+    while len(selected_ids) < 200:
+        selected_ids += leader.run_tick()
+    central.take_snapshot()
+    leader.restart()
+    read_counts.clear()
+
+    while not leader.run_tick():
+        pass
+
+    with check_required_behavior():
+        assert sum(read_counts) <= 15 * PAGE_ROW_COUNT
 
 
 def test_participant_counts_an_accepted_replacement_and_its_shift_once():

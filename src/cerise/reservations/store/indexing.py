@@ -77,9 +77,11 @@ class Indexer:
     def update_indexes(self, files: Sequence[SealedFile], times: StoreTimes) -> None:
         overlays = [file for file in files if file.info.category == "overlay"]
         try:
-            load_bounds.update_bounds(self._directory, files, times.log_time_ms // INTERVAL_MS)
             if (directory := self._directory) is not None:
                 self._delete_unused_runs(directory, overlays)
+            # On a full disk, this follows the deletions and still updates the bounds in memory.
+            load_bounds.update_bounds(directory, files, times.log_time_ms // INTERVAL_MS)
+            if directory is not None:
                 _add_runs(directory, [file for file in overlays if is_final(file.info, times)])
         except UnreadableRunError as error:
             _logger.warning("an index of sealed files will be rebuilt", reason=str(error))
