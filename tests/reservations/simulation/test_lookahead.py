@@ -5,7 +5,7 @@ import pytest
 from cerise.protocol.codes import Kind, Status
 from cerise.reservations.leader.cold import lookahead, rows
 from cerise.reservations.leader.cold.rows import MIN_LOOKAHEAD_KEY_COUNT
-from cerise.reservations.leader.stages.lookahead import MAX_WAIT_SECONDS
+from cerise.reservations.leader.stages.lookahead import JOB_TIMEOUT_SECONDS
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.simulation.nodes import SimulatedHost
 from tests.reservations.simulation.scenario import run_random_scenario
@@ -71,7 +71,7 @@ def test_loop_searches_by_itself_if_the_thread_hangs(grid, old_shifts):
     stall_reads([leader], 1.0)
 
     responses = send_requests(grid, old_shifts, Kind.LOOKUP)
-    grid.simulation.run_for(MAX_WAIT_SECONDS + 0.02)
+    grid.simulation.run_for(JOB_TIMEOUT_SECONDS + 0.02)
 
     assert [each["status"] for each in responses] == SHIFT_COUNT * [Status.ACCEPTED]
     assert count_searches(grid, NORTH) == (SHIFT_COUNT, 0)

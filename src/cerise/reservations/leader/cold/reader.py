@@ -50,8 +50,8 @@ from cerise.reservations.store.search_index import SearchIndex
 
 # 64 MiB, which hold the index of about 15 million rows. Only used slots take memory.
 _LOOP_SLOT_COUNT = 2**14
-# Only a leader with several times the rated load fills these 256 MiB.
-_LOOKAHEAD_PAGE_COUNT = 2**16
+# 16 MiB. A new leader would fault in a larger cache while requests wait, and it gains little.
+_LOOKAHEAD_PAGE_COUNT = 2**12
 _LOOKAHEAD_BUCKET_COUNT = 4 * LOOKAHEAD_SLOT_COUNT
 _LANE_SLOT_COUNT = 256
 _MAX_FAILED_FILE_COUNT = 16

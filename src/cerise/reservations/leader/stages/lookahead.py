@@ -20,8 +20,9 @@ from cerise.reservations.table.layout import Key, State
 from cerise.reservations.table.memory import Record
 from cerise.reservations.table.shifts import get_id_time_ms
 
-# After this time the event loop stops waiting for the thread, and searches by itself.
-MAX_WAIT_SECONDS = 0.01
+# The event loop waits for a job this long, and longer for each key. Then it searches by itself.
+JOB_TIMEOUT_SECONDS = 0.005
+KEY_TIMEOUT_SECONDS = 10e-6
 # An operation further back in its queue is not in the next two entries.
 _MAX_SCANNED_COUNT = 2 * MAX_RECORD_COUNT
 # An operation has at most two keys.
@@ -94,7 +95,8 @@ def start_lookahead(leader: LeaderState, peers: Peers, cold: Cold, now: float) -
         is_waiting = header.staged_count >= header.min_staged_count
         if is_waiting:
             submit_keys(cold.reads, header.staged_count)
-            header.lookahead_deadline_seconds = now + MAX_WAIT_SECONDS
+            timeout_seconds = JOB_TIMEOUT_SECONDS + KEY_TIMEOUT_SECONDS * header.staged_count
+            header.lookahead_deadline_seconds = now + timeout_seconds
         if header.staged_count > _MAX_STAGED_COUNT:
             # The job is full. Otherwise one queue's keys could keep the later queues waiting.
             for queue in range(len(cold.entry_limits)):
