@@ -168,10 +168,10 @@ COLD_HEADER_DTYPE = np.dtype(
         ("due_peer_mask", "<i8"),
         # The peers that have prefetch keys.
         ("prefetch_mask", "<i8"),
-        # The keys of the next lookahead job, and the fewest for which it starts.
+        # The keys of the latest lookahead job, and the fewest for which it starts.
         ("staged_count", "<i8"),
         ("min_staged_count", "<i8"),
-        # Until when operations wait for the current job.
+        # Until when operations wait for the current job, if it finishes no key.
         ("lookahead_deadline_seconds", "<f8"),
     ]
 )

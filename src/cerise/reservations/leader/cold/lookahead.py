@@ -37,13 +37,13 @@ def _get_bucket_index(reads: RowReads, key: Record) -> Any:
 
 
 @compile_subroutine
-def is_searching(lookahead: Lookahead) -> Any:
-    return load_acquire(lookahead.cursors, FINISHED_END) < lookahead.cursors[SUBMITTED_END]
+def count_unfinished_keys(lookahead: Lookahead) -> Any:
+    return lookahead.cursors[SUBMITTED_END] - load_acquire(lookahead.cursors, FINISHED_END)
 
 
 @compile_subroutine
 def stage_key(reads: RowReads, index: int, key: Record, source: int) -> None:
-    """Make `key` the next job's key at `index`. The thread must not be searching."""
+    """Make `key` the next job's key at `index`. No key may be unfinished."""
     lookahead = reads.lookahead
     number = lookahead.cursors[SUBMITTED_END] + index
     clear_row(lookahead.rows[number & _SLOT_MASK], key, source)

@@ -9,7 +9,7 @@ from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import TIMESTAMP_COUNTER_BITS, Kind
 from cerise.reservations.leader.cold.cache import take_site_token
 from cerise.reservations.leader.cold.layout import MAX_LOOKAHEAD_KEY_COUNT, NO_LIMIT, Cold
-from cerise.reservations.leader.cold.lookahead import is_searching, stage_key, submit_keys
+from cerise.reservations.leader.cold.lookahead import count_unfinished_keys, stage_key, submit_keys
 from cerise.reservations.leader.cold.messages import needs_replaced_shift
 from cerise.reservations.leader.stages.queues import view_items
 from cerise.reservations.leader.stages.state import MAX_RECORD_COUNT, LeaderState
@@ -20,9 +20,9 @@ from cerise.reservations.table.layout import Key, State
 from cerise.reservations.table.memory import Record
 from cerise.reservations.table.shifts import get_id_time_ms
 
-# The event loop waits for a job this long, and longer for each key. Then it searches by itself.
+# The event loop waits for a job this long, plus this for each finished key. Then it searches too.
 JOB_TIMEOUT_SECONDS = 0.005
-KEY_TIMEOUT_SECONDS = 10e-6
+KEY_TIMEOUT_SECONDS = 15e-6
 # An operation further back in its queue is not in the next two entries.
 _MAX_SCANNED_COUNT = 2 * MAX_RECORD_COUNT
 # An operation has at most two keys.
@@ -80,9 +80,10 @@ def _scan_messages(peers: Peers, cold: Cold, peer: int, now: float) -> None:
 @compile_cold_subroutine
 def start_lookahead(leader: LeaderState, peers: Peers, cold: Cold, now: float) -> None:
     """Before an entry: submit the keys of the new operations, and set `entry_limits`."""
-    header = cold.header[0]
-    if is_searching(cold.reads.lookahead):
-        is_waiting = now < header.lookahead_deadline_seconds
+    header, unfinished_count = cold.header[0], count_unfinished_keys(cold.reads.lookahead)
+    if unfinished_count > 0:
+        extension_seconds = KEY_TIMEOUT_SECONDS * (header.staged_count - unfinished_count)
+        is_waiting = now < header.lookahead_deadline_seconds + extension_seconds
     else:
         header.staged_count = 0
         for queue in range(len(cold.entry_limits)):
@@ -95,8 +96,7 @@ def start_lookahead(leader: LeaderState, peers: Peers, cold: Cold, now: float) -
         is_waiting = header.staged_count >= header.min_staged_count
         if is_waiting:
             submit_keys(cold.reads, header.staged_count)
-            timeout_seconds = JOB_TIMEOUT_SECONDS + KEY_TIMEOUT_SECONDS * header.staged_count
-            header.lookahead_deadline_seconds = now + timeout_seconds
+            header.lookahead_deadline_seconds = now + JOB_TIMEOUT_SECONDS
         if header.staged_count > _MAX_STAGED_COUNT:
             # The job is full. Otherwise one queue's keys could keep the later queues waiting.
             for queue in range(len(cold.entry_limits)):
