@@ -211,7 +211,7 @@ def test_corrupt_token_list_does_not_prevent_a_restore(operator, tmp_path):
     (operator.data_directory / "kept").touch()
     (operator.path / "tokens.sqlite3").write_bytes(b"corrupt" * 1000)
     # Release 0.5.0 did not check the databases that it copied.
-    with mock.patch("cerise.cluster.backup._copy_live_file", copy_unchecked_file):
+    with mock.patch("cerise.cluster.backup._copy_database", copy_unchecked_file):
         create_backup(operator, tmp_path / "backup")
     shutil.rmtree(operator.data_directory)
 

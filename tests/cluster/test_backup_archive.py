@@ -2,6 +2,7 @@
 
 import errno
 import io
+import json
 import math
 import os
 import shlex
@@ -14,7 +15,8 @@ from pathlib import Path
 import pyrage
 import pytest
 
-from cerise.cluster.backup_archive import parse_recipient, write_archive
+from cerise.cluster.backup import verify_backup
+from cerise.cluster.backup_archive import extract_archive, parse_recipient, write_archive
 from cerise.config.alliance import Role
 from cerise.errors import StorageError
 from tests.cluster.shifts import TWO_REGIONS
@@ -220,3 +222,32 @@ def test_archive_opens_from_a_pipe_with_keys_of_several_types(node, tmp_path, ke
         (("backup", node.path, "/dev/stdout", "--recipient", recipient), "pass -"),
     ):
         assert expected in run_cerise("node", *arguments, exit_code=2).stderr
+
+
+def test_archive_fails_if_a_linked_file_changes(node):
+    class EditingOutput(io.BytesIO):
+        def write(self, data):
+            os.utime(node.path / "notes", ns=(0, 0))
+            return super().write(data)
+
+    with pytest.raises(StorageError, match="notes was changed"):
+        write_archive(node, [pyrage.x25519.Identity.generate().to_public()], EditingOutput())
+
+
+@pytest.mark.parametrize("has_other_disk", [False, True])
+def test_archive_copies_nothing_into_the_reserve(node, tmp_path, monkeypatch, has_other_disk):
+    (model_path := node.data_directory / "rounds" / "model.safetensors").parent.mkdir(parents=True)
+    model_path.write_bytes(os.urandom(2 << 20))
+    settings = json.loads(node.settings_path.read_text())
+    node.settings_path.write_text(json.dumps(settings | {"min_free_disk_mib": 2**40}))
+    monkeypatch.setattr("tempfile.tempdir", "/dev/shm" if has_other_disk else str(tmp_path))
+    identity, output = pyrage.x25519.Identity.generate(), io.BytesIO()
+
+    if not has_other_disk:
+        with pytest.raises(StorageError, match=r"needs 2 MiB .* TMPDIR"):
+            write_archive(node, [identity.to_public()], output)
+        return
+    write_archive(node, [identity.to_public()], output)
+
+    with extract_archive(io.BytesIO(output.getvalue()), [identity], tmp_path) as path:
+        assert "data/rounds/model.safetensors" in verify_backup(path).digests

@@ -43,7 +43,6 @@ EAST_HOSTS = """replica_hosts = ["127.0.0.31", "127.0.0.32", "127.0.0.33"]
 gateway_hosts = ["127.0.0.31"]"""
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="an archive is staged in `data`")
 def test_archive_takes_no_space_from_a_disk_that_is_below_its_reserve(tmp_path):
     """Cases `archive_fills_node_disk` and `operator_archive_needs_half_the_disk`."""
     cluster = create_cluster(tmp_path, format_topology(operator_count=12, settings=""))
@@ -67,8 +66,7 @@ def test_archive_takes_no_space_from_a_disk_that_is_below_its_reserve(tmp_path):
     write_archive(directory, [pyrage.x25519.Identity.generate().to_public()], output)
 
     assert output.tell() > 8 << 20
-    with check_required_behavior():
-        assert max(byte_counts) - byte_counts[0] < 1 << 20
+    assert max(byte_counts) - byte_counts[0] < 1 << 20
 
 
 @pytest.mark.xfail(strict=True, raises=KnownBugError, reason="no action covers a full disk")

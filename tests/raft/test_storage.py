@@ -16,7 +16,8 @@ from hypothesis import strategies as st
 
 from cerise.errors import StorageError
 from cerise.raft.core.log import LogWrite
-from cerise.raft.core.messages import DiskState, Record
+from cerise.raft.core.messages import DiskState, LogPosition, Record
+from cerise.raft.interface import Snapshot
 from cerise.raft.storage import segment_format, segment_supply, segments
 from cerise.raft.storage.backup import create_backup
 from cerise.raft.storage.directory import MemberDirectory
@@ -327,6 +328,22 @@ def test_frame_above_the_writers_buffers_is_written_and_repaired(tmp_path: Path)
 
     assert log.read_records(1, 1, 1) == records
     log.close()
+
+
+@pytest.mark.parametrize("snapshot_index", [1, 14, 15, 16, RECORD_COUNT])
+def test_backup_omits_the_segments_before_its_snapshot(tmp_path: Path, snapshot_index: int) -> None:
+    directory = create_log(tmp_path / "member").directory
+    position = LogPosition(snapshot_index, 1, snapshot_index)
+    SnapshotStore(directory).save_snapshot(0, position, Snapshot(snapshot_index, b"", ()), None)
+
+    report = create_backup(directory.path, tmp_path / "copy", group="")
+
+    assert (report.storage.snapshot_index, report.storage.last_index) == (snapshot_index, 30)
+    source_count, copy_count = (
+        len(segments.list_segment_paths(MemberDirectory(path).log_directory))
+        for path in (directory.path, tmp_path / "copy")
+    )
+    assert copy_count <= source_count * (1 - snapshot_index / RECORD_COUNT) + 2
 
 
 def test_backup_has_a_last_segment_whose_first_block_is_corrupt(tmp_path: Path) -> None:

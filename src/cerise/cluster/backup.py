@@ -38,6 +38,11 @@ _MODEL_FILE_NAMES = (
     "data/rounds/model.safetensors",
     "data/rounds/model.alternate.safetensors",
 )
+_DATABASE_SUFFIX = ".sqlite3"
+# A node overwrites these. It replaces its other files by renaming.
+_MUTABLE_PATTERNS = (*_MODEL_FILE_NAMES, "data/rounds/checkpoints/partial", f"*{_DATABASE_SUFFIX}")
+# An editor may overwrite a file of this size.
+_MAX_SETTINGS_BYTES = 1 << 20
 # The vote may have been withdrawn or have succeeded since. Repeating it would discard training.
 _VOTE_NAME = "data/rounds/checkpoints/vote.json"
 _EXCLUDED_PATTERNS = (
@@ -75,7 +80,7 @@ def create_backup(directory: NodeDirectory, output_path: Path) -> BackupIndex:
     """Copy a running or stopped node to the new directory `output_path`, which holds its keys."""
     if output_path.resolve().is_relative_to(directory.path.resolve()):
         raise InputError(f"{output_path} is inside the node directory; choose a path outside it")
-    index = copy_node(directory, output_path, copy_file)
+    index = copy_node(directory, output_path, copy_file, lambda *_: None)
     record_backup(directory, index)
     return index
 
@@ -89,9 +94,26 @@ def record_backup(directory: NodeDirectory, index: BackupIndex) -> None:
 
 
 def copy_node(
-    directory: NodeDirectory, output_path: Path, copy_snapshot_file: Callable[[Path, Path], None]
+    directory: NodeDirectory,
+    output_path: Path,
+    copy_immutable_file: Callable[[Path, Path], None],
+    prepare_copy: Callable[[Path, Path], None],
 ) -> BackupIndex:
-    """Write a backup. `copy_snapshot_file` gets the immutable files, which are most of its size."""
+    """Write a backup. `prepare_copy` precedes each copy of a file that changes in place."""
+
+    def copy_mutable_file(source: Path, target: Path) -> None:
+        prepare_copy(source, target)
+        (_copy_database if source.suffix == _DATABASE_SUFFIX else copy_file)(source, target)
+
+    def copy_live_file(name: str) -> None:
+        is_mutable = any(fnmatch.fnmatchcase(name, each) for each in _MUTABLE_PATTERNS)
+        (path / name).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        # A running node deletes what it no longer needs.
+        with suppress(FileNotFoundError):
+            is_mutable |= (directory.path / name).stat().st_size <= _MAX_SETTINGS_BYTES
+            copy = copy_mutable_file if is_mutable else copy_immutable_file
+            copy(directory.path / name, path / name)
+
     settings = directory.load_settings()
     check_data_owner(directory)
     with create_directory_atomically(output_path) as path:
@@ -102,14 +124,15 @@ def copy_node(
                 directory.raft_directory,
                 NodeDirectory(path).raft_directory,
                 group=group,
-                copy_snapshot_file=copy_snapshot_file,
+                copy_snapshot_file=copy_immutable_file,
+                copy_segment=copy_mutable_file,
             )
         patterns = (*_EXCLUDED_PATTERNS, *map(glob.escape, _list_former_data_names(directory)))
         for name in _list_files(directory.path, (*patterns, *_MODEL_FILE_NAMES)):
-            _copy_live_file(directory.path / name, path / name)
+            copy_live_file(name)
         for name in _MODEL_FILE_NAMES:
             if path_exists(directory.path / name):
-                _copy_live_file(directory.path / name, path / name)
+                copy_live_file(name)
         digests = {name: _hash_file(path / name) for name in _list_files(path)}
         index = BackupIndex(
             FORMAT_VERSION, settings.cluster_id, settings.name, int(time.time()), digests
@@ -203,13 +226,7 @@ def _list_files(root: Path, excluded_patterns: tuple[str, ...] = (), prefix: str
     return names
 
 
-def _copy_live_file(source: Path, target: Path) -> None:
-    target.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-    if source.suffix != ".sqlite3":
-        # A running node deletes what it no longer needs.
-        with suppress(FileNotFoundError):
-            copy_file(source, target)
-        return
+def _copy_database(source: Path, target: Path) -> None:
     target.touch(mode=0o600)
     try:
         with closing(sqlite3.connect(source)) as old, closing(sqlite3.connect(target)) as new:

@@ -1,11 +1,13 @@
 """A backup as one stream that may leave the machine: a tar archive, encrypted with age."""
 
+import errno
 import os
 import shutil
 import tarfile
+import tempfile
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import IO, Any
 
@@ -44,6 +46,50 @@ class _CheckedWriter:
 
     def flush(self) -> None:
         """Leave the flush, and its error, to the owner of `output`."""
+
+
+class _Staging:
+    """Keeps the copies for an archive from using the `reserved_byte_count` of the node's disk."""
+
+    def __init__(self, reserved_byte_count: int, stack: ExitStack) -> None:
+        self._reserved_byte_count = reserved_byte_count
+        self._stack = stack
+        self._links: list[tuple[Path, os.stat_result]] = []
+
+    def link_file(self, source_path: Path, copy_path: Path) -> None:
+        """Spare the node's disk a second copy, unless the file is on another file system."""
+        try:
+            os.link(source_path.resolve(), copy_path)
+        except OSError as error:
+            if error.errno not in (errno.EXDEV, errno.EPERM):
+                raise
+            self.prepare_copy(source_path, copy_path)
+            copy_file(source_path, copy_path)
+        else:
+            self._links.append((source_path, copy_path.stat()))
+
+    def check_links(self) -> None:
+        """Raise StorageError if a linked file may differ from its checksum."""
+        for source_path, old in self._links:
+            with suppress(FileNotFoundError):
+                new = source_path.stat()
+                if os.path.samestat(old, new) and old.st_mtime_ns != new.st_mtime_ns:
+                    raise StorageError(f"{source_path} was changed during the backup; repeat it")
+
+    def prepare_copy(self, source_path: Path, copy_path: Path) -> None:
+        """Make `copy_path` a link into TMPDIR if its own file system lacks room."""
+        size, parent = source_path.stat().st_size, Path(tempfile.gettempdir())
+        spare_size = shutil.disk_usage(copy_path.parent).free - self._reserved_byte_count
+        if size <= max(spare_size, _BUFFER_BYTES):
+            return
+        is_same_disk = parent.stat().st_dev == copy_path.parent.stat().st_dev
+        if is_same_disk or shutil.disk_usage(parent).free < size:
+            raise StorageError(
+                f"a temporary copy of {source_path} needs {size >> 20} MiB beyond "
+                "min_free_disk_mib; free that space, or set TMPDIR to another disk that has it"
+            )
+        directory = self._stack.enter_context(create_temporary_directory(parent))
+        copy_path.symlink_to(directory / copy_path.name)
 
 
 def create_identity(path: Path) -> str:
@@ -93,9 +139,12 @@ def write_archive(
     """Write a backup of the running or stopped node, which each of `recipients` can decrypt."""
 
     def write_tar(pipe: IO[bytes]) -> None:
-        with tarfile.open(fileobj=pipe, mode="w|", bufsize=_BUFFER_BYTES) as archive:
+        with tarfile.open(
+            fileobj=pipe, mode="w|", bufsize=_BUFFER_BYTES, dereference=True
+        ) as archive:
             for child in sorted(path.iterdir()):
                 archive.add(child, child.name)
+            staging.check_links()
 
     def encrypt(pipe: IO[bytes]) -> None:
         with _CheckedWriter(output) as writer:
@@ -104,9 +153,10 @@ def write_archive(
     data_directory = directory.data_directory
     try:
         parent = data_directory if path_exists(data_directory) else directory.path
-        with create_temporary_directory(parent) as temporary_path:
+        with create_temporary_directory(parent) as temporary_path, ExitStack() as stack:
             path = temporary_path / "backup"
-            index = copy_node(directory, path, _link_file)
+            staging = _Staging(directory.load_settings().min_free_disk_mib << 20, stack)
+            index = copy_node(directory, path, staging.link_file, staging.prepare_copy)
             _run_pipeline(write_tar, encrypt)
         output.flush()
     except (OSError, pyrage.EncryptError) as error:
@@ -146,14 +196,6 @@ def _extract_member(archive: tarfile.TarFile, member: tarfile.TarInfo, root: Pat
     if (content := archive.extractfile(member)) is not None:
         with path.open("xb") as file:
             shutil.copyfileobj(content, file, _BUFFER_BYTES)
-
-
-def _link_file(source_path: Path, copy_path: Path) -> None:
-    """Spare the node's disk a second copy, unless the log has a file system of its own."""
-    if source_path.stat().st_dev == copy_path.parent.stat().st_dev:
-        os.link(source_path, copy_path)
-    else:
-        copy_file(source_path, copy_path)
 
 
 def _run_pipeline(

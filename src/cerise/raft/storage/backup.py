@@ -14,7 +14,13 @@ from cerise.raft.core.log import HardState
 from cerise.raft.core.messages import DiskState
 from cerise.raft.storage.directory import MemberDirectory
 from cerise.raft.storage.inspection import StorageReport, check_log_exists, inspect_storage
-from cerise.raft.storage.segments import append_hard_state, has_frames, list_segment_paths
+from cerise.raft.storage.segment_format import decode_header
+from cerise.raft.storage.segments import (
+    append_hard_state,
+    decode_segment,
+    has_frames,
+    list_segment_paths,
+)
 from cerise.raft.storage.snapshots import METADATA_NAME, SnapshotStore, encode_metadata
 from cerise.runtime.copying import copy_file, create_directory_atomically
 from cerise.versioning import decode_versioned_json
@@ -39,6 +45,7 @@ def create_backup(
     *,
     group: str,
     copy_snapshot_file: Callable[[Path, Path], None] = copy_file,
+    copy_segment: Callable[[Path, Path], None] = copy_file,
     verify_contents: bool = True,
 ) -> BackupReport:
     """Copy the member directory `path`, which may be in use, to a new verified directory.
@@ -49,7 +56,7 @@ def create_backup(
     check_log_exists(source)
     with _create_member_directory(output_directory) as copy:
         try:
-            storage = _copy_live_storage(source, copy, copy_snapshot_file)
+            storage = _copy_live_storage(source, copy, copy_snapshot_file, copy_segment)
             if verify_contents:
                 inspect_storage(copy.path)
         except (FileNotFoundError, StorageError) as error:
@@ -86,7 +93,7 @@ def restore_backup(backup_directory: Path, path: Path, *, group: str) -> BackupR
             f"group={group!r}; pass a backup of that group"
         )
     with _create_member_directory(path) as copy:
-        _copy_storage(MemberDirectory(backup_directory), copy, copy_file)
+        _copy_storage(MemberDirectory(backup_directory), copy, copy_file, copy_file)
         hard_state = _check_storage(copy.path, report)
         append_hard_state(copy.log_directory, replace(hard_state, disk_state=DiskState.UNVERIFIED))
     return report
@@ -108,7 +115,10 @@ def _create_member_directory(path: Path) -> Iterator[MemberDirectory]:
 
 
 def _copy_live_storage(
-    source: MemberDirectory, copy: MemberDirectory, copy_snapshot_file: Callable[[Path, Path], None]
+    source: MemberDirectory,
+    copy: MemberDirectory,
+    copy_snapshot_file: Callable[[Path, Path], None],
+    copy_segment: Callable[[Path, Path], None],
 ) -> StorageReport:
     """Repeat the copy while a running member retires a file or a segment during it.
 
@@ -116,7 +126,7 @@ def _copy_live_storage(
     """
 
     def attempt_copy() -> StorageReport:
-        _copy_storage(source, copy, copy_snapshot_file)
+        _copy_storage(source, copy, copy_snapshot_file, copy_segment)
         return inspect_storage(copy.path, verify_contents=False)[0]
 
     for _ in range(_MAX_ATTEMPT_COUNT - 1):
@@ -126,7 +136,10 @@ def _copy_live_storage(
 
 
 def _copy_storage(
-    source: MemberDirectory, copy: MemberDirectory, copy_snapshot_file: Callable[[Path, Path], None]
+    source: MemberDirectory,
+    copy: MemberDirectory,
+    copy_snapshot_file: Callable[[Path, Path], None],
+    copy_segment: Callable[[Path, Path], None],
 ) -> None:
     metadata = SnapshotStore(source).read_metadata()
     if metadata is not None:
@@ -143,5 +156,15 @@ def _copy_storage(
     # A write in flight in an earlier segment leaves a gap, which only shortens the copy.
     while paths and not has_frames(paths[-1]):
         paths.pop()
-    for path in paths:
-        copy_file(path, copy.log_directory / path.name)
+    for path in _select_required_segments(paths, metadata.position.log_index if metadata else 0):
+        copy_segment(path, copy.log_directory / path.name)
+
+
+def _select_required_segments(paths: list[Path], snapshot_index: int) -> list[Path]:
+    """Omit the segments that only a lagging member needs, since the snapshot covers them."""
+    for index in reversed(range(1, len(paths))):
+        data = paths[index].read_bytes()
+        frames = decode_segment(data, decode_header(data), None)
+        if any(x.write.records and x.write.previous_index <= snapshot_index for x in frames):
+            return paths[index:]
+    return paths
