@@ -76,6 +76,22 @@ def test_standby_serves_alone_until_every_member_has_caught_up(member_count):
     assert sum(entry.is_cold_start for entry in scenario.group.checker.entries) == 1
 
 
+@pytest.mark.parametrize("leaving_slot", range(3))
+def test_promoted_standby_hands_back_while_a_move_is_approved(leaving_slot):
+    """Case `pending_move_blocks_handback`."""
+    scenario, standby = start_standby()
+    promote_standby(scenario.group)
+    commit_alone(scenario, standby, b"without a member")
+
+    start_members(scenario)
+    scenario.nodes[leaving_slot].raft.is_leaving = True
+    scenario.run_for(5.0)
+
+    assert {node.raft.applied_index for node in scenario.nodes} == {standby.raft.applied_index}
+    assert not standby.raft.state.is_sole_voter
+    assert scenario.get_leader().slot != leaving_slot
+
+
 def test_handback_takes_two_round_trips():
     scenario, standby = start_standby()
     promote_standby(scenario.group)

@@ -74,6 +74,8 @@ class SimulatedNode:
         self.cpu_seconds = 0.0
         # The same for the wait for a core. The rest of a pause is like a hypervisor's steal time.
         self.queued_seconds = 0.0
+        # The part of `cpu_seconds` that other threads than the loop's have used.
+        self.background_seconds = 0.0
         self._withheld_seconds = 0.0
         # The time minus `cpu_seconds`, at the start of the pause.
         self._pause_offset_seconds = 0.0
@@ -102,7 +104,9 @@ class SimulatedNode:
         return self.cpu_seconds
 
     def read_loop_times(self) -> LoopTimes:
-        return LoopTimes(self.cpu_seconds, self._withheld_seconds, self.queued_seconds)
+        return LoopTimes(
+            self.cpu_seconds, self._withheld_seconds, self.queued_seconds, self.background_seconds
+        )
 
     def get_wall_time_ms(self) -> int:
         return self.simulation.get_true_time_ms() + self.clock_offset_ms

@@ -1,5 +1,7 @@
 """The Raft state machine of one member: roles, terms and timers. It performs no I/O."""
 
+import math
+
 from msgspec.structs import replace
 
 from cerise.config.raft import STANDBY_SLOT
@@ -25,11 +27,7 @@ from cerise.raft.core.messages import (
 from cerise.raft.core.promotion import enter_sole_epoch
 from cerise.raft.core.quorum import ElectionResult
 from cerise.raft.core.registers import NO_SLOT
-from cerise.raft.core.resumption import (
-    adopt_attestation,
-    expire_attestation,
-    list_resumable_incarnation_ids,
-)
+from cerise.raft.core.resumption import adopt_attestation, expire_attestation, needs_attestation
 from cerise.raft.core.state import MemberState
 from cerise.raft.core.succession import Incarnation, inherit_incarnation
 from cerise.raft.core.timing import LEADER_LEASE_FRACTION
@@ -38,6 +36,8 @@ from cerise.raft.kernels.step import get_failover_time
 
 _FIRST_ATTEMPT_JITTER = 0.2
 _RETRY_JITTER = 1.0
+# As a share of the election timeout.
+_MAX_CAMPAIGN_DELAY = 0.5
 _RESUMPTION_ATTEMPT_COUNT = 10
 # A standby has no leader after it has missed this many of its heartbeats.
 _STANDBY_HEARTBEAT_COUNT = 5
@@ -65,6 +65,10 @@ class RaftCore:
         # When this member began to campaign, after a leader was last heard.
         state.leader_contact_time = self.campaign_start_time = state.now
         self._pending_vote: tuple[int, VoteResponse] | None = None
+        # By slot: a pre-vote request that this member may soon grant, and when that expires.
+        self._deferred_pre_votes: dict[int, tuple[VoteRequest, float]] = {}
+        # The end of the last stall outside the role of leader.
+        self._stall_end_time = -math.inf
         # Pre-votes started since a leader was last heard.
         self._attempt_count = 0
         # Whether this process has seen the current term begin.
@@ -131,7 +135,7 @@ class RaftCore:
             else:
                 self._handle_vote_request(message)
         elif type(message) is VoteResponse:
-            contact.disk_state = message.disk_state
+            contact.disk_state, contact.is_recovering = message.disk_state, message.is_recovering
             if self.campaign is not None:
                 self.campaign.handle_response(message)
         elif type(message) is SnapshotOffer:
@@ -149,7 +153,7 @@ class RaftCore:
             self.leader.handle_disconnect(slot)
         elif slot == self.leader_slot:
             self.leader_slot = None
-            self.state.election_deadline = self.state.now
+            self.state.election_deadline = self.state.now + self._get_campaign_delay_seconds()
 
     def handle_local_stall(self, duration_seconds: float) -> None:
         """Discount a time in which this process did not run, so its peers only seemed silent."""
@@ -160,6 +164,7 @@ class RaftCore:
             # The leader's messages may be waiting in the socket.
             grace_seconds = min(duration_seconds, state.options.election_timeout_seconds)
             state.election_deadline = max(state.election_deadline, state.now + grace_seconds)
+            self._stall_end_time = state.now
 
     def advance(self) -> None:
         """Vote, win, recover and hand over, as far as inputs and finished writes permit."""
@@ -168,14 +173,18 @@ class RaftCore:
         if self.leader is not None:
             self.leader.continue_transfer()
             return
-        if state.now >= state.election_deadline:
-            self._handle_election_timeout()
         if self._pending_vote is not None and state.is_hard_state_durable:
             state.outbox.append(self._pending_vote)
             self._pending_vote = None
             # If the candidate has won without this vote, its messages have set the timer.
             if self.leader_slot is None:
                 self._restart_election_timer()
+        self._answer_deferred_pre_votes()
+        if state.now >= state.election_deadline:
+            self._handle_election_timeout()
+        overdue_election = self.campaign and self.campaign.overdue_election
+        if overdue_election and overdue_election.get_election_result():
+            self.campaign = overdue_election
         while self.campaign is not None and (
             election_result := self.campaign.get_election_result()
         ):
@@ -188,6 +197,7 @@ class RaftCore:
         return not (
             self.campaign is not None
             or self._pending_vote is not None
+            or bool(self._deferred_pre_votes)
             or self._awaits_rejoin()
             or self.state.hard_state.disk_state is DiskState.FORCED
             or (self.leader is not None and self.leader.is_resigning)
@@ -239,9 +249,7 @@ class RaftCore:
 
     def needs_resumption(self) -> bool:
         """Whether elections keep failing although `attest_members` would let one succeed."""
-        return self._attempt_count >= _RESUMPTION_ATTEMPT_COUNT and bool(
-            list_resumable_incarnation_ids(self.state)
-        )
+        return self._attempt_count >= _RESUMPTION_ATTEMPT_COUNT and needs_attestation(self.state)
 
     def end_backoff(self) -> None:
         """Restore the election timeout if the current term has committed an entry."""
@@ -258,6 +266,7 @@ class RaftCore:
         if state.slot == STANDBY_SLOT:
             timeout_seconds += _STANDBY_HEARTBEAT_COUNT * state.options.standby_heartbeat_seconds
         state.timeout_seconds = timeout_seconds * (1 + jitter * state.random_source.random())
+        state.timeout_seconds += self._get_campaign_delay_seconds()
 
     def update_followers(self) -> None:
         """Call it after a change of the members or the learners."""
@@ -294,6 +303,11 @@ class RaftCore:
         """Whether only a write or a commit, which the kernels take, delays the recovery's end."""
         state = self.state
         return state.is_recovering and state.log.is_admitted(state.slot, state.incarnation_id)
+
+    def _get_campaign_delay_seconds(self) -> float:
+        """Of two members with equal logs, the one whose machine stalls less campaigns first."""
+        state = self.state
+        return min(state.stall_share, _MAX_CAMPAIGN_DELAY) * state.options.election_timeout_seconds
 
     def _handle_election_timeout(self) -> None:
         state = self.state
@@ -347,6 +361,7 @@ class RaftCore:
         if self.leader is not None:
             self._restart_election_timer()
         self.leader = self.follower = self.campaign = self.leader_slot = None
+        self._deferred_pre_votes.clear()
         self.state.has_leader_role = self.state.has_follower_role = False
         if self.state.is_sole_voter:
             self.state.set_sole_voter(False)
@@ -380,8 +395,31 @@ class RaftCore:
             and state.now - state.leader_contact_time < lease_seconds
         )
 
+    def _is_vote_pending(self, slot: int) -> bool:
+        is_pending = self._pending_vote is not None and self._pending_vote[0] == slot
+        return is_pending and not self.state.is_disk_stalled
+
+    def _answer_deferred_pre_votes(self) -> None:
+        for slot, (request, expiry_time) in list(self._deferred_pre_votes.items()):
+            if self._is_vote_pending(slot):
+                continue
+            if not self._has_live_leader():
+                del self._deferred_pre_votes[slot]
+                self._handle_pre_vote_request(request)
+            elif self.state.now >= expiry_time:
+                del self._deferred_pre_votes[slot]
+
     def _handle_pre_vote_request(self, request: VoteRequest) -> None:
         state = self.state
+        # A pre-vote that overtook this member's vote would make the candidate abandon that term.
+        # And after a stall, the leader's last message is older than its reading suggests.
+        is_vote_pending = self._is_vote_pending(request.slot)
+        has_stalled = state.now - self._stall_end_time < state.options.heartbeat_seconds
+        if is_vote_pending or (has_stalled and self._has_live_leader()):
+            expiry_time = state.now + state.options.election_timeout_seconds
+            self._deferred_pre_votes[request.slot] = request, expiry_time
+        if is_vote_pending:
+            return
         # A member that alone cannot hear the leader must not depose it.
         is_granted = not self._has_live_leader()
         if is_granted:
@@ -430,13 +468,17 @@ class RaftCore:
         if self.campaign_start_time <= self.state.leader_contact_time:
             self.campaign_start_time = self.state.now
         if is_pre_vote:
+            if self._attempt_count == 0:
+                # Answers from before the last leader do not show who is still in contact.
+                for contact in self.state.contact_by_slot.values():
+                    contact.disk_state = None
             self._attempt_count += 1
             self.leader_slot = None
         else:
             self._abandon_role()
             self._end_term()
             self.election_count += 1
-        self.campaign = Campaign(self.state, is_pre_vote, incarnation_id_by_slot)
+        self.campaign = Campaign(self.state, is_pre_vote, incarnation_id_by_slot, self.campaign)
         self._restart_election_timer()
 
     def _finish_campaign(self, campaign: Campaign, election_result: ElectionResult) -> None:
@@ -449,6 +491,7 @@ class RaftCore:
         if state.is_recovering:
             state.finish_recovery()
         self.campaign = None
+        self._deferred_pre_votes.clear()
         state.attested_incarnation_ids = ()
         self.leader = Leader(state, election_result, votes)
         self.leader_slot, state.has_leader_role = state.slot, True

@@ -72,13 +72,24 @@ def may_grant_vote(state: MemberState, request: VoteRequest) -> bool:
 
 
 class Campaign:
-    """One pre-vote or one election of this member. Construction sends the requests."""
+    """One pre-vote or one election of this member. Construction sends the requests.
+
+    A pre-vote leaves the term unchanged, so the election that it follows can still be won.
+    """
 
     def __init__(
-        self, state: MemberState, is_pre_vote: bool, incarnation_id_by_slot: dict[int, int]
+        self,
+        state: MemberState,
+        is_pre_vote: bool,
+        incarnation_id_by_slot: dict[int, int],
+        previous: "Campaign | None" = None,
     ):
         self._state = state
-        self.is_pre_vote = is_pre_vote
+        # The election of the current term that has timed out before this pre-vote, if any.
+        self.overdue_election: Campaign | None = (
+            previous.overdue_election if previous and previous.is_pre_vote else previous
+        )
+        self.is_pre_vote: bool = is_pre_vote
         self._incarnation_id_by_slot = incarnation_id_by_slot
         if not is_pre_vote:
             state.hard_state = replace(state.hard_state, term=state.hard_state.term + 1)
@@ -109,6 +120,8 @@ class Campaign:
 
     def handle_response(self, response: VoteResponse) -> None:
         state = self._state
+        if self.overdue_election is not None:
+            self.overdue_election.handle_response(response)
         # A vote for an earlier incarnation compared a log that this disk may no longer hold.
         if (
             response.is_pre_vote == self.is_pre_vote

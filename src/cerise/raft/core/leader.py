@@ -92,7 +92,10 @@ class Leader(LeaderRegisters):
         # The first `read_sequence` after this leader learned of the latest planned stop.
         self._stop_read_sequence = 0
         self.read_deadline = self._resignation_deadline = math.inf
-        self._is_transfer_sent = False
+        # The followers that were told to campaign, and when to tell another one. From then on, a
+        # further entry would make this member refuse them its vote.
+        self._named_slots: set[int] = set()
+        self._next_transfer_time = -math.inf
         self.is_application_started = False
         self.update_extension()
         # While a follower has connections that this leader lacks: when to hand over.
@@ -227,7 +230,7 @@ class Leader(LeaderRegisters):
         """Compare the members' clocks, fence an absent member, and grow. Call it at each timer."""
         if self._state.now >= self._clock_check_time:
             self._check_clock()
-        if fencing.uses_fences(self._state):
+        if fencing.uses_fences(self._state) and not self._named_slots:
             self._fence_absent_member()
             for progress in self._followers:
                 if not progress.is_voter and self._is_rejoin_overdue(progress):
@@ -241,10 +244,12 @@ class Leader(LeaderRegisters):
         """Set what the next messages ask the followers to add to their election timeouts."""
         detector = self._state.detector
         # A standby's heartbeats cross regions.
-        if self.is_application_started and not self._state.is_learner:
-            self.timeout_extension_ms = detector.get_extension_ms(self._state.now)
-        else:
+        if not self.is_application_started or self._state.is_learner:
             self.timeout_extension_ms = detector.get_startup_extension_ms()
+        elif self.is_resigning:
+            self.timeout_extension_ms = 0
+        else:
+            self.timeout_extension_ms = detector.get_extension_ms(self._state.now)
 
     def extend_deadlines(self, duration_seconds: float) -> None:
         """Discount a time in which this process did not run and could not receive."""
@@ -265,6 +270,7 @@ class Leader(LeaderRegisters):
         if not (self.is_resigning or self._state.is_sole_voter):
             self.is_resigning = True
             self._resignation_deadline = self._state.now + self._get_quorum_timeout_seconds()
+            self.update_extension()
 
     def has_better_successor(self) -> bool:
         """Whether a follower would serve better. If all have the same fault, none would.
@@ -289,6 +295,14 @@ class Leader(LeaderRegisters):
             state.is_slow and bool(self._list_sound_successors())
         )
 
+    def is_replaceable(self, stall_seconds: float) -> bool:
+        """After a stall: whether the followers could elect one of them that does not stall."""
+        state = self._state
+        min_time = state.now - stall_seconds - state.options.get_absence_seconds()
+        voters = [p for p in self._followers if p.is_voter and p.contact_time > min_time]
+        has_successor = any(p.is_eligible and not p.is_slow for p in voters)
+        return has_successor and state.is_quorum([p.slot for p in voters])
+
     def resign_in_favor_of(self, slots: Collection[int]) -> bool:
         """Hand over to one of `slots`. Return False, and stay, if each is worse in another way."""
         self._preferred_slots = {p.slot for p in self._list_sound_successors() if p.slot in slots}
@@ -297,9 +311,9 @@ class Leader(LeaderRegisters):
         return bool(self._preferred_slots)
 
     def continue_transfer(self) -> None:
-        """After `resign`: name the successor once it has every entry."""
+        """After `resign`: name a successor that has every entry, and another if that one stalls."""
         state = self._state
-        if not self.is_resigning or self._is_transfer_sent:
+        if not self.is_resigning or state.now < self._next_transfer_time:
             return
         # A successor would measure the absent member's silence from its own election.
         if state.commit_index < state.log.last_index or self._due_fence is not None:
@@ -307,7 +321,11 @@ class Leader(LeaderRegisters):
         # A leader that resigns must go, so without an eligible follower any current one will do.
         eligible = self._list_eligible_successors()
         preferred = [each for each in eligible if each.slot in self._preferred_slots]
-        eligible = preferred or self._list_healthier_successors() or eligible
+        if self._named_slots:
+            if not (eligible := [each for each in eligible if each.slot not in self._named_slots]):
+                return
+        else:
+            eligible = preferred or self._list_healthier_successors() or eligible
         min_faults = min(map(self._count_faults, eligible), default=None)
         eligible = [each for each in eligible if self._count_faults(each) == min_faults]
         successors = [
@@ -320,8 +338,9 @@ class Leader(LeaderRegisters):
             and progress.match_index == state.log.last_index
         ]
         if successors:
-            self._is_transfer_sent = True
             successor = max(successors, key=lambda progress: progress.contact_time)
+            self._named_slots.add(successor.slot)
+            self._next_transfer_time = state.now + state.options.election_timeout_seconds
             # It can rely on a fence only if it knows that the fence is committed.
             sending.send_append(state.arrays, successor, NO_DATA, successor.next_index - 1)
             state.outbox.append((successor.slot, TimeoutNow(*state.get_header())))
@@ -425,7 +444,7 @@ class Leader(LeaderRegisters):
         elif not message.is_recovering:
             # It would count before its Rejoin is committed, and so could bypass a fence.
             state.report_superseded_incarnation_id(message.slot, message.incarnation_id)
-        else:
+        elif not self._named_slots:
             # A member that holds its fence can no longer recover by an earlier Rejoin. The fence
             # also stays while another member depends on it, or will not stay to commit its end.
             fence_index = state.log.fence_index_by_slot.get(message.slot)

@@ -16,6 +16,7 @@ class PeerContact(ContactRegisters):
     handover_end_time = -math.inf
     # From the last answer of the peer's current incarnation to a vote request.
     disk_state: DiskState | None = None
+    is_recovering = True
 
     def record_disconnect(self, now: float, idle_seconds: float) -> None:
         if idle_seconds < _MAX_SILENCE_BEFORE_RESET_SECONDS:

@@ -46,6 +46,20 @@ def list_resumable_incarnation_ids(state: MemberState) -> list[int]:
     return incarnation_ids if 2 * len(incarnation_ids) > state.member_count else []
 
 
+def needs_attestation(state: MemberState) -> bool:
+    """Whether the members in contact are a majority only together with ones that have restarted."""
+    incarnation_ids = list_resumable_incarnation_ids(state)
+    members = {slot: state.contact_by_slot[slot] for slot in state.peer_slots}
+    voter_slots = [
+        slot
+        for slot, member in (*members.items(), (state.slot, state))
+        if member.incarnation_id in incarnation_ids
+        and not member.is_recovering
+        and state.log.is_admitted(slot, member.incarnation_id)
+    ]
+    return bool(incarnation_ids) and not state.is_quorum(voter_slots)
+
+
 def attest_members(state: MemberState) -> None:
     """Attest the incarnations in contact. The next pre-vote tells them."""
     incarnation_ids = list_resumable_incarnation_ids(state)

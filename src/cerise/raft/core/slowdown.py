@@ -1,6 +1,7 @@
 """Detects a machine that runs a member only part of the time (journal/degraded-leader.md)."""
 
 import math
+import operator
 from typing import NamedTuple
 
 _TIME_CONSTANT_SECONDS = 0.5
@@ -14,6 +15,8 @@ _QUEUED_WEIGHT = 2 / 3
 # A process whose threads use more of a core may itself be what its loop waits for. A successor
 # would run the same requests and scans, and wait as well (journal/curtailment-elections.md).
 _MAX_CPU_SHARE = 0.5
+# The requests alone cause no longer wait, since a scheduler's time slices are a few milliseconds.
+_MAX_OWN_WAIT_SECONDS = 0.016
 # An overload must be recognized before its stalls add up.
 _CPU_TIME_CONSTANT_SECONDS = 0.1
 # A member that has handed over for a fault of its machine is no successor for this long. If the
@@ -30,6 +33,8 @@ class LoopTimes(NamedTuple):
     withheld_seconds: float
     # The part of that in which other threads of the same kernel had the cores.
     queued_seconds: float
+    # The part of `cpu_seconds` that the other threads have used.
+    background_seconds: float = 0.0
 
 
 class SlowdownDetector:
@@ -39,7 +44,9 @@ class SlowdownDetector:
     """
 
     def __init__(self) -> None:
-        self._stall_share = self._cpu_share = 0.0
+        self.stall_share = 0.0
+        # Of `cpu_seconds`, `queued_seconds` and `background_seconds`, in the recent past.
+        self._cpu_share = self._queued_share = self._background_share = 0.0
         # The same stalls, without what a successor on an equal machine might have too.
         self._leader_stall_share = 0.0
         self._sample_time, self._times = -math.inf, LoopTimes(0.0, 0.0, 0.0)
@@ -52,16 +59,21 @@ class SlowdownDetector:
             return
         self._sample_time, self._times = now, times
         cpu_decay = math.exp(-elapsed_seconds / _CPU_TIME_CONSTANT_SECONDS)
-        cpu_share = (times.cpu_seconds - previous.cpu_seconds) / elapsed_seconds
-        self._cpu_share = cpu_share + (self._cpu_share - cpu_share) * cpu_decay
-        withheld_seconds = times.withheld_seconds - previous.withheld_seconds
-        unqueued_seconds = withheld_seconds - (times.queued_seconds - previous.queued_seconds)
-        stall_seconds = max(min(withheld_seconds, delay_seconds), 0.0)
+        added = LoopTimes(*map(operator.sub, times, previous))
+
+        def update_share(share: float, seconds: float) -> float:
+            return share * cpu_decay + (1 - cpu_decay) * seconds / elapsed_seconds
+
+        self._cpu_share = update_share(self._cpu_share, added.cpu_seconds)
+        self._queued_share = update_share(self._queued_share, added.queued_seconds)
+        self._background_share = update_share(self._background_share, added.background_seconds)
+        unqueued_seconds = added.withheld_seconds - added.queued_seconds
+        stall_seconds = max(min(added.withheld_seconds, delay_seconds), 0.0)
         stop_seconds = max(min(unqueued_seconds, delay_seconds), 0.0)
-        weight = 0.0 if self._cpu_share > _MAX_CPU_SHARE else _QUEUED_WEIGHT
+        weight = 0.0 if self.is_own_wait(stall_seconds - stop_seconds) else _QUEUED_WEIGHT
         leader_seconds = stop_seconds + weight * (stall_seconds - stop_seconds)
         decay = math.exp(-elapsed_seconds / _TIME_CONSTANT_SECONDS)
-        self._stall_share = self._stall_share * decay + stall_seconds / _TIME_CONSTANT_SECONDS
+        self.stall_share = self.stall_share * decay + stall_seconds / _TIME_CONSTANT_SECONDS
         self._leader_stall_share *= decay
         self._leader_stall_share += leader_seconds / _TIME_CONSTANT_SECONDS
 
@@ -69,11 +81,19 @@ class SlowdownDetector:
         """Keep this member from being a degraded leader's successor for a while."""
         self._exclusion_end_time = now + _EXCLUSION_SECONDS
 
+    def is_own_wait(self, wait_seconds: float) -> bool:
+        """Whether a wait for a core may be due to the load that a successor would have too."""
+        is_scanning = self._background_share > self._cpu_share / 2
+        is_busy = self._cpu_share > _MAX_CPU_SHARE
+        return is_busy and (is_scanning or wait_seconds <= _MAX_OWN_WAIT_SECONDS)
+
     def is_stalling(self) -> bool:
-        return self._stall_share > _MAX_SUCCESSOR_STALL_SHARE
+        return self.stall_share > _MAX_SUCCESSOR_STALL_SHARE
 
     def is_slow_leader(self) -> bool:
         return self._leader_stall_share > _MAX_LEADER_STALL_SHARE
 
     def is_slow_successor(self, now: float) -> bool:
-        return now < self._exclusion_end_time or self.is_stalling()
+        # On an oversubscribed machine a follower's waits are too short to be stalls, unlike a leader's.
+        is_oversubscribed = self._queued_share > _MAX_LEADER_STALL_SHARE
+        return now < self._exclusion_end_time or self.is_stalling() or is_oversubscribed

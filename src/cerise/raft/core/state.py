@@ -90,6 +90,8 @@ class MemberState(MemberRegisters):
         # Before that, a member of five may not know of fences.
         self.is_version_6_active = True
         self.is_disk_stalled = False
+        # `SlowdownDetector.stall_share`, as of the last tick.
+        self.stall_share = 0.0
         self.stop_time = -math.inf
         self.dependencies: Sequence[Dependency] = ()
         # (destination slot, message) pairs that may be sent at once. Kernels use `arrays.frames`.

@@ -22,13 +22,13 @@ class LoopTimer:
             self._descriptor = None
 
     def read_times(self) -> LoopTimes:
-        cpu_seconds = time.process_time()
-        withheld_seconds = time.monotonic() - self._statistics.idle_ns / 1e9 - time.thread_time()
-        if self._descriptor is None:
-            # Any wait may then be due to this process's own load.
-            return LoopTimes(cpu_seconds, withheld_seconds, withheld_seconds)
-        queued_ns = int(os.pread(self._descriptor, 128, 0).split()[1])
-        return LoopTimes(cpu_seconds, withheld_seconds, queued_ns / 1e9)
+        cpu_seconds, loop_seconds = time.process_time(), time.thread_time()
+        withheld_seconds = time.monotonic() - self._statistics.idle_ns / 1e9 - loop_seconds
+        # Without the file, any wait may be due to this process's own load.
+        queued_seconds = withheld_seconds
+        if self._descriptor is not None:
+            queued_seconds = int(os.pread(self._descriptor, 128, 0).split()[1]) / 1e9
+        return LoopTimes(cpu_seconds, withheld_seconds, queued_seconds, cpu_seconds - loop_seconds)
 
     def close(self) -> None:
         if self._descriptor is not None:

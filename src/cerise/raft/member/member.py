@@ -8,6 +8,7 @@ import math
 import random
 from collections.abc import Callable, Collection, Sequence
 
+from cerise.config.raft import STANDBY_SLOT
 from cerise.native.registers import view_as_record
 from cerise.native.stages import Stage, is_stage_bound
 from cerise.raft.core import ring
@@ -39,6 +40,9 @@ _MAX_UNAPPLIED_ENTRY_COUNT = 100
 _FENCE_STALL_SHARE = 0.7
 # A delay is due to overload if the process ran or awaited a core for this share of the time.
 _MIN_OVERLOAD_SHARE = 0.75
+# If only the leader waits for other processes, at most this share of the election timeout counts as
+# overload. A failover costs less than a longer wait (journal/handover-cost.md).
+_MAX_FOREIGN_DELAY = 0.75
 # The share of `max_retained_bytes` for whose entries the log has slots before it first grows.
 _RESERVED_SLOT_SHARE = 1 / 8
 # A successor connects within this time after the revision that gives it the slot.
@@ -345,6 +349,16 @@ class RaftMember:
         # A follower records it too, since a takeover only adds to its load.
         overload_seconds = delay_seconds if is_overload else min(delay_seconds, queued_seconds)
         is_own_work = busy_seconds >= _MIN_OVERLOAD_SHARE * elapsed_seconds
+        if self._options.replaces_slow_leader:
+            timeout_seconds = tolerated_seconds = self._options.election_timeout_seconds
+            is_foreign = not (is_own_work or self._slowdown.is_own_wait(queued_seconds))
+            if is_foreign and leader is not None and leader.is_application_started:
+                tolerated_seconds += leader.timeout_extension_ms / 1000
+                if leader.is_replaceable(delay_seconds):
+                    max_seconds = max(busy_seconds, _MAX_FOREIGN_DELAY * timeout_seconds)
+                    overload_seconds = min(overload_seconds, max_seconds)
+            # One long stall is no slow machine, unless the followers had to wait for its end.
+            self._slowdown.record_times(now, times, min(delay_seconds, tolerated_seconds))
         self.state.detector.record_overload(now, overload_seconds, is_own_work)
         if leader is not None:
             leader.update_extension()
@@ -353,10 +367,6 @@ class RaftMember:
         if delay_seconds > self.fence_stall_seconds:
             # The leader may have fenced this member, whose buffered messages do not show that.
             self._earliest_ready_time = self.state.now + self.fence_stall_seconds
-        if self._options.replaces_slow_leader:
-            # One long stall is no slow machine, and the election timeout handles it.
-            seconds = min(delay_seconds, self._options.election_timeout_seconds)
-            self._slowdown.record_times(now, times, seconds)
 
     def handle_tick(self, has_free_disk: bool, cpu_seconds: float, times: LoopTimes) -> None:
         """Run the checks that are too slow for every step. Call it from `next_tick_time` on."""
@@ -496,17 +506,20 @@ class RaftMember:
         )
         is_abstaining = now < self._snapshots.abstention_end_time
         core.may_campaign = not (state.is_stopping or state.is_disk_stalled or is_abstaining)
+        unapplied_count = state.commit_index - self.applied_index
         state.is_eligible = (
             core.may_campaign
             and has_free_disk
             and self._has_storage
-            and not self.is_leaving
+            # A promoted standby hands back only once every member is eligible.
+            and not (self.is_leaving and core.leader_slot != STANDBY_SLOT)
             and not self._snapshots.is_incomplete
-            and state.commit_index - self.applied_index <= _MAX_UNAPPLIED_ENTRY_COUNT
+            # A serving leader is that far behind whenever a stalled follower acknowledges.
+            and (state.is_leader or unapplied_count <= _MAX_UNAPPLIED_ENTRY_COUNT)
         )
-        leader = core.leader
+        leader, state.stall_share = core.leader, self._slowdown.stall_share
         if leader is None:
-            state.is_slow = self._slowdown.is_slow_successor(now)
+            state.is_slow = self._slowdown.is_slow_successor(now) or self.is_leaving
             core.draw_timeout()
             if core.follower is not None:
                 core.follower.check_leader_admission()
