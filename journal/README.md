@@ -86,6 +86,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [An index for the search of old shifts](row-search.md)
 - [What limits the throughput of one machine](saturation.md)
 - [What a takeover costs](takeover-cost.md)
+- [What a handover costs](handover-cost.md)
 - [The tenth minute](aged-store.md)
 - [The busiest leader in batches](batch-roofline.md)
 - [Timeouts and curtailments in the compiled stage](compiled-commands.md)

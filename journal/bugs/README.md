@@ -262,6 +262,9 @@ A timer was adapted to one fault and delayed the reaction to another, or a membe
 - [A snapshot download collapsed on a slow link](replication/slow-link-stalls-snapshot-download.md)
 - [A region stopped if a replica stalled during another one's planned stop](replication/stall-during-planned-stop.md)
 - [Stalls make decisions late](replication/stalls.md)
+- [A handover cost more than a crash](replication/handover-costs-more-than-crash.md)
+- [An approved move kept a promoted standby from handing back](replication/pending-move-blocks-handback.md)
+- [A member suggested `node resume` while its group worked](replication/needless-resume-advice.md)
 - [A leader that its clients could not reach kept leading](replication/unreachable-leader-keeps-leading.md)
 - [A region stops if its leader fails while a wiped replica refills](replication/wipe-then-leader-loss-stops-region.md)
 
