@@ -94,6 +94,6 @@ class SlowdownDetector:
         return self._leader_stall_share > _MAX_LEADER_STALL_SHARE
 
     def is_slow_successor(self, now: float) -> bool:
-        # On an oversubscribed machine a follower's waits are too short to be stalls, unlike a leader's.
+        # On such a machine a follower's waits are too short to be stalls, unlike a leader's.
         is_oversubscribed = self._queued_share > _MAX_LEADER_STALL_SHARE
         return now < self._exclusion_end_time or self.is_stalling() or is_oversubscribed
