@@ -4,6 +4,7 @@ Case `aged/many_revocations_block_line_listing`, found on real processes by an i
 
 - **Cause:** Each listing read every open shift of every curtailed direction, and a retry waited for another such scan.
 - **Fix:** A listing checks one sampled shift of each site and route. The [options and limits](../../call-costs.md) have the numbers.
+- **Result:** On three shared cores, every listing answered while the curtailment proceeded, most in under 2 s. The case's time ended at 15.7 of 17.5 million revocations.
 - **Also:** An attestation searched in one job, again at each retry, and from the first shift at each repetition. It now searches in steps, a retry joins it, and a repetition continues it. So a repetition's
   `shift_count` is a lower bound while over 131,072 shifts remain. The rerun after a recovery has steps too.
 - **Cost:** Each replica reads each new `open` file once more.
