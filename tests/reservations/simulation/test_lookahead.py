@@ -81,7 +81,8 @@ def test_result_is_not_used_once_a_file_has_a_newer_row(grid, old_shifts):
     send_requests(grid, old_shifts, Kind.CANCEL)
     grid.simulation.run_for(4)
 
-    responses = send_requests(grid, old_shifts[:1], Kind.LOOKUP)
+    # The lookahead skips a repeated reservation, so nothing replaces the earlier result.
+    responses = send_requests(grid, old_shifts[:1], Kind.RESERVE)
     grid.simulation.run_for(0.05)
 
     assert [each["status"] for each in responses] == [Status.CANCELLED]
