@@ -84,6 +84,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [Kernels that call each other through pointers](engine-stages.md)
 - [Merging the copies of a request](merged-repeats.md)
 - [An index for the search of old shifts](row-search.md)
+- [Searching for old rows one entry ahead](search-lookahead.md)
 - [What limits the throughput of one machine](saturation.md)
 - [What a takeover costs](takeover-cost.md)
 - [What a handover costs](handover-cost.md)

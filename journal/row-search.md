@@ -112,7 +112,7 @@ was 71 ms against 188. Curtailing 600,000 shifts took 27 to 32 s against 22, wit
 ## Details for maintainers
 
 **Who reads a sealed shift.** A disk read must not delay other requests. So only the leader reads a sealed shift, and puts it into the log entry that needs it. Its event loop
-reads cached pages, for about half of its time at most, and threads read the rest. Only requests and messages about that shift, and the rest of
+reads cached pages, for about half of its time at most, and threads read the rest. Under a high load [another thread](search-lookahead.md) reads the cached pages. Only requests and messages about that shift, and the rest of
 an HTTP batch that replaces it, wait. The regions of a replacement's routes read the replaced shift at the same time.
 
 A search reads a few pages, however many files there are. Files that will still be merged have Bloom filters in memory, and `data/raft/index/` says

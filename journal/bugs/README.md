@@ -225,6 +225,8 @@ One damaged page or failed read cost a whole file or replica, or a disk read ran
 - [A replica's memory grew while its disk was full](storage/full-disk-grows-memory.md)
 - [A leader that could not write or read its files kept leading](storage/leader-without-storage-keeps-leading.md)
 - [A read error stopped every replay that needed the page](storage/read-error-stops-replay.md)
+- [A lookup of an old shift wrote it to a file again](storage/lookups-write-overlay-files.md)
+- [A replica crashed after it had merged totals](storage/merged-totals-decoded-as-rows.md)
 - [A short retention turned merging off](storage/short-retention-stops-merging.md)
 - [A follower's download stopped the leader's merges](storage/snapshot-download-stops-merging.md)
 - [An I/O error read as an empty directory](storage/io-error-reads-as-absence.md)
