@@ -32,7 +32,7 @@ DEADLINE_SECONDS = 0.2
 ROLES = ("replica", "gateway", "load_generator")
 COLUMNS = (
     *("second", "offered", "timely", "accepted", "rejected", "late", "late cancel", "timeout"),
-    *("copies", "p50", "p99", "max", "lag p99", "replica", "gateway", "generator"),
+    *("copies", "p50", "p99", "max cancel", "lag p99", "replica", "gateway", "generator"),
 )
 
 
@@ -73,6 +73,7 @@ def summarize_period(outcomes: Outcomes, start: float, end: float) -> list[float
     is_timely = ~outcomes.is_late[period]
     is_timeout = outcomes.is_reservation[period] & (outcomes.reason[period] == Reason.TIMEOUT)
     is_late = latencies > DEADLINE_SECONDS
+    is_cancellation = outcomes.action[period] == Action.CANCEL
     requests = outcomes.history.record.requests[outcomes.request_indexes[period]]
     counts = (
         len(latencies),
@@ -80,7 +81,7 @@ def summarize_period(outcomes: Outcomes, start: float, end: float) -> list[float
         (is_timely & outcomes.is_accepted[period]).sum(),
         (~is_timely & ~is_late).sum(),
         is_late.sum(),
-        (is_late & (outcomes.action[period] == Action.CANCEL)).sum(),
+        (is_late & is_cancellation).sum(),
         is_timeout.sum(),
         requests["copy_count"].sum(),
     )
@@ -88,7 +89,7 @@ def summarize_period(outcomes: Outcomes, start: float, end: float) -> list[float
     return [
         *(round(count / (end - start)) for count in counts),
         *(compute_percentile_ms(accepted_latencies, percent) for percent in (50, 99)),
-        compute_percentile_ms(latencies, 100),
+        compute_percentile_ms(latencies[is_cancellation], 100),
         compute_percentile_ms(requests["lag_seconds"], 99),
     ]
 

@@ -83,6 +83,9 @@ class SaturatedRegion(Network):
                 dispatcher.advance_time(self.now)
         return start_time, self.now
 
+    def start_stall(self, duration_seconds):
+        self._idle_time = max(self._idle_time, self.now) + duration_seconds
+
     def list_results(self, start_time, end_time):
         """Return the statuses and latencies of the requests of this period. Open ones have 0."""
         results = [

@@ -97,3 +97,27 @@ def test_rise_of_the_latency_at_a_constant_load_rejects_nothing():
     region.offer_load(0, DEADLINE_SECONDS)
 
     assert set(region.list_results(*period)[0]) == {Status.ACCEPTED}
+
+
+def test_region_recovers_after_cancellations_beyond_its_capacity():
+    region = SaturatedRegion(20_000, 30)
+    region.offer_load(NORMAL_SHARE * region.capacity, 1)
+
+    period = region.offer_load(4 * region.capacity, 5)
+    region.offer_load(NORMAL_SHARE * region.capacity, 4)
+    check_recovery(region)
+
+    assert region.list_results(*period)[1].max() < 5 + 2 * DEADLINE_SECONDS
+
+
+def test_backlog_that_drains_after_a_stall_is_no_overload():
+    region = SaturatedRegion(100_000, 5, site_count=560)
+    start_time = region.offer_load(10_000, 1)[1]
+
+    for _ in range(4):
+        region.start_stall(0.6)
+        end_time = region.offer_load(10_000, 1)[1]
+    region.offer_load(0, 5)
+
+    statuses = region.list_results(start_time, end_time)[0]
+    assert (statuses == Status.REJECTED).mean() < 0.05

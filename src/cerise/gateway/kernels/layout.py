@@ -209,8 +209,9 @@ STATE_DTYPE = np.dtype(
         ("output_word_count", "<i8"),
         # The results of the ANSWERS frame in progress.
         ("timely_count", "<i8"),
-        # Its decisions for expired requests, and those of them that a merged repeat has taken.
-        ("expired_count", "<i8"),
+        # The latency of its last decision for an expired request or 0, and how many such decisions
+        # a merged repeat has taken.
+        ("expired_latency_seconds", "<f8"),
         ("merged_count", "<i8"),
         ("call_latency_seconds", "<f8"),
         # Each cursor is the first sequence number that has not reached its stage.

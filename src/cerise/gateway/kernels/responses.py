@@ -121,8 +121,9 @@ def _handle_response(state: State, response: Words, now: float) -> None:
     is_rejection = status == Status.REJECTED.value
     needs_repeat = get_byte(response, int64(FLAGS_OFFSET)) & _REPEAT_FLAG != 0
     if not state.sequences[slot]:
+        if _IS_DECISION[status]:
+            state.expired_latency_seconds = now - state.requests[slot].arrival_time
         slot = find_successor(state, slot, _IS_DECISION[status] or is_rejection or needs_repeat)
-        state.expired_count += _IS_DECISION[status]
         if slot < 0:
             return
         state.merged_count += _IS_DECISION[status]
@@ -167,12 +168,12 @@ def handle_responses(states: Any, words: Words, source: int, now: float) -> None
     if source == state.leader_destination:
         state.leader_time = now
     state.timely_count, state.call_latency_seconds, open_count = 0, 0.0, state.open_count
-    state.expired_count = state.merged_count = 0
+    state.expired_latency_seconds, state.merged_count = 0.0, 0
     for start in range(0, len(words), RESPONSE_WORD_COUNT):
         _handle_response(state, words[start : start + RESPONSE_WORD_COUNT], now)
     count = open_count - state.open_count
-    if state.expired_count and count == state.merged_count:
-        record_expired_responses(state.window, now)
+    if state.expired_latency_seconds and count == state.merged_count:
+        record_expired_responses(state.window, state.expired_latency_seconds, now)
     elif count:
         latency_seconds = state.call_latency_seconds / count
         record_responses(state.window, count, state.timely_count, latency_seconds, now)

@@ -31,8 +31,8 @@ _HEADROOM_DOUBLING_SECONDS = 0.5
 _MIN_HEADROOM = 128
 # Below this multiple of _MIN_HEADROOM, the limit includes almost no throughput.
 _LOWEST_LIMIT_FACTOR = 1.25
-# A region is also overloaded once it has answered only expired requests for this long. After a
-# stall, newer ones follow sooner.
+# A region is also overloaded once it has answered only expired requests for this long, unless
+# their latency has fallen by as much, as it does after a stall.
 _BACKLOG_SECONDS = 0.1
 # So is one whose latency has become congested in this many rises between consecutive samples. A
 # stall or a slower disk causes at most two.
@@ -105,8 +105,9 @@ WINDOW_DTYPE = np.dtype(
         ("slow_time", "<f8"),
         # Below REGION_HEADROOM during and after an overload.
         ("region_headroom", "<f8"),
-        # Since when every answer has been for an expired request, or infinity.
+        # Since when every answer has been for an expired request, or infinity, and the latency.
         ("backlog_start_time", "<f8"),
+        ("backlog_latency_seconds", "<f8"),
         ("saturated_time", "<f8"),
         # The lowest limit until that time, and 0 after it.
         ("failover_limit", "<f8"),
@@ -304,12 +305,14 @@ def record_responses(
 
 
 @compile_checked_kernel
-def record_expired_responses(window: Window, now: float) -> None:
+def record_expired_responses(window: Window, latency_seconds: float, now: float) -> None:
     """Adapt the limits after answers that all came too late for their requests."""
-    window.backlog_start_time = min(window.backlog_start_time, now)
+    is_draining = latency_seconds < window.backlog_latency_seconds - _BACKLOG_SECONDS
+    if is_draining or window.backlog_start_time == math.inf:
+        window.backlog_start_time, window.backlog_latency_seconds = now, latency_seconds
     if now - window.backlog_start_time >= _BACKLOG_SECONDS:
         window.shed_time = now
-        _record_decisions(window, int64(0), window.deadline_seconds, now)
+        _record_decisions(window, int64(0), latency_seconds, now)
 
 
 @compile_checked_kernel
