@@ -4,6 +4,7 @@ import pytest
 
 from cerise.raft.core.messages import CHUNK_BYTES, ChunkResponse, encode_message
 from cerise.raft.core.timing import RaftOptions
+from cerise.raft.driver.administrator_calls import describe_member
 from cerise.raft.member import snapshot_manager
 from cerise.raft.member.effects import LogRead
 from tests.raft.scenario import Scenario
@@ -288,6 +289,24 @@ def test_save_that_awaits_a_transfer_leaves_the_steps_to_the_kernels() -> None:
 
     assert leader.raft.snapshot_index == snapshot_index
     scenario.run_until(lambda: leader.raft.snapshot_index > snapshot_index)
+
+
+def test_member_that_downloads_a_snapshot_asks_for_no_action() -> None:
+    scenario = Scenario(snapshot_interval=10)
+    _, member, _ = scenario.list_nodes_leader_first()
+    scenario.commit_payload(b"entry;")
+    scenario.run_for(0.1)
+    member.crash()
+    scenario.start_load()
+    scenario.run_for(3)
+    scenario.network.should_hold = lambda packet: isinstance(packet.message, ChunkResponse)
+    member.start()
+    scenario.run_for(1)
+
+    status = member.raft.get_status()
+    assert status.leader_slot is not None
+    assert status.commit_index < status.durable_index == status.last_index
+    assert describe_member(member.raft)["action"] is None
 
 
 def test_member_that_catches_up_leaves_its_idle_steps_to_the_kernels() -> None:

@@ -74,7 +74,9 @@ def describe_member(
             # No group can rebuild the aggregators' log, and they resume without a command.
             action = None
         is_learner = member.state.is_learner or status.leader_slot == STANDBY_SLOT
-        is_rejoining = status.is_recovering and not is_learner
+        # A member that downloads a snapshot may also have entries after its commit index.
+        has_rejoin = member.state.log.is_admitted(member.state.slot, member.state.incarnation_id)
+        is_rejoining = status.is_recovering and has_rejoin and not is_learner
         if is_rejoining and status.commit_index < status.durable_index == status.last_index:
             action = _REJOIN_ACTION
     elif member.state.now - member.state.leader_contact_time > _LOST_DISKS_DELAY_SECONDS:
