@@ -23,8 +23,10 @@ import numpy as np
 from benchmarks.stored_shifts import administration, limits, reads
 from benchmarks.stored_shifts.daemons import DaemonPlan, Listing
 from benchmarks.stored_shifts.generation import (
+    DAEMON_COUNT,
+    FIRST_DAEMON_SITE_INDEX,
     OPERATOR_COUNT,
-    SITES_PER_OPERATOR,
+    compute_site_keys,
     copy_cluster,
     generate_history,
 )
@@ -45,7 +47,6 @@ from cerise.cluster.provisioning import initialize_cluster
 from cerise.config.alliance import Role
 from cerise.config.topology_file import parse_topology
 from cerise.errors import CeriseError
-from cerise.protocol.codes import SITE_INDEX_BITS
 from cerise.reservations.node.allocator import retain_freed_memory
 from cerise.runtime.process import raise_file_limit
 from cerise.runtime.steal import read_steal_seconds
@@ -72,6 +73,7 @@ _CLIENT_CORE_COUNT = 5
 _WARM_UP_SECONDS = 5
 # Late decisions count toward an operation until this long after it.
 _AFTERMATH_SECONDS = 1
+_INTERRUPTION = "interrupted"
 
 Operation = Callable[[Run], object]
 GROUPS: dict[str, dict[str, Operation]] = {
@@ -120,7 +122,9 @@ def run_operation(run: Run, name: str, operation: Operation) -> Result:
         try:
             operation(run)
         except (AssertionError, CeriseError, WrongAnswerError) as exception:
-            error = " ".join(str(exception).split())[-300:]
+            error = " ".join(str(exception).split())[-200:]
+        except KeyboardInterrupt:
+            error = _INTERRUPTION
         run.figures.setdefault("seconds", round(time.monotonic() - start_time, 2))
         time.sleep(_AFTERMATH_SECONDS)
     run.figures["elections"] = run.sum_terms() - term_sum
@@ -128,9 +132,12 @@ def run_operation(run: Run, name: str, operation: Operation) -> Result:
     return Result(name, start_time, time.monotonic(), run.figures, error)
 
 
-def start_daemons(stack: ExitStack, cluster: LocalCluster, count: int) -> list[WorkerProcess]:
-    indexes = np.arange(count) % (OPERATOR_COUNT * SITES_PER_OPERATOR)
-    site_keys = indexes % OPERATOR_COUNT << SITE_INDEX_BITS | indexes // OPERATOR_COUNT
+def start_daemons(
+    stack: ExitStack, cluster: LocalCluster, count: int, busy_count: int
+) -> list[WorkerProcess]:
+    """The first `busy_count` daemons list sites that have thousands of shifts."""
+    indexes = np.arange(count)
+    site_keys = compute_site_keys(indexes, FIRST_DAEMON_SITE_INDEX * (indexes >= busy_count))
     workers = []
     for start in range(0, count, _DAEMONS_PER_PROCESS):
         workers.append(stack.enter_context(WorkerProcess(f"{__package__}.daemons")))
@@ -178,7 +185,7 @@ def measure_operations(
         pin_main_threads(network.list_pids(Role.REPLICA), allocation.proxies)
     with use_cores(server_cores):
         stack.enter_context(cluster).start()
-    daemons = start_daemons(stack, cluster, arguments.daemons)
+    daemons = start_daemons(stack, cluster, arguments.daemons, arguments.busy_daemons)
     sample = np.load(cluster.path / "sample.npy")
     os.sync()
     run = Run(cluster, load.start_load(), sample, arguments.seconds, server_cores, TOPOLOGY)
@@ -189,6 +196,8 @@ def measure_operations(
         if arguments.cold:
             run.evict_stores()
         results.append(run_operation(run, name, operation))
+        if results[-1].error == _INTERRUPTION or results[-1].end > run.observations.end:
+            break
     steal_seconds = (read_steal_seconds() or 0) - steal_seconds
     seconds = time.monotonic() - run.observations.start
     for worker in daemons:
@@ -207,7 +216,7 @@ def measure_operations(
         f"store_mb={store_mb} requests={len(timeline.time)} violations={len(violations)} "
         f"listings={len(listings)} listing_rows={sum(row_counts) // max(len(row_counts), 1)} "
         f"steal_cores={steal_seconds / seconds:.2f}",
-    ], not (violations or any(each.error for each in results))
+    ], len(results) == len(operations) and not (violations or any(x.error for x in results))
 
 
 def main() -> None:
@@ -218,8 +227,9 @@ def main() -> None:
     parser.add_argument("--template", type=Path, help="generate the store here, or reuse it")
     parser.add_argument("--directory", type=Path, help="run in this new directory, and keep it")
     parser.add_argument("--rate", type=int, default=RATED_RATE, help="requests a second")
-    parser.add_argument("--max-seconds", type=int, default=300, help="the load's longest duration")
-    parser.add_argument("--daemons", type=int, default=1500, help="sites that list their shifts")
+    parser.add_argument("--max-seconds", type=int, default=300, help="the load's and run's limit")
+    parser.add_argument("--daemons", type=int, default=DAEMON_COUNT, help="sites that list shifts")
+    parser.add_argument("--busy-daemons", type=int, default=15, help="those that have thousands")
     parser.add_argument("--seconds", type=float, default=5, help="duration of open-ended steps")
     parser.add_argument("--cold", action="store_true", help="evict the store before each operation")
     arguments = parser.parse_args()

@@ -42,6 +42,11 @@ NORTH, SOUTH, EAST = range(3)
 OPERATOR_COUNT = 14
 SITES_PER_OPERATOR = 543
 SHIFTS_PER_SNAPSHOT = 75_000
+# Beside those busy sites, each site daemon books one shift in each interval.
+DAEMON_COUNT = 1500
+FIRST_DAEMON_SITE_INDEX = 100_000
+_MAX_DAEMON_SHARE = 0.1
+_DAEMON_LEAD_INTERVAL_COUNT = 12
 SINK_NAME, SINK_OWNER_INDEX = "hall", 1
 _SINK_SHARE = 0.1
 NORTH_TO_SOUTH = 0
@@ -140,6 +145,22 @@ def _add_sink(requests: Records, generator: np.random.Generator) -> None:
     requests["alternative_destinations"][indexes] = code
 
 
+def compute_site_keys(indexes: Records, first_site_index: int) -> Records:
+    """Spread the sites with `indexes` over the operators."""
+    site_indexes, operator_indexes = np.divmod(indexes, OPERATOR_COUNT)
+    return operator_indexes << SITE_INDEX_BITS | first_site_index + site_indexes
+
+
+def _add_daemons(
+    requests: Records, generator: np.random.Generator, time_ms: int, span_ms: int
+) -> None:
+    share = min(DAEMON_COUNT * span_ms / INTERVAL_MS / len(requests), _MAX_DAEMON_SHARE)
+    indexes = np.flatnonzero(generator.random(len(requests)) < share)
+    daemon_indexes = generator.integers(0, DAEMON_COUNT, len(indexes))
+    requests["site_key"][indexes] = compute_site_keys(daemon_indexes, FIRST_DAEMON_SITE_INDEX)
+    requests["start_interval"][indexes] = time_ms // INTERVAL_MS + _DAEMON_LEAD_INTERVAL_COUNT
+
+
 def _revoke_shifts(grid: ScriptedGrid) -> None:
     """Curtail one interval. No site acknowledges, so its revocations stay open."""
     north = grid.regions[NORTH]
@@ -176,6 +197,7 @@ def _generate_slice(plan: _Slice) -> tuple[list[Snapshot], Records]:
         if step_index < len(times_ms):
             parts.append(requests := create_requests(generator, time_ms, step_ms))
             _add_sink(requests, generator)
+            _add_daemons(requests, generator, time_ms, step_ms)
             count = cancelled_count + plan.sample_count_per_step
             requests = requests.take(generator.permutation(len(requests))[:count])
             requests["kind"][:cancelled_count] = Kind.CANCEL

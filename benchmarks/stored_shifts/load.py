@@ -30,6 +30,8 @@ DEADLINE_SECONDS = 0.2
 _RATED_SITE_COUNT = 9000
 _START_DELAY_SECONDS = 0.5
 _DRAIN_TIMEOUT_SECONDS = 60
+# The slowest generator has scheduled its share of this many requests, and still sends those.
+_SCHEDULED_REQUEST_COUNT = 250_000
 _CONCURRENT_HANDSHAKE_COUNT = 8
 
 
@@ -54,7 +56,7 @@ class RatedLoad:
         )
         options, topology = RunOptions(workload=workload), cluster.alliance.topology
         self.pool = LoadPool(stack, plan_generators(options, topology, directory, cluster.path)[1])
-        self._cluster, self._max_seconds = cluster, max_seconds
+        self._cluster, self._rate, self._max_seconds = cluster, rate, max_seconds
 
     def start_load(self) -> Observations:
         alliance, initial_lines = self._cluster.alliance, read_line_state(self._cluster.path)
@@ -76,7 +78,8 @@ class RatedLoad:
     def finish_load(self, observations: Observations) -> ShiftHistory:
         """Replace the rest of the schedule by lookups of a sample, and return the history."""
         observations.end = min(observations.end, time.monotonic())
-        if not self.pool.wait_for_responses("verify", time.monotonic() + _DRAIN_TIMEOUT_SECONDS):
+        timeout_seconds = _DRAIN_TIMEOUT_SECONDS + _SCHEDULED_REQUEST_COUNT / self._rate
+        if not self.pool.wait_for_responses("verify", time.monotonic() + timeout_seconds):
             observations.recovery_failures.append("some shifts got no final answer")
         return ShiftHistory(self.pool.collect_record(observations))
 
