@@ -614,6 +614,8 @@ Nodes judged a round by different manifests or cluster versions, around an activ
 - [The noise of empty operators passed for five gradients](rounds/empty-operators-fill-gradient-quorum.md)
 - [Five stopped committee holders stopped training](rounds/five-holders-stop-training.md)
 - [Meters with gaps filled the gradient quorum](rounds/gappy-meters-expose-gradient.md)
+- [After some operators' clocks were ahead, training stopped and no status said why](rounds/future-contribution-stops-training.md)
+- [Changes of the aggregators' leader kept a removed operator's key in use](rounds/leader-changes-prevent-rotation.md)
 - [A leader that could not reach five holders kept leading](rounds/leader-without-quorum-keeps-leading.md)
 - [Training never resumed after the loss of all aggregators' disks](rounds/lost-round-log-stops-training.md)
 - [A model was published although nothing was decrypted](rounds/model-published-without-decryption.md)

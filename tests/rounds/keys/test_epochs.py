@@ -2,6 +2,7 @@
 
 import shutil
 import stat
+from functools import partial
 from pathlib import Path
 from unittest import mock
 
@@ -16,6 +17,7 @@ from cerise.rounds.signing import Certificate
 from tests.crypto.harness import assert_key_decrypts
 from tests.rounds.keys.network import (
     GRACE_SECONDS,
+    PHASE_TIMEOUT_SECONDS,
     ROTATION_ROUND_COUNT,
     ROUND_SECONDS,
     KeyNetwork,
@@ -257,3 +259,37 @@ def test_excluded_operator_becomes_a_holder_if_the_quorum_needs_it(tmp_path: Pat
     network.paused.remove(10)
 
     assert network.wait_for_epoch(2).public_key.holders == tuple(range(11))
+
+
+def report_wait_times(network: KeyNetwork, operator_count: int) -> None:
+    """Make the first operators report that they have waited for the whole grace period."""
+    for index in range(operator_count):
+        manager = network.managers[index]
+        manager.create_request = partial(manager.create_request, int(1000 * GRACE_SECONDS))
+
+
+@pytest.mark.parametrize(("waiting_count", "has_key"), [(9, False), (10, True)])
+def test_only_ten_operators_shorten_the_grace_period_of_a_new_relay(
+    tmp_path: Path, waiting_count: int, has_key: bool
+) -> None:
+    network = KeyNetwork(tmp_path)
+    network.paused = {12, 13}
+    report_wait_times(network, waiting_count)
+
+    network.run_for(1)
+    network.paused = {13}
+    network.run_for(GRACE_SECONDS - 1)
+
+    assert [each.public_key.holders for each in network.log] == [tuple(range(13))] * has_key
+
+
+def test_grace_period_after_a_failed_attempt_is_whole(tmp_path: Path) -> None:
+    network = KeyNetwork(tmp_path)
+    report_wait_times(network, 13)
+    run_until_posting(network, 13, Phase.COMMITMENT)
+    network.paused = {13}
+
+    network.run_for(PHASE_TIMEOUT_SECONDS + GRACE_SECONDS - 1)
+    network.paused = set()
+
+    assert network.wait_for_epoch(1).public_key.holders == tuple(range(14))

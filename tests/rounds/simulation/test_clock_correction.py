@@ -139,6 +139,34 @@ def test_training_resumes_after_the_operators_clocks_were_ahead_too(
     assert get_action() is None
 
 
+def test_operators_that_contributed_to_an_unsealed_future_round_name_the_offset(updates):
+    """Case `partial_clock_error_stops_training`."""
+
+    def get_action(operator):
+        with operator.loop.enter_loop():
+            return alliance.status_callback_by_name[operator.name]()["action"]
+
+    with simulate_alliance(0, 3, 14) as alliance:
+        alliance.group.checker.max_time_error_ms = 2 * DAY_MS
+        disable_history_checks(alliance)
+        wait_for_publication(alliance)
+        for offset_ms in (DAY_MS // 2, 0):
+            for operator in alliance.operators[:5]:
+                operator.clock_offset_ms = offset_ms
+            restart_aggregators(alliance, offset_ms)
+            alliance.simulation.run_for(8)
+        assert alliance.get_leader_state().finished[-1].phase == "aborted"
+        assert all("round_offset_days = 1 " in get_action(each) for each in alliance.operators[:5])
+        assert not any(map(get_action, alliance.operators[5:]))
+
+        topology = alliance.manifest.topology
+        training = replace(topology.training, round_offset_days=1)
+        updates.apply_changes(alliance, topology=replace(topology, training=training))
+
+        assert set(range(5)) <= set(wait_for_publication(alliance).contributor_indexes)
+        assert not any(map(get_action, alliance.operators))
+
+
 def test_operators_refuse_the_rounds_that_an_offset_skips(updates, alliance, monkeypatch):
     # The aggregators open a skipped round, whose time has passed for every operator.
     first_round = alliance.get_clock_round() + 2

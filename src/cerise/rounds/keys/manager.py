@@ -49,6 +49,8 @@ class KeyManager:
         self._participant: Participant | None = None
         self._progress: Progress | None = None
         self.poll_interval_seconds = ACTIVE_POLL_INTERVAL_SECONDS
+        # Whether the last reply said that the epoch after the latest known one is due.
+        self.is_epoch_due = False
         self._renew_exchange_key()
 
     def get_key_share(self, round_number: int) -> KeyShare | None:
@@ -63,11 +65,13 @@ class KeyManager:
         """Erase the seeds of epochs that no round from `oldest_unfinished_round` on uses."""
         self._store.erase_finished_epochs(oldest_unfinished_round)
 
-    def create_request(self) -> bytes:
+    def create_request(self, wait_ms: int = 0) -> bytes:
         latest = self._store.get_latest_certificate()
         has_share = latest is not None and self._store.has_share(latest)
         return encode_record(
-            KeyRequest(self._get_known_epoch(), has_share, self._signed_key, self._progress)
+            KeyRequest(
+                self._get_known_epoch(), has_share, self._signed_key, self._progress, wait_ms
+            )
         )
 
     def handle_reply(self, data: bytes, current_round: int) -> None:
@@ -76,6 +80,7 @@ class KeyManager:
         Raises `KeyGenerationError` if the reply or its certificate is malformed.
         """
         reply = decode_message(data, KeyReply)
+        self.is_epoch_due = reply.is_generating and reply.certificate is None
         self.poll_interval_seconds = (
             ACTIVE_POLL_INTERVAL_SECONDS if reply.is_generating else IDLE_POLL_INTERVAL_SECONDS
         )

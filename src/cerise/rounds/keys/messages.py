@@ -125,13 +125,15 @@ class Progress(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     suspects: PerHolder[Count] | None = None
 
 
-class KeyRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class KeyRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """An operator's poll. `has_share` refers to `known_epoch`, which is 0 before the first."""
 
     known_epoch: Count
     has_share: bool
     exchange_key: Signed
     progress: Progress | None
+    # From cluster version 7: for how long the relays have replied that the next epoch is due.
+    wait_ms: Count = 0
 
 
 class KeyReply(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

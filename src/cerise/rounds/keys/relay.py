@@ -31,6 +31,8 @@ from cerise.rounds.quorum import is_roster_quorum
 from cerise.rounds.signing import THRESHOLD, Roster, VerificationError
 
 _MAX_EXCLUSION_SECONDS = 3600.0
+# Running operators find a new leader within this time of each other.
+_RECONNECT_SECONDS = 2.0
 
 logger = structlog.get_logger()
 
@@ -39,6 +41,7 @@ class KeyRelay:
     """Drives key generation from the operators' polls.
 
     Once `THRESHOLD` operators are present, an attempt waits up to `grace_seconds` for the rest.
+    That includes the time for which they have waited at earlier relays.
     An attempt fails if a phase takes longer than `phase_timeout_seconds`.
     """
 
@@ -61,6 +64,7 @@ class KeyRelay:
         self._candidates: dict[int, KeyRequest] = {}
         self._quorum_seconds: float | None = None
         self._attempt: Attempt | None = None
+        self._has_started_attempt = False
         self._certificate: bytes | None = None
         # Set while the certificate of a finished attempt waits for its commit.
         self._commit_deadline: float | None = None
@@ -186,7 +190,7 @@ class KeyRelay:
         eligible = [i for i in self._roster.active_indexes if not self._is_excluded(i, now_seconds)]
         holders = [index for index in eligible if index in self._candidates]
         is_complete = holders == eligible and self._has_quorum(holders)
-        if not is_complete and now_seconds < self._quorum_seconds + self._grace_seconds:
+        if not is_complete and now_seconds < self._quorum_seconds + self._compute_grace_seconds():
             return
         # A committee's other members get the tag seed even while they are excluded.
         has_committee = needs_committee(self._roster)
@@ -208,9 +212,17 @@ class KeyRelay:
             tuple(self._candidates[index].exchange_key for index in recipients),
         )
         self._attempt = Attempt(self._roster, proposal, now_seconds)
+        self._has_started_attempt = True
         self._candidates.clear()
         self._quorum_seconds = None
         logger.info("key_generation_started", epoch=epoch, holders=holders)
+
+    def _compute_grace_seconds(self) -> float:
+        """Return the grace period at this relay. Only `THRESHOLD` operators can shorten it."""
+        wait_ms = sorted(request.wait_ms for request in self._candidates.values())[-THRESHOLD]
+        if self._has_started_attempt or wait_ms < 1000 * self._grace_seconds:
+            return self._grace_seconds
+        return min(self._grace_seconds, _RECONNECT_SECONDS)
 
     def _finish_attempt(self, attempt: Attempt, now_seconds: float) -> None:
         self._attempt = None

@@ -62,18 +62,18 @@ def find_next_deadline(
     )
 
 
-def describe_future_round(alliance: Alliance, sealed_round: int, now_seconds: float) -> str | None:
-    """Return the action if training awaits the time of `sealed_round`."""
+def describe_future_round(alliance: Alliance, round_number: int, now_seconds: float) -> str | None:
+    """Return the action if training awaits the time of a round that has contributions."""
     schedule = create_schedule(alliance)
     # One round of tolerance covers the differences between clocks.
-    wait_seconds = schedule.get_start_seconds(sealed_round - 1) - now_seconds
+    wait_seconds = schedule.get_start_seconds(round_number - 1) - now_seconds
     if wait_seconds <= MAX_TIME_ERROR_MS / 1000:
         return None
     added_days = math.ceil((wait_seconds + 2 * schedule.period_seconds) / DAY_SECONDS)
     offset_days = alliance.topology.training.round_offset_days + added_days
     return (
-        f"round {sealed_round} was sealed before its time, so training waits; if this machine's "
-        f"clock is right, set round_offset_days = {offset_days} in [training], and run "
+        f"round {round_number} got contributions before its time, so their operators wait; if this "
+        f"machine's clock is right, set round_offset_days = {offset_days} in [training], and run "
         "`cerise member apply`"
     )
 

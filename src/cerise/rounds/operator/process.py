@@ -10,7 +10,7 @@ from prometheus_client import Gauge
 
 from cerise.concurrency import limit_worker_threads, run_until_first
 from cerise.config.alliance import Alliance
-from cerise.config.version_rules import attests_models
+from cerise.config.version_rules import applies_version_7_rules, attests_models
 from cerise.crypto import KeyShare, RoundCipher
 from cerise.crypto.precompile import compile_kernels
 from cerise.errors import CeriseError
@@ -23,6 +23,7 @@ from cerise.rounds.certificates import ModelStatement
 from cerise.rounds.distribution.server import ModelServer
 from cerise.rounds.keys import KeyManager
 from cerise.rounds.links import AggregatorLinks
+from cerise.rounds.log.deadlines import describe_future_round
 from cerise.rounds.log.state import ActiveRound
 from cerise.rounds.operator import holder, participation
 from cerise.rounds.operator.checkpoints import Checkpoint, CheckpointStore
@@ -149,11 +150,13 @@ class Operator:
         services, clock_round = self._services, self._get_clock_round()
         key_share = self._keys.get_key_share(clock_round)
         roster = services.mirror.roster
+        contributed_round = services.record.get_latest_round("contribution")
         return {
+            "action": describe_future_round(self._context.alliance, contributed_round, time.time()),
             "restart_confirmed": services.restart_rule.is_round_permitted(clock_round, roster),
             "parameter_set": self._context.alliance.topology.training.parameter_set,
             "key_epoch": None if key_share is None else key_share.public_key.epoch,
-            "contributed_round": self._services.record.get_latest_round("contribution"),
+            "contributed_round": contributed_round,
             "model_round": self._services.models.model_round,
             "networks_without_data": self._monitor and self._monitor.networks_without_data,
             **self._model_server.get_status(),
@@ -181,13 +184,18 @@ class Operator:
 
     async def _exchange_key_messages(self) -> None:
         services = self._services
-        roster = services.mirror.roster
+        roster, wait_start_seconds = services.mirror.roster, 0.0
         while True:
             if services.mirror.roster != roster:
                 roster, self._keys = services.mirror.roster, self._create_key_manager()
+            version, wait_ms = self._context.alliance.active_version, 0
+            if self._keys.is_epoch_due and applies_version_7_rules(version):
+                wait_ms = int(1000 * (time.monotonic() - wait_start_seconds))
             try:
-                call = protocol.ExchangeKeyMessage(self._keys.create_request())
+                call = protocol.ExchangeKeyMessage(self._keys.create_request(wait_ms))
                 reply = await services.links.call_leader(call, bytes)
+                if not self._keys.is_epoch_due:
+                    wait_start_seconds = time.monotonic()
                 await asyncio.to_thread(self._keys.handle_reply, reply, self._get_clock_round())
                 await asyncio.sleep(self._keys.poll_interval_seconds)
             except (CeriseError, OSError) as error:
