@@ -2,9 +2,8 @@
 
 import pytest
 
-from cerise.raft.core.messages import TimeoutNow, VoteRequest
+from cerise.raft.core.messages import TimeoutNow
 from tests.raft.scenario import Scenario
-from tests.raft.scripting import is_vote_message
 from tests.raft.test_slow_leader import create_busy_scenario, create_loaded_scenario, run_throttled
 from tests.simulation.node import SimulatedNode
 
@@ -196,20 +195,13 @@ def test_survivor_that_stalls_less_wins_the_election(seed: int, is_power_loss: b
     assert scenario.get_leader() is punctual
 
 
-@pytest.mark.parametrize("seed", range(5))
-def test_survivor_grants_a_pre_vote_that_came_with_the_leaders_last_messages(seed: int) -> None:
+@pytest.mark.parametrize("seed", range(2))
+def test_former_leader_is_a_successor_again_once_its_machine_has_recovered(seed: int) -> None:
+    """The stalls move from one machine to the next, and do not follow the leadership."""
     scenario = create_loaded_scenario(seed)
-    leader, stalled, punctual = scenario.list_nodes_leader_first()
-    scenario.stop_load()
-    scenario.run_for(0.02)
-    stalled.pause()
-    scenario.run_for(0.02)
-    leader.pause()
-    scenario.run_until(lambda: punctual.raft.core.campaign is not None)
-    scenario.run_for(0.002)
-    scenario.network.should_hold = lambda packet: is_vote_message(packet, VoteRequest)
 
-    stalled.resume()
-    scenario.run_for(0.04)
+    for _ in range(3):
+        leader = scenario.get_leader()
+        run_throttled(scenario, lambda leader=leader: [leader], 2.5)
 
-    assert {packet.source for packet in scenario.network.held_packets} == {punctual.name}
+        assert scenario.get_leader() is not leader

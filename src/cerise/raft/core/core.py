@@ -1,7 +1,5 @@
 """The Raft state machine of one member: roles, terms and timers. It performs no I/O."""
 
-import math
-
 from msgspec.structs import replace
 
 from cerise.config.raft import STANDBY_SLOT
@@ -65,10 +63,8 @@ class RaftCore:
         # When this member began to campaign, after a leader was last heard.
         state.leader_contact_time = self.campaign_start_time = state.now
         self._pending_vote: tuple[int, VoteResponse] | None = None
-        # By slot: a pre-vote request that this member may soon grant, and when that expires.
-        self._deferred_pre_votes: dict[int, tuple[VoteRequest, float]] = {}
-        # The end of the last stall outside the role of leader.
-        self._stall_end_time = -math.inf
+        # A later request of that candidate, which is answered after the vote.
+        self._deferred_pre_vote: VoteRequest | None = None
         # Pre-votes started since a leader was last heard.
         self._attempt_count = 0
         # Whether this process has seen the current term begin.
@@ -164,7 +160,6 @@ class RaftCore:
             # The leader's messages may be waiting in the socket.
             grace_seconds = min(duration_seconds, state.options.election_timeout_seconds)
             state.election_deadline = max(state.election_deadline, state.now + grace_seconds)
-            self._stall_end_time = state.now
 
     def advance(self) -> None:
         """Vote, win, recover and hand over, as far as inputs and finished writes permit."""
@@ -179,7 +174,9 @@ class RaftCore:
             # If the candidate has won without this vote, its messages have set the timer.
             if self.leader_slot is None:
                 self._restart_election_timer()
-        self._answer_deferred_pre_votes()
+        if (request := self._deferred_pre_vote) is not None:
+            self._deferred_pre_vote = None
+            self._handle_pre_vote_request(request)
         if state.now >= state.election_deadline:
             self._handle_election_timeout()
         overdue_election = self.campaign and self.campaign.overdue_election
@@ -197,7 +194,6 @@ class RaftCore:
         return not (
             self.campaign is not None
             or self._pending_vote is not None
-            or bool(self._deferred_pre_votes)
             or self._awaits_rejoin()
             or self.state.hard_state.disk_state is DiskState.FORCED
             or (self.leader is not None and self.leader.is_resigning)
@@ -361,7 +357,7 @@ class RaftCore:
         if self.leader is not None:
             self._restart_election_timer()
         self.leader = self.follower = self.campaign = self.leader_slot = None
-        self._deferred_pre_votes.clear()
+        self._deferred_pre_vote = None
         self.state.has_leader_role = self.state.has_follower_role = False
         if self.state.is_sole_voter:
             self.state.set_sole_voter(False)
@@ -399,26 +395,11 @@ class RaftCore:
         is_pending = self._pending_vote is not None and self._pending_vote[0] == slot
         return is_pending and not self.state.is_disk_stalled
 
-    def _answer_deferred_pre_votes(self) -> None:
-        for slot, (request, expiry_time) in list(self._deferred_pre_votes.items()):
-            if self._is_vote_pending(slot):
-                continue
-            if not self._has_live_leader():
-                del self._deferred_pre_votes[slot]
-                self._handle_pre_vote_request(request)
-            elif self.state.now >= expiry_time:
-                del self._deferred_pre_votes[slot]
-
     def _handle_pre_vote_request(self, request: VoteRequest) -> None:
         state = self.state
-        # A pre-vote that overtook this member's vote would make the candidate abandon that term.
-        # And after a stall, the leader's last message is older than its reading suggests.
-        is_vote_pending = self._is_vote_pending(request.slot)
-        has_stalled = state.now - self._stall_end_time < state.options.heartbeat_seconds
-        if is_vote_pending or (has_stalled and self._has_live_leader()):
-            expiry_time = state.now + state.options.election_timeout_seconds
-            self._deferred_pre_votes[request.slot] = request, expiry_time
-        if is_vote_pending:
+        if self._is_vote_pending(request.slot):
+            # An answer that overtook the vote would make the candidate abandon that term.
+            self._deferred_pre_vote = request
             return
         # A member that alone cannot hear the leader must not depose it.
         is_granted = not self._has_live_leader()
@@ -491,7 +472,6 @@ class RaftCore:
         if state.is_recovering:
             state.finish_recovery()
         self.campaign = None
-        self._deferred_pre_votes.clear()
         state.attested_incarnation_ids = ()
         self.leader = Leader(state, election_result, votes)
         self.leader_slot, state.has_leader_role = state.slot, True

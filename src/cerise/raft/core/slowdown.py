@@ -22,6 +22,9 @@ _CPU_TIME_CONSTANT_SECONDS = 0.1
 # A member that has handed over for a fault of its machine is no successor for this long. If the
 # fault follows the leadership, each member therefore takes over at most once in this time.
 _EXCLUSION_SECONDS = 30.0
+# After this time a former leader's stalls have decayed. Later ones show that they do not follow the
+# leadership, so it is a successor again as soon as they end.
+_DECAY_SECONDS = 3 * _TIME_CONSTANT_SECONDS
 
 
 class LoopTimes(NamedTuple):
@@ -50,7 +53,7 @@ class SlowdownDetector:
         # The same stalls, without what a successor on an equal machine might have too.
         self._leader_stall_share = 0.0
         self._sample_time, self._times = -math.inf, LoopTimes(0.0, 0.0, 0.0)
-        self._exclusion_end_time = -math.inf
+        self._exclusion_end_time = self._slow_leader_time = -math.inf
 
     def record_times(self, now: float, times: LoopTimes, delay_seconds: float = 0.0) -> None:
         """Call it regularly, and with `delay_seconds` whenever a step is that late."""
@@ -81,6 +84,14 @@ class SlowdownDetector:
         """Keep this member from being a degraded leader's successor for a while."""
         self._exclusion_end_time = now + _EXCLUSION_SECONDS
 
+    def record_slow_leadership(self, now: float) -> None:
+        """Like `exclude_member`, until this member has stalled as a follower too."""
+        self._slow_leader_time = now
+
+    def record_follower_tick(self, now: float) -> None:
+        if self.is_stalling() and now > self._slow_leader_time + _DECAY_SECONDS:
+            self._slow_leader_time = -math.inf
+
     def is_own_wait(self, wait_seconds: float) -> bool:
         """Whether a wait for a core may be due to the load that a successor would have too."""
         is_scanning = self._background_share > self._cpu_share / 2
@@ -96,4 +107,5 @@ class SlowdownDetector:
     def is_slow_successor(self, now: float) -> bool:
         # On such a machine a follower's waits are too short to be stalls, unlike a leader's.
         is_oversubscribed = self._queued_share > _MAX_LEADER_STALL_SHARE
-        return now < self._exclusion_end_time or self.is_stalling() or is_oversubscribed
+        end_time = max(self._exclusion_end_time, self._slow_leader_time + _EXCLUSION_SECONDS)
+        return now < end_time or self.is_stalling() or is_oversubscribed

@@ -519,6 +519,7 @@ class RaftMember:
         )
         leader, state.stall_share = core.leader, self._slowdown.stall_share
         if leader is None:
+            self._slowdown.record_follower_tick(now)
             state.is_slow = self._slowdown.is_slow_successor(now) or self.is_leaving
             core.draw_timeout()
             if core.follower is not None:
@@ -527,7 +528,7 @@ class RaftMember:
         state.is_slow = self._slowdown.is_slow_leader()
         leader.is_stalling = self._slowdown.is_stalling()
         if state.is_slow:
-            self._slowdown.exclude_member(now)
+            self._slowdown.record_slow_leadership(now)
         leader.update_extension()
         if state.is_stopping:
             leader.check_members()
