@@ -47,6 +47,7 @@ from cerise.cluster.provisioning import initialize_cluster
 from cerise.config.alliance import Role
 from cerise.config.topology_file import parse_topology
 from cerise.errors import CeriseError
+from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.reservations.node.allocator import retain_freed_memory
 from cerise.runtime.process import raise_file_limit
 from cerise.runtime.steal import read_steal_seconds
@@ -187,6 +188,8 @@ def measure_operations(
         stack.enter_context(cluster).start()
     daemons = start_daemons(stack, cluster, arguments.daemons, arguments.busy_daemons)
     sample = np.load(cluster.path / "sample.npy")
+    # No retention deletes these.
+    sample = sample.compress(sample["start_interval"] > time.time() / INTERVAL_SECONDS)
     os.sync()
     run = Run(cluster, load.start_load(), sample, arguments.seconds, server_cores, TOPOLOGY)
     store_mb, steal_seconds = run.measure_store_mb(run.find_leader()), read_steal_seconds() or 0

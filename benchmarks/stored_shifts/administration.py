@@ -136,25 +136,26 @@ def _apply_topology(run: Run, text: str) -> None:
     )
 
 
+def _add_counter(run: Run, text: str) -> None:
+    """Report the time until `text` binds new shifts, and until it has counted the stored ones."""
+
+    def count_recounts() -> int:
+        paths = [run.cluster.get_node_directory(name).log_path for name in run.list_replicas()]
+        return sum(path.read_text().count("recount_finished") for path in paths)
+
+    recount_count = count_recounts()
+    with run.time_step("count_seconds"):
+        with run.time_step():
+            _apply_topology(run, run.topology_text + text)
+        wait_until(lambda: count_recounts() > recount_count, TIMEOUT_SECONDS)
+
+
 def add_interface(run: Run) -> None:
-    """Report the time until the interface has counted the shifts of its directions."""
     start = get_start(35)
     expected_kw = sum(read_interval(run, start, x).booked_kw for x in ("north-south", "north-east"))
-
-    def has_counted() -> bool:
-        interval = read_interval(run, start, "exports")
-        return interval is not None and interval.booked_kw == expected_kw
-
-    with run.time_step():
-        _apply_topology(run, run.topology_text + _INTERFACE)
-        wait_until(has_counted, TIMEOUT_SECONDS)
-    time.sleep(run.seconds)
-
-
-def change_site_share(run: Run, is_added: bool) -> None:
-    with run.time_step():
-        _apply_topology(run, run.topology_text.replace(_SITE_SHARE, "") + is_added * _SITE_SHARE)
-    time.sleep(run.seconds)
+    _add_counter(run, _INTERFACE)
+    time.sleep(1)
+    check_equal("booked_kw", read_interval(run, start, "exports").booked_kw, expected_kw)
 
 
 def shorten_retention(run: Run) -> None:
@@ -186,8 +187,8 @@ def promote_standby(run: Run) -> None:
 
 OPERATIONS = {
     "add-interface": add_interface,
-    "share-add": lambda run: change_site_share(run, is_added=True),
-    "share-remove": lambda run: change_site_share(run, is_added=False),
+    "share-add": lambda run: _add_counter(run, _SITE_SHARE),
+    "share-remove": lambda run: _apply_topology(run, run.topology_text.replace(_SITE_SHARE, "")),
     "retention": shorten_retention,
     "restart-follower": restart_follower,
     "restart-leader": restart_leader,

@@ -33,6 +33,7 @@ from cerise.reservations.state.snapshots import restore_machine
 from cerise.reservations.store.compaction import merge_files, plan_merges
 from cerise.reservations.store.directory import DirectoryStorage
 from cerise.reservations.store.file_set import FileSet
+from cerise.reservations.store.indexing import Indexer
 from cerise.reservations.store.sealed_file import FileWriter, SealedFile
 from cerise.reservations.store.shift_store import ShiftStore
 from tests.reservations.scripted import ScriptedGrid, ScriptedRegion
@@ -57,6 +58,8 @@ _OPEN_REVOCATION_COUNT = 20_000
 _MEAN_POWER_KW = 20
 _MAX_SAMPLE_COUNT = 3_200_000
 _LOG_INDEX = 1000
+# One call of an Indexer covers at least this many rows.
+_INDEXED_ROW_COUNT = 2**22
 # After its slice, a process sends the cancellations that are still due in this share of steps.
 _LATER_STEP_SHARE = 0.25
 
@@ -103,10 +106,15 @@ def create_requests(generator: np.random.Generator, time_ms: int, span_ms: int) 
     return requests
 
 
-def _install_snapshot(cluster: LocalCluster, region: ScriptedRegion, directory: Path) -> None:
-    """Hard-link the files into each replica. Only the leader reads them in earnest."""
+def _install_snapshot(cluster: LocalCluster, region: ScriptedRegion) -> None:
+    """Index the files, and hard-link them into each replica. Only the leader reads them often."""
+    directory = _get_directory(cluster, region.index)
     snapshot, metadata = region.take_snapshot(), None
     position = LogPosition(_LOG_INDEX, 1, region.grid.time_ms)
+    files, indexer = region.machine.store.file_set.rows.files, Indexer(directory / "index")
+    (directory / "index").mkdir()
+    for _ in range(0, sum(file.info.record_count for file in files), _INDEXED_ROW_COUNT):
+        indexer.update_indexes(files, region.machine.get_store_times())
     for node in cluster.alliance.list_nodes(Role.REPLICA, region.index):
         member = MemberDirectory(cluster.get_node_directory(node.name).raft_directory)
         member.create()
@@ -114,6 +122,7 @@ def _install_snapshot(cluster: LocalCluster, region: ScriptedRegion, directory: 
         append_hard_state(member.log_directory, HardState(disk_state=DiskState.ESTABLISHED))
         for name in snapshot.file_names:
             os.link(directory / name, member.files_directory / name)
+        shutil.copytree(directory / "index", member.path / "index")
         metadata = SnapshotStore(member).save_snapshot(0, position, snapshot, metadata).metadata
     shutil.rmtree(directory)
 
@@ -280,8 +289,7 @@ def generate_history(cluster: LocalCluster, shift_count: int, span_seconds: floa
     grid = _create_grid(cluster, end_ms)
     with ThreadPoolExecutor() as executor:
         list(executor.map(_join_slices, grid.regions, zip(*snapshot_lists, strict=True)))
-    _revoke_shifts(grid)
-    for region in grid.regions:
-        _install_snapshot(cluster, region, _get_directory(cluster, region.index))
+        _revoke_shifts(grid)
+        list(executor.map(partial(_install_snapshot, cluster), grid.regions))
     sample = join_records(samples, REQUEST_DTYPE)
     return sample.take(np.random.default_rng(0).permutation(len(sample)))

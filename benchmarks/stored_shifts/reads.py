@@ -93,7 +93,7 @@ def look_up_shifts(run: Run) -> None:
 
 
 def cancel_shifts(run: Run) -> None:
-    # A shift whose window has passed stays accepted.
+    # A shift whose window has passed meanwhile stays accepted.
     outcomes = ("cancelling", "cancelled", "accepted", "revoked")
     send_stored_requests(run, Kind.CANCEL, CANCELLATION_RATE, *outcomes)
 
@@ -121,6 +121,11 @@ def poll_events(run: Run) -> None:
 
 
 OPERATIONS = {
+    # These come first, because they need none of the indexes that a replica builds after its start.
+    "export-sink": partial(export_rows, "sink export --operator op1"),
+    "export-interval": export_interval,
+    "export-summary": partial(export_rows, "shift export --summary --start -1d --end +2d"),
+    "export-line": export_line,
     "idle": lambda run: time.sleep(run.seconds),
     "line-list": partial(run_command, "line list --duration 48h"),
     "line-show": partial(run_command, f"line show {LINE} --start +20h --duration 15m"),
@@ -133,10 +138,6 @@ OPERATIONS = {
     "events-line": partial(read_events, f"--operator op0 --line {LINE}"),
     "events-site": read_site_events,
     "events-polling": poll_events,
-    "export-interval": export_interval,
-    "export-summary": partial(export_rows, "shift export --summary --start -1d --end +2d"),
-    "export-line": export_line,
-    "export-sink": partial(export_rows, "sink export --operator op1"),
     "lookups": look_up_shifts,
     "cancellations": cancel_shifts,
 }
