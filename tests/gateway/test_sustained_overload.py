@@ -121,3 +121,15 @@ def test_backlog_that_drains_after_a_stall_is_no_overload():
 
     statuses = region.list_results(start_time, end_time)[0]
     assert (statuses == Status.REJECTED).mean() < 0.05
+
+
+def test_varying_latency_within_the_deadline_does_not_close_the_window():
+    """Servers that wait for a core are slow at any load, so a lower limit would not help."""
+    region, start_times = SaturatedRegion(60_000, 45, cancellation_cost=1), []
+    region.offer_load(NORMAL_SHARE * region.capacity, 1)
+
+    for _ in range(140):
+        region.decision_seconds = region.random.uniform(0.04, 0.15)
+        start_times.append(region.offer_load(2 * region.capacity, 0.05)[0])
+
+    assert measure_period(region, start_times[80], start_times[-5])[0] > 0.5 * region.capacity

@@ -22,15 +22,15 @@ Window = Any
 REGION_HEADROOM = 8192
 _OVERLOADED_HEADROOM = 1024
 _OVERLOAD_MEMORY_SECONDS = 0.5
-# A slow region needs a deadline for that headroom alone, so it decays while answers are congested.
-# A longer gap between answers is a stall, and does not count.
+# A slow region needs a deadline for that headroom alone, so it decays while answers are almost
+# late. A longer gap between answers is a stall, and does not count.
 _HEADROOM_HALF_LIFE_SECONDS = 0.1
 _MAX_RESPONSE_GAP_SECONDS = 0.02
 # Once the queue is gone it grows slowly, because the sites' pauses hide their demand.
 _HEADROOM_DOUBLING_SECONDS = 0.5
 _MIN_HEADROOM = 128
-# Below this multiple of _MIN_HEADROOM, the limit includes almost no throughput.
-_LOWEST_LIMIT_FACTOR = 1.25
+# The limit can fall no further once the throughput adds only this share to the headroom.
+_LOWEST_THROUGHPUT_SHARE = 0.25
 # A region is also overloaded once it has answered only expired requests for this long, unless
 # their latency has fallen by as much, as it does after a stall.
 _BACKLOG_SECONDS = 0.1
@@ -244,9 +244,9 @@ def _sample_latency(window: Window, count: int, latency_seconds: float, now: flo
     window.sample_response_count, window.sample_sum_seconds = 0, 0.0
     # Under overload the latency includes the queue, which must not raise its own target. But a
     # latency that the lowest limit does not reduce is the region's own.
-    is_lowest = window.region_limits[RESERVATION_PRIORITY, 0] * window.gateway_count < (
-        _MIN_HEADROOM * _LOWEST_LIMIT_FACTOR
-    )
+    throughput_count = window.peak_rate * window.target_seconds * window.gateway_count
+    is_lowest = throughput_count < _LOWEST_THROUGHPUT_SHARE * window.region_headroom
+    is_lowest &= mean_seconds <= _MAX_TARGET_SHARE * window.deadline_seconds
     if is_lowest or not window.sample_count or now - window.shed_time >= _OVERLOAD_MEMORY_SECONDS:
         window.latency_samples[window.sample_count % _SAMPLE_COUNT] = mean_seconds
         window.sample_count += 1
@@ -276,9 +276,11 @@ def _count_decisions(window: Window, count: int, now: float) -> None:
 def _record_decisions(window: Window, count: int, latency_seconds: float, now: float) -> None:
     _count_decisions(window, count, now)
     seconds, headroom = max(now - window.peak_time, 0.0), window.region_headroom
-    if latency_seconds < window.usual_latency_seconds + _QUEUE_SECONDS / 2:
+    has_no_queue = latency_seconds < window.usual_latency_seconds + _QUEUE_SECONDS / 2
+    is_critical = latency_seconds > _MAX_TARGET_SHARE * window.deadline_seconds
+    if has_no_queue or (headroom < _OVERLOADED_HEADROOM and not is_critical):
         headroom /= 0.5 ** min(seconds / _HEADROOM_DOUBLING_SECONDS, 10.0)
-    elif latency_seconds > window.congested_seconds and headroom <= _OVERLOADED_HEADROOM:
+    elif is_critical and headroom <= _OVERLOADED_HEADROOM:
         headroom *= 0.5 ** (min(seconds, _MAX_RESPONSE_GAP_SECONDS) / _HEADROOM_HALF_LIFE_SECONDS)
     window.region_headroom = min(max(headroom, _MIN_HEADROOM), REGION_HEADROOM)
     decay = 0.5 ** (seconds / _HALF_LIFE_SECONDS)
