@@ -42,6 +42,8 @@ That run had 12 cores of an overloaded machine and 1,000 requests a second, so i
 - A merge deletes a view's files within seconds, so the count holds a descriptor for each file: 197 at 200 million, and by calculation about 11,000 after nine days.
   Holding only the files that match the selection was wrong, because the undecided shifts are read again by ID.
 - A release without a site row was dropped, which is right only while the rows are exact. During a count it now allocates one.
+- A count ran only in ticks without another command, so a long curtailment kept a new interface closed (`curtailment_keeps_new_interface_closed`). Their commands now alternate.
+- A leader that stepped down kept its descriptors, and so deleted files, until a garbage collection (`former_leader_keeps_deleted_files`). An independent tester (a model) found both.
 
 ## Checks
 

@@ -174,6 +174,8 @@ Nearly all have one cause: the lost log alone had an answer, a limit or a time, 
 - [A rolled-back region listed its old revocations as complete](recovery/rolled-back-region-lists-old-revocations.md)
 - [A rolled-back region refused an accepted shift whose ID was ahead](recovery/rolled-back-region-refuses-accepted-id.md)
 - [A region that had detected its rollback served its old state](recovery/rolled-back-region-serves-old-state.md)
+- [A recovery counted a replacement twice on an export interface](recovery/recovery-counts-replacement-twice.md)
+- [Refusals of IDs from a fast clock prolonged an outage](recovery/fast-clock-prolongs-outage.md)
 - [A cancellation of a lost shift stayed open](recovery/routeless-cancellation-stays-open.md)
 - [A rebuild under cluster version 4 left a revocation without a route](recovery/routeless-revocation.md)
 - [A shift without a route was counted on another route](recovery/routeless-shift-counted-on-another-route.md)

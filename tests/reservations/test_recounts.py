@@ -2,6 +2,7 @@
 
 import random
 from collections import Counter
+from pathlib import Path
 from unittest import mock
 
 import numpy as np
@@ -14,10 +15,13 @@ from cerise.protocol.codes import INTERVAL_MS, Kind, Reason, Status
 from cerise.protocol.control import SetLimit
 from cerise.reservations.capacity.site_usage import list_site_rows
 from cerise.reservations.leader import recounts
+from cerise.reservations.leader.background_scans import BackgroundScans
+from cerise.reservations.leader.curtailment_scheduler import CurtailmentScheduler
 from cerise.reservations.node.line_service import prepare_change
 from cerise.reservations.state import recounting, usage_corrections
-from cerise.reservations.state.batch import create_configuration
+from cerise.reservations.state.batch import LeaderCommand, create_configuration
 from cerise.reservations.table.layout import RING_LENGTH, RING_MASK
+from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import START_INTERVAL, ScriptedGrid
 from tests.reservations.support import CENTRAL, NORTH, SOUTH, create_change, shrink_store
 from tests.reservations.test_interfaces import (
@@ -72,6 +76,23 @@ def test_new_import_interface_counts_a_replaced_shift_and_its_replacement_once(i
 
     assert south.get_reserved_kw(COUNTER) == (180_000 if is_acknowledged else 200_000)
     assert grid.decide(north, grid.create_request(SOUTH, 100_000))["status"] == Status.ACCEPTED
+
+
+@pytest.mark.parametrize("destinations", [(CENTRAL, SOUTH), (SOUTH, CENTRAL)])
+def test_recovery_pairs_shifts_that_leave_by_different_lines(destinations):
+    """Case `recovery_counts_replacement_twice`."""
+    grid = create_grid(replace(EXPORTS, weights=(1000, 1000)))
+    north, (first, second) = grid.regions[NORTH], (grid.regions[each] for each in destinations)
+    replaced = grid.book_shift(north, first, 200_000)
+    grid.book_shift(north, second, 180_000, replaces=replaced)
+
+    force_recovery(north, None)
+    resend_records(grid)
+    finish_recounts(grid)
+
+    assert north.get_reserved_kw(COUNTER) == 200_000
+    grid.decide(north, replaced, Kind.ACKNOWLEDGE_REVOCATION)
+    assert north.get_reserved_kw(COUNTER) == 180_000
 
 
 @shrink_store()
@@ -138,6 +159,40 @@ def test_count_outlasts_the_deletion_of_its_files_and_a_turn_of_the_ring():
 
     assert not north.files.corrupt_names
     assert not usage_corrections.copy_usage(north.machine, COUNTER).values_kw.any()
+
+
+@pytest.mark.usefixtures("large_store")
+def test_count_takes_turns_with_a_curtailment():
+    """Case `curtailment_keeps_new_interface_closed`."""
+    grid = create_grid()
+    finish_recounts(grid)
+    add_interfaces(grid, EXPORTS)
+    command = LeaderCommand(int(Kind.CURTAIL), NORTH, memoryview(b""))
+
+    with mock.patch.object(CurtailmentScheduler, "take_command", return_value=command):
+        finish_recounts(grid)
+
+
+@pytest.mark.usefixtures("large_store")
+def test_former_leader_keeps_no_descriptor_of_its_count():
+    """Case `former_leader_keeps_deleted_files`."""
+    grid = create_grid()
+    north, central, _ = grid.regions
+    for _ in range(50):
+        grid.book_shift(north, central, 1)
+    north.take_snapshot()
+    finish_recounts(grid)
+    add_interfaces(grid, EXPORTS)
+    scans = BackgroundScans(north.machine, north)
+
+    def count_descriptors():
+        directory = north.files.get_path("file").parent
+        return sum(path.resolve().parent == directory for path in Path("/proc/self/fd").iterdir())
+
+    scans.take_command(0)
+    assert count_descriptors() > 0
+    scans.close()
+    assert count_descriptors() == 0
 
 
 def read_usage(region):

@@ -145,6 +145,30 @@ def test_refused_id_stays_refused_after_a_recovery(
     assert grid.decide(north, grid.create_request(SOUTH, 400_000))["status"] == Status.ACCEPTED
 
 
+@pytest.mark.parametrize(("silent", "receiver"), [(SOUTH, CENTRAL), (CENTRAL, SOUTH)])
+@pytest.mark.parametrize("destination", [CENTRAL, SOUTH])
+def test_refusal_of_an_id_that_is_ahead_adds_nothing_to_a_silent_regions_backlog(
+    silent, receiver, destination
+):
+    """Case `fast_clock_prolongs_outage`."""
+    grid = ScriptedGrid()
+    north = grid.regions[NORTH]
+    request = grid.create_request(destination, EXCESSIVE_KW)
+    request["id_high"] += 30_000 << 16
+
+    north.submit(request, unreachable_mask=1 << silent, responsive_peers=[receiver])
+
+    assert north.machine.streams.get_positions(silent)[1] == 0
+    grid.regions[silent].send_to(north)
+    assert north.machine.unprotected.release_count == 1
+    grid.exchange_messages()
+    assert north.machine.unprotected.release_count == 0
+    reason = north.get_last_response(request)["reason"]
+    force_recovery(north, None)
+    resend_records(grid)
+    assert grid.decide(north, request)[["status", "reason"]].item() == (Status.REFUSED, reason)
+
+
 def test_refusal_without_a_route_survives_a_recovery():
     grid = ScriptedGrid()
     north = grid.regions[NORTH]

@@ -117,6 +117,8 @@ class BackgroundScans:
     ) -> LeaderCommand | None:
         """Return this tick's command, if there is one."""
         machine, curtailments = self._machine, self._curtailments
+        if recount_command := self._recounts.take_command(now):
+            return recount_command
         is_rebuilding = machine.get_register("rebuilding_mask") != 0
         has_commands = bool(self._commands)
         if not (has_commands or self._is_scanning):
@@ -136,9 +138,10 @@ class BackgroundScans:
         command = (
             curtailments.take_command(unapplied_changes) if self._is_curtailment_turn else None
         )
-        return command or (
-            self._commands.popleft() if has_commands else self._recounts.take_command(now)
-        )
+        return command or (self._commands.popleft() if has_commands else None)
+
+    def close(self) -> None:
+        self._recounts.close()
 
     def _start_scan(self, scan: Callable[[], list[LeaderCommand]]) -> None:
         def finish_scan(commands: list[LeaderCommand] | None) -> None:

@@ -22,6 +22,7 @@ from cerise.reservations.state import recounting
 from cerise.reservations.state.batch import LeaderCommand
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.state.usage_corrections import (
+    RESTORED_PAIRS,
     SITE_SHARE,
     Subject,
     copy_usage,
@@ -66,7 +67,10 @@ def _start_count(machine: StateMachine, subject: Subject) -> Iterator[list[Leade
         target.apply_configuration(configuration)
         pinned_view = replace(view, catalog=Catalog(x.pin_content() for x in view.catalog.files))
         if counter == SITE_SHARE:
-            yield from ([] for _ in recounting.count_site_usage(target, pinned_view))
+            pages = recounting.count_site_usage(target, pinned_view)
+        elif counter == RESTORED_PAIRS:
+            selection = Selection(source=machine.region, start_interval=current_interval)
+            pages = recounting.iterate_holding_rows(pinned_view, selection)
         else:
             if counter > SINK_COUNTER_BASE:
                 target.lines.add_sinks([counter])
@@ -74,9 +78,10 @@ def _start_count(machine: StateMachine, subject: Subject) -> Iterator[list[Leade
             pages = recounting.count_counter_usage(
                 target, pinned_view, outcomes, counter, [counter]
             )
-            for rows in pages:
+        for rows in pages:
+            if counter != SITE_SHARE:
                 unpaired.add_rows(rows)
-                yield []
+            yield []
         counted = copy_usage(target, counter)
         yield [
             *_create_pair_commands(unpaired.list_rows()),
@@ -101,7 +106,7 @@ class Recounts:
         self._host = host
         self._commands: deque[LeaderCommand] = deque()
         self._count: tuple[Subject, Iterator[list[LeaderCommand]]] | None = None
-        self._is_job_running = self._has_deferred = False
+        self._is_job_running = self._has_deferred = self._has_turn = False
         self._start_seconds = 0.0
         # Their commands may be unapplied, so another count would add the same usage again.
         self._finished_subjects: set[Subject] = set()
@@ -111,7 +116,7 @@ class Recounts:
         return self._count is not None or bool(self._commands)
 
     def take_command(self, now: float) -> LeaderCommand | None:
-        """Continue counting, and return the next command. Commit the commands in their order."""
+        """Continue counting. Return a command at every second call at most, to commit in order."""
         machine = self._machine
         if not (self._has_deferred or machine.get_register("defers_recounts")):
             is_large = machine.store.count_rows() > MAX_SMALL_ROW_COUNT
@@ -125,7 +130,12 @@ class Recounts:
                 _logger.info("recount_started", counter=subject.counter)
         if self._count is not None and not self._is_job_running:
             self._start_job(*self._count, now)
-        return self._commands.popleft() if self._commands else None
+        self._has_turn = bool(self._commands) and not self._has_turn
+        return self._commands.popleft() if self._has_turn else None
+
+    def close(self) -> None:
+        """Release the count's descriptors, which keep deleted files on the disk."""
+        self._count = None
 
     def _start_job(
         self, subject: Subject, steps: Iterator[list[LeaderCommand]], now: float

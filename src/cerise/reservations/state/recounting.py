@@ -86,7 +86,7 @@ def count_site_usage(machine: "StateMachine", view: StoreView) -> Iterator[Recor
     """Add the shifts of `view`, which has all rows, to `site_kw`. Yield each counted page."""
     lines, paired_parts = machine.lines, []
     selection = Selection(start_interval=machine.get_register("first_shared_interval"))
-    for rows in _iterate_holding_rows(view, selection):
+    for rows in iterate_holding_rows(view, selection):
         site_count = len(np.unique(rows["site_key"]))
         if lines.reserve_site_rows(min(len(rows), site_count * len(lines.initial_limits_kw))):
             machine.refresh_arrays()
@@ -112,7 +112,7 @@ def count_counter_usage(
         for counter in counters:
             add_counter_usage(machine.arrays, counter, rows, are_pairs)
 
-    for rows in _iterate_holding_rows(view, selection):
+    for rows in iterate_holding_rows(view, selection):
         is_paired = rows["paired_id_high"] != 0
         add_rows(rows.compress(~is_paired), are_pairs=False)
         paired_parts.append(rows.compress(is_paired))
@@ -158,7 +158,7 @@ def _hash_ids(rows: Records, name: str) -> Records:
     return np.asarray(words * _HASH_FACTOR >> np.uint64(64 - _FILTER_BITS))
 
 
-def _iterate_holding_rows(view: StoreView, selection: Selection) -> Iterator[Records]:
+def iterate_holding_rows(view: StoreView, selection: Selection) -> Iterator[Records]:
     """Yield the shifts of `selection` that hold capacity."""
     selection = selection._replace(status_mask=~REFUSED_MASK, include_released=False)
     id_times_ms: list[int] = []

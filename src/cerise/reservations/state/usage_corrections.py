@@ -13,7 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from cerise.config.topology import MAX_OPERATOR_COUNT
-from cerise.protocol.codes import SINK_COUNTER_BASE
+from cerise.config.version_rules import applies_version_7_rules
+from cerise.protocol.codes import SINK_COUNTER_BASE, Flag
 from cerise.reservations.capacity.site_recount import add_site_rows
 from cerise.reservations.capacity.site_usage import list_site_rows
 from cerise.reservations.table.layout import PAST_INTERVAL_COUNT, RING_LENGTH, RING_MASK
@@ -23,13 +24,15 @@ if TYPE_CHECKING:
 
 # In place of a counter.
 SITE_SHARE = -1
+# Likewise, for the pairs of a rebuild. Two peers may report their shifts in the wrong order.
+RESTORED_PAIRS = -2
 # One correction has all of these, since a curtailment reads their difference.
 _CELL_FIELD_NAMES = ("booked_kw", "held_kw", "curtailing_kw", "revoked_kw")
 _ROWS_PER_CORRECTION = 16
 
 
 class Subject(NamedTuple):
-    """A counter and 0, or SITE_SHARE and the `site_recount_number`."""
+    """A counter and 0, SITE_SHARE and `site_recount_number`, or RESTORED_PAIRS and an epoch."""
 
     counter: int
     number: int
@@ -54,8 +57,18 @@ class _Correction(msgspec.Struct, frozen=True, array_like=True):
 def list_subjects(machine: "StateMachine") -> list[Subject]:
     """Return what awaits a correction."""
     subjects = [Subject(counter, 0) for counter in sorted(machine.lines.uncounted_counters)]
-    number = machine.get_register("site_recount_number")
-    return [*subjects, Subject(SITE_SHARE, number)] if number else subjects
+    if number := machine.get_register("site_recount_number"):
+        subjects.append(Subject(SITE_SHARE, number))
+    epoch = machine.streams.get_own_epoch()
+    if (
+        machine.get_register("paired_epoch") < epoch
+        and applies_version_7_rules(machine.entry_version)
+        and not machine.recovery.restoring_mask
+        # No other counter has shifts that leave by different lines.
+        and Flag.ATTESTED in machine.lines.ledger.interfaces["attested_flag"]
+    ):
+        subjects.append(Subject(RESTORED_PAIRS, epoch))
+    return subjects
 
 
 def list_counter_rows(machine: "StateMachine", counter: int) -> list[NDArray[np.int64]]:
@@ -70,6 +83,8 @@ def list_counter_rows(machine: "StateMachine", counter: int) -> list[NDArray[np.
 def copy_usage(machine: "StateMachine", counter: int) -> UsageRows:
     if counter == SITE_SHARE:
         return UsageRows(*list_site_rows(machine.lines.ledger))
+    if counter == RESTORED_PAIRS:
+        return UsageRows(np.empty(0, np.int64), np.empty((0, RING_LENGTH), np.int64))
     rows = list_counter_rows(machine, counter)
     return UsageRows(np.arange(len(rows)), np.stack(rows))
 
@@ -103,6 +118,9 @@ def apply_correction(machine: "StateMachine", data: memoryview, operation_count:
     first_interval = correction.current_interval - PAST_INTERVAL_COUNT
     values_kw[:, first_interval + np.arange(recycled_count) & RING_MASK] = 0
     counter = correction.subject.counter
+    if counter == RESTORED_PAIRS:
+        machine.registers["paired_epoch"] = correction.subject.number
+        return
     if counter == SITE_SHARE:
         if lines.reserve_site_rows(len(correction.keys) + operation_count):
             machine.refresh_arrays()

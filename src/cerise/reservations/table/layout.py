@@ -107,6 +107,8 @@ REGISTERS_DTYPE = np.dtype(
         ("defers_recounts", "<i8"),
         # While `site_kw` lacks the earlier shifts, a number that no other such period has. Else 0.
         ("site_recount_number", "<i8"),
+        # The latest epoch after whose rebuild the leader has paired all replacements.
+        ("paired_epoch", "<i8"),
     ]
 )
 VERSION_5_REGISTER_COUNT = REGISTERS_DTYPE.fields["max_vote_delay_ms"][1] // 8  # type: ignore[index]
@@ -241,6 +243,8 @@ OUTCOME_DTYPE = np.dtype(
 )
 # In `sequences`, from a reset of the stream until its resend has finished.
 VOID_SEQUENCE = 2**63 - 1
+# In `sequences`, for a participant that was not sent the outcome.
+UNSENT_SEQUENCE = VOID_SEQUENCE - 1
 QUEUE_HEADER_DTYPE = np.dtype(
     [
         ("first_index", "<i8"),

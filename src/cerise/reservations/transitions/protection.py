@@ -21,7 +21,13 @@ from cerise.protocol.codes import NO_REGION, SITE_INDEX_BITS, Status
 from cerise.protocol.records import Records
 from cerise.reservations.capacity.ledger import add_unprotected_usage, measure_freed_capacity
 from cerise.reservations.table.index import hash_key, view_as_booking, view_as_key
-from cerise.reservations.table.layout import VOID_SEQUENCE, Key, OutcomeQueue, State
+from cerise.reservations.table.layout import (
+    UNSENT_SEQUENCE,
+    VOID_SEQUENCE,
+    Key,
+    OutcomeQueue,
+    State,
+)
 from cerise.reservations.table.memory import (
     Record,
     clear_record,
@@ -300,7 +306,7 @@ def find_stalled_releases(state: State, responsive_mask: int, keys: Records) -> 
         if outcome.status != 0 and outcome.is_release and not outcome.is_confirmed:
             receiver_mask = 0 if outcome.witness == NO_REGION else 1 << np.int64(outcome.witness)
             for hop in range(count_hops(outcome.route)):
-                if outcome.sequences[hop] != VOID_SEQUENCE:
+                if outcome.sequences[hop] < UNSENT_SEQUENCE:
                     receiver_mask |= 1 << np.int64(state.routing.importers[outcome.route[hop]])
             has_candidate = responsive_mask & ~get_route_mask(state, outcome) != 0
             if has_candidate and receiver_mask & responsive_mask == 0:

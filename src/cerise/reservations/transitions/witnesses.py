@@ -17,10 +17,15 @@ from cerise.protocol.codes import NO_DIRECTION, NO_REGION, Kind, Status
 from cerise.reservations.capacity.ledger import set_status
 from cerise.reservations.records import FIRST_WITNESS_CODE, NO_WITNESS_CODE
 from cerise.reservations.table.index import find_live_row, insert_row, load_row
-from cerise.reservations.table.layout import Key, State
+from cerise.reservations.table.layout import UNSENT_SEQUENCE, Key, State
 from cerise.reservations.table.memory import Record
-from cerise.reservations.table.shifts import get_id_time_ms, is_holding, view_as_witnessed
-from cerise.reservations.transitions.effects import send_shift, send_to_participants
+from cerise.reservations.table.shifts import (
+    count_hops,
+    get_id_time_ms,
+    is_holding,
+    view_as_witnessed,
+)
+from cerise.reservations.transitions.effects import send_shift
 from cerise.reservations.transitions.holds import get_restoring_mask
 from cerise.reservations.transitions.merging import insert_lost_shift, merge_outcome, read_outcome
 from cerise.reservations.transitions.protection import (
@@ -138,9 +143,26 @@ def protect_future_refusal(state: State, shift: Record) -> None:
     registers = state.registers[0]
     is_ahead = get_id_time_ms(shift) > registers.log_time_ms + MAX_UNPROTECTED_LEAD_MS
     if is_ahead and applies_version_7_rules(registers.entry_version):
-        outcome_index = add_outcome(state, shift, np.int64(Status.REFUSED.value), np.int64(1))
-        send_to_participants(state, shift, Kind.WITNESS.value)
-        finish_release(state, shift, outcome_index, np.int64(shift.route[0] == NO_DIRECTION))
+        _send_refusal(state, shift)
+
+
+@compile_cold_subroutine
+def _send_refusal(state: State, shift: Record) -> None:
+    """Omit unreachable participants if there is another receiver, or their backlog would grow."""
+    outcome_index = add_outcome(state, shift, np.int64(Status.REFUSED.value), np.int64(1))
+    route_mask, has_witness = get_route_mask(state, shift), False
+    for peer in state.queue.responsive_peers:
+        has_witness |= peer != NO_REGION and route_mask >> peer & 1 == 0
+    receiver_mask = route_mask & ~state.registers[0].unreachable_mask
+    if receiver_mask == 0 and not has_witness:
+        receiver_mask = route_mask
+    for hop in range(count_hops(shift.route)):
+        participant = state.routing.importers[shift.route[hop]] + 0
+        if receiver_mask >> participant & 1:
+            send_shift(state, participant, shift, Kind.WITNESS.value)
+        else:
+            state.queue.outcomes[outcome_index].sequences[hop] = UNSENT_SEQUENCE
+    finish_release(state, shift, outcome_index, np.int64(receiver_mask == 0))
 
 
 @compile_subroutine
