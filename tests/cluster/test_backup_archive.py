@@ -251,3 +251,28 @@ def test_archive_copies_nothing_into_the_reserve(node, tmp_path, monkeypatch, ha
 
     with extract_archive(io.BytesIO(output.getvalue()), [identity], tmp_path) as path:
         assert "data/rounds/model.safetensors" in verify_backup(path).digests
+
+
+@pytest.mark.parametrize("needs_temporary_copy", [False, True])
+def test_archive_without_a_usable_tmpdir_is_complete_or_fails(
+    node, monkeypatch, needs_temporary_copy
+):
+    """Case `archive_omits_small_files`."""
+
+    def find_no_directory():
+        raise FileNotFoundError(errno.ENOENT, "No usable temporary directory found")
+
+    (model_path := node.data_directory / "rounds" / "model.safetensors").parent.mkdir(parents=True)
+    model_path.write_bytes(os.urandom(2 << 20))
+    settings = json.loads(node.settings_path.read_text())
+    settings["min_free_disk_mib"] = 2**40 if needs_temporary_copy else 1
+    node.settings_path.write_text(json.dumps(settings))
+    monkeypatch.setattr("tempfile.gettempdir", find_no_directory)
+    recipients = [pyrage.x25519.Identity.generate().to_public()]
+
+    if needs_temporary_copy:
+        with pytest.raises(StorageError, match="No usable temporary directory"):
+            write_archive(node, recipients, io.BytesIO())
+    else:
+        names = write_archive(node, recipients, io.BytesIO()).digests.keys()
+        assert names >= {node.settings_path.name, "data/rounds/model.safetensors"}

@@ -108,11 +108,15 @@ def copy_node(
     def copy_live_file(name: str) -> None:
         is_mutable = any(fnmatch.fnmatchcase(name, each) for each in _MUTABLE_PATTERNS)
         (path / name).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        # A running node deletes what it no longer needs.
-        with suppress(FileNotFoundError):
+        try:
             is_mutable |= (directory.path / name).stat().st_size <= _MAX_SETTINGS_BYTES
             copy = copy_mutable_file if is_mutable else copy_immutable_file
             copy(directory.path / name, path / name)
+        except FileNotFoundError:
+            # A running node deletes what it no longer needs. Any other missing path is an error.
+            if path_exists(directory.path / name):
+                raise
+            (path / name).unlink(missing_ok=True)
 
     settings = directory.load_settings()
     check_data_owner(directory)

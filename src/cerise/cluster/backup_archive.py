@@ -78,10 +78,11 @@ class _Staging:
 
     def prepare_copy(self, source_path: Path, copy_path: Path) -> None:
         """Make `copy_path` a link into TMPDIR if its own file system lacks room."""
-        size, parent = source_path.stat().st_size, Path(tempfile.gettempdir())
+        size = source_path.stat().st_size
         spare_size = shutil.disk_usage(copy_path.parent).free - self._reserved_byte_count
         if size <= max(spare_size, _BUFFER_BYTES):
             return
+        parent = Path(tempfile.gettempdir())
         is_same_disk = parent.stat().st_dev == copy_path.parent.stat().st_dev
         if is_same_disk or shutil.disk_usage(parent).free < size:
             raise StorageError(
