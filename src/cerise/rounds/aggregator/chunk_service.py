@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 
 from cerise.concurrency import run_all
@@ -60,6 +60,7 @@ class ChunkService:
         self._claim_by_operator: dict[int, _Claim] = {}
         self._sum_tasks: dict[tuple[bytes, int], asyncio.Task[bytes]] = {}
         self._sum_semaphore = asyncio.Semaphore(_CONCURRENT_SUM_COUNT)
+        self._link_lock = asyncio.Lock()
 
     async def put_chunk(self, operator_index: int, call: protocol.PutChunk) -> None:
         """Store a chunk of the active round or of a retained model, within the operator's quota."""
@@ -92,6 +93,10 @@ class ChunkService:
 
     async def claim_chunks(self, operator_index: int, call: protocol.ClaimChunks) -> list[bytes]:
         """Assign a few missing chunks to the operator, in place of its previous claim."""
+        if call.bucket.kind == "model" and self._replica.state.find_active(
+            call.bucket.round_number
+        ):
+            await self._link_unchanged_chunks(call.bucket, call.digests)
         # Read before the listing: a claim that is replaced meanwhile has its chunks on disk.
         taken = self._list_claimed_digests(operator_index)
         taken |= await self._reads.run_job(self._store.list_digests, call.bucket)
@@ -177,12 +182,28 @@ class ChunkService:
         bucket = Bucket(model.round_number, "model")
         statement = decode_statement(model.certificate.payload, ModelStatement)
         stored = await self._list_intact_digests(bucket)
+        files = (statement.training_file, statement.inference_file)
+        if missing := {digest for file in files for digest in file.chunk_digests} - stored:
+            stored |= await self._link_unchanged_chunks(bucket, missing)
         is_complete = True
-        for file in (statement.training_file, statement.inference_file):
+        for file in files:
             for chunk_index, digest in enumerate(file.chunk_digests):
                 if digest not in stored:
                     is_complete &= await self._repair_chunk(bucket, chunk_index, digest)
         return is_complete
+
+    async def _link_unchanged_chunks(
+        self, bucket: Bucket, digests: Collection[bytes]
+    ) -> set[bytes]:
+        """Take chunks from the newest other model, which most rounds publish again. Return them."""
+        models = self._replica.state.models
+        numbers = [each.round_number for each in models if each.round_number != bucket.round_number]
+        if not numbers:
+            return set()
+        source = Bucket(numbers[-1], "model")
+        # All operators claim at once, and each would verify every chunk.
+        async with self._link_lock:
+            return await self._writes.run_job(self._store.link_chunks, source, bucket, digests)
 
     async def _list_intact_digests(self, bucket: Bucket) -> set[bytes]:
         """A chunk in the first listing of `bucket` since the start counts once it has been read."""

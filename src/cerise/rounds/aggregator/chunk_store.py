@@ -38,12 +38,24 @@ class ChunkStore:
             raise InputError(f"a chunk has at most {MAX_CHUNK_SIZE} bytes; got {len(data)}")
         if compute_digest(data) != digest:
             raise InputError(f"the chunk is corrupt: its content does not match {digest.hex()}")
+        self._create_directory(bucket)
         path = self._get_path(bucket, digest)
-        is_durable = bucket.kind == "model"
-        if not path_exists(path.parent):
-            path.parent.mkdir(mode=0o700, exist_ok=True)
-            sync_directory(self._directory)
-        write_file_atomically(path, data, is_durable=is_durable)
+        write_file_atomically(path, data, is_durable=bucket.kind == "model")
+
+    def link_chunks(self, source: Bucket, bucket: Bucket, digests: Iterable[bytes]) -> set[bytes]:
+        """Hard-link those of `digests` that `bucket` lacks and `source` has intact. Return them."""
+        linked = set()
+        candidates = self.list_digests(source).intersection(digests) - self.list_digests(bucket)
+        for digest in sorted(candidates):
+            # The chunk is then transferred instead.
+            with contextlib.suppress(OSError):
+                if self.read_chunk(source, digest) is not None:
+                    self._create_directory(bucket)
+                    self._get_path(bucket, digest).hardlink_to(self._get_path(source, digest))
+                    linked.add(digest)
+        if linked:
+            sync_directory(self._get_directory(bucket))
+        return linked
 
     def read_chunk(self, bucket: Bucket, digest: bytes) -> bytes | None:
         """Return the chunk, or None if it is absent. A damaged chunk is deleted and absent."""
@@ -85,7 +97,8 @@ class ChunkStore:
         with contextlib.suppress(OSError):
             paths = list(directory.iterdir())
             for path in paths:
-                size = path.stat().st_size
+                status = path.stat()
+                size = status.st_size if status.st_nlink == 1 else 0
                 path.unlink()
                 time.sleep(min(size / _DELETED_BYTES_PER_SECOND, _MAX_DELETE_SECONDS / len(paths)))
             directory.rmdir()
@@ -99,6 +112,11 @@ class ChunkStore:
                 return ChunkInfo(os.fstat(file.fileno()).st_size, file.read(CHUNK_PREFIX_SIZE))
         except FileNotFoundError:
             return None
+
+    def _create_directory(self, bucket: Bucket) -> None:
+        if not path_exists(directory := self._get_directory(bucket)):
+            directory.mkdir(mode=0o700, exist_ok=True)
+            sync_directory(self._directory)
 
     def _get_directory(self, bucket: Bucket) -> Path:
         return self._directory / f"{bucket.kind}-{bucket.round_number}"
