@@ -205,6 +205,20 @@ def test_deadlines_follow_the_contributions(state: LogState) -> None:
     assert find_deadline(890) == (900, commands.OpenRound(3, "hybrid"))
 
 
+@pytest.mark.parametrize(("version", "expected_rounds"), [(6, [20]), (7, [*range(9, 21)])])
+def test_earlier_models_are_restored_in_order_up_to_the_retained_count(version, expected_rounds):
+    state = LogState(entry_version=version)
+    apply_commands(state, activate_epoch(), commands.OpenRound(1, "hybrid"), commands.SealRound(1))
+    apply_commands(state, commands.OpenRound(2, "hybrid"), commands.SealRound(2))
+
+    for round_number in (20, *range(19, 4, -1), 15):
+        certificate = Certificate(certify(0, round_number, bytes(32)).signed.payload, {})
+        apply_commands(state, commands.RestoreModel(certificate, "hybrid"))
+
+    assert [model.round_number for model in state.models] == expected_rounds
+    assert [summary.round_number for summary in state.finished] == [1, *expected_rounds]
+
+
 @pytest.mark.parametrize("has_deadline_passed", [False, True])
 def test_round_whose_outcome_a_recovery_lost_is_not_reported_as_aborted(has_deadline_passed):
     state = LogState()

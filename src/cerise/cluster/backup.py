@@ -59,6 +59,8 @@ _EXCLUDED_PATTERNS = (
     "data/keys",
     "data/rounds/upload",
     "data/chunks/ciphertext-*",
+    # Only a forced recovery needs them, and the operator reuses their files.
+    "data/rounds/earlier-models",
     # Unfinished writes.
     "*.tmp",
     "*.sqlite3-*",

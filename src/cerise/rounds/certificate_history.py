@@ -39,6 +39,15 @@ def save_certificate(rounds_directory: Path, certificate: Certificate) -> None:
         path.unlink()
 
 
+def read_certificates(rounds_directory: Path, max_count: int) -> dict[int, Certificate]:
+    """Return the readable ones of the `max_count` newest certificates by round, unverified."""
+    certificates = {}
+    for round_number, path in _list_paths(rounds_directory)[-max_count:]:
+        with contextlib.suppress(CeriseError, OSError):
+            certificates[round_number] = decode_certificate(path.read_bytes())
+    return certificates
+
+
 def _list_paths(rounds_directory: Path) -> list[tuple[int, Path]]:
     paths = list_paths(rounds_directory / _DIRECTORY_NAME, "*.json")
     return sorted((int(path.stem), path) for path in paths if path.stem.isdecimal())

@@ -44,6 +44,8 @@ class View(msgspec.Struct, frozen=True):
     challenges: dict[int, bytes] = {}
     attestations: dict[int, Signed] = {}
     last_learned_round: Count | None = None
+    # From cluster version 7: for each retained model, whether the leader has found all its chunks.
+    is_stored_by_round: dict[int, bool] = {}
 
 
 class _Call(msgspec.Struct, frozen=True, tag=True):

@@ -14,6 +14,7 @@ from cerise.rounds.operator import certifier, contributor
 from cerise.rounds.operator.checkpoints import CheckpointStore, Vote
 from cerise.rounds.roster import create_roster, record_earlier_roster
 from tests.rounds.simulation.alliance import SETTINGS, simulate_alliance
+from tests.rounds.simulation.faults import count_model_copies
 from tests.rounds.simulation.manifests import ManifestUpdates, revise_members
 from tests.rounds.simulation.scenario import wait_for_model, wait_for_progress
 
@@ -94,6 +95,34 @@ def test_operators_supply_the_model_that_a_forced_recovery_lost(is_log_stale, re
         assert wait_for_publication(alliance).parent_digest == lost.training_file.digest
         phases = {each.round_number: each.phase for each in alliance.get_leader_state().finished}
         assert phases[lost.round_number] == "published"
+
+
+@pytest.mark.parametrize("is_log_empty", [False, True])
+def test_forced_recovery_restores_every_retained_model(is_log_empty):
+    """Case `known_recovery_drops_published_rounds`."""
+    with simulate_alliance(0, 3, 10) as alliance:
+        disable_history_checks(alliance)
+        wait_for_publication(alliance)
+        alliance.group.nodes[0].crash()
+        for _ in range(3):
+            wait_for_publication(alliance)
+        alliance.simulation.run_for(1)
+        expected_models = alliance.get_leader_state().models
+        if is_log_empty:
+            alliance.group.nodes[0].wipe_disk()
+
+        force_recovery(alliance, 0 if is_log_empty else None)
+        wait_for_publication(alliance)
+        state = alliance.get_leader_state()
+        listed_numbers = {each.round_number for each in state.finished if each.phase == "published"}
+        # An empty log can publish before the operators' next report.
+        alliance.simulation.run_for(12)
+
+        assert count_model_copies(alliance) == 3
+        state = alliance.get_leader_state()
+        assert state.models[: len(expected_models)] == expected_models
+        assert state.last_learned_round == state.models[-1].round_number
+        assert is_log_empty or {each.round_number for each in expected_models} <= listed_numbers
 
 
 @pytest.mark.parametrize("phase", ["collecting", "decrypting", "certifying"])

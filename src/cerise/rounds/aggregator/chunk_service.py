@@ -53,6 +53,7 @@ class ChunkService:
         # Whether, since this start, the disk has had every chunk of the retained models.
         self.is_restored = False
         self._unverified_digests_by_round: dict[int, set[bytes]] = {}
+        self._stored_rounds: set[int] = set()
         # Separate, because reads from the page cache still finish while writes are stalled.
         self._reads = DiskJobs(replica.context.node.name)
         self._writes = DiskJobs(replica.context.node.name)
@@ -130,6 +131,11 @@ class ChunkService:
         data = await self._reads.run_job(self._store.read_chunk, bucket, digest)
         return await fetch_chunk(self._links, bucket, chunk_index, digest) if data is None else data
 
+    def get_stored_flags(self) -> dict[int, bool]:
+        """Return, by round, whether the last check found all chunks of each retained model."""
+        numbers = (model.round_number for model in self._replica.state.models)
+        return {number: number in self._stored_rounds for number in numbers}
+
     async def maintain_store(self) -> None:
         """For ever: delete the chunks that are no longer needed, and replace lost ones."""
         await run_all(self._delete_finished_rounds(), self._maintain_models())
@@ -170,6 +176,7 @@ class ChunkService:
         model_rounds = {model.round_number for model in models}
         for round_number in self._unverified_digests_by_round.keys() - model_rounds:
             del self._unverified_digests_by_round[round_number]
+        self._stored_rounds &= model_rounds
         is_complete = True
         for model in reversed(models):
             try:
@@ -185,6 +192,10 @@ class ChunkService:
         files = (statement.training_file, statement.inference_file)
         if missing := {digest for file in files for digest in file.chunk_digests} - stored:
             stored |= await self._link_unchanged_chunks(bucket, missing)
+        if missing <= stored:
+            self._stored_rounds.add(model.round_number)
+            return True
+        self._stored_rounds.discard(model.round_number)
         is_complete = True
         for file in files:
             for chunk_index, digest in enumerate(file.chunk_digests):

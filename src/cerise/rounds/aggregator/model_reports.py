@@ -11,7 +11,7 @@ class ModelReports:
 
     def __init__(self, replica: LogReplica) -> None:
         self._replica = replica
-        self._payload_by_operator: dict[int, bytes] = {}
+        self._reporters_by_payload: dict[bytes, set[int]] = {}
 
     async def add_report(self, operator_index: int, certificate: Certificate) -> None:
         """Commit the model once the reports prove that the log has lost its publication."""
@@ -19,16 +19,16 @@ class ModelReports:
         alliance, roster = replica.context.alliance, replica.roster
         round_number = verify_model_certificate(certificate, roster).round_number
         state = await replica.read_current_state()
-        if state.models and round_number <= state.models[-1].round_number:
+        if not state.lacks_model(round_number, alliance.active_version):
             return
-        payload = self._payload_by_operator[operator_index] = certificate.payload
+        payload = certificate.payload
+        (reporters := self._reporters_by_payload.setdefault(payload, set())).add(operator_index)
         # A round that this log saw decrypted can have a certificate without being published.
         is_decrypted = any(
             summary.round_number == round_number and summary.decrypted_ms is not None
             for summary in state.list_summaries()
         )
-        report_count = list(self._payload_by_operator.values()).count(payload)
-        if is_decrypted and report_count <= MAX_DISHONEST_COUNT:
+        if is_decrypted and len(reporters) <= MAX_DISHONEST_COUNT:
             return
         signatures = {
             index: signature

@@ -8,6 +8,7 @@ import msgspec
 from prometheus_client import Gauge
 
 from cerise.concurrency import limit_worker_threads, run_until_first
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.crypto.precompile import compile_kernels
 from cerise.errors import InputError
 from cerise.raft.driver.node import create_driver
@@ -111,6 +112,7 @@ class CallDispatcher:
         replica.require_leadership()
         state = replica.state
         model = state.find_model()
+        is_version_7 = applies_version_7_rules(replica.context.alliance.active_version)
         return protocol.View(
             version=replica.log.applied_index,
             active=state.active,
@@ -118,6 +120,7 @@ class CallDispatcher:
             challenges=state.challenges,
             attestations=state.attestations,
             last_learned_round=state.last_learned_round,
+            is_stored_by_round=self._chunks.get_stored_flags() if is_version_7 else {},
         )
 
     async def _submit_command(self, command: ClientCommand) -> str | None:

@@ -4,6 +4,7 @@ from collections import Counter
 
 import msgspec
 
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.rounds.certificates import count_memberships
 from cerise.rounds.log.fault_search import FaultSearch
 from cerise.rounds.records import KeySummary, RoundReport, RoundSummary
@@ -135,6 +136,14 @@ class LogState(msgspec.Struct):
             (item for item in reversed(self.models) if round_number in (None, item.round_number)),
             None,
         )
+
+    def lacks_model(self, round_number: int, version: int) -> bool:
+        """Return whether a model of that round would be retained, and is not."""
+        numbers = [model.round_number for model in self.models]
+        if not applies_version_7_rules(version):
+            return round_number > max(numbers, default=-1)
+        retained = sorted([*numbers, round_number])[-RETAINED_MODEL_COUNT:]
+        return round_number in retained and round_number not in numbers
 
     def list_summaries(self) -> list[RoundSummary]:
         """Return the retained rounds and the active one, oldest first."""

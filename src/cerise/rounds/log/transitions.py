@@ -360,20 +360,23 @@ def _append_model(
     state: LogState, certificate: Certificate, statement: ModelStatement, time_ms: int
 ) -> None:
     model = PublishedModel(statement.round_number, statement.training_file.digest, certificate)
-    if model.digest != (state.models[-1].digest if state.models else statement.parent_digest):
+    parent_digest = state.models[-1].digest if state.models else statement.parent_digest
+    state.models = sorted([*state.models, model], key=lambda each: each.round_number)
+    del state.models[:-RETAINED_MODEL_COUNT]
+    if state.models[-1] is model and model.digest != parent_digest:
         state.last_learned_round, state.last_learned_ms = model.round_number, time_ms
-    state.models = [*state.models, model][-RETAINED_MODEL_COUNT:]
 
 
 def _restore_model(state: LogState, command: commands.RestoreModel, time_ms: int) -> None:
     statement = decode_statement(command.certificate.payload, ModelStatement)
     round_number = statement.round_number
-    if state.models and round_number <= state.models[-1].round_number:
+    if not state.lacks_model(round_number, state.entry_version):
         return
     # The log's last earlier round may have been open at the recovery and published by the lost
     # members. Its outcome is unknown, so it gets no record, like the other rounds that were lost.
     earlier = [each for each in state.list_summaries() if each.round_number < round_number]
-    if earlier and earlier[-1].phase == "aborted":
+    is_newest = not state.models or round_number > state.models[-1].round_number
+    if is_newest and earlier and earlier[-1].phase == "aborted":
         state.finished.remove(earlier[-1])
     if state.last_opened_round <= round_number:
         state.active = None

@@ -85,6 +85,14 @@ def encode_model(state: ModelState) -> Model:
     return _create_model(encode_state(state), encode_compact_model(state))
 
 
+def _decode_model(training_data: bytes | None, statement: ModelStatement) -> Model | None:
+    """Return the model of `statement`, if `training_data` is its training file."""
+    if training_data is None:
+        return None
+    model = _create_model(training_data, encode_compact_model(decode_state(training_data)))
+    return model if model.matches_statement(statement) else None
+
+
 def convert_sum(opened: OpenedSum) -> FloatArray:
     """Return the sum of the updates as real numbers."""
     # Sums are below 2**24, so the conversion is exact and the product is rounded once.
@@ -112,7 +120,7 @@ class ModelCache:
         self._links = links
         self._mirror = mirror
         self._layout = layout
-        self._store = store
+        self.store = store
         # The newest model of this or an earlier process. It can be ahead of a recovered log.
         self.newest: CertifiedModel | None = None
         self._failed_statement: ModelStatement | None = None
@@ -138,6 +146,14 @@ class ModelCache:
     def offer_candidate(self, candidate: Awaitable[Model | None]) -> None:
         """Keep a model that is being computed. If it is published, no download is needed."""
         self._candidate = candidate
+
+    def load_model(self, statement: ModelStatement) -> Model | None:
+        """Return a retained model from memory or the disk, if this operator has it. Blocks."""
+        if (newest := self.newest) is not None and newest.model.matches_statement(statement):
+            return newest.model
+        return _decode_model(
+            self.store.read_earlier_file(statement.training_file.digest), statement
+        )
 
     async def wait_for_latest(self) -> Model:
         """Return the latest published model, or the initial one if there is none."""
@@ -175,7 +191,7 @@ class ModelCache:
                 if self.newest is None or statement.round_number > self.newest.round_number:
                     self.newest = CertifiedModel(certificate, statement.round_number, self._model)
                     await asyncio.to_thread(
-                        self._store.save_model, certificate, self._model.training_data
+                        self.store.save_model, certificate, self._model.training_data
                     )
             except (CeriseError, OSError) as error:
                 _logger.warning("cannot update the model", reason=str(error))
@@ -205,17 +221,16 @@ class ModelCache:
 
     def _read_newest(self) -> CertifiedModel | None:
         with contextlib.suppress(OSError, CeriseError):
-            certificate = self._store.read_certificate()
+            certificate = self.store.read_certificate()
             statement = verify_model_certificate(certificate, self._mirror.roster)
             if (model := self._read_model(statement)) is not None:
                 return CertifiedModel(certificate, statement.round_number, model)
         return None
 
     def _read_model(self, statement: ModelStatement) -> Model | None:
-        if (data := self._store.read_training_file(statement.training_file.digest)) is None:
-            return None
-        model = _create_model(data, encode_compact_model(decode_state(data)))
-        return model if model.matches_statement(statement) else None
+        return _decode_model(
+            self.store.read_training_file(statement.training_file.digest), statement
+        )
 
     async def _download_file(self, statement: ModelStatement, file: FileReference) -> bytes:
         bucket = Bucket(statement.round_number, "model")
