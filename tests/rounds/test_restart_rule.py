@@ -214,16 +214,36 @@ def test_attestations_bound_the_models_before_a_start(
     assert rules[0].find_max_model_round(ROSTER) == expected_round
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a restart needs all but four members, not a quorum"
-)
-def test_restarted_operator_rejoins_13_of_18_members(tmp_path: Path) -> None:
-    """Case `known_restart_waits_for_absent_members`."""
-    roster = dataclasses.replace(ROSTER, active_indexes=tuple(range(18)))
+def is_restart_permitted(
+    directory: Path, member_count: int, attester_count: int, endorsement_version: int
+) -> bool:
+    roster = dataclasses.replace(ROSTER, active_indexes=tuple(range(member_count)))
 
     async def script(aggregator: ScriptedAggregator) -> bool:
-        aggregator.start_operator(VICTIM, ROUND - 1)
-        aggregator.exchange_attestations([ROUND - 1] * 13 + [ROUND + 9])
-        return aggregator.services[VICTIM].restart_rule.is_round_permitted(ROUND, roster)
+        rule = RestartRule(SIGNERS[VICTIM], ROUND - 1, endorsement_version)
+        services = aggregator.services[VICTIM]
+        aggregator.services[VICTIM] = dataclasses.replace(services, restart_rule=rule)
+        others = [ROUND - 1] * attester_count + [ROUND + 9] * (13 - attester_count)
+        aggregator.exchange_attestations([ROUND - 1, *others])
+        return rule.is_round_permitted(ROUND, roster)
 
-    assert run_script(tmp_path, script)
+    return run_script(directory, script)
+
+
+@pytest.mark.parametrize(
+    ("member_count", "endorsement_version", "required_count"),
+    [(14, 7, 9), (16, 7, 11), (17, 7, 11), (18, 7, 12), (18, 6, 13), (18, 0, 13)],
+)
+def test_quorum_of_other_members_confirms_a_restart_after_an_endorsement_of_version_7(
+    tmp_path: Path, member_count: int, endorsement_version: int, required_count: int
+) -> None:
+    """Case `known_restart_waits_for_absent_members`."""
+    assert is_restart_permitted(tmp_path, member_count, required_count, endorsement_version)
+    assert not is_restart_permitted(tmp_path, member_count, required_count - 1, endorsement_version)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a restart needs a quorum beside the operator itself"
+)
+def test_restarted_operator_rejoins_12_of_18_members(tmp_path: Path) -> None:
+    assert is_restart_permitted(tmp_path, 18, 11, 7)

@@ -83,12 +83,13 @@ class Operator:
             if privacy.has_site_ledger:
                 backup = _create_ledger_backup(context, signer, confirmation)
                 prepare_sample = self._producer.prepare_sample
+        record = SigningRecord(directory / "signed.json")
         self._services = OperatorServices(
             signer=signer,
             links=links,
             mirror=mirror,
-            record=SigningRecord(directory / "signed.json"),
-            restart_rule=RestartRule(signer, self._get_clock_round()),
+            record=record,
+            restart_rule=RestartRule(signer, self._get_clock_round(), record.endorsement_version),
             models=ModelCache(links, mirror, layout, ModelStore(directory)),
             checkpoints=CheckpointStore(context.data_directory, layout),
             trainer=trainer,
@@ -175,6 +176,7 @@ class Operator:
             self._schedule = schedule
             self._services.restart_rule.skip_rounds(self._get_clock_round())
         self._services.links.update_alliance(alliance)
+        self._services.record.active_version = alliance.active_version
         self._services.mirror.roster = create_roster(alliance)
         if self._producer is not None and self._services.has_noise:
             seconds = alliance.topology.training.get_upload_delay_seconds()

@@ -11,8 +11,10 @@ those, four dishonest ones and a second restored one are nine. See journal/round
 import math
 import os
 
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.rounds.log.commands import AddAttestation, AddChallenge
 from cerise.rounds.protocol import View
+from cerise.rounds.quorum import is_roster_quorum
 from cerise.rounds.signing import (
     MAX_DISHONEST_COUNT,
     THRESHOLD,
@@ -30,9 +32,10 @@ def _count_required(roster: Roster) -> int:
 
 
 class RestartRule:
-    """One start of one operator, without I/O."""
+    """One start of one operator, without I/O. `endorsement_version` is from its signing record."""
 
-    def __init__(self, signer: Signer, start_round: int) -> None:
+    def __init__(self, signer: Signer, start_round: int, endorsement_version: int = 0) -> None:
+        self._version = endorsement_version
         self._signer = signer
         self._start_round = start_round
         self._nonce = os.urandom(NONCE_SIZE)
@@ -49,9 +52,14 @@ class RestartRule:
 
     def is_round_permitted(self, round_number: int, roster: Roster) -> bool:
         """Return whether this operator may encrypt for and endorse the round."""
-        attested_rounds = self._attested_round_by_operator.values()
-        attested_count = sum(attested_round < round_number for attested_round in attested_rounds)
-        if round_number > self._start_round and attested_count >= _count_required(roster):
+        attested_rounds = self._attested_round_by_operator.items()
+        indexes = [index for index, attested in attested_rounds if attested < round_number]
+        # A disk with an endorsement of version 7 can lack only rounds that had a roster's quorum.
+        is_attested = len(indexes) >= _count_required(roster) or (
+            applies_version_7_rules(self._version)
+            and is_roster_quorum(indexes, roster, self._version)
+        )
+        if round_number > self._start_round and is_attested:
             self._confirmed_round = min(self._confirmed_round, round_number)
         return round_number >= self._confirmed_round
 

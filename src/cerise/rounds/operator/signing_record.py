@@ -22,6 +22,8 @@ class _Record(msgspec.Struct, frozen=True):
     # The latest round of each step, and the digest of what was chosen in it.
     choices: dict[Step, tuple[int, bytes]] = {}
     ledger_receipts: dict[int, LedgerReceipt] = {}
+    # The cluster version of this operator's manifest at its latest endorsement.
+    endorsement_version: int = 0
 
 
 class SigningRecord:
@@ -31,6 +33,7 @@ class SigningRecord:
         self._path = path
         self._lock = threading.Lock()
         self._record = _Record()
+        self.active_version = 0
         if path_exists(path):
             self._record = decode_versioned_json(
                 path.read_bytes(), path, _Record, FORMAT_VERSION, earlier_versions=(1,)
@@ -40,6 +43,11 @@ class SigningRecord:
     def ledger_receipts(self) -> dict[int, LedgerReceipt]:
         """Each operator's latest ledger in a manifest that this operator endorsed."""
         return self._record.ledger_receipts
+
+    @property
+    def endorsement_version(self) -> int:
+        """The value of `active_version` at the latest endorsement, or 0."""
+        return self._record.endorsement_version
 
     def get_latest_round(self, step: Step) -> int:
         """Return the latest round with a choice for `step`, or -1."""
@@ -64,6 +72,9 @@ class SigningRecord:
             record = _Record(
                 choices=self._record.choices | {step: (round_number, digest)},
                 ledger_receipts={**self.ledger_receipts, **(receipts or {})},
+                endorsement_version=self.active_version
+                if step == "endorsement"
+                else self.endorsement_version,
             )
             write_file_atomically(self._path, msgspec.json.encode(record))
             self._record = record
