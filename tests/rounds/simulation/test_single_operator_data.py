@@ -283,6 +283,7 @@ def test_headers_have_sample_counts(gradient_count_by_round, monkeypatch):
     assert counts and None not in counts
 
 
+@pytest.mark.usefixtures("constant_job_delay")
 def test_operators_that_missed_a_round_do_not_abort_the_next(gradient_count_by_round, monkeypatch):
     participate_in_round = process.participation.participate_in_round
 
