@@ -622,6 +622,8 @@ Nodes judged a round by different manifests or cluster versions, around an activ
 - [A leader that could not reach five holders kept leading](rounds/leader-without-quorum-keeps-leading.md)
 - [Training never resumed after the loss of all aggregators' disks](rounds/lost-round-log-stops-training.md)
 - [A model was published although nothing was decrypted](rounds/model-published-without-decryption.md)
+- [A forced recovery from a backup made published models unavailable](rounds/recovery-drops-published-models.md)
+- [With five of 18 operators down, a restarted operator never rejoined (narrowed)](rounds/restart-waits-for-absent-members.md)
 - [A rolling restart stopped the daily learning for days](rounds/restart-stops-daily-learning.md)
 - [Ten restore votes aborted every round of 16 operators](rounds/restore-needs-more-than-ten.md)
 - [The quorum formed again after the other operators' sites had stopped](rounds/stale-activity-exposes-gradient.md)

@@ -13,7 +13,7 @@ upload those of its chunks that no aggregator has. While no copy is available, a
 on that checkpoint instead, and certifies nothing but an elected checkpoint.
 
 **Cost.** One write of the training file for each model that differs from its parent, a second such file on
-disk, and one small call to each aggregator every 5 s. Older models that lost chunks stay unavailable.
+disk, and one small call to each aggregator every 5 s. Older models were [added later](recovery-drops-published-models.md).
 
 **Test.**
 `tests/rounds/simulation/test_model_recovery.py::test_operators_supply_the_model_that_a_forced_recovery_lost`.
