@@ -7,8 +7,11 @@ import subprocess
 import sys
 from unittest import mock
 
+from msgspec.structs import replace
+
 from cerise.gateway.fleet_streams import FleetStreams
 from cerise.gateway.site_connection import SiteConnection
+from cerise.identity.principal import TokenRole
 from cerise.identity.tls import NodeTls, create_site_context, get_server_name
 from cerise.protocol import wire
 from cerise.runtime.context import NodeContext
@@ -101,6 +104,22 @@ async def test_fleet_connection_buffers_at_most_8_mib_of_unfinished_frames(tmp_p
     assert connections
     byte_count = sum(len(each._parser.partial_frame) + len(each._unparsed) for each in connections)
     assert byte_count <= 8 << 20
+
+
+@run_in_loop
+async def test_fleet_connection_reports_its_own_unfinished_frame(tmp_path):
+    """Case `fleet_frames_exceed_input_budget`."""
+    cluster, stream = create_cluster(tmp_path), mock.Mock()
+    with mock.patch("cerise.gateway.services.ReplicaGroup"):
+        services = create_services(NodeContext(cluster.get_node_directory(GATEWAY)))
+    principal = services.verifier.verify_signature(issue_test_token(cluster))
+    services.authenticate_token = lambda *_: replace(principal, role=TokenRole.FLEET)
+    connection = SiteConnection(services, set(), stream)
+    connection.handle_data(wire.encode_frame(wire.SiteFrame.FLEET_HELLO, b"token"))
+
+    connection.handle_data(wire.encode_frame(wire.SiteFrame.STREAM, bytes(100_000))[:50_000])
+
+    stream.record_unfinished_input.assert_called_with(50_000)
 
 
 @run_in_loop

@@ -93,7 +93,7 @@ class FleetStreams:
         self._streams: dict[int, FleetStream] = {}
         self._last_number = -1
         self._frames: deque[tuple[int, bytes]] = deque()
-        self._held_byte_count = 0
+        self._held_byte_count = self._partial_byte_count = 0
         self._input_budget = InputBudget(_MAX_HELD_BYTES)
         self._is_deferred = False
 
@@ -117,9 +117,18 @@ class FleetStreams:
             self.connection.write(encode_frame(SiteFrame.STREAM, payload))
 
     def record_unfinished_input(self, stream: FleetStream, byte_count: int) -> None:
-        """The listener counts the streams' sum, since a token may open many connections."""
         self._input_budget.set_count(stream, byte_count)
-        self.connection.record_unfinished_input(self._input_budget.byte_count)
+        self._report_input()
+
+    def record_partial_frame(self, byte_count: int) -> None:
+        """Record the size of the connection's own unfinished STREAM frame."""
+        self._partial_byte_count = byte_count
+        self._report_input()
+
+    def _report_input(self) -> None:
+        """The listener counts the sum, since a token may open many connections."""
+        byte_count = self._input_budget.byte_count + self._held_byte_count
+        self.connection.record_unfinished_input(byte_count + self._partial_byte_count)
 
     def resume_stream(self, stream: FleetStream) -> None:
         """Deliver the held input before the stream's later frames, but not during this call."""
@@ -188,6 +197,7 @@ class FleetStreams:
                 if self._held_byte_count > _MAX_HELD_BYTES:
                     streams = self._streams.values()
                     self.close_stream(max(streams, key=lambda each: len(each.held_input or b"")))
+        self._report_input()
 
     def _open_stream(self, number: int) -> None:
         self._last_number = number

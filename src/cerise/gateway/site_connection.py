@@ -96,6 +96,7 @@ class SiteConnection:
         """Process the complete frames in `data`, now or in the caller's turn."""
         if self._fleet_streams is not None:
             self._handle_fleet_data(self._fleet_streams, data)
+            self._record_unfinished_input()
             return
         is_deferred = bool(self._unparsed)
         self._unparsed += data
@@ -112,9 +113,11 @@ class SiteConnection:
         self._record_unfinished_input()
 
     def _record_unfinished_input(self) -> None:
+        byte_count = len(self._unparsed) + len(self._parser.partial_frame)
         if self._fleet_streams is None:
-            byte_count = len(self._unparsed) + len(self._parser.partial_frame)
             self._stream.record_unfinished_input(byte_count)
+        else:
+            self._fleet_streams.record_partial_frame(byte_count)
 
     def _handle_fleet_data(self, streams: FleetStreams, data: bytes) -> None:
         try:
