@@ -221,6 +221,7 @@ def record_responses(replica):
 
 
 def test_flood_of_lookups_is_shed_and_another_site_is_served(grid, old_shift):
+    run_jobs_promptly(grid.groups[NORTH].get_leader())
     replica = grid.groups[NORTH].get_leader().application
     responses = record_responses(replica)
     lookup = change_fields(old_shift.request, kind=Kind.LOOKUP, tag=0)
