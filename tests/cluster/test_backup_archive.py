@@ -276,3 +276,19 @@ def test_archive_without_a_usable_tmpdir_is_complete_or_fails(
     else:
         names = write_archive(node, recipients, io.BytesIO()).digests.keys()
         assert names >= {node.settings_path.name, "data/rounds/model.safetensors"}
+
+
+def test_archive_links_small_data_files(node):
+    """Case `aggregator_archive_fills_disk`."""
+    (chunk_path := node.data_directory / "chunks" / "model-1").parent.mkdir(parents=True)
+    chunk_path.write_bytes(bytes(1 << 20))
+    link_counts = set()
+
+    class CountingOutput(io.BytesIO):
+        def write(self, data):
+            link_counts.add(chunk_path.stat().st_nlink)
+            return super().write(data)
+
+    write_archive(node, [pyrage.x25519.Identity.generate().to_public()], CountingOutput())
+
+    assert 2 in link_counts

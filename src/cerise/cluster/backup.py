@@ -41,7 +41,7 @@ _MODEL_FILE_NAMES = (
 _DATABASE_SUFFIX = ".sqlite3"
 # A node overwrites these. It replaces its other files by renaming.
 _MUTABLE_PATTERNS = (*_MODEL_FILE_NAMES, "data/rounds/checkpoints/partial", f"*{_DATABASE_SUFFIX}")
-# An editor may overwrite a file of this size.
+# Outside `data`, an editor may overwrite a file of this size.
 _MAX_SETTINGS_BYTES = 1 << 20
 # The vote may have been withdrawn or have succeeded since. Repeating it would discard training.
 _VOTE_NAME = "data/rounds/checkpoints/vote.json"
@@ -111,7 +111,8 @@ def copy_node(
         is_mutable = any(fnmatch.fnmatchcase(name, each) for each in _MUTABLE_PATTERNS)
         (path / name).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         try:
-            is_mutable |= (directory.path / name).stat().st_size <= _MAX_SETTINGS_BYTES
+            if not name.startswith("data/"):
+                is_mutable |= (directory.path / name).stat().st_size <= _MAX_SETTINGS_BYTES
             copy = copy_mutable_file if is_mutable else copy_immutable_file
             copy(directory.path / name, path / name)
         except FileNotFoundError:
