@@ -176,6 +176,8 @@ Nearly all have one cause: the lost log alone had an answer, a limit or a time, 
 - [A region that had detected its rollback served its old state](recovery/rolled-back-region-serves-old-state.md)
 - [A recovery counted a replacement twice on an export interface](recovery/recovery-counts-replacement-twice.md)
 - [Refusals of IDs from a fast clock prolonged an outage](recovery/fast-clock-prolongs-outage.md)
+- [A timeout of an ID from a fast clock was lost beside a no vote](recovery/future-timeout-is-accepted-after-recovery.md)
+- [A recovery changed the power of a cancelled flexible shift](recovery/recovery-changes-cancelled-power.md)
 - [A cancellation of a lost shift stayed open](recovery/routeless-cancellation-stays-open.md)
 - [A rebuild under cluster version 4 left a revocation without a route](recovery/routeless-revocation.md)
 - [A shift without a route was counted on another route](recovery/routeless-shift-counted-on-another-route.md)

@@ -2,13 +2,14 @@
 
 import pytest
 
+from cerise.config.topology import Interface
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.reservations.recovery.leases import LEASE_SECONDS
 from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
 from tests.reservations.simulation.test_cold_start import cut_off_central, restart_regions
-from tests.reservations.support import CENTRAL, CHAIN, NORTH, SOUTH
+from tests.reservations.support import CENTRAL, CHAIN, NORTH, NORTH_TO_CENTRAL, SOUTH
 
 EXCESSIVE_KW = 500_000
 ISOLATED = Status.REJECTED, Reason.REGION_UNREACHABLE
@@ -167,6 +168,41 @@ def test_refusal_of_an_id_that_is_ahead_adds_nothing_to_a_silent_regions_backlog
     force_recovery(north, None)
     resend_records(grid)
     assert grid.decide(north, request)[["status", "reason"]].item() == (Status.REFUSED, reason)
+
+
+def test_timeout_of_an_id_that_is_ahead_survives_a_recovery_beside_a_no_vote():
+    """Case `future_timeout_is_accepted_after_recovery`. North has no region for a witness."""
+    imports = Interface("imports", CENTRAL, (NORTH_TO_CENTRAL,), (1000,), 1)
+    grid = ScriptedGrid(lines=CHAIN[:1], interfaces=(imports,))
+    north, central = grid.regions
+    blocker = grid.book_shift(north, central, 1)
+    request = grid.create_request(CENTRAL, 1)
+    request["id_high"] += 30_000 << 16
+    north.submit(request)
+    north.time_out(request)
+    grid.exchange_messages()
+    grid.decide(north, blocker, Kind.CANCEL)
+
+    force_recovery(north, None)
+    resend_records(grid)
+
+    response = grid.decide(north, request)
+    assert (response["status"], response["reason"]) == (Status.REFUSED, Reason.TIMEOUT)
+
+
+def test_flexible_shift_that_is_cancelled_before_its_vote_keeps_its_power_in_a_recovery():
+    """Case `recovery_changes_cancelled_power`."""
+    imports = Interface("imports", CENTRAL, (NORTH_TO_CENTRAL,), (1000,), 50)
+    grid = ScriptedGrid(lines=CHAIN[:1], interfaces=(imports,))
+    north = grid.regions[NORTH]
+    north.submit(request := grid.create_request(CENTRAL, 300, min_power_kw=10))
+    answer = grid.decide(north, request, Kind.CANCEL)[["status", "power_kw"]].item()
+
+    force_recovery(north, None)
+    resend_records(grid)
+
+    assert answer == (Status.CANCELLED, 300)
+    assert north.submit(request, Kind.LOOKUP)[["status", "power_kw"]].item() == answer
 
 
 def test_refusal_without_a_route_survives_a_recovery():

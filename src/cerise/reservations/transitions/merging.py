@@ -10,7 +10,11 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from cerise.config.routes import MAX_ROUTE_LENGTH
-from cerise.config.version_rules import reconciles_bookings, records_release_times
+from cerise.config.version_rules import (
+    applies_version_7_rules,
+    reconciles_bookings,
+    records_release_times,
+)
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
 from cerise.reservations.capacity.ledger import set_booking, set_status, take_timestamp
@@ -304,6 +308,10 @@ def _merge_transitions(state: State, shift: Record, outcome: Outcome, adds: _Add
         shift.decided_timestamp = take_timestamp(state)
     if adds.termination:
         shift.reason = outcome.reason
+        is_unaccepted = outcome.is_released and outcome.power_kw != 0 and not was_accepted(shift)
+        if is_unaccepted and applies_version_7_rules(state.registers[0].entry_version):
+            # A participant's own grant would otherwise replace the answered power in a recovery.
+            power_kw = outcome.power_kw if is_flexible(shift) else power_kw
     if has_new_termination:
         _set_termination_time(state, shift, termination_offset)
     set_overlap(shift, outcome.overlap if adds.termination or adds.overlap else overlap)

@@ -62,7 +62,7 @@ from cerise.reservations.transitions.protection import (
 from cerise.reservations.transitions.releases import finish_hold, start_hold
 from cerise.reservations.transitions.replacement import load_replaced_shift
 from cerise.reservations.transitions.states import Event, has_transition
-from cerise.reservations.transitions.witnesses import finish_release
+from cerise.reservations.transitions.witnesses import finish_release, has_future_id
 
 
 @compile_subroutine
@@ -126,11 +126,16 @@ def is_refusable(shift: Record) -> Any:
 @compile_subroutine
 def refuse_shift(state: State, shift: Record, reason: int) -> None:
     """Refuse a new shift, or a PENDING one that some participant does not hold."""
+    _record_refusal(state, shift, reason, True)
+
+
+@compile_subroutine
+def _record_refusal(state: State, shift: Record, reason: int, sends_abort: Any) -> None:
     is_full = reason == Reason.CAPACITY or reason == Reason.QUOTA
     is_sink_full = is_full and get_limiting_counter(shift) == SINK_COUNTER
     shift.reason = Reason.SINK_CAPACITY.value if is_sink_full else reason
     shift.awaited_mask = 0
-    if shift.status == Status.PENDING:
+    if shift.status == Status.PENDING and sends_abort:
         send_to_participants(state, shift, Kind.ABORT.value)
     requested_kw = shift.requested_power_kw or shift.power_kw
     set_booking(state, shift, Status.REFUSED.value, 0, requested_kw + 0)
@@ -150,7 +155,11 @@ def _start_release(state: State, shift: Record, status: int) -> Any:
 def refuse_hold(state: State, shift: Record, reason: int) -> None:
     """Refuse a PENDING shift that every participant may hold, and a recovery would accept."""
     outcome_index = _start_release(state, shift, Status.REFUSED.value)
-    refuse_shift(state, shift, reason)
+    is_future = has_future_id(state, shift)
+    _record_refusal(state, shift, reason, not is_future)
+    if is_future:
+        # It ends a hold like an ABORT, and a participant that has voted no stores it too.
+        send_to_participants(state, shift, Kind.WITNESS.value)
     finish_release(state, shift, outcome_index, np.int64(reason == Reason.TIMEOUT))
 
 

@@ -138,11 +138,17 @@ def protect_tombstone(state: State, shift: Record) -> None:
 
 
 @compile_subroutine
-def protect_future_refusal(state: State, shift: Record) -> None:
-    """Protect the new refusal like a release, if its ID may exceed a recovery's admission floor."""
+def has_future_id(state: State, shift: Record) -> Any:
+    """Return whether the shift's ID may exceed a recovery's admission floor, from version 7 on."""
     registers = state.registers[0]
     is_ahead = get_id_time_ms(shift) > registers.log_time_ms + MAX_UNPROTECTED_LEAD_MS
-    if is_ahead and applies_version_7_rules(registers.entry_version):
+    return is_ahead and applies_version_7_rules(registers.entry_version)
+
+
+@compile_subroutine
+def protect_future_refusal(state: State, shift: Record) -> None:
+    """Protect the new refusal like a release, if no admission floor would exclude its ID."""
+    if has_future_id(state, shift):
         _send_refusal(state, shift)
 
 
