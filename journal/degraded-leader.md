@@ -1,5 +1,7 @@
 # A degraded machine stops leading
 
+[What a handover costs](handover-cost.md) changes how long waits count, and when the 30 s of exclusion end.
+
 ## Problem
 Which faults of a leader's machine harm decisions, now that its loop is compiled? Three regions of three replicas, 30 ms apart, ran on four cores of a busy machine, at 3,000 requests a second. Each fault lasted 5.4 s. Each row is one run.
 

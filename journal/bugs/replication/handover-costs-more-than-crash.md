@@ -5,4 +5,5 @@ Two failovers made 71 and 92, and a third, which elected a starved survivor, 5,4
 
 - **Causes.** A starved leader stayed too long and made its followers wait. A stall or a further entry during the handover made the election fail. And elections ignored stalls.
 - **Fix, failed attempts and cost.** [What a handover costs](../../handover-cost.md) has each rule with its figures.
+- **Not confirmed.** The repetition on separate machines was too disturbed to compare the versions.
 - **Tests.** `tests/raft/test_handover.py`
