@@ -26,6 +26,31 @@ Three alternating runs of `bench round` on a quiet machine, with the new model a
 The likely cause of the added computation is that an operator now decrypts its own body before it
 signs. It was not measured alone.
 
+## Unchanged models
+Most rounds publish their parent again: a trained alliance learns once a day, and the operators of `bench shifts --rounds` have no history. Each such round still
+uploaded the model to three aggregators, the other two fetched it, and all five synced it and deleted the oldest. An aggregator now verifies the previous model's chunks and hard-links them.
+
+| The default model with 14 operators, in three rounds on a busy machine | Before | With links |
+| --- | --- | --- |
+| MB that the aggregators leave for the disk (`/proc/PID/io`) | 206, 207, 207 | 17, 17, 17 |
+| CPU seconds of the aggregators | 4.6, 5.4, 4.6 | 4.9, 4.2, 4.9 |
+
+An earlier run with links gave 276, −34 and 18 MB, presumably because another program's `sync` wrote one round's ciphertexts. The cost is that retained models share their blocks,
+so a bad sector damages up to 12 on one aggregator. Every round reads the newest copy, and the other aggregators have their own.
+
+`experiments/model_writes.py` shows what such writes do to a log on this kind of virtual disk, while five processes store 31 MB each. These are medians of five trials on a busy machine.
+
+| The model's chunks are written | Takes, ms | The log's write: p50; p95, ms |
+| --- | --- | --- |
+| Not at all | | 0.6; 2.2 |
+| By eight threads, each with an `fsync` (kept) | 173 | 14.7; 27.3 |
+| One at a time | 254 | 3.6; 6.5 |
+| One at a time, with a sync for each 256 KiB | 329 | 2.4; 5.4 |
+| With `sync_file_range` for each 256 KiB | 162 | 10.4; 22.6 |
+
+I expected `sync_file_range` to help. Presumably the host buffers those writes, and the log's next flush pays for them. Synced steps help, but put 200 syncs in sequence into the round,
+which is 2 s on a disk that needs 10 ms for each. They were left out, since a model changes once a day.
+
 ## SCHED_IDLE
 `SCHED_IDLE` for operators and aggregators starved rounds for minutes on a machine with other work,
 before any gain was measured. They stay at nice 10. An I/O priority was only considered.
