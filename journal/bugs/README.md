@@ -220,6 +220,7 @@ One damaged page or failed read cost a whole file or replica, or a disk read ran
 
 - [An encrypted backup filled the node's disk](storage/archive-fills-node-disk.md)
 - [An encrypted backup was empty if TMPDIR was unusable](storage/archive-omits-small-files.md)
+- [A node with a nearly full disk showed no action](storage/status-action-missing-on-full-disk.md)
 - [Settlement totals stopped merging](storage/totals-files-grow-without-bound.md)
 - [A cold cache makes requests about old shifts late](storage/cold-cache-delays-old-shifts.md)
 - [The leader guessed which requests form a batch](storage/cold-replacement-batch-boundary.md)

@@ -69,7 +69,6 @@ def test_archive_takes_no_space_from_a_disk_that_is_below_its_reserve(tmp_path):
     assert max(byte_counts) - byte_counts[0] < 1 << 20
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="no action covers a full disk")
 def test_status_has_an_action_while_the_disk_is_nearly_full(tmp_path):
     """Case `status_action_missing_on_full_disk`."""
     context = NodeContext(create_cluster(tmp_path).get_node_directory(REPLICA))
@@ -78,8 +77,7 @@ def test_status_has_an_action_while_the_disk_is_nearly_full(tmp_path):
     status = json.loads(encode_status(context))
 
     assert status["has_free_disk"] is False
-    with check_required_behavior():
-        assert "disk" in (status.get("action") or "")
+    assert "disk" in (status.get("action") or "")
 
 
 async def count_founder_restarts(path, has_adopted_epoch):

@@ -38,6 +38,11 @@ def encode_status(context: NodeContext) -> bytes:
             f"refusing {', '.join(names)}, which do not speak cluster version "
             f"{context.alliance.active_version}; upgrade them to release {__version__}"
         )
+    if not context.has_free_disk:
+        actions.append(
+            "the disk of the data directory is out of inodes or below "
+            f"min_free_disk_mib={context.settings.min_free_disk_mib}; free space on it"
+        )
     if context.has_outdated_address:
         actions.append("the manifest gives this node another address; restart it")
     if context.is_certificate_expired:
