@@ -334,22 +334,23 @@ async def test_single_run_fails_with_its_equipment(depot, monkeypatch, command):
         await daemon.run(lambda _: None, is_single=True)
 
 
-@pytest.mark.parametrize("failure_count", [0, 1])
+@pytest.mark.parametrize("failed_calls", [(), (1,), (1, 3)])
 @run_in_loop
-async def test_single_run_resumes_a_bank_after_a_failed_call(depot, monkeypatch, failure_count):
-    """The case `single_run_idles_bank`."""
-    calls = []
+async def test_single_run_resumes_a_bank_after_a_failed_call(depot, monkeypatch, failed_calls):
+    """The cases `single_run_idles_bank` and `single_run_prints_superseded_power`."""
+    calls, decisions = [], []
 
     async def run_command(_command, path):
         calls.append(json.loads(path.read_text()))
-        if len(calls) <= failure_count:
+        if len(calls) in failed_calls:
             raise OSError
 
     monkeypatch.setattr("cerise.site.apply_command.ApplyCommand.run_command", run_command)
     depot.create_files("battery_bank", capacity_kwh=400, apply_command=("true",))
     depot.import_series("north", SeriesKind.PRICE, "EUR/MWh", [900] * 2 + [50] * 300, "north")
 
-    await SiteDaemon(depot.directory, depot.clocks).run(lambda _: None, is_single=True)
+    await SiteDaemon(depot.directory, depot.clocks).run(decisions.append, is_single=True)
 
-    assert len(calls) > failure_count
+    assert len(calls) > max(failed_calls, default=0)
     assert calls[-1]["setpoints"][-1]["home_kw"] < 0
+    assert [each.setpoint.home_kw for each in decisions] == [calls[-1]["setpoints"][-1]["home_kw"]]

@@ -4,8 +4,10 @@ Case `single_run_idles_bank`, found by an independent tester (a model) in the sa
 
 **Cause.** The retry gets idle setpoints. Only a catch-up revision restores them, and a single run makes none.
 
-**Fix.** A single run that is behind its plan after a confirmed call makes one revision, and waits for its call.
+**Fix.** A single run whose bank is behind its plan after a confirmed call decides the interval again, and reports only its last decision.
 
-**Cost.** One more call of `apply_command` in such a run. If that fails, the run exits with an error.
+**Failed attempt.** A revision after the decision. A tester found that the command had then printed 0 kW for a bank that discharged 2,000 kW (`single_run_prints_superseded_power`), and that a second failure left it idle.
+
+**Cost.** More calls of `apply_command` in such a run.
 
 **Test.** `test_single_run_resumes_a_bank_after_a_failed_call`.

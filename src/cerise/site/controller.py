@@ -205,6 +205,12 @@ class Site:
         """Whether setpoints were applied late or a shift was split, so a revision is due."""
         return self._synchronizer.is_behind_plan
 
+    def take_idle_decision(self, start: int) -> bool:
+        """Return, once, whether a failed call has idled a bank that can decide `start` again."""
+        is_behind, self._synchronizer.is_behind_plan = self.is_behind_plan, False
+        is_bank = self.settings.kind == "battery_bank"
+        return is_behind and is_bank and self.is_equipment_current and self._get_time() < start
+
     @property
     def has_improved_plan(self) -> bool:
         """Whether the optimizer has finished after its wait, so a revision is due."""

@@ -312,9 +312,15 @@ class SiteDaemon:
                 start, change_count = self._get_next_start(), self._change_count
                 has_setpoint = is_single or int(now) < site.decided_until
                 if has_setpoint and (is_single or self._is_decision_due(start - now, start)):
+                    decision = await measure_loop_time(
+                        self._make_decision(start), self._record_loop_time
+                    )
+                    is_repeated = is_single and catch_up_count < _MAX_CATCH_UP_COUNT
+                    if is_repeated and site.take_idle_decision(start):
+                        catch_up_count += 1
+                        continue
                     catch_up_count = 0
-                    decision = self._make_decision(start)
-                    on_decision(await measure_loop_time(decision, self._record_loop_time))
+                    on_decision(decision)
                     if is_single:
                         await self._revise_after_writer()
                         await self._finish_single_run()
@@ -361,11 +367,10 @@ class SiteDaemon:
             if site.has_unconfirmed_shifts:
                 # A single run has no later listing.
                 await site.reconcile_shifts()
-            await self._wait_for_equipment()
-        if site.is_behind_plan and site.is_equipment_current:
-            # A bank is idle after a failed call, and a single run has no later revision.
-            await self._make_revision(has_new_inputs=False)
-            await self._wait_for_equipment()
+            synchronization = site.start_synchronization()
+            # The call for these setpoints may follow another. Each has its own timeout.
+            while not (synchronization.done() or site.has_call_failed):
+                await asyncio.wait([synchronization], timeout=APPLY_TIMEOUT_SECONDS)
         if site.is_equipment_failing:
             await site.suspend_shifts()
         # After the decision, which an unreachable operator must not delay.
@@ -375,12 +380,6 @@ class SiteDaemon:
                 f"the equipment has not confirmed {self.directory.setpoints_path}; see the log, "
                 f"and check apply_command={list(self.settings.apply_command)}"
             )
-
-    async def _wait_for_equipment(self) -> None:
-        synchronization = self.site.start_synchronization()
-        # The call for these setpoints may follow another. Each has its own timeout.
-        while not (synchronization.done() or self.site.has_call_failed):
-            await asyncio.wait([synchronization], timeout=APPLY_TIMEOUT_SECONDS)
 
     async def _watch_inputs(self) -> None:
         """Request a plan once a changed `jobs.toml` has stayed the same for one poll.
