@@ -32,6 +32,8 @@ requester without a callback leaves its shifts to any program, the cache of rece
 
 Two scripts named `main.py` then counted as one program, so a monitor could free the lines of a load that had outlived its requester. Nothing tells them from two releases of one script,
 so the safe reading won: a script is now known by its absolute path, without resolving links. After a deployment to another path, revocations of the earlier shifts keep their lines, with a warning.
+A tester then showed `python -m main` twice (`same_module_name_frees_running_shift`), so a module outside a package has its path too. Two packages of one name remain one program: their paths change with every virtual environment.
+Python resolves a linked working directory (`working_directory_link_changes_program`), so a relative script is taken from `PWD`. A service manager may set none.
 A registry that also matches a script by its content was only considered: two programs can have the same two-line `main.py`.
 
 ## Cost

@@ -208,7 +208,9 @@ NAME_PROGRAM = "from cerise.client import request_log; print(request_log._get_pr
 
 
 def read_program_name(*arguments, directory):
-    return subprocess.check_output([sys.executable, *arguments], cwd=directory)
+    return subprocess.check_output(
+        [sys.executable, *arguments], cwd=directory, env=os.environ | {"PWD": str(directory)}
+    )
 
 
 @pytest.mark.parametrize("form", ["zipapp", "launcher"])
@@ -225,12 +227,26 @@ def test_programs_with_a_common_main_module_have_different_names(tmp_path, form)
     assert len(names) == 2
 
 
-def test_scripts_with_one_name_in_different_directories_are_different_programs(tmp_path):
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ["main.py"],
+        ["-m", "main"],
+        pytest.param(
+            ["-m", "app.main"],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="A package is known by its name alone"
+            ),
+        ),
+    ],
+)
+def test_scripts_with_one_name_in_different_directories_are_different_programs(tmp_path, arguments):
     names = set()
     for name in ("loads", "monitor"):
-        (tmp_path / name).mkdir()
-        (tmp_path / name / "main.py").write_text(f"{NAME_PROGRAM}  # {name}")
-        names.add(read_program_name(f"{name}/main.py", directory=tmp_path))
+        (tmp_path / name / "app").mkdir(parents=True)
+        for path in ("main.py", "app/main.py"):
+            (tmp_path / name / path).write_text(f"{NAME_PROGRAM}  # {name}")
+        names.add(read_program_name(*arguments, directory=tmp_path / name))
 
     assert len(names) == 2
 
@@ -244,6 +260,7 @@ def test_script_keeps_its_name_behind_a_link_and_in_any_working_directory(tmp_pa
         link.symlink_to(release)
         names.add(read_program_name("current/main.py", directory=tmp_path))
         names.add(read_program_name("../current/main.py", directory=tmp_path / release))
+        names.add(read_program_name("main.py", directory=link))
 
     assert len(names) == 1
 

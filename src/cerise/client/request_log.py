@@ -87,6 +87,11 @@ def _get_script_name() -> str:
     except FileNotFoundError:
         # The working directory was deleted.
         return script
+    # Python resolves the links in the working directory, and a shell's PWD does not.
+    with contextlib.suppress(OSError, KeyError):
+        typed_path = Path(os.path.normpath(Path(os.environ["PWD"], *sys.argv[:1])))
+        if typed_path.is_absolute() and typed_path.samefile(path):
+            path = typed_path
     if path.name == "__main__.py":
         paths = [path.relative_to(root) for root in sys.path if root and path.is_relative_to(root)]
         if package_parts := min((each.parent.parts for each in paths), key=len, default=()):
@@ -96,13 +101,12 @@ def _get_script_name() -> str:
 
 
 def _get_program_name() -> str:
-    """Return the main module's name or path, and the top-level module that creates the client.
+    """Return the main module's path or, in a package, its name, and the client's creator.
 
-    The latter distinguishes the programs of one launcher.
+    That is a top-level module, which distinguishes the programs of one launcher.
     """
     module_spec = getattr(sys.modules.get("__main__"), "__spec__", None)
-    if (main_name := module_spec.name if module_spec else "__main__") == "__main__":
-        main_name = _get_script_name()
+    main_name = module_spec.name if module_spec and module_spec.parent else _get_script_name()
     frame = sys._getframe()
     while (creator := frame.f_globals.get("__name__", "").partition(".")[0]) == "cerise":
         if frame.f_back is None:
