@@ -85,6 +85,8 @@ def importer(tmp_path):
         ("Main meter 12-03-2001", "Main meter 12-04-2001"),
         ("Filiale;4711 kWh", "Filiale;4712 kWh"),
         ("Verbrauch;1.01", "Verbrauch;2.04"),
+        ("Energy consumption;1.01", "Energy consumption;2.04"),
+        ("Strom-Verbrauch;1.01;W-Bau", "Strom-Verbrauch;2.04;W-Bau"),
         ("Consumption;1.01;Hall", "Consumption;1.02;Hall"),
     ],
 )
@@ -154,6 +156,9 @@ def test_number_that_may_be_an_id_is_not_masked(template):
         ("Page 1 of 2", "Page 2 of 3"),
         ("Maximum;12,5 kW", "Maximum;1.013 kW"),
         ("Verbrauch [kWh];1234", "Verbrauch [kWh];99,5"),
+        ("Verbrauch;06.2026", "Verbrauch;07.2026"),
+        ("Export;2026.06", "Export;2026.07"),
+        ("Total consumption;512.5", "Total consumption;498.1"),
         ("Verbrauch;1.234,5", "Verbrauch;1.300,1"),
         ("Consumption: 999.5", "Consumption: 1,234.5"),
         ("Total 1234.5", "Total 99.5"),
