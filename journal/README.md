@@ -107,6 +107,7 @@ Where an entry quotes a review's figure, the script that measured it is usually 
 - [The gateway's listener and request path](gateway-event-loop.md)
 - [The gateway's request path in kernels](gateway-kernels.md)
 - [Overload](overload.md)
+- [Sustained overload](sustained-overload.md)
 - [A rolling restart without late answers](rolling-restart.md)
 - [Gateway leases](gateway-leases.md)
 - [The gateway in the engine](gateway-engine.md)

@@ -101,7 +101,7 @@ Of the late requests, 90% had left their generator late, whose lag was 136 s at 
 **It had 1,092 `answer_status` violations,** and no other check failed. Their statuses were not kept. The suspect is the workload: the slowest decisions came 379 s after their scheduled time,
 when a shift's window can have passed, and the checker expects `invalid` only for a replacement. That is not confirmed.
 One trial speaks against it: at 4,000 a second, a generator that was stopped for 400 s got 128 refusals with `expired`, and no violation. The generator that uses the Python client was not stopped.
-The run's two elections are another suspect.
+The run's two elections are another suspect. [The first suspect was reproduced later](bugs/shifts/late-generator-past-window.md).
 
 The second long run repeated the first with a checker that prints those statuses, and had none. Its slowest decision took 312 s. It had no election, no late decision until 65 s,
 bursts of them until 122 s, and then a collapse. Both began near the store's first minute, so its age is a likelier cause than the host.

@@ -19,6 +19,7 @@ A rule was checked once, when a request arrived, although its inputs could chang
 - [One site's cancellations blocked a stream](shifts/shared-id-half.md)
 - [A new site share ignored earlier shifts](shifts/site-share-ignores-earlier-shifts.md)
 - [Barely used site shares hid an exhausted one from the hints](shifts/small-shifts-hide-site-share.md)
+- [A late load generator got `past_window`, which the checker took for a wrong status](shifts/late-generator-past-window.md)
 - [A starved load generator made correct servers fail the checks](shifts/starved-generator-false-violations.md)
 - [An uncertain replacement stayed open for 60 s](shifts/uncertain-replacement-stays-open.md)
 - [Refusals disclosed a sink that was offered to others](shifts/private-sink-discloses-offer.md)
@@ -283,6 +284,7 @@ One connection or site could use an unbounded share of the loop, the memory or t
 - [An aborted download kept its slot](gateways/aborted-download-keeps-slot.md)
 - [Acknowledged revocations were listed again](gateways/acknowledged-revocation-returns.md)
 - [Overload outlasted a burst if all clients ignored their pauses](gateways/careless-clients-prolong-overload.md)
+- [A region whose answers had become late stayed late](gateways/late-region-stays-late.md)
 - [A planned stop logged "I/O operation on closed epoll object"](gateways/closed-epoll-during-stop.md)
 - [A cancellation with the body `{}` got 413](gateways/empty-object-too-large.md)
 - [A large listing pinned the gateway's memory](gateways/listing-pins-gateway-memory.md)
@@ -303,6 +305,7 @@ One connection or site could use an unbounded share of the loop, the memory or t
 
 A subscription or an acknowledgement belonged to a task, event loop or process that ended or forked, while its shift kept running.
 
+- [A rejected cancellation was not repeated while the overload lasted](client/cancellation-waits-for-every-pause.md)
 - [The child of a closed parent never acknowledged](client/child-of-closed-parent-never-acknowledges.md)
 - [A client beside the site daemon acknowledged the daemon's shift](client/client-acknowledges-daemon-shift.md)
 - [`close` left other threads' calls blocked](client/close-hangs-concurrent-calls.md)

@@ -1,0 +1,84 @@
+# Sustained overload
+
+## Problem
+Runs at 250,000 requests a second [collapsed within two minutes](measurements-0.5.0.md#single-requests), with saturated load generators. The target: at twice the saturation rate, 90% of the peak is decided in time,
+the rest is rejected in time, there is no election, and all is normal 2 s afterwards.
+
+**The trigger** is the store's age: row searches take the last slack of [the two busiest leaders](where-the-time-goes.md#ten-times-the-load-on-one-machine). **What made it last** is [the gateways' window](bugs/gateways/late-region-stays-late.md), and the generators,
+which handle every `unknown` and repeat in Python. The earlier simulations had missed it, because they sent only reservations, and no repeats after `unknown`.
+
+## Method
+- **Simulation:** `tests/gateway/overload_simulation.py` has the client's sessions, two real dispatchers and a region that queues everything. A quarter of the requests are cancellations, at a multiple of the others' cost.
+  It does not model the gateways' CPU time. Figures are for seconds 1 to 8 of the overload.
+- **Real processes:** `benchmarks/overload.py` confines the servers to few cores, and prints each period. Its store is filled with `--stored`, not by five minutes of traffic.
+
+The schedule also cancels shifts that were rejected, which a real site does not. In one run those were 60% of the cancellations. That makes the overload harder, and was kept.
+
+## Simulation
+Timely decisions as a share of the capacity; late results. Cancellations come first, so twice the load with a cost of 2 allows only 75%.
+
+| Capacity a second; load; a cancellation's cost | 0.5.0 | An early version without change 4 | Final |
+| --- | --- | --- | --- |
+| 60,000; 2; 1 | 96%; 0.8% | 98%; 0.1% | 99%; 0.03% |
+| 60,000; 2; 2 | 55%; 5.9% | 69%; 1.5% | 71%; 1.1% |
+| 60,000; 1.15; 2 | 89%; 2.3% | 88%; 2.5% | 95%; 0.05% |
+| 60,000; 4; 2 | 39%; 16% | 33%; 17% | 34%; 17% |
+| 10,000; 2; 1 | **0, and no recovery** | 88%; 0.9% | 87%; 1.1% |
+| 10,000; 1.15; 2 | **2%, and no recovery** | 80%; 5.5% | 96%; 0.2% |
+
+| Change | Its gain |
+| --- | --- |
+| 1. Answers for expired requests count as overload, and the urgent limit is then twice the ordinary one | The second row rose to 72%, and the fifth to 75%. With a cost of 2 and a capacity of 10,000, still 0 |
+| 2. The headroom shrinks to 128 while answers are almost late | That case rose to 57%, and recovered |
+| 3. An urgent request's weight is the root of the operator's unused share, not its square | Against a linear weight, the second row's late results fell from 1.7 to 0.5%. One pair of real runs had 13,600 and 3,900 late cancellations a second |
+| 4. Three rises of the latency, to over 130 ms, count as overload | The third and last rows |
+| 5. [Urgent repeats wait for one pause, and repeats share frames](bugs/client/cancellation-waits-for-every-pause.md) | No change in these rows |
+
+**Mistakes**
+- A light operator's margin of half the limit rejected it when the limit first fell. It is 120 ms of throughput again.
+- Answers for expired requests also follow a stall. Four stalls of 0.6 s at 10,000 a second then rejected 11,775 requests instead of 215. Now a falling latency excuses them, and 125 are rejected.
+- **The headroom first shrank from 130 ms on, and grew only below 60.** Servers that wait for a core are slow at any load, so it stayed at its minimum. One real run decided 9,000 a second instead of about 80,000,
+  and a simulation with latencies of 40 to 150 ms decided 12,000 instead of 40,000. It now shrinks from 160 ms on and otherwise grows, which gives 38,000.
+
+**Only considered:** counting expired requests in the window, which would let cancellations for an unreachable region fill it. Shedding at any lasting latency over 130 ms, which would reject after a disk slows down.
+Giving up a rejected cancellation at once, which meets the target by leaving the shift booked.
+
+**A cost:** four stalls of 150 ms at half of a capacity of 100,000 reject 28,300 requests instead of 18,300 (before the last correction). At a tenth of it, stalls of up to 0.6 s cost the same as before.
+
+## Real processes
+Alternating runs on six cores of a busy shared machine, with the files on `tmpfs` and two regions. "Before" is the same commit with the gateway's and client's rules of 0.5.0. No run had a violation, and steal time was at most 0.17 cores.
+**The machine's speed varied by a factor of two or more,** so the peak is known only roughly, and the target's 90% cannot be judged. No quiet machine was free, and **250,000 a second were not run again.**
+
+- **Singles:** `--sites 2000 --generators 3 --replica-cores 2 --rate 6000 --burst-rate 34000 --quiet-seconds 6 --stored 2000000`. All ten servers share two cores, and the peak was 12,000 to 21,000.
+- **Batches:** `--sites 1000 --generators 3 --replica-cores 2 --gateway-cores 1 --batch-size 20 --rate 40000 --burst-rate 200000 --burst-seconds 30 --quiet-seconds 4 --stored 1000000`. The peak was 75,000 to 180,000.
+
+| Load | Version | Timely, 1,000/s | Late, % | Busiest generator, share of its time | Elections |
+| --- | --- | --- | --- | --- | --- |
+| Singles | Before | 7.4, 4.0 | 30, 33 | 0.80, 0.83 | 5, 6 |
+| | ac11d292, with the headroom's mistake | 8.5, 9.2 | 7, 7 | 0.56, 0.56 | 17, 17 |
+| | Before | 6.7, 1.1 | 34, 31 | 0.80, 0.96 | 0, 1 |
+| | **50cfe2b6** | 11.3, 8.3 | 16, 19 | 0.62, 0.73 | 0, 0 |
+| Batches | Before | 78, 91, 77 | 3.9, 4.5, 5.5 | 0.45, 0.38, 0.46 | 0, 1, 0 |
+| | 91379ee6, with that mistake | **9**, 72, 99 | 21, 4.4, 2.5 | 0.89, 0.44, 0.36 | 0, 0, 0 |
+| | Before | 77, 89, 76 | 5.6, 4.3, 5.9 | 0.47, 0.42, 0.49 | 0, 0, 0 |
+| | **50cfe2b6** | 58, 91, 80 | 7.9, 2.5, 3.6 | 0.59, 0.41, 0.43 | 0, 0, 0 |
+
+- Single requests gain, and batches show no difference. In batches, all was normal 2 s after the overload in the last six runs. With single requests, 26% and 9% were still late then, against 0 and 37% before.
+- **The correction of the headroom has a cost:** a slow region again runs close to the deadline, and more of its results are late.
+- **Both final runs of single requests had half a minute with 3,500 and 1,000 timely decisions a second.** The machine was presumably slowest then. Cancellations alone were 8,500 a second, and rejecting them took the gateways' time.
+- The longest wait for a cancellation's final answer was 38 and 60 s, against 53 and 122 s. The client gives up after 5 s, and the generator then submits an uncertain one again.
+- All elections that were looked at were voluntary handovers between equally starved replicas. They ended with 635e7a32, which takes no starved follower as a successor.
+
+| Where the time goes, in one run of single requests on ac11d292 | Cores |
+| --- | --- |
+| The two leaders' loops; their other threads | 0.73; about 0.2 |
+| Four followers' loops | 0.50 |
+| Four gateways | 0.73 |
+| Idle | 0.02 of 2 |
+
+The threads' figures are from `top` over 3 s, and add up to slightly more than the two cores. An acceptance took about 100 ms, of which 32 are the limit and the rest mostly waits for a core.
+
+## What stands in the way
+- **A rejected cancellation is late,** since the client repeats it. The busiest operators' cancellations exceed their share at twice the load. If all cancellations exceed the capacity, their repeats displace timely ones, and last until their timeout of 5 s.
+- **A sudden overload is late at first.** The window must absorb bursts and elections, so it holds 8,192 requests more than the throughput until the latency shows the overload. In the simulation, 14% of the first second's requests are late.
+- **A cancellation costs more than a reservation,** and comes first. So fewer requests are decided than at the peak, although the region is as busy.
