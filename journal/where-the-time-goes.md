@@ -69,3 +69,25 @@ A leader also waits for a core 15% of the time on a machine that is half idle. L
 
 The two busiest loops are runnable 0.9 of the time, and wait for a core for a third of that, although about three of the servers' cores are idle. So they have no slack, and searching takes a third to half of the time that they run.
 The generators have none either: once rejections begin, they fall behind and do not recover.
+
+## Ten times the load, with the lookahead
+The same load on 43 servers, in seconds 330 to 360 of [two runs](search-lookahead.md#on-43-servers). Both were disturbed.
+- **D:** 20c9205d on Zen 5, where south's leader had a slow machine.
+- **E:** 5697c2de with two search threads, on Zen 4.
+
+| What | D | E | Limit, and how it was counted |
+| --- | --- | --- | --- |
+| **Late** in that period; in the whole run | 14%; 5.5% | 2.9%; 4.4% | |
+| **An acceptance** in the whole run: typical; slowest 1%, ms | 78; 215 | 73; 206 | 41, as above |
+| By load machine: half; 90%; last, of the typical time | 78; 79; 80 | 73; 76; 80 | |
+| **Phases** at south's leader: typical; slowest 1%, ms | | | |
+| A batch waits for its entry, and for its rows | 9.1; 56 | 3.0; 17 | 1: one entry |
+| A commit | 6.0; 33 | 5.3; 16 | 2.3 |
+| Until another region acknowledges | 42; 84 | 42; 82 | 32.3 |
+| All of a request inside its gateway, in all regions | 70; 185 | 71; 173 | 39 |
+| **South's leader:** running; waiting for a core; searching on the loop | 0.74; 0.06; 0.08 | 0.72; 0.07; 0.03 | 0.45 for its records |
+| Its search threads, cores; µs for a row | 0.79; 16 | 0.95; 18 | 0.32; 6 |
+| A gateway's loop: half; 90%; last | 0.29; 0.35; 0.41 | 0.33; 0.44; 0.52 | |
+| **A gateway's 3 cores:** computing; Linux and the tunnel's sending; disk; idle | 0.27; 1.03; 0; 1.52 | 0.31; 1.04; 0; 1.26 | |
+| Withheld from a replica's machine: half; 90%; last | 0.06; 0.35; 0.77 | 0.16; 1.28; 2.22 | 0 |
+| **Why the last were last** | More work on a slower machine. South's one search thread was saturated, and 95% of the late requests were south's | Slower machines. Nine tenths of the run's late requests fell around four handovers, while followers lost up to three cores | |
