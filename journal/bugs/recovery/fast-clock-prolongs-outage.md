@@ -5,5 +5,7 @@ After 1.5 million `region_unreachable` refusals of IDs that were 0.5 s ahead, ev
 
 - **Cause.** Each refusal went to every region of its route, and so into the outbox of the one that was down. Nothing bounded that backlog, and a region is unreachable until it has drained.
 - **Fix.** The refusal omits unreachable regions if a reachable one or a witness can store it. Their positions are marked as unsent, so that an acknowledgement of earlier messages protects nothing.
+- **Failed attempt.** At first an omitted region never got the refusal. If the only witness had just stopped, the ID stayed `unknown` and its site's listings failed until that returned
+  (`unsent_refusal_stays_unknown`, from another tester). The command that replaces a witness now also sends it to the omitted regions that respond.
 - **Cost.** None.
 - **Test.** `test_refusal_of_an_id_that_is_ahead_adds_nothing_to_a_silent_regions_backlog`

@@ -1,10 +1,14 @@
 """A leader denies an unseen ID only while another region knows it as its region's leader."""
 
+import numpy as np
 import pytest
 
 from cerise.config.topology import Interface
 from cerise.protocol.codes import NO_DIRECTION, Kind, Reason, Status
+from cerise.reservations.leader.background_scans import create_commands
+from cerise.reservations.records import KEY_DTYPE
 from cerise.reservations.recovery.leases import LEASE_SECONDS
+from cerise.reservations.transitions.protection import find_stalled_releases
 from tests.reservations.recovery import force_recovery, resend_records
 from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
@@ -168,6 +172,25 @@ def test_refusal_of_an_id_that_is_ahead_adds_nothing_to_a_silent_regions_backlog
     force_recovery(north, None)
     resend_records(grid)
     assert grid.decide(north, request)[["status", "reason"]].item() == (Status.REFUSED, reason)
+
+
+def test_refusal_goes_to_its_returned_destination_if_its_witness_has_stopped():
+    """Case `unsent_refusal_stays_unknown`."""
+    grid = ScriptedGrid()
+    north, central, _ = grid.regions
+    request = grid.create_request(CENTRAL, 1)
+    request["id_high"] += 30_000 << 16
+    north.submit(request, unreachable_mask=1 << CENTRAL, responsive_peers=[SOUTH])
+    keys = np.empty(8, KEY_DTYPE)
+
+    count = find_stalled_releases(north.machine.arrays, 1 << CENTRAL, keys)
+    commands = create_commands(Kind.REPLACE_WITNESS, NORTH, keys[:count])
+    north.commit(commands=commands, responsive_peers=[CENTRAL])
+    north.send_to(central)
+    central.send_to(north)
+
+    assert north.machine.unprotected.release_count == 0
+    assert central.machine.store.live_rows["status"].tolist() == [Status.REFUSED]
 
 
 def test_timeout_of_an_id_that_is_ahead_survives_a_recovery_beside_a_no_vote():

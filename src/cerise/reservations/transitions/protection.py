@@ -300,15 +300,17 @@ def get_route_mask(state: State, shift: Record) -> Any:
 
 @compile_loop_kernel
 def find_stalled_releases(state: State, responsive_mask: int, keys: Records) -> int:
-    """Fill `keys` with releases that only a new witness can protect now. Return their count."""
+    """Fill `keys` with releases that only a new receiver can protect now. Return their count."""
     header, count = state.queue.header[0], 0
     for outcome in state.queue.outcomes[header.first_index : header.end_index]:
         if outcome.status != 0 and outcome.is_release and not outcome.is_confirmed:
             receiver_mask = 0 if outcome.witness == NO_REGION else 1 << np.int64(outcome.witness)
+            candidate_mask = ~get_route_mask(state, outcome)
             for hop in range(count_hops(outcome.route)):
-                if outcome.sequences[hop] < UNSENT_SEQUENCE:
-                    receiver_mask |= 1 << np.int64(state.routing.importers[outcome.route[hop]])
-            has_candidate = responsive_mask & ~get_route_mask(state, outcome) != 0
+                bit = 1 << np.int64(state.routing.importers[outcome.route[hop]])
+                receiver_mask |= bit * (outcome.sequences[hop] < UNSENT_SEQUENCE)
+                candidate_mask |= bit * (outcome.sequences[hop] == UNSENT_SEQUENCE)
+            has_candidate = responsive_mask & candidate_mask != 0
             if has_candidate and receiver_mask & responsive_mask == 0:
                 copy_prefix(keys[count], view_as_key(outcome))
                 count += 1

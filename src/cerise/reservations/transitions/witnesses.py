@@ -88,8 +88,20 @@ def replace_witness(state: State, key: Record) -> None:
         # The shift is past retention, or a rebuild has undone the release.
         confirm_outcome(state, Key(key.id_high, key.id_low, key.site_key))
     else:
-        shift = state.table.rows[row_index]
-        _send_to_new_witness(state, shift, state.queue.outcomes[outcome_index])
+        shift, outcome = state.table.rows[row_index], state.queue.outcomes[outcome_index]
+        _send_to_omitted_participants(state, shift, outcome)
+        _send_to_new_witness(state, shift, outcome)
+
+
+@compile_subroutine
+def _send_to_omitted_participants(state: State, shift: Record, outcome: Record) -> None:
+    """Send a refusal to the regions that `_send_refusal` has omitted, if they respond again."""
+    for hop in range(count_hops(outcome.route)):
+        participant = state.routing.importers[outcome.route[hop]] + 0
+        for peer in state.queue.responsive_peers:
+            if peer == participant and outcome.sequences[hop] == UNSENT_SEQUENCE:
+                send_shift(state, participant, shift, Kind.WITNESS.value)
+                outcome.sequences[hop] = state.outboxes.streams[participant].next_sequence
 
 
 @compile_cold_subroutine
