@@ -45,9 +45,23 @@ Giving up a rejected cancellation at once, which meets the target by leaving the
 
 **A cost:** four stalls of 150 ms at half of a capacity of 100,000 reject 28,300 requests instead of 18,300 (before the last correction). At a tenth of it, stalls of up to 0.6 s cost the same as before.
 
+## Six regions on 32 cores
+One run of f95aa335 on a dedicated machine: `--replica-cores 10 --generators 17 --stored 2000000 --rate 38861 --burst-rate 155444 --quiet-seconds 7`. It was **disturbed** (0.97 cores of steal time), and had no election and no violation.
+The peak is from a run just before it (0.47 cores): 70,000 a second had nothing late, and of 110,000, 77,700 were timely. The previous rules were not run beside it.
+
+| Seconds of the overload | 0 to 1 | 1 to 20 | 20 to 100 | 100 to 120 | 2 to 7 after it |
+| --- | --- | --- | --- | --- | --- |
+| Timely decisions, share of the peak | 78% | 81% | 88 to 99% | **13%** | 27% of the load |
+| Neither decided nor rejected in time | 43% | 12% | 7 to 10% | 34% | 35% |
+| An acceptance: typical; slowest 1%, ms | 171; 12,000 | 110; 2,200 | 110 to 120; up to 5,400 | 277; 39,000 | 242; 21,000 |
+| The busiest replica; gateway; generator, running or waiting for a core | 0.92; 0.90; 0.85 | 0.93; 0.92; 0.87 | 0.94; 0.93; 0.84 | 0.93; 0.93; 0.98 | 0.95; 0.91; 0.89 |
+
+**It held for 100 s, then collapsed, and had not recovered 7 s after the overload.** That collapse was not traced, and the steal time was not recorded by period. The generators had a sixth of their time left before it, not a third, and none during it.
+So this run again does not show whether the servers alone would recover. The slowest final answer to a cancellation took 96 s. The next run needs fewer cores for the servers, and steal time by period.
+
 ## Real processes
 Alternating runs on six cores of a busy shared machine, with the files on `tmpfs` and two regions. "Before" is the same commit with the gateway's and client's rules of 0.5.0. No run had a violation, and steal time was at most 0.17 cores.
-**The machine's speed varied by a factor of two or more,** so the peak is known only roughly, and the target's 90% cannot be judged. No quiet machine was free, and **250,000 a second were not run again.**
+**The machine's speed varied by a factor of two or more,** so the peak is known only roughly, and the target's 90% cannot be judged. **250,000 a second were not run again.**
 
 - **Singles:** `--sites 2000 --generators 3 --replica-cores 2 --rate 6000 --burst-rate 34000 --quiet-seconds 6 --stored 2000000`. All ten servers share two cores, and the peak was 12,000 to 21,000.
 - **Batches:** `--sites 1000 --generators 3 --replica-cores 2 --gateway-cores 1 --batch-size 20 --rate 40000 --burst-rate 200000 --burst-seconds 30 --quiet-seconds 4 --stored 1000000`. The peak was 75,000 to 180,000.
