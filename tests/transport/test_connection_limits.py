@@ -121,6 +121,11 @@ async def test_fleet_connection_reports_its_own_unfinished_frame(tmp_path):
 
     stream.record_unfinished_input.assert_called_with(50_000)
 
+    # Case `fleet_queued_frames_exceed_input_budget`.
+    services.scheduler.is_ready = lambda _: False
+    connection.handle_data(wire.encode_frame(wire.SiteFrame.STREAM, bytes(100_000))[50_000:])
+    assert stream.record_unfinished_input.call_args.args[0] > 100_000
+
 
 @run_in_loop
 async def test_listener_drops_the_oldest_unfinished_bodies_beyond_its_budget(tmp_path, monkeypatch):

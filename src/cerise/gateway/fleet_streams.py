@@ -24,6 +24,8 @@ from cerise.transport.streams import StreamHandler
 MAX_STREAM_COUNT = 3 * MAX_FLEET_SITE_COUNT
 # The input that the paused streams of one connection may hold, and that of its unfinished frames.
 _MAX_HELD_BYTES = 8 << 20
+# The memory of a queued frame beyond its data.
+_FRAME_OVERHEAD_BYTES = 128
 _STEP_SECONDS = 0.001
 
 
@@ -93,7 +95,7 @@ class FleetStreams:
         self._streams: dict[int, FleetStream] = {}
         self._last_number = -1
         self._frames: deque[tuple[int, bytes]] = deque()
-        self._held_byte_count = self._partial_byte_count = 0
+        self._held_byte_count = self._partial_byte_count = self._queued_byte_count = 0
         self._input_budget = InputBudget(_MAX_HELD_BYTES)
         self._is_deferred = False
 
@@ -108,6 +110,7 @@ class FleetStreams:
                 raise FrameError(FailureCode.MALFORMED_FRAME, "a STREAM frame lacks its number")
             (number,) = STREAM_HEADER.unpack_from(payload)
             self._frames.append((number, payload[STREAM_HEADER.size :]))
+            self._queued_byte_count += len(payload) - STREAM_HEADER.size
         self._schedule_step()
 
     def send_bytes(self, number: int, data: bytes) -> None:
@@ -128,6 +131,7 @@ class FleetStreams:
     def _report_input(self) -> None:
         """The listener counts the sum, since a token may open many connections."""
         byte_count = self._input_budget.byte_count + self._held_byte_count
+        byte_count += self._queued_byte_count + _FRAME_OVERHEAD_BYTES * len(self._frames)
         self.connection.record_unfinished_input(byte_count + self._partial_byte_count)
 
     def resume_stream(self, stream: FleetStream) -> None:
@@ -137,6 +141,7 @@ class FleetStreams:
             self._held_byte_count -= len(held_input)
             if not stream.is_closed:
                 self._frames.appendleft((stream.number, bytes(held_input)))
+                self._queued_byte_count += len(held_input)
                 self._defer_step()
 
     def close_stream(self, stream: FleetStream) -> None:
@@ -152,6 +157,7 @@ class FleetStreams:
 
     def close(self) -> None:
         self._frames.clear()
+        self._queued_byte_count = 0
         for stream in list(self._streams.values()):
             self.close_stream(stream)
 
@@ -183,6 +189,7 @@ class FleetStreams:
         end_time = time.monotonic() + _STEP_SECONDS
         while self._frames and time.monotonic() < end_time:
             number, data = self._frames.popleft()
+            self._queued_byte_count -= len(data)
             if number > self._last_number:
                 self._open_stream(number)
             if (stream := self._streams.get(number)) is None:
