@@ -20,7 +20,9 @@ def compute_stored_change(commitments, start, end):
 
 
 @pytest.mark.parametrize("delay_seconds", [0, 0.5, 0.9])
-def test_repeated_limits_keep_a_bank_above_min_kwh(delay_seconds):
+@pytest.mark.parametrize("confirmation_seconds", [0, 0.09])
+def test_repeated_limits_keep_a_bank_above_min_kwh(delay_seconds, confirmation_seconds):
+    """The equipment follows a call at once, and confirms it after `confirmation_seconds`."""
     state = SiteState(FORMAT_VERSION, stored_kwh=INITIAL_KWH)
     accounts = Accounts(SETTINGS, state)
     # Each tuple has the time of the call, and the start and power of its new commitment.
@@ -35,7 +37,9 @@ def test_repeated_limits_keep_a_bank_above_min_kwh(delay_seconds):
         accounts.replace_commitments([Commitment(start, END, power_kw, {})])
         accounts.restrict_commitments(now)
         accounts.record_attempt(state.commitments, now)
-        accounts.record_application(list(state.commitments), now)
+        accounts.record_application(
+            list(state.commitments), now + confirmation_seconds * (power_kw == 0)
+        )
         previous_time = now
     actual_kwh += compute_stored_change(state.applied, previous_time, END)
 

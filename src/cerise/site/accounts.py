@@ -86,6 +86,7 @@ class Accounts:
         )
         # This process's entry of `state.unconfirmed_starts`, which `correct_start_time` corrects.
         self._own_start: UnconfirmedStart | None = None
+        self._attempt_time = 0.0
         # The values of `state` without the running call.
         self._earlier_range, self._earlier_errors_kwh = state.unconfirmed, state.stored_errors_kwh
 
@@ -229,6 +230,7 @@ class Accounts:
         """Record that the equipment may follow `attempted` from `now`. Return if that is new."""
         state = self._state
         self.settle_energy(now)
+        self._attempt_time = now
         self._earlier_range, self._earlier_errors_kwh = state.unconfirmed, state.stored_errors_kwh
         state.unconfirmed = extend_range(self._get_followed(), attempted, state.accounted_until)
         return state.unconfirmed != self._earlier_range
@@ -250,10 +252,10 @@ class Accounts:
         if any(state.stored_errors_kwh) and (has_grown or self._earlier_range is not None):
             _logger.warning("stored_energy_uncertain", errors_kwh=state.stored_errors_kwh)
         if self._bank is not None:
-            # Settlement is by whole seconds, so it will credit `applied` for all of this one.
+            # Settlement is by whole seconds, so it would credit `applied` before the call began.
             start = state.accounted_until
             previous_kwh, applied_kwh = (
-                self._sum_charge(_iterate_hours(each, start, min(now, start + 1)))
+                self._sum_charge(_iterate_hours(each, start, min(self._attempt_time, start + 1)))
                 for each in (state.applied, applied)
             )
             state.stored_kwh = self._get_final_kwh() + (previous_kwh - applied_kwh)
