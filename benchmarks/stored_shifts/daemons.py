@@ -28,9 +28,6 @@ from cerise.runtime.process import raise_file_limit
 from cerise.site.controller import SHIFT_TIMEOUT_SECONDS
 from cerise.site.shift_watch import ShiftWatch
 
-# The range of a daemon's delay after a failed listing.
-_RETRY_DELAYS_SECONDS = (5, 30)
-
 
 class DaemonPlan(msgspec.Struct):
     cluster_directory: str
@@ -71,8 +68,9 @@ async def _list_repeatedly(
         with contextlib.suppress(UnavailableError):
             row_count = await _count_shifts(channel, site_key)
         listings.append(Listing(start_time, time.monotonic(), row_count))
+        watch.record_result(row_count is None)
         if row_count is None:
-            due_time = time.monotonic() + random.uniform(*_RETRY_DELAYS_SECONDS)
+            due_time = time.monotonic() + watch.draw_retry_delay()
         elif due_time <= start_time:
             due_time += INTERVAL_SECONDS
 

@@ -462,6 +462,7 @@ The plan, the bookings and the equipment followed different clocks or different 
 - [After one failure, `site run --once` killed every slow call](sites/single-run-never-recovers.md)
 - [A slow confirmation took a bank below `min_kwh`](sites/slow-confirmation-drains-battery.md)
 - [Commands that failed at once stalled a fleet's healthy sites](sites/failing-commands-stall-fleet.md)
+- [Failed listings kept each other failing](sites/listing-storm.md)
 - [Each binding limit takes a bank a little further below `min_kwh`](sites/limits-drain-bank.md)
 - [Regular `stored_kwh` reports switched a healthy bank off and on](sites/reports-idle-bank.md)
 - [One failed call idles a bank for the interval of a single run](sites/single-run-idles-bank.md)

@@ -283,7 +283,7 @@ async def test_failed_listing_is_repeated_before_the_next_decision(harness, monk
     # The periodic listing is 220 s away.
     monkeypatch.setattr("cerise.site.daemon.random", mock.Mock(uniform=max))
     monkeypatch.setattr("cerise.site.daemon._LISTING_RETRY_SECONDS", 0.1)
-    monkeypatch.setattr("cerise.site.daemon._MAX_LISTING_RETRY_SECONDS", 0.3)
+    monkeypatch.setattr("cerise.site.shift_watch._RETRY_DELAYS_SECONDS", (0.05, 0.3))
     async with harness.run_daemon(jobs=[create_flexible_job(harness)]):
         site = harness.daemon.site
         assert not site.has_shifts

@@ -632,6 +632,7 @@ class Site:
         finds_orphans &= self.settings.kind == "data_center" and not self._bookings.is_reconciled
         if self.needs_gateway or finds_orphans:
             deferred_ids = await self._requester.reconcile_bookings()
+            self.watch.record_result(self.has_listing_failed)
             if deferred_ids and not self.is_equipment_failing:
                 # This brings their load home. After a failure, the next listing replaces them.
                 await self._synchronizer.attempt_publication()

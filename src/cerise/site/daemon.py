@@ -48,8 +48,6 @@ _MAX_CATCH_UP_COUNT = 2
 # Covers a plan and a fast call of `apply_command`.
 _MIN_BANK_DELAY_SECONDS = 1.0
 _LISTING_RETRY_SECONDS = 10.0
-# Spreads the retries of 1,500 sites whose listings have failed together to 60 a second.
-_MAX_LISTING_RETRY_SECONDS = 30.0
 # Bounds how long load runs under a shift that another program has cancelled, while no gateway
 # reports that. 9,000 running shifts then cause 900 lookups a second.
 _SHIFT_POLL_SECONDS = 10.0
@@ -425,10 +423,7 @@ class SiteDaemon:
             if not (is_connected and site.has_listing_failed):
                 failure_retry_time = math.inf
             elif failure_retry_time == math.inf:
-                delay_seconds = random.uniform(
-                    _LISTING_RETRY_SECONDS / 2, _MAX_LISTING_RETRY_SECONDS
-                )
-                failure_retry_time = time.monotonic() + delay_seconds
+                failure_retry_time = time.monotonic() + site.watch.draw_retry_delay()
             has_reconnected = is_connected and not was_connected and site.has_shifts
             was_connected = is_connected
             is_periodic = (now - phase_seconds) // step > (previous - phase_seconds) // step
