@@ -54,7 +54,10 @@ def lose_machines(cluster: LocalCluster, nodes: list[Node]) -> Iterator[None]:
             for address in ((node.host, node.port), (node.host, node.manifest_port)):
                 # A listener whose backlog is full does not answer.
                 stack.enter_context(socket.create_server(address, backlog=0))
-                stack.enter_context(socket.create_connection(address))
+                # A site may fill it first, so this must not wait.
+                connection = stack.enter_context(socket.socket())
+                connection.setblocking(False)
+                connection.connect_ex(address)
         yield
     for node, directory in zip(nodes, directories, strict=True):
         shutil.rmtree(directory.data_directory)

@@ -10,15 +10,17 @@ import pytest
 from msgspec.structs import replace
 
 from cerise.client import AsyncClient, ShiftRequest
+from cerise.client.channel import RegionChannel
 from cerise.config.alliance import Role
-from cerise.errors import InputError
+from cerise.errors import InputError, UnavailableError
 from cerise.gateway.watchers import ShiftWatchers
-from cerise.protocol.wire import ShiftChange
+from cerise.protocol.wire import ShiftChange, SiteFrame
 from cerise.site.bookings import create_marked_id
 from tests.site.test_bookings import convert_time, harness
 from tests.site.test_confirmation import create_flexible_job, end_shift_without_push
 from tests.support.clusters import format_topology, issue_test_token, run_cerise, run_cluster
 from tests.support.event_loop import run_in_loop, wait_until_true
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 __all__ = ["harness"]
 
@@ -169,6 +171,33 @@ async def test_change_during_a_gap_is_listed(unpolled_harness, monkeypatch):
         record_change(ShiftChange.HAS_GAP | ShiftChange.IS_WATCHING)
 
         await harness.wait_for_load(100, 1500, 500)
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a slow call closes its connection")
+@run_in_loop
+async def test_slow_listing_causes_no_gap(harness):
+    """A gap makes a daemon list again at once, so an overload of listings would never end."""
+    changes, handle_frame = [], RegionChannel.handle_frame
+
+    def drop_results(channel, link, kind, payload):
+        if kind != SiteFrame.RESULT:
+            handle_frame(channel, link, kind, payload)
+
+    options = {"on_revocation": lambda _: None, "on_shift_change": changes.append}
+    async with create_client(harness, 0, **options) as client:
+        await wait_until_true(lambda: client.is_watching("north"))
+        changes.clear()
+        with (
+            mock.patch.object(client, "timeout_seconds", 0.5),
+            mock.patch.object(client._get_channel(0)._session, "attempt_seconds", 0.5),
+            mock.patch.object(RegionChannel, "handle_frame", drop_results),
+            pytest.raises(UnavailableError),
+        ):
+            await client.list_shifts("north")
+        await wait_until_true(lambda: client.is_watching("north"))
+
+    with check_required_behavior():
+        assert not any(ShiftChange.HAS_GAP in each for each in changes)
 
 
 @run_in_loop
