@@ -1,0 +1,42 @@
+# Routine operations on 200 million shifts
+
+An independent tester (a model) timed each routine operation on 100 million shifts, beside 100 requests a second, and several failed. `benchmarks/stored_shifts` now runs them beside the
+rated load and the site daemons' listings. [The manual](../docs/performance/operations.md#stored-shifts) has the table.
+
+## The store
+
+The real state machines book the shifts in simulated time, one slice of the period on each core. 200 million took 32 minutes of CPU time, and have 5.5 GB in each region.
+The first attempt used twice that, because only explicit snapshots deleted merged files. Replicas share the files by hard links, and so share a page cache, which favours them.
+
+A tenth of the shifts is cancelled, against a quarter of the messages in the rated load. One region carries all 25,000 requests a second, against about 15,000 in the default alliance.
+
+## The listings
+
+| Daemons | Store and load | Result |
+| --- | --- | --- |
+| 1,500 with 14,000 shifts each | 200 million, 2,000 a second, five busy cores | Most calls failed. [The listing became cheaper](bugs/sites/listings-collapse-large-store.md) |
+| 1,485 with about 15 shifts, and 15 with thousands | 20 million, 25,000 a second, quiet | None failed between the first operation and the leader's restart. From then on, about 200 failed each second |
+| The same | 200 million | About 200 failed each second from the start, when a replica has no index of sites yet, until the end 5 minutes later |
+| 30 without shifts | 200 million, 4,000 a second, five busy cores | None failed, also after four elections |
+
+The wrong guess was that only sites with thousands of shifts matter. A failed listing is repeated after 5 to 30 s, which would be 75 a second. But a call that takes half of a daemon's 2 s closes its
+connection, the next connection reports a gap, and a gap is listed within 10 s. With 2.5 s for each attempt, that is the measured 200 a second, at any cost of a listing that keeps the queue full.
+`test_slow_listing_causes_no_gap` shows the gap. No fix was tried. The candidates are to keep a connection that still answers, and to let no gap shorten the delay after a failure.
+
+So the table's figures for 200 million are those of an overloaded leader, and do not isolate each operation's cost.
+
+## Other runs
+
+- An earlier run on the quiet machine is void: its build could crash a replica after a merge of totals.
+- `--shifts 8000000 --days 9.2 --cold --rate 2500`: a shorter retention deleted 161 of 190 MB. A killed leader, a killed region, two restores, a wipe and a curtailment followed, and no check was violated.
+- A promotion with 200 million, at 2,000 a second on busy cores: the standby led 4 s after it had lost its leader, including the benchmark's wait. The three empty replicas then downloaded about 80 MB/s together, and were not awaited.
+- At the rated load, the promotion never began: no term rose. The benchmark filled a lost gateway's backlog with a blocking connection, which the sites had probably filled first. That connection no longer blocks, but the run was not repeated.
+- Both curtailments of 12 hours at the rated load ended with `replaced_shift_kept`: the last that a site had heard of a replaced shift was `accepted`. A leader had been killed seconds before, and gateways then get
+  every open revocation again, so the record may only have ended too early. The shifts were not looked up. Two such runs at lower rates had no violation.
+- With the 1,700 files of nine days, opening them takes 0.1 s, and each snapshot's file set 3 ms of a background thread.
+
+## What stands in the way
+
+- A download under the rated load ran at 91 MB/s, against 320 between idle replicas. [Its window](snapshot-transfer.md) shrinks while the leader is busy; that was not traced here.
+- A download starts again if its source or its receiver restarts. After an election it continues.
+- A recovery from a disk, without a standby, reads that whole disk once for each `region recover`.
