@@ -33,6 +33,8 @@ _OUTCOME_KINDS = (
     Kind.REPORT.value,
     Kind.REPORT_RELEASE.value,
     Kind.REPORT_HOLD.value,
+    Kind.REPORT_REFUSAL.value,
+    Kind.WITNESS.value,
 )
 _view_as_outcome = create_record_cast(OUTCOME_MESSAGE_DTYPE)
 
