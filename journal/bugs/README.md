@@ -276,6 +276,7 @@ A timer was adapted to one fault and delayed the reaction to another, or a membe
 - [A member suggested `node resume` while its group worked](replication/needless-resume-advice.md)
 - [A leader that its clients could not reach kept leading](replication/unreachable-leader-keeps-leading.md)
 - [A region stops if its leader fails while a wiped replica refills](replication/wipe-then-leader-loss-stops-region.md)
+- [A group that stopped as a whole could hang until its watchdog](replication/stopping-group-awaits-fence.md)
 
 ## Gateways and HTTP
 

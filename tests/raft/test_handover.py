@@ -63,6 +63,22 @@ def test_leader_appends_nothing_after_naming_its_successor(seed, is_returning) -
     scenario.run_until(lambda: successor.raft.is_leader, 0.02)
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_group_that_stops_after_a_successor_was_named_awaits_no_fence(seed: int) -> None:
+    scenario = create_loaded_scenario(seed)
+    leader, *followers = scenario.list_nodes_leader_first()
+    scenario.network.should_hold = lambda packet: isinstance(packet.message, TimeoutNow)
+    leader.raft.begin_stop()
+    scenario.run_until(lambda: scenario.network.held_packets)
+
+    for follower in followers:
+        follower.raft.begin_stop()
+    scenario.run_for(0.05)
+
+    assert leader.raft.core.leader is not None
+    assert not leader.raft.core.is_stop_pending()
+
+
 @pytest.mark.parametrize("seed", range(5))
 def test_leader_names_another_successor_if_the_first_one_stalls(seed: int) -> None:
     scenario = create_loaded_scenario(seed)

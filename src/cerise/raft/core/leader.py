@@ -230,9 +230,10 @@ class Leader(LeaderRegisters):
         """Compare the members' clocks, fence an absent member, and grow. Call it at each timer."""
         if self._state.now >= self._clock_check_time:
             self._check_clock()
-        if fencing.uses_fences(self._state) and not self._named_slots:
+        if fencing.uses_fences(self._state):
+            # Also after a successor was named, since only this ends `is_fence_pending`.
             self._fence_absent_member()
-            for progress in self._followers:
+            for progress in () if self._named_slots else self._followers:
                 if not progress.is_voter and self._is_rejoin_overdue(progress):
                     self._bypass_hung_disk(progress)
         if self._state.is_sole_voter:
@@ -506,7 +507,7 @@ class Leader(LeaderRegisters):
         else:
             self.is_fence_pending = self._awaits_stop_responses(present)
         # After a stall of this process, all followers seem silent until their responses are read.
-        if not has_voters or present[0].contact_time <= absence_time:
+        if self._named_slots or not has_voters or present[0].contact_time <= absence_time:
             return
         is_stop_planned = state.is_stopping or any(p.is_stopping for p in present)
         silence_time = state.now - fencing.get_max_silence_seconds(state, is_stop_planned)
