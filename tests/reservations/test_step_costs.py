@@ -3,16 +3,19 @@
 import random
 from unittest import mock
 
+import numba
 import numpy as np
 import pytest
 
 from cerise.config.sharing import SharingSettings
-from cerise.protocol.codes import INTERVAL_MS, SINK_COUNTER_BASE
+from cerise.protocol.codes import INTERVAL_MS, SINK_COUNTER_BASE, Kind
 from cerise.reservations.capacity.site_usage import (
     count_site_rows,
     free_empty_site_rows,
     load_site_rows,
 )
+from cerise.reservations.capacity.work import compute_message_cost
+from cerise.reservations.records import MESSAGE_DTYPE
 from cerise.reservations.state import hints, lines, snapshots
 from cerise.reservations.state.batch import create_configuration
 from cerise.reservations.state.ledger_arrays import create_ledger, resize_ledger
@@ -193,3 +196,23 @@ def test_entry_that_restarts_a_stream_sends_a_part_of_the_schedules():
 
     with check_required_behavior():
         assert central.machine.streams.get_positions(NORTH)[1] - first_sequence <= 4096
+
+
+@pytest.mark.parametrize("kind", [Kind.WITNESS, Kind.REPORT_REFUSAL])
+def test_refusal_costs_its_receiver_as_much_as_a_release(kind):
+    """Case `future_refusals_stall_destination`."""
+    grid = ScriptedGrid()
+    north, central, _ = grid.regions
+    north.submit(grid.book_shift(north, central, 1, interval_count=500), Kind.CANCEL)
+    chunk = north.create_chunk(central)
+    messages = np.frombuffer(chunk.messages, MESSAGE_DTYPE)[-1:].repeat(2)
+    messages["kind"][1] = kind
+
+    costs = [_compute_cost(north.machine.arrays, messages, index) for index in range(2)]
+
+    assert costs[0] == costs[1] > 1
+
+
+@numba.njit
+def _compute_cost(state, messages, index):
+    return compute_message_cost(state, messages[index])

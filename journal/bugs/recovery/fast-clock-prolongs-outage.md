@@ -9,3 +9,6 @@ After 1.5 million `region_unreachable` refusals of IDs that were 0.5 s ahead, ev
   (`unsent_refusal_stays_unknown`, from another tester). The command that replaces a witness now also sends it to the omitted regions that respond.
 - **Cost.** None.
 - **Test.** `test_refusal_of_an_id_that_is_ahead_adds_nothing_to_a_silent_regions_backlog`
+
+A tester also found that a frame took 1,024 such refusals, although each books and frees its whole window in a participant (`future_refusals_stall_destination`: steps of 0.4 s in a rebuild with 40 interfaces).
+They now cost as much as other outcomes. `test_refusal_costs_its_receiver_as_much_as_a_release` shows that.
