@@ -124,3 +124,43 @@ The limit was not compared on separate machines.
 Its profile is flat: the kernel takes 24% of an operator's time, the interpreter 18%, copies 8%, and TLS 9%. Keeping freed memory
 in the allocator cut a round's page faults from 322,000 to 16,000 and an operator's peak from 460 to 358 MiB, but its CPU time
 only from 18.8 to 18.2 s (one run each, within the noise). It was left out, since large models were not measured with it.
+
+## After the links
+**The target of 1.1 times the floor is still missed, and the links have no measured gain in latency.** These runs are of 56433c73, on one 32-core machine. None had a late or wrong answer. There was no run without rounds on it.
+
+| `bench shifts --rounds`, 20 s | Acceptance p99, ms (steal, cores) | p99 of each 2 s, ms | The next floor's p99, ms |
+| --- | --- | --- | --- |
+| First | 70.5 (1.83) | 85, 57, 59, 55, 59, 58, 64, 51, 70, 66 | 43.9 |
+| Second | 52.4 (0.09) | 61, 52, 50, 48, 48, 49, 50, 50, 46, 46 | 42.7 |
+| Third | 82.2 (0.22) | 105, 116, 46, 50, 71, 48, 49, 48, 47, 51 | 42.8 |
+| Without links | 77.3 (0.76) | 97, 64, 81, 58, 52, 68, 67, 90, 65, 56 | |
+| A model that changes in every round | 101.2 (0.95) | 65, 110, 75, 48, 121, 66, 56, 55, 102, 107 | |
+
+## One variant for each period
+`experiments/round_causes.py` gave each variant four periods of 5 s, in random order within one run. It sampled the run queues every 10 ms, and timed a durable write every 3 ms.
+The last two columns compare the first 40 ms of the slowest 1% of the acceptances with those of all.
+
+| Variant | p99 of each period, ms (steal) | Mean commit, ms | Cores for which replicas waited | Slowest probe write, median, ms |
+| --- | --- | --- | --- | --- |
+| Without links | 47 (0.4), 51 (0.4), 58 (0.2), 53 (0.8) | 1.48 | 1.22; 1.00 | 3.3; 1.8 |
+| And the chunks on tmpfs | 53 (0.5), 51 (0.6), 63 (2.2), 50 (0.5) | 1.65 | 1.66; 0.97 | 4.5; 2.0 |
+| Or the servers kept off the training cores | 56 (0.6), 60 (0.3), 53 (0.6), 50 (0.1) | 1.58 | 1.13; 1.03 | 6.2; 2.0 |
+| Or training in the idle I/O class | 62 (0.7), 62 (1.8), 63 (1.3), 79 (0.5) | 2.07 | 0.90; 1.00 | 11.4; 2.4 |
+| With links | 87 (1.1), 57 (0.5), 50 (0.6), 51 (0.2) | 1.84 | 0.89; 1.00 | 7.2; 2.1 |
+| And the servers kept off the training cores | 96 (0.3), 93 (2.3), 55 (0.3), 56 (0.1) | 1.80 | 2.15; 1.09 | 10.9; 2.0 |
+| Or `SCHED_IDLE` | 72 (2.8), 51 (0.2), 64 (0.2), 46 (0.1) | 1.58 | 0.81; 0.98 | 5.9; 1.9 |
+| Or a slice of 0.3 ms for the servers | 57 (0.6), 74 (1.2), 67 (0.1), 59 (0.8) | 1.56 | 1.60; 0.99 | 3.2; 1.7 |
+
+No variant differs beyond the noise, and the run has two flaws. The host withheld 0.5 cores or more in most periods. And a round took about 6 s (3.2 to 4.7 s to the seal, 1.9 to 2.4 s after it), so rounds
+ran back to back and drifted: the variants of the chunk store, which follow the round's number, fell partly into other periods. The scheduling variants were in their own periods.
+
+What it does show:
+- **Training is a constant load here, not a burst.** It used 4 to 5 cores in nearly every 200 ms, against the five that the core limit leaves it. So that limit probably also doubles the time from seal to publication.
+- **The replicas wait for about one core at all times,** even with their own cores or with training at `SCHED_IDLE`. So they mostly queue behind each other, not behind a round.
+- **The slowest requests coincide with slow disk writes** in every variant, also in those that should write no model, and with longer run queues in about half. A host that withholds time would cause both.
+- **The first seconds are the worst,** as [without rounds](acceptance-tail.md) before the fill was paced: 59, 86, 95 and 125 ms in this run. Why was not traced.
+
+**Wrong guess:** that the model's writes were the main cause, as the table of write strategies suggested. The earlier runs on tmpfs had already spoken against it.
+
+**Not tried.** Sites download an unchanged model again in every round, which is about a quarter of a round's CPU time. Skipping that would also take the downloads out of this benchmark.
+A repetition should use a period of 10 s, and include periods without a round.
