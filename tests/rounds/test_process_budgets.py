@@ -58,20 +58,29 @@ class Operator:
         return float(match[1]) if match else math.nan
 
     def wait_for_rounds(self):
-        """Return the entries once two more rounds are charged in a current ledger."""
+        """Return the entries once two more rounds are charged in a current ledger.
+
+        A round's metrics follow its charge, and a slow round makes the log skip the next number.
+        So this counts charges, of which the second shows that the first one's metrics are set.
+        """
         directory = self.node.data_directory
         alliance = self.cluster.alliance
         period_seconds = alliance.topology.training.period_seconds
-        end_round = (time.time() - alliance.start_time_seconds) // period_seconds + 2
-        wait_until(
-            lambda: (
-                not is_ledger_outdated(directory)
-                and (ledger := load_ledger(directory))
-                and ledger.last_round >= end_round
-            ),
-            TIMEOUT_SECONDS,
-        )
-        return load_ledger(directory).schedule.first_round_by_site
+        current_round = (time.time() - alliance.start_time_seconds) // period_seconds
+
+        def wait_for_charge(previous_round):
+            return wait_until(
+                lambda: (
+                    not is_ledger_outdated(directory)
+                    and (ledger := load_ledger(directory))
+                    and ledger.last_round > previous_round
+                    and ledger
+                ),
+                TIMEOUT_SECONDS,
+            )
+
+        ledger = wait_for_charge(wait_for_charge(current_round).last_round)
+        return ledger.schedule.first_round_by_site
 
     def forward_month(self, site_number, month, *options):
         token_path = self.directory / f"{site_number}.token"
