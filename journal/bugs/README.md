@@ -196,7 +196,7 @@ Nearly all have one cause: the lost log alone had an answer, a limit or a time, 
 - [A recovery drops the line and interval of a revocation](recovery/recovery-changes-revocation-cause.md)
 - [A recovery turned a revoked shift back into an accepted one](recovery/recovery-undoes-revocation.md)
 - [A replaced group refused an ID that its successor had accepted](recovery/replaced-group-refuses-accepted-shift.md)
-- [Two replaced groups that hear each other kept refusing and accepting](recovery/replaced-groups-grant-each-other-leases.md)
+- [Two replaced groups that hear each other kept refusing and accepting (open after a false declaration)](recovery/replaced-groups-grant-each-other-leases.md)
 - [A rollback beside a lost region overloaded a line](recovery/rollback-beside-loss-overloads-line.md)
 - [A transit line's event feed silently lacked a revocation](recovery/transit-feed-misses-revocation.md)
 

@@ -13,8 +13,21 @@ from tests.reservations.simulation.region_loss.deployment import DiskCopy
 from tests.reservations.simulation.region_loss.scenario import RegionLossScenario
 from tests.reservations.simulation.region_loss.workload import LIMIT_KW, SPARE_INTERVAL
 from tests.reservations.support import CENTRAL, CHAIN, NORTH, SOUTH
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 _INTERVAL = SPARE_INTERVAL + 3
+_FAULTS = [
+    "partition",
+    "restart",
+    pytest.param(
+        "declaration",
+        marks=pytest.mark.xfail(
+            strict=True,
+            raises=KnownBugError,
+            reason="after a false --old-replicas-stopped, the old groups grant each other leases",
+        ),
+    ),
+]
 
 
 def _is_recovery_signed(deployment, old_groups, region):
@@ -80,20 +93,27 @@ def _fill_line_twice(run, old_gateway):
     )
 
 
-@pytest.mark.parametrize("fault", ["partition", "restart"])
+@pytest.mark.parametrize("fault", _FAULTS)
 def test_replaced_group_accepts_nothing_on_a_confirmed_line(fault, seed=0):
-    statuses = _fill_line_twice(*_replace_two_groups(fault, seed))
+    new_status, old_status = _fill_line_twice(*_replace_two_groups(fault, seed))
 
-    assert statuses == (Status.ACCEPTED, Status.REJECTED)
+    assert new_status == Status.ACCEPTED
+    with check_required_behavior():
+        assert old_status != Status.ACCEPTED
+    assert old_status == Status.REJECTED
 
 
-@pytest.mark.parametrize("fault", ["partition", "restart"])
+@pytest.mark.parametrize("fault", _FAULTS)
 def test_replaced_group_does_not_refuse_an_accepted_id(fault, seed=0):
     run, old_gateway = _replace_two_groups(fault, seed)
     shift = run.sites.create_shift(NORTH, SOUTH, LIMIT_KW, _INTERVAL)
     assert _send_request(run, run.deployment.gateways[NORTH][0], shift) == Status.ACCEPTED
 
-    assert _send_request(run, old_gateway, shift) == Status.REJECTED
+    old_status = _send_request(run, old_gateway, shift)
+
+    with check_required_behavior():
+        assert old_status != Status.REFUSED
+    assert old_status == Status.REJECTED
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -104,7 +124,3 @@ def test_no_new_group_decides_while_the_old_groups_hear_each_other(seed):
     (recovery,) = run.deployment.manifest.alliance.recoveries
     assert run.deployment.get_cause(recovery.region_index) == "rebuilding"
     assert _fill_line_twice(run, old_gateway).count(Status.ACCEPTED) == 1
-
-
-def test_line_is_overloaded_without_the_check_of_the_authority():
-    assert _fill_line_twice(*_replace_two_groups("declaration")) == (Status.ACCEPTED,) * 2
