@@ -28,5 +28,5 @@ An export with a new report number or meter total in each title needs `--name` w
 
 ## Left open
 
-- An unknown word for feed-in in the first title of a series cannot be told from a name. Asking would affect every titled table with the header `kWh`.
+- An unknown word for feed-in cannot be told from a name, so [each such title asks once](bugs/import/feed-in-export-is-load.md). A header or title that says consumption is believed.
 - Beside a name column, other columns are not compared.

@@ -15,7 +15,6 @@ from cerise.learning.history.mappings import Column, ColumnMapping, MappingRequi
 from cerise.learning.history.options import ReadOptions
 from cerise.learning.history.store import HistoryStore
 from tests.history.support import describe_series, parse_time, read_text, write_text
-from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 HEADER = "start_utc;Verbrauch [kW]"
 ROW = "{time:%Y-%m-%d %H:%M};{value}"
@@ -88,6 +87,10 @@ def importer(tmp_path):
         ("Energy consumption;1.01", "Energy consumption;2.04"),
         ("Strom-Verbrauch;1.01;W-Bau", "Strom-Verbrauch;2.04;W-Bau"),
         ("Consumption;1.01;Hall", "Consumption;1.02;Hall"),
+        ("Verbrauch Raum;1,01", "Verbrauch Raum;2,04"),
+        ("Total of room;1.01", "Total of room;2.04"),
+        ("Total of meter: 4711 kWh", "Total of meter: 4712 kWh"),
+        ("Number of meter: 4711", "Number of meter: 4712"),
     ],
 )
 def test_title_of_another_meter_needs_a_name(importer, first, second, is_mapped):
@@ -179,9 +182,6 @@ def test_title_of_another_period_needs_no_option(importer, first, second):
     assert importer.import_lines(meter, second, HEADER, *format_rows(2)) == {"Verbrauch": 4}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=KnownBugError, reason="a total with an unlisted label counts as an ID"
-)
 @pytest.mark.parametrize(
     ("first", "second"),
     [
@@ -189,13 +189,14 @@ def test_title_of_another_period_needs_no_option(importer, first, second):
         ("Total for period: 512 kWh", "Total for period: 498 kWh"),
         ("Number of records: 2880", "Number of records: 2976"),
         ("Summe Wirkarbeit;512,5", "Summe Wirkarbeit;498,1"),
+        ("Highest demand this month;1,512 kW", "Highest demand this month;498 kW"),
+        ("Anzahl der Messwerte;35040", "Anzahl der Messwerte;35136"),
     ],
 )
 def test_labelled_total_is_masked(first, second):
     first_words, second_words = (list_title_words([each.split(";")]) for each in (first, second))
 
-    with check_required_behavior():
-        assert first_words == second_words
+    assert first_words == second_words
 
 
 @pytest.mark.parametrize("name", [None, "Hall"])
@@ -225,11 +226,21 @@ def test_first_title_with_another_quantity_among_other_words_needs_a_decision(im
         importer.import_lines("Generation report for Depot North", "start_utc;kW", *format_rows(1))
 
 
-@pytest.mark.parametrize("title", ["Generated on 2025-06-02", "Total: 12 MWh", "Richmond VA"])
-def test_title_that_states_no_quantity_or_unit_needs_no_decision(importer, title):
-    importer.import_lines("start_utc;Wert", *format_rows(1), unit="kW", accept_mapping=True)
+@pytest.mark.parametrize(
+    ("title", "label"),
+    [
+        ("Generated on 2025-06-02", "Wert"),
+        ("Total: 12 MWh", "Wert"),
+        ("Richmond VA", "Verbrauch"),
+        (f"Meter;{FIRST_ID}", "Wert"),
+        ("Energierichtung;Bezug", "Wert"),
+    ],
+)
+def test_title_that_states_no_quantity_or_unit_needs_no_decision(importer, title, label):
+    header = f"start_utc;{label}"
+    importer.import_lines(header, *format_rows(1), unit="kW", accept_mapping=True)
 
-    assert importer.import_lines(title, "start_utc;Wert", *format_rows(2)) == {"Wert": 4}
+    assert importer.import_lines(title, header, *format_rows(2)) == {label: 4}
 
 
 def test_title_of_another_meter_between_the_rows_is_not_skipped(importer):
@@ -327,14 +338,34 @@ def test_unknown_word_of_a_new_load_needs_a_decision(importer, label):
     assert importer.import_lines(header, *format_rows(2)) == {label: 4}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="an unknown word for feed-in in the first title of a series is taken for a name",
+@pytest.mark.parametrize("name", [None, "Hall"])
+@pytest.mark.parametrize("earlier_title", [None, "", "Meter 4711"])
+@pytest.mark.parametrize(
+    ("title", "word"),
+    [
+        ("Retning: Eksport", "eksport"),
+        ("Lastgang Abgabe Juni 2025", "abgabe"),
+        ("Register;B1", "b1"),
+        ("Total oddanie: 512 kWh", "oddanie"),
+        ("売電", "売電"),
+    ],
 )
-def test_unknown_direction_in_a_first_title_needs_a_decision(importer):
-    with pytest.raises(MappingRequiredError):
-        importer.import_lines("Retning: Eksport", "start_utc;kW", *format_rows(1))
+def test_unknown_word_in_a_title_needs_a_decision(importer, title, word, earlier_title, name):
+    header, options = "start_utc;Wert [kW]", {"name": name}
+    if earlier_title is not None:
+        importer.import_lines(earlier_title, header, *format_rows(1), **options)
+    lines = [earlier_title or "", title, header]
+
+    importer.expect_error(f"title has .*{word}.*--accept-mapping", *lines, *ROWS, **options)
+
+    importer.import_lines(*lines, *ROWS, accept_mapping=True, **options)
+    assert importer.import_lines(*lines, *format_rows(4), **options) == {name or "Wert": 4}
+
+
+def test_title_with_the_stated_name_needs_no_decision(importer):
+    lines = ["Site: Depot North", "start_utc;kW", *ROWS]
+
+    assert importer.import_lines(*lines, name="depot-north") == {"depot-north": 4}
 
 
 @pytest.mark.parametrize("word", ["Einheitstarif", "Grundpaket"])

@@ -56,7 +56,7 @@ def import_files(
     which MappingRequiredError has proposed, are saved by their header rows.
     """
     catalog = MappingCatalog(
-        changed=dict(accepted_mappings), is_named=name is not None, is_checking_words=name is None
+        changed=dict(accepted_mappings), series_name=name, is_checking_words=name is None
     )
     read_options = replace(options or ReadOptions(), is_correction=replace_values, catalog=catalog)
     declared_ids: dict[str, str] = {}

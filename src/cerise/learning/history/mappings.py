@@ -1,6 +1,8 @@
 """A user's decisions about a table's columns. See journal/column-mappings.md."""
 
 import copy
+import itertools
+import re
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -89,11 +91,15 @@ OPTION_NAMES = ColumnMapping.__struct_fields__[1:-1]
 class MappingRequiredError(InputError):
     """The columns `headers` have several plausible meanings. `mapping` is the proposal."""
 
-    def __init__(self, headers: list[str], mapping: ColumnMapping, header_row: str) -> None:
+    def __init__(
+        self, headers: list[str], mapping: ColumnMapping, header_row: str, title_words: list[str]
+    ) -> None:
         self.mapping, self.header_row = mapping, header_row
+        words = " ".join(title_words[:10])
+        cause = f", because its title has {words!r}, which may mean feed-in" if words else ""
         super().__init__(
             f"the file does not show what {len(headers)} column(s) hold "
-            f"({', '.join(map(repr, headers[:5]))}); run `cerise data import` with "
+            f"({', '.join(map(repr, headers[:5]))}){cause}; run `cerise data import` with "
             "--accept-mapping if the proposed mapping is right, or with a corrected --mapping FILE"
         )
 
@@ -114,8 +120,8 @@ class MappingCatalog:
     # By header row, and by series name.
     evidence: dict[str, OptionEvidence] = field(default_factory=dict)
     sources: dict[str, TableSource] = field(default_factory=dict)
-    # Whether the caller names each file's one series.
-    is_named: bool = False
+    # The name that the caller gives each file's one series.
+    series_name: str | None = None
     # Whether a lone load needs a decision if its header has an unknown word.
     is_checking_words: bool = False
     # Of the table that is being read.
@@ -147,6 +153,12 @@ class MappingCatalog:
 
     def has_source(self, table: TableSource) -> bool:
         return any(each.merge_table(table) == each for each in self.sources.values())
+
+    def list_known_words(self) -> set[str]:
+        """Return the words of `series_name`, and of the titles of stored series."""
+        titles = (words for source in self.sources.values() for words in source.titles)
+        text = " ".join([self.series_name or "", *itertools.chain(*titles)])
+        return {*re.findall(r"[^\W_]+", text.lower())}
 
     def use_mapping(self, mapping: ColumnMapping, is_saved: bool) -> None:
         self.mapping = mapping

@@ -1,6 +1,7 @@
 """Combines a table's inferred roles with its mapping, and refuses to guess the rest."""
 
 import itertools
+import re
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import replace
@@ -21,15 +22,18 @@ from cerise.learning.history.formats.publishers import apply_publisher_conventio
 from cerise.learning.history.formats.quantities import classify_columns, parse_label
 from cerise.learning.history.formats.saved_options import check_overrides, check_title_units
 from cerise.learning.history.formats.sections import (
+    describes_file,
     list_title_phrases,
     list_title_values,
     list_title_words,
+    mask_title,
 )
 from cerise.learning.history.mappings import (
     OPTION_NAMES,
     VALUE_ROLES,
     Column,
     ColumnMapping,
+    MappingCatalog,
     MappingRequiredError,
 )
 from cerise.learning.history.options import ReadOptions
@@ -37,6 +41,8 @@ from cerise.learning.history.sources import TableSource
 from cerise.learning.history.units import classify_unit, normalize_unit, parse_unit, split_header
 
 _Rows = Sequence[Sequence[str]]
+# Unlike the name of a site or meter, that of a customer states no direction.
+_CUSTOMER_TITLE = re.compile(r"(customer|kunde)( name)?[:;][^:;]*")
 
 
 def map_columns(
@@ -70,14 +76,16 @@ def map_columns(
         # So a title that only adds such a word contradicts the series' earlier ones.
         title_words.insert(0, "(consumption)")
     source = TableSource([title_words])
-    indices = _list_unstated_loads(headers, columns) if has_other_quantity else []
+    indices = [x for x in _list_unstated_loads(headers, columns) if keys[x] not in stated.columns]
+    doubtful_words = []
     # Titles that a series was stored with have had their decision.
     if indices and not (catalog.header_row in catalog.changed or catalog.has_source(source)):
-        open_indices |= {index for index in indices if keys[index] not in stated.columns}
+        doubtful_words = _list_unexplained_words(titles, catalog)
+        open_indices |= {*indices} if has_other_quantity or doubtful_words else set()
     open_keys = [keys[index] for index in sorted(open_indices)]
     is_required = bool(open_keys) and not options.series_names
     if is_required and not (options.accept_mapping or catalog.is_accepting):
-        raise MappingRequiredError(open_keys, mapping, catalog.header_row)
+        raise MappingRequiredError(open_keys, mapping, catalog.header_row, doubtful_words)
     catalog.proposals += [mapping] * is_required
     is_saving = options.accept_mapping or bool(options.mapping)
     check_overrides(options, saved, is_saving)
@@ -96,12 +104,32 @@ def map_columns(
     ), options
 
 
+def _states_consumption(titles: _Rows) -> bool:
+    values = map(parse_label, list_title_values(titles))
+    return any(label.is_generic and "consumption" in label.classes for label in values)
+
+
 def _states_other_quantity(titles: _Rows) -> bool:
     """Return whether a word of `titles` names another quantity, and no title only consumption."""
-    values = map(parse_label, list_title_values(titles))
-    if any(label.is_generic and "consumption" in label.classes for label in values):
-        return False
-    return any("other_quantity" in parse_label(x).classes for x in list_title_phrases(titles))
+    labels = map(parse_label, list_title_phrases(titles))
+    return not _states_consumption(titles) and any("other_quantity" in x.classes for x in labels)
+
+
+def _list_unexplained_words(titles: _Rows, catalog: MappingCatalog) -> list[str]:
+    """Return the words of `titles` that may be unknown ones for another quantity."""
+    is_checked = catalog.is_checking_words or catalog.series_name is not None
+    if not is_checked or _states_consumption(titles):
+        return []
+    known_words = catalog.list_known_words()
+    texts = itertools.filterfalse(_CUSTOMER_TITLE.fullmatch, map(mask_title, titles))
+    words = " ".join(parse_label(text).name for text in texts).split()
+    return [
+        word
+        for word in dict.fromkeys(words)
+        # A code such as `B1` may state a direction. A word with more digits is an ID.
+        if sum(map(str.isdigit, word)) < min(3, len(word))
+        and not (word in known_words or describes_file(word) or SITE_HEADER.fullmatch(word))
+    ]
 
 
 def _list_unstated_loads(headers: Sequence[str], columns: Mapping[int, Column]) -> list[int]:

@@ -27,7 +27,7 @@ def check_overrides(options: ReadOptions, saved: ColumnMapping, is_saving: bool)
     """Record the options that override `saved`. Raise InputError for one that was overridden."""
     evidence = options.catalog.get_evidence()
     # With its own name, the file may come from another supplier with the same headers.
-    is_same_export = options.is_correction or not options.catalog.is_named
+    is_same_export = options.is_correction or options.catalog.series_name is None
     for name in _UNCHECKED_OPTIONS:
         value, saved_value = getattr(options, name), getattr(saved, name)
         if name in options.saved_names:

@@ -42,11 +42,12 @@ _QUANTITY_WORD = (
 _QUANTITY_LABEL = rf"({_TOTAL_WORD}|{_QUANTITY_WORD})\b"
 _UNIT_SUFFIX = rf"( in)?[ \[(]{{1,2}}{_UNIT}[\])]?"
 _METER_WORD = r"(meter|site|nmi|mpan|ean|customer|account|zähler|register|channel)"
+_ROW_WORD = r"(records|rows|lines|values|readings|intervals|zeilen|\w{0,8}werte|datensätze)"
 # The number after such a label names the meter, even if it looks like a date. The exception is a
 # `_FULL_DATE` after a phrase that ends in a `_METER_WORD`, as in `Report by site - 2026-06-01`.
 _IDENTIFIER = (
     rf"((^|(?<=; )){_METER_WORD}|\b{_METER_WORD}(?!( [-\u2013]|[,;]) {_FULL_DATE})"
-    r"|\b(id|no|nr)|number|nummer)"
+    rf"|\b(id|no|nr)|number|nummer)(?! of {_ROW_WORD}\b)"
     r"(\W{1,3}(id|no|nr|number|nummer))?\W{1,3}[\w./-]+"
     # Without a unit or a `_TOTAL_WORD`, `Verbrauch;1.01` may name a room.
     rf"|(^|(?<=; ))(?![^;]*\b({_TOTAL_WORD})\b)[^;\d]{{0,40}}\b({_QUANTITY_WORD}); "
@@ -74,6 +75,12 @@ _VARIABLE_PARTS = (
     # A decimal without a unit needs a separator, or a `_TOTAL_WORD` that starts the cell.
     rf"(?P<amount_label>\b{_QUANTITY_LABEL}({_UNIT_SUFFIX})? ?([:;=] ?|(?=-?{_NUMBER} ?{_UNIT}))"
     rf"|(^|(?<=; ))({_TOTAL_WORD}) )-?({_DECIMAL}(?![:/-])|{_NUMBER}(?= ?{_UNIT}))",
+    # A longer label must name a quantity and no meter. Its amount needs a unit, or else a decimal
+    # comma and a label that starts with a `_TOTAL_WORD`.
+    rf"(?P<total_label>(^|(?<=; ))(?=[^;:=\d]{{0,40}}\b{_QUANTITY_LABEL})"
+    rf"(?![^;:=\d]{{0,40}}{_METER_WORD}\b)(?P<total_word>({_TOTAL_WORD}) )?[^;:=\d]{{1,40}}[:;=] ?)"
+    rf"-?({_NUMBER}(?= ?{_UNIT})|(?(total_word)[\d.]{{1,15}},\d{{1,9}}(?=;|$)|(?!)))",
+    rf"(?P<count_label>\b((number|no\.?) of|anzahl( der)?|total) {_ROW_WORD} ?[:;=] ?)\d{{1,9}}\b",
     # An integer without a unit is a total only if it is short, and its label is a whole cell.
     rf"(?P<integer_label>(^|[,;] )(({_TOTAL_WORD})( {_QUANTITY_LABEL})?({_UNIT_SUFFIX})?"
     rf"|({_QUANTITY_WORD}){_UNIT_SUFFIX}) ?[:;=] ?)-?\d{{1,4}}(?=;|, |$)",
@@ -90,7 +97,8 @@ _CREATION_WORD = re.compile(
 
 
 def _mask_match(match: re.Match[str]) -> str:
-    return match["identifier"] or (match["amount_label"] or match["integer_label"] or "") + _MASK
+    labels = match.group("amount_label", "total_label", "count_label", "integer_label")
+    return match["identifier"] or "".join(filter(None, labels)) + _MASK
 
 
 def mask_title(cells: Iterable[str]) -> str:
@@ -115,6 +123,11 @@ def list_title_values(titles: Iterable[Sequence[str]]) -> list[str]:
 def list_title_phrases(titles: Iterable[Sequence[str]]) -> list[str]:
     """Return the text of each of `titles`, without the words that say when it was created."""
     return [_CREATION_WORD.sub("", " ".join(row)) for row in titles]
+
+
+def describes_file(word: str) -> bool:
+    """Return whether `word`, in lower case, labels the file itself, its period or a total."""
+    return bool(re.fullmatch(rf"{_DATE_PREFIX}|{_PERIOD_WORD}|{_TOTAL_WORD}|at|uhr|report", word))
 
 
 def list_title_words(titles: Iterable[Sequence[str]]) -> list[str]:
