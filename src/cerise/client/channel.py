@@ -284,23 +284,50 @@ class RegionChannel:
         seconds = max((deadline - time.monotonic()) * share, self._session.attempt_seconds)
         self._call_number = number = (self._call_number + 1) & _TAG_MASK
         self._call_results[number] = None
-        link.call_count += 1
-        link.transport.write(encode_frame(SiteFrame.CALL, wire.CALL_HEADER.pack(number) + request))
+        frame = encode_frame(SiteFrame.CALL, wire.CALL_HEADER.pack(number) + request)
+        link.transport.write(frame)
         try:
-            while not await self._signal.wait_until(
-                lambda: self._call_results[number] is not None or not link.is_open, seconds
-            ):
+            await self._wait_for_result(link, number, seconds)
+            remaining_seconds = deadline - time.monotonic()
+            if self._call_results[number] is None and remaining_seconds > 0:
+                # The gateway may not know yet that it has lost its leader. The first reply counts.
+                if (other := self._pool.select_link(excluded=link)) is not None:
+                    other.transport.write(frame)
+                seconds = max(remaining_seconds, self._session.attempt_seconds)
+                await self._wait_for_result(link := other or link, number, seconds)
+        finally:
+            result = self._call_results.pop(number)
+        if result is None:
+            raise _create_timeout_error(link, seconds)
+        return result
+
+    async def _wait_for_result(self, link: Link, number: int, timeout_seconds: float) -> None:
+        """Close `link` and raise if neither the result of the call `number` nor a PING returns.
+
+        A slow call alone closes nothing, since a new connection makes a site daemon list again.
+        """
+
+        def is_finished() -> bool:
+            return self._call_results[number] is not None or not link.is_open
+
+        ping_reply_count = link.ping_reply_count
+        link.call_count += 1
+        try:
+            if not await self._signal.wait_until(is_finished, timeout_seconds / 2):
+                ping_reply_count = link.ping_reply_count
+                self._pool.probe_link(link, time.monotonic())
+            while not await self._signal.wait_until(is_finished, timeout_seconds / 2):
                 # On a slow link, a page takes longer than the timeout to arrive.
-                if not link.parser.partial_frame or time.monotonic() - link.receive_time >= seconds:
+                idle_seconds = time.monotonic() - link.receive_time
+                if not link.parser.partial_frame or idle_seconds >= timeout_seconds:
                     break
         finally:
             link.call_count -= 1
-            result = self._call_results.pop(number)
-        if result is None:
-            error = UnavailableError(f"{link.gateway.name} did not respond within {seconds:.3g} s")
+        is_responsive = link.is_open and link.ping_reply_count > ping_reply_count
+        if self._call_results[number] is None and not is_responsive:
+            error = _create_timeout_error(link, timeout_seconds)
             self._session.handle_close(link, error, time.monotonic())
             raise self._pool.error.with_traceback(None)
-        return result
 
     def _request_manifest(self, link: Link) -> None:
         if link in self._manifest_links:
@@ -357,6 +384,10 @@ class RegionChannel:
             timeout_seconds,
         )
         return link.is_open and not link.call_count
+
+
+def _create_timeout_error(link: Link, timeout_seconds: float) -> UnavailableError:
+    return UnavailableError(f"{link.gateway.name} did not respond within {timeout_seconds:.3g} s")
 
 
 def _order_gateways(tracker: ManifestTracker, excluded_name: str | None) -> list[Node]:

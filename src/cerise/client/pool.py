@@ -127,6 +127,11 @@ class GatewayPool:
         link.ping_reply_count += 1
         self.mark_responsive(link, now)
 
+    def probe_link(self, link: Link, now: float) -> None:
+        """Send a PING, unless nothing has arrived since the last one."""
+        if link.is_open and link.receive_time > link.ping_time:
+            self._send_ping(link, now)
+
     def handle_goaway(self, link: Link, now: float) -> None:
         link.is_leaving = True
         # In a rolling restart, the gateways that failed earlier are running again.

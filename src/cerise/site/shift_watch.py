@@ -5,7 +5,7 @@ import random
 from cerise.concurrency import ChangeSignal
 from cerise.protocol.wire import ShiftChange
 
-# A leader change is a gap for all sites of a region. This spreads 1,500 listings to 150 a second.
+# A recovery is a gap for all sites of a region. This spreads 1,500 listings to 150 a second.
 _MAX_GAP_DELAY_SECONDS = 10.0
 # The range of the delay after a failed listing. It doubles, so that all sites' rate falls.
 _RETRY_DELAYS_SECONDS = (5.0, 30.0)
@@ -44,7 +44,7 @@ class ShiftWatch:
     async def wait_until_listing_is_due(self) -> None:
         """Return at once after a change, and after a random delay after a gap.
 
-        A listing's timeout closes its connection, which is a gap too. So that awaits the retry.
+        After a failed listing, a gap awaits the retry.
         """
         while not self.has_other_shifts_changed:
             await self._signal.wait_until(lambda: self.has_other_shifts_changed or self.has_gap)
