@@ -19,7 +19,7 @@ from cerise.reservations.store.kernels.zones import (
 from cerise.reservations.store.sealed_file import SealedFile
 from cerise.reservations.store.search_index import SearchIndex
 from cerise.reservations.table.layout import FILTER_DTYPE
-from cerise.reservations.table.scanning import Selection
+from cerise.reservations.table.scanning import ANY, Selection
 
 
 class FileChange(NamedTuple):
@@ -47,6 +47,10 @@ class Catalog:
         `get_priorities` takes the records of files or groups. No group may rank before its file.
         """
         indexes = find_matching_zones(self.records, selection)
+        if (site_key := selection.site_key) != ANY:
+            indexes = indexes.compress(
+                [self.files[x].may_have_site(site_key) for x in indexes.tolist()]
+            )
         priorities = get_priorities(self.records.take(indexes)).tolist()
         heap = [(*pair, -1) for pair in zip(priorities, indexes.tolist(), strict=True)]
         heapq.heapify(heap)

@@ -14,7 +14,7 @@ import structlog
 
 from cerise.paths import path_exists
 from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, INTERVAL_MS, TIMESTAMP_COUNTER_BITS
-from cerise.reservations.store import load_bounds, locations
+from cerise.reservations.store import load_bounds, locations, site_index
 from cerise.reservations.store.compaction import is_final
 from cerise.reservations.store.kernels.locations import MAX_RUN_FILE_COUNT
 from cerise.reservations.store.locations import LocationRun, UnreadableRunError
@@ -40,6 +40,7 @@ def restore_indexes(directory: Path | None, files: Sequence[SealedFile], times: 
     """Give the `files` of a snapshot the indexes in `directory`, and the smallest filters."""
     if directory is not None:
         load_bounds.restore_bounds(directory, files, times.log_time_ms // INTERVAL_MS)
+        site_index.restore_site_indexes(directory, files)
         for run in locations.open_runs(directory):
             _assign_run(files, run)
     _update_bloom_filters(files, times)
@@ -76,6 +77,7 @@ class Indexer:
 
     def update_indexes(self, files: Sequence[SealedFile], times: StoreTimes) -> None:
         overlays = [file for file in files if file.info.category == "overlay"]
+        site_index.update_site_indexes(files, times.log_time_ms // INTERVAL_MS)
         try:
             if (directory := self._directory) is not None:
                 self._delete_unused_runs(directory, overlays)
@@ -83,6 +85,7 @@ class Indexer:
             load_bounds.update_bounds(directory, files, times.log_time_ms // INTERVAL_MS)
             if directory is not None:
                 _add_runs(directory, [file for file in overlays if is_final(file.info, times)])
+                site_index.save_site_indexes(directory, files)
         except UnreadableRunError as error:
             _logger.warning("an index of sealed files will be rebuilt", reason=str(error))
             _forget_run(overlays, error.path)
@@ -92,6 +95,7 @@ class Indexer:
 
     def _delete_unused_runs(self, directory: Path, files: Sequence[SealedFile]) -> None:
         present_paths = set(directory.iterdir()) if path_exists(directory) else set()
+        present_paths = {path for path in present_paths if path.suffix != site_index.SUFFIX}
         present_paths.discard(directory / load_bounds.FILE_NAME)
         used_paths = {run.path for run in _group_by_run(files)}
         for path in used_paths - present_paths:

@@ -4,7 +4,6 @@ import contextlib
 from collections.abc import Sequence
 from functools import partial
 
-from cerise.protocol.codes import INTERVAL_MS
 from cerise.reservations.host import FileStorage
 from cerise.reservations.store.compaction import merge_files, plan_merges
 from cerise.reservations.store.curtailed_rows import load_curtailed_sample
@@ -17,7 +16,6 @@ from cerise.reservations.store.sealed_file import (
     UnreadableFileError,
     run_file_job,
 )
-from cerise.reservations.store.site_index import update_site_indexes
 
 # With a snapshot every 5 s, that is 140 GB a day.
 _VERIFIED_PAGE_COUNT = 2048
@@ -48,7 +46,6 @@ class Maintenance:
         for file in files:
             if file.info.category == "open":
                 run_file_job(partial(load_curtailed_sample, file))
-        update_site_indexes(files, times.log_time_ms // INTERVAL_MS)
         self._indexer.update_indexes(files, times)
         return merged
 

@@ -125,8 +125,9 @@ class Group(NamedTuple):
 class SiteIndex(NamedTuple):
     """The sorted sites of a file, each with a mask of the 64ths of the file that have its rows."""
 
-    site_keys: NDArray[np.uint32]
-    masks: NDArray[np.uint64]
+    # Of 32 and 64 bits. A listing searches every file, and a NumPy scalar costs ten times as much.
+    site_keys: memoryview
+    masks: memoryview
 
     @staticmethod
     def get_bits(group_count: int) -> NDArray[np.uint64]:
@@ -136,7 +137,7 @@ class SiteIndex(NamedTuple):
     def get_mask(self, site_key: int) -> int:
         index = bisect.bisect_left(self.site_keys, site_key)
         is_found = index < len(self.site_keys) and self.site_keys[index] == site_key
-        return int(self.masks[index]) if is_found else 0
+        return self.masks[index] if is_found else 0
 
 
 class SealedFile:
@@ -253,6 +254,9 @@ class SealedFile:
         except UnreadableFileError:
             zones[:] = merge_zones(self.groups[group_index : group_index + 1])
         return join_rows(parts), zones.take(lost_indexes)
+
+    def may_have_site(self, site_key: int) -> bool:
+        return (site_index := self.site_index) is None or site_index.get_mask(site_key) != 0
 
     def find_groups(self, selection: Selection) -> NDArray[np.int64]:
         """Return the indexes of the groups that may have a selected row."""
