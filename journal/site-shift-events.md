@@ -18,7 +18,7 @@ An event that made every site list would bring the failed listings back, since a
 are not reported, and the end of a marked shift causes lookups, which are requests and not calls. Only an unmarked shift causes a listing: at once, then at most every
 10 s, and in a decision.
 
-Events are hints, and no line depends on them. A new connection or leader is a gap, after which the site lists within a random 10 s. The periodic listing stays,
+Events are hints, and no line depends on them. A new connection is a gap, after which the site lists within a random 10 s. The periodic listing stays,
 and so does the poll while no gateway watches.
 
 The leader first derived the changes from its responses, which [missed some](bugs/gateways/watch-misses-change-after-lookup.md). It now records each new status.
@@ -41,3 +41,14 @@ That load was not run.
 
 **Confirming shifts.** The shifts are confirmed again in each decision, 15 s before their load starts and before each retry of `apply_command`, so the load of a site that reaches no gateway runs at home.
   Another program's cancellation frees the line before the daemon can stop the load, so withdraw the job instead. The gateways report it at once; while none does, the daemon looks up running shifts every 10 s.
+
+## A leader change
+
+Each election was a gap for all sites, whose listings then [caused the next](query-isolation.md). A gateway now renews its subscription every 0.5 s, and the reply has the timestamp up to which it has all reports.
+It gives that to the next leader, which reads the shifts with a later acceptance or termination from the store. A new epoch, over 500,000 such shifts or a leader of release 0.5.0 is still a gap.
+
+| Option | Result |
+| --- | --- |
+| Followers record the changes too (considered) | Every replica would pay for each change, and a restarted one would have none |
+| A gateway subscribes at all replicas (considered) | Three reports of each change, and a proof that their ranges overlap |
+| **Read them from the store** | Nothing is added to the request path. Each gateway costs a new leader one scan of the live table. Sites can hear of a change twice |

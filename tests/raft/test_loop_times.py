@@ -7,20 +7,22 @@ import pytest
 
 from cerise.raft.core.slowdown import SlowdownDetector
 from cerise.raft.driver import loop_times
+from cerise.transport.engine import python_timer
 
 PERIOD_NS, LOOP_CPU_NS, DELAY_NS = 30_000_000, 6_000_000, 10_000_000
 
 
 @pytest.mark.parametrize(
-    ("background_cores", "is_queued", "expected_is_slow"),
+    ("background_cores", "is_queued", "sleep_count", "expected_is_slow"),
     [
-        pytest.param(0.0, True, True, id="queued-behind-other-processes"),
-        pytest.param(0.6, True, False, id="queued-behind-own-scan"),
-        pytest.param(0.6, False, True, id="stopped-during-own-scan"),
+        pytest.param(0.0, True, 0, True, id="queued-behind-other-processes"),
+        pytest.param(0.6, True, 0, False, id="queued-behind-own-scan"),
+        pytest.param(0.6, False, 1, True, id="stopped-during-own-scan"),
+        pytest.param(0.6, False, 40, False, id="awaiting-the-gil-of-own-scan"),
     ],
 )
 def test_wait_for_a_core_is_no_slowdown_while_own_threads_are_busy(
-    monkeypatch, tmp_path, background_cores, is_queued, expected_is_slow
+    monkeypatch, tmp_path, background_cores, is_queued, sleep_count, expected_is_slow
 ):
     statistics, path, period_count = SimpleNamespace(idle_ns=0), tmp_path / "schedstat", 0
     clocks = SimpleNamespace(
@@ -31,7 +33,12 @@ def test_wait_for_a_core_is_no_slowdown_while_own_threads_are_busy(
     path.touch()
     monkeypatch.setattr(loop_times, "time", clocks)
     monkeypatch.setattr(loop_times, "_SCHEDULER_STATISTICS_PATH", path)
-    engine = SimpleNamespace(state=SimpleNamespace(statistics=statistics))
+    monkeypatch.setattr(python_timer, "time", clocks)
+    monkeypatch.setattr(python_timer, "_count_sleeps", lambda: period_count * sleep_count)
+    monkeypatch.setattr(python_timer, "sys", SimpleNamespace(getswitchinterval=lambda: 0.0002))
+    engine = SimpleNamespace(
+        state=SimpleNamespace(statistics=statistics), start_python_timer=python_timer.PythonTimer
+    )
     detector, verdicts = SlowdownDetector(), []
 
     with closing(loop_times.LoopTimer(engine)) as timer:

@@ -1,12 +1,15 @@
 """What a leader reports to the gateways that watch, whichever responses it sends."""
 
+import numpy as np
 import pytest
 
 from cerise.protocol.codes import Kind
-from cerise.protocol.shift_changes import list_changes
+from cerise.protocol.shift_changes import CHANGE_DTYPE, ChangePosition, list_changes
 from cerise.protocol.wire import ShiftChange
+from cerise.reservations.node import shift_changes
+from cerise.reservations.store import view
 from tests.reservations.scripted import ScriptedGrid
-from tests.reservations.support import SOUTH
+from tests.reservations.support import SOUTH, shrink_store
 
 CHANGE = 1, ShiftChange.UNMARKED_CHANGED
 
@@ -46,3 +49,45 @@ def test_overflow_is_reported_once(monkeypatch):
     assert north.machine.take_status_changes(is_recording=True) is None
     grid.book_shift(north, south, 100)
     assert take_changes(north) == [CHANGE]
+
+
+def read_missed_changes(region, timestamp):
+    job = shift_changes.create_resumption_job(region.machine, timestamp, ChangePosition(0, 1, 0))
+    missed_changes = job().missed_changes
+    return missed_changes and np.frombuffer(missed_changes, CHANGE_DTYPE).tolist()
+
+
+@pytest.mark.parametrize("is_sealed", [False, True])
+def test_store_has_the_changes_that_were_reported_after_a_timestamp(is_sealed):
+    grid = ScriptedGrid()
+    north, central, _ = grid.regions
+    requests = [grid.create_request(SOUTH, 100, site_key=site_key) for site_key in range(4)]
+    for request in requests[:3]:
+        grid.decide(north, request)
+    north.take_snapshot()
+    take_changes(north)
+    timestamp = north.machine.get_register("timestamp")
+    grid.decide(north, requests[0], Kind.LOOKUP)
+    grid.decide(north, requests[1], Kind.CANCEL)
+    grid.decide(north, requests[3])
+    grid.decide(north, grid.create_request(SOUTH, 10**9, site_key=4))
+    if is_sealed:
+        north.take_snapshot()
+
+    changes = read_missed_changes(north, timestamp)
+
+    assert changes == sorted(set(take_changes(north))) == [(1, CHANGE[1]), (3, CHANGE[1])]
+    assert not read_missed_changes(central, 0)
+
+
+@shrink_store()
+def test_too_many_missed_changes_are_a_gap(monkeypatch):
+    monkeypatch.setattr(view, "_PAGE_ROW_COUNT", 1)
+    monkeypatch.setattr(shift_changes, "_MAX_MISSED_RANGE_COUNT", 1)
+    grid = ScriptedGrid()
+    north, _, south = grid.regions
+    for _ in range(2):
+        grid.book_shift(north, south, 100)
+        north.take_snapshot()
+
+    assert read_missed_changes(north, 0) is None

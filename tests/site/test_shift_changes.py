@@ -6,6 +6,7 @@ import functools
 import operator
 from unittest import mock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -14,15 +15,18 @@ from cerise.client.channel import RegionChannel
 from cerise.config.alliance import Role
 from cerise.errors import InputError, UnavailableError
 from cerise.gateway.watchers import ShiftWatchers
+from cerise.protocol.shift_changes import ChangePosition, Subscription
 from cerise.protocol.wire import ShiftChange, SiteFrame
 from cerise.site.bookings import create_marked_id
 from tests.site.test_bookings import convert_time, harness
 from tests.site.test_confirmation import create_flexible_job, end_shift_without_push
 from tests.support.clusters import format_topology, issue_test_token, run_cerise, run_cluster
 from tests.support.event_loop import run_in_loop, wait_until_true
-from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 __all__ = ["harness"]
+
+WATCHING = ShiftChange.IS_WATCHING
+GAP = ShiftChange.HAS_GAP | WATCHING
 
 
 @pytest.fixture(scope="module")
@@ -173,7 +177,6 @@ async def test_change_during_a_gap_is_listed(unpolled_harness, monkeypatch):
         await harness.wait_for_load(100, 1500, 500)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a slow call closes its connection")
 @run_in_loop
 async def test_slow_listing_causes_no_gap(harness):
     """A gap makes a daemon list again at once, so an overload of listings would never end."""
@@ -196,15 +199,14 @@ async def test_slow_listing_causes_no_gap(harness):
             await client.list_shifts("north")
         await wait_until_true(lambda: client.is_watching("north"))
 
-    with check_required_behavior():
-        assert not any(ShiftChange.HAS_GAP in each for each in changes)
+    assert not any(ShiftChange.HAS_GAP in each for each in changes)
 
 
 @run_in_loop
 async def test_gateway_does_not_watch_through_a_leader_that_refuses_the_subscription(monkeypatch):
     monkeypatch.setattr("cerise.gateway.watchers._SUBSCRIPTION_TIMEOUT_SECONDS", 0.01)
     watchers, changes = ShiftWatchers(), []
-    watchers.set_leader(leader := mock.AsyncMock())
+    watchers.set_leader(leader := mock.AsyncMock(**{"call.return_value": b""}))
     await asyncio.sleep(0.01)
     leader.call.assert_not_awaited()
     watchers.add_watcher(7, changes.append)
@@ -214,7 +216,38 @@ async def test_gateway_does_not_watch_through_a_leader_that_refuses_the_subscrip
     watchers.set_leader(leader)
 
     await wait_until_true(lambda: leader.call.await_count > 3)
-    assert changes == [ShiftChange.HAS_GAP | ShiftChange.IS_WATCHING, ShiftChange.HAS_GAP]
+    assert changes == [GAP, 0]
+    watchers.set_leader(None)
+
+
+@pytest.mark.parametrize(
+    ("missed_changes", "expected"),
+    [
+        (None, [GAP, GAP, GAP]),
+        (b"", [WATCHING, WATCHING, GAP]),
+        (b"\1\0\0\0\x08", [WATCHING, WATCHING | ShiftChange.UNMARKED_CHANGED, GAP]),
+    ],
+)
+@run_in_loop
+async def test_new_leader_is_a_gap_only_if_it_lacks_the_missed_changes(missed_changes, expected):
+    def create_leader(term, missed_changes):
+        reply = msgspec.msgpack.encode(Subscription(ChangePosition(0, term, 9), missed_changes))
+        return mock.AsyncMock(**{"call.return_value": reply})
+
+    watchers, changes = ShiftWatchers(), [[], [], []]
+    for site_key in (0, 1):
+        watchers.add_watcher(site_key, changes[site_key].append)
+    watchers.set_leader(create_leader(1, None))
+    await wait_until_true(lambda: changes[1] == [GAP])
+    watchers.set_leader(None)
+    watchers.add_watcher(2, changes[2].append)
+    await wait_until_true(lambda: changes[1] == [GAP, 0])
+
+    watchers.set_leader(leader := create_leader(2, missed_changes))
+
+    await wait_until_true(lambda: changes[2])
+    assert [each[-1] for each in changes] == expected
+    assert msgspec.msgpack.decode(leader.call.await_args_list[0].args[1]) == [0, 1, 9]
     watchers.set_leader(None)
 
 
@@ -236,14 +269,19 @@ async def test_replaced_shift_of_a_stopped_daemon_is_acknowledged(harness, optio
 
 
 @run_in_loop
-async def test_leader_change_is_a_gap_after_which_changes_are_reported(harness):
-    cluster = harness.cluster
-    async with watch_shifts(harness) as take_changes:
+async def test_change_that_a_gateway_misses_in_a_leader_change_is_reported_without_a_gap(harness):
+    cluster, gateway_name = harness.cluster, "north-gateway-0"
+    async with watch_shifts(harness) as take_changes, create_client(harness, 1) as client:
         leader_name = cluster.wait_for_leader(0)
-        cluster.kill_node(leader_name)
+        cluster.pause_node(gateway_name)
+        try:
+            cluster.kill_node(leader_name)
+            assert (await client.request_shift(create_request(harness))).status == "accepted"
+        finally:
+            cluster.resume_node(gateway_name)
 
-        await take_changes(ShiftChange.HAS_GAP | ShiftChange.IS_WATCHING)
-        await harness.request_unmarked_shift(900)
-
-        await take_changes(ShiftChange.UNMARKED_CHANGED)
+        assert await take_changes(ShiftChange.UNMARKED_CHANGED) == ShiftChange.UNMARKED_CHANGED
+        marked = await client.request_shift(create_request(harness, id=create_marked_id()))
+        await client.cancel_shift(marked.id, "north")
+        assert ShiftChange.HAS_GAP not in await take_changes(ShiftChange.MARKED_ENDED)
     cluster.start_node(leader_name)

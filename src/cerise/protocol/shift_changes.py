@@ -4,6 +4,7 @@ A leader reports new statuses to the gateways that have subscribed, and they tel
 that have sent WATCH. An event names no shift: the site then looks up or lists its shifts.
 """
 
+import msgspec
 import numpy as np
 
 from cerise.protocol.codes import Status
@@ -13,6 +14,25 @@ from cerise.protocol.wire import ShiftChange
 
 CHANGE_DTYPE = np.dtype([("site_key", "<u4"), ("change", "u1")])
 _IS_ENDED = np.isin(np.arange(256), [Status.CANCELLING, Status.CANCELLED, Status.REVOKED])
+
+
+class ChangePosition(msgspec.Struct, frozen=True, array_like=True):
+    """The leader of `epoch` and `term` has reported every change up to `timestamp`."""
+
+    epoch: int
+    term: int
+    timestamp: int
+
+
+class Subscription(msgspec.Struct, frozen=True):
+    """A leader's reply to the MessagePack of a gateway's last ChangePosition, or of None.
+
+    In release 0.5.0, the request and the reply are empty.
+    """
+
+    position: ChangePosition
+    # The CHANGE_DTYPE records between the two positions, or None if some are unknown.
+    missed_changes: bytes | None
 
 
 def list_changes(shifts: Records) -> Records:

@@ -65,7 +65,8 @@ class CallTable:
                 f"{self._peer_name} did not answer within timeout_seconds={timeout_seconds:g}"
             ) from None
         finally:
-            del self._reply_by_call_number[call_number]
+            # An error's traceback has this frame, which must not lead back to the error.
+            del self._reply_by_call_number[call_number], reply
 
     def handle_reply(self, kind: int, payload: bytes) -> None:
         """Complete the call that a RESULT or ERROR frame answers, unless it has timed out."""

@@ -15,6 +15,7 @@ class LoopTimer:
 
     def __init__(self, engine: Engine) -> None:
         self._statistics = engine.state.statistics
+        self._python_timer = engine.start_python_timer()
         try:
             self._descriptor: int | None = os.open(_SCHEDULER_STATISTICS_PATH, os.O_RDONLY)
         except FileNotFoundError:
@@ -24,6 +25,8 @@ class LoopTimer:
     def read_times(self) -> LoopTimes:
         cpu_seconds, loop_seconds = time.process_time(), time.thread_time()
         withheld_seconds = time.monotonic() - self._statistics.idle_ns / 1e9 - loop_seconds
+        # A successor would run the same threads, and await the GIL as well.
+        withheld_seconds -= self._python_timer.read_gil_seconds()
         # Without the file, any wait may be due to this process's own load.
         queued_seconds = withheld_seconds
         if self._descriptor is not None:

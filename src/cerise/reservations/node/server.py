@@ -1,6 +1,7 @@
 """The replica process: connects a Replica to sockets, threads and a disk."""
 
 import asyncio
+import copy
 import gc
 import math
 import sys
@@ -43,6 +44,7 @@ from cerise.reservations.leader.cold.wakeup import create_wakeup_stage
 from cerise.reservations.node.allocator import retain_freed_memory
 from cerise.reservations.node.control_service import LeaderCall, handle_call
 from cerise.reservations.node.endorsements import serve_endorsements
+from cerise.reservations.node.job_pacer import JobPacer
 from cerise.reservations.node.membership_service import MembershipService
 from cerise.reservations.node.metrics import (
     ReplicaCollector,
@@ -56,6 +58,7 @@ from cerise.reservations.node.search_metrics import SearchCollector
 from cerise.reservations.node.shift_changes import ChangePublisher
 from cerise.reservations.peers.frame import STREAM_FRAME_KIND
 from cerise.reservations.precompile import load_kernels
+from cerise.reservations.queries.scheduler import Result as CallResult
 from cerise.reservations.state.batch import encode_message
 from cerise.reservations.statistics import create_statistics
 from cerise.reservations.store.directory import DirectoryStorage
@@ -73,6 +76,7 @@ _GIL_SWITCH_SECONDS = 0.0002
 READ_BUDGET = 2500
 _FETCH_METHOD = 49
 _FETCH_TIMEOUT_SECONDS = 10.0
+_call_decoder: msgspec.msgpack.Decoder[LeaderCall] = msgspec.msgpack.Decoder(LeaderCall)
 
 
 async def run_replica(context: NodeContext) -> None:
@@ -107,8 +111,8 @@ class ReplicaServer:
             name: ThreadPoolExecutor(THREAD_COUNTS.get(name, 1), name)
             for name in get_args(JobQueue)
         }
+        self._query_pacer = JobPacer(self._engine.start_python_timer())
         self._gateways: dict[int, Connection] = {}
-        ChangePublisher(self._router, lambda: self._replica.machine, self._gateways)
         serve_endorsements(context, self._router)
         self._member_links: dict[int, Link] = {}
         self.statistics = create_statistics()
@@ -121,6 +125,7 @@ class ReplicaServer:
         member = self._driver.member
         slot = context.alliance.get_node(context.settings.name).index
         self._replica = Replica(context.alliance, self._region, member, self, slot)
+        ChangePublisher(self._router, self._replica, self._gateways)
         self._peer_links = PeerLinks(context, self._engine, self._replica, self._create_link)
 
     async def serve(self, membership_service: MembershipService) -> None:
@@ -226,6 +231,8 @@ class ReplicaServer:
     def run_job(
         self, queue: JobQueue, job: Callable[[], Result], handle_result: Callable[[Result], None]
     ) -> None:
+        if queue == "queries":
+            job = partial(self._query_pacer.run_job, job)
         if not self._context.stop_event.is_set():
             future = self._loop.run_in_executor(self._executors[queue], job)
             future.add_done_callback(partial(self._finish_job, handle_result))
@@ -343,19 +350,21 @@ class ReplicaServer:
         if self._call_count >= _MAX_CONCURRENT_CALL_COUNT:
             raise UnavailableError("the replica has too many control calls; repeat the call")
         try:
-            call = msgspec.msgpack.decode(request, type=LeaderCall)
+            call = _call_decoder.decode(request)
         except msgspec.DecodeError as error:
             raise InputError(f"invalid control call: {error}") from None
-        future: asyncio.Future[msgspec.Struct | CeriseError] = self._loop.create_future()
+        future: asyncio.Future[CallResult] = self._loop.create_future()
         self._call_count += 1
 
-        def finish_call(result: msgspec.Struct | CeriseError) -> None:
+        # An error is copied without its traceback, whose frames would lead back to it. Such cycles
+        # await a full collection, which stalls the loop (journal/query-isolation.md).
+        def finish_call(result: CallResult) -> None:
             self._call_count -= 1
             if not future.done():
-                future.set_result(result)
+                future.set_result(copy.copy(result) if isinstance(result, CeriseError) else result)
 
         handle_call(self._replica, call, finish_call)
         result = await future
         if isinstance(result, CeriseError):
-            raise result
+            raise copy.copy(result)
         return encode_message(result)

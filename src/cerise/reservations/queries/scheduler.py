@@ -46,7 +46,8 @@ def _run_job(job: Job) -> Result:
     try:
         return job()
     except (InputError, UnavailableError) as error:
-        return error
+        # The frames of its traceback hold the thread's future, which would hold it in a cycle.
+        return error.with_traceback(None)
 
 
 class QueryScheduler:

@@ -20,6 +20,7 @@ from cerise.transport.connection import Connection
 from cerise.transport.engine import kernels, layout
 from cerise.transport.engine.channel import DescriptorHandler, EngineChannel
 from cerise.transport.engine.layout import NO_DESTINATION, NO_ENDPOINT, ByteBuffer
+from cerise.transport.engine.python_timer import PythonTimer
 from cerise.transport.engine.sender_thread import SenderThread
 from cerise.transport.engine.sessions import watch_sessions
 from cerise.transport.engine.state import create_state
@@ -61,6 +62,7 @@ class Engine:
         self.input_stage = Stage(kernels.read_input, self._reference)
         # How often Python ran: for a frame of each kind, or for another cause.
         self.call_counts: Counter[int | str] = Counter()
+        self._python_timer: PythonTimer | None = None
         self._handle_failure = handle_failure
         self._control = self.state.control
         self._continue_step: Callable[[], None] = lambda: None
@@ -90,6 +92,11 @@ class Engine:
     def is_waiter(self) -> bool:
         """Whether the event loop waits in this engine, which can then measure its idle time."""
         return self._selector is not None
+
+    def start_python_timer(self) -> PythonTimer:
+        """Return the timer, which takes about 2 µs for each return to Python."""
+        self._python_timer = self._python_timer or PythonTimer()
+        return self._python_timer
 
     def start_sender_thread(self) -> None:
         """Let the step overlap the sending of large output with its other work."""
@@ -308,7 +315,12 @@ class Engine:
         if reading_ns < _MAX_CLOCK_READING_NS or control.wall_offset_ns == 0:
             control.wall_offset_ns = wall_ns - boot_ns
         try:
-            if not kernels.run_passes(self._reference, time.monotonic_ns() + duration_ns):
+            if timer := self._python_timer:
+                timer.finish_period()
+            needs_python = kernels.run_passes(self._reference, time.monotonic_ns() + duration_ns)
+            if timer:
+                timer.start_period()
+            if not needs_python:
                 return False
             if control.is_step_unfinished:
                 self.call_counts["step"] += 1
