@@ -8,4 +8,4 @@
 - **Option only considered.** A window from the receiver's `applied_sequence` would follow its disk, but one corrupt page would then stop the stream. The receiver already stops at 8,192 deferred messages.
 - **Cost.** Both leaders read old rows five times as fast meanwhile. The effect on their other requests was not measured; [an unlimited window](../../open-shifts.md#the-regions-return) once made them late.
   The wait still grows with the backlog, by 20 s for each million messages.
-- **Tests.** `tests/reservations/simulation/test_step_costs.py`. `test_backlog.py` had fixed the old window, and now allows that of its round trip.
+- **Tests.** `tests/reservations/simulation/test_step_costs.py`. `test_backlog.py` had fixed the old window, and now allows that of its round trip. Its earlier bound of 500 cannot hold beside this fix: even at a round trip of 1 ms the first window is 1,291, since the first sample includes a heartbeat.

@@ -8,7 +8,7 @@ import pytest
 from cerise.protocol.codes import Reason, Status
 from cerise.protocol.records import REQUEST_DTYPE, RESPONSE_DTYPE
 from cerise.protocol.replica_wire import FrameKind
-from cerise.reservations.leader.stages.searches import MAX_WORK_NS, estimate_work_ns
+from cerise.reservations.leader.stages.searches import MAX_WORK_NS
 from tests.reservations.simulation.grid import SimulatedGrid
 from tests.reservations.support import (
     CENTRAL,
@@ -20,6 +20,15 @@ from tests.reservations.support import (
 )
 
 LONG_SEARCH = {"max_delay_intervals": 560, "alternatives": [CENTRAL]}
+
+
+def compute_work_ns(requests):
+    """Count 2 ns for each searched interval of each route, and 12 ns for each booked interval."""
+    durations = requests["interval_count"].astype(int)
+    # The triangle has two routes to each destination.
+    route_counts = 2 * (1 + requests["alternative_count"].astype(int))
+    searched_counts = route_counts * (durations + requests["max_delay_intervals"])
+    return int((2 * searched_counts + 12 * durations).sum())
 
 
 class Flood:
@@ -42,8 +51,7 @@ class Flood:
 
         def record_entry(batch, time_ms):
             requests = np.frombuffer(bytearray(batch.requests), REQUEST_DTYPE)
-            state = replica.machine.arrays
-            self.entry_work_ns.append(sum(estimate_work_ns(state, each) for each in requests))
+            self.entry_work_ns.append(compute_work_ns(requests))
             self.logged_ids += requests["id_low"].tolist()
             return apply_batch(batch, time_ms)
 

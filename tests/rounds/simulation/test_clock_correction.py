@@ -139,7 +139,10 @@ def test_training_resumes_after_the_operators_clocks_were_ahead_too(
     assert get_action() is None
 
 
-def test_operators_that_contributed_to_an_unsealed_future_round_name_the_offset(updates):
+@pytest.mark.parametrize(("error_ms", "offset_days"), [(DAY_MS // 2, 1), (DAY_MS, 1)])
+def test_operators_that_contributed_to_an_unsealed_future_round_name_the_offset(
+    updates, error_ms, offset_days
+):
     """Case `partial_clock_error_stops_training`."""
 
     def get_action(operator):
@@ -150,17 +153,20 @@ def test_operators_that_contributed_to_an_unsealed_future_round_name_the_offset(
         alliance.group.checker.max_time_error_ms = 2 * DAY_MS
         disable_history_checks(alliance)
         wait_for_publication(alliance)
-        for offset_ms in (DAY_MS // 2, 0):
+        for offset_ms in (error_ms, 0):
             for operator in alliance.operators[:5]:
                 operator.clock_offset_ms = offset_ms
             restart_aggregators(alliance, offset_ms)
             alliance.simulation.run_for(8)
         assert alliance.get_leader_state().finished[-1].phase == "aborted"
-        assert all("round_offset_days = 1 " in get_action(each) for each in alliance.operators[:5])
+        assert all(
+            f"round_offset_days = {offset_days} " in get_action(each)
+            for each in alliance.operators[:5]
+        )
         assert not any(map(get_action, alliance.operators[5:]))
 
         topology = alliance.manifest.topology
-        training = replace(topology.training, round_offset_days=1)
+        training = replace(topology.training, round_offset_days=offset_days)
         updates.apply_changes(alliance, topology=replace(topology, training=training))
 
         assert set(range(5)) <= set(wait_for_publication(alliance).contributor_indexes)
