@@ -27,7 +27,7 @@ class Gateway:
         """Send one request of each site, and return what the leader gets."""
         dispatcher, words = self.dispatcher, np.zeros(REQUEST_RECORD.size // 4, np.uint32)
         for index in self._sender_indexes:
-            requests.submit_records(dispatcher.states, index, words, len(words), now, False)
+            requests.submit_records(dispatcher.states, index, words, len(words), now, False, False)
         forwarding.forward_requests(dispatcher.states, dispatcher.frames)
         payload = b"".join(payload for _, _, payload in take_frames(dispatcher.frames))
         return np.frombuffer(payload, REQUEST_DTYPE)
@@ -67,7 +67,7 @@ def simulate_sites(rate, leader_ms, site_count=750, duration_ms=1000, deadline_s
         count = generator.poisson(rate / 1000) if time_ms < duration_ms else 0
         request_count += count
         for index in generator.integers(site_count, size=count).tolist():
-            requests.submit_records(dispatcher.states, index, words, len(words), now, False)
+            requests.submit_records(dispatcher.states, index, words, len(words), now, False, False)
         forwarding.forward_requests(dispatcher.states, dispatcher.frames)
         payloads[time_ms] = b"".join(each for _, _, each in take_frames(dispatcher.frames))
         decided = np.frombuffer(payloads.pop(time_ms - leader_ms, b""), REQUEST_DTYPE)

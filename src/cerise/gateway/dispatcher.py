@@ -98,17 +98,21 @@ class Dispatcher:
         record_size: int = REQUEST_RECORD.size,
         *,
         is_ordered: bool = False,
+        follows_earlier: bool = False,
     ) -> None:
         """Queue whole records for the next step, or reject them at once.
 
         If not all are admitted, the urgent ones may be. With `is_ordered`, the leader decides them
-        in order even if one awaits a disk read.
+        in order even if one awaits a disk read, and with `follows_earlier` also after the site's
+        earlier requests.
         """
         index, words = (
             self.senders.register_sender(sender),
             np.frombuffer(bytearray(records), _WORD),
         )
-        requests.submit_records(self.states, index, words, record_size // 4, now, is_ordered)
+        requests.submit_records(
+            self.states, index, words, record_size // 4, now, is_ordered, follows_earlier
+        )
         self.deliver_outputs()
 
     def set_leader(self, destination: int | None) -> None:
@@ -214,7 +218,7 @@ def load_kernels() -> None:
         (window.record_failover, (window_type, float64)),
         (window.set_gateway_count, (window_type, int64)),
         (admission.should_return_probe, (states, boolean, float64)),
-        (requests.submit_records, (states, int64, words, int64, float64, boolean)),
+        (requests.submit_records, (states, int64, words, int64, float64, boolean, boolean)),
         (forwarding.forward_requests, (states, frames)),
         (responses.handle_responses, (states, words, int64, float64)),
         (responses.handle_deadlines, (states, float64)),

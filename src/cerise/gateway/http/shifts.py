@@ -4,6 +4,7 @@ import functools
 import itertools
 import operator
 import time
+from collections import Counter
 from collections.abc import Callable
 from typing import Annotated
 
@@ -154,6 +155,8 @@ class ShiftEndpoints:
             _EmptyBody | None
         )
         self._batch_decoder = msgspec.json.Decoder(NewShiftBatch)
+        # The unanswered records of requests with a replacement, whose old shift may be on disk.
+        self._replacing_counts_by_site: Counter[int] = Counter()
 
     def list_endpoints(self) -> list[Endpoint]:
         statuses = (202, 409, 410, 421, 429)
@@ -204,8 +207,9 @@ class ShiftEndpoints:
         `cancelling`: repeat the request with the same id.
         """
         site_key = get_site_key(request.principal)
-        fields = self._encode_shift(request.parse_body(self._shift_decoder))
-        self._submit_request(site_key, fields, request.respond)
+        shift = request.parse_body(self._shift_decoder)
+        fields = self._encode_shift(shift)
+        self._submit_request(site_key, fields, request.respond, shift.replaces is not None)
 
     def request_shifts(self, request: ApiRequest) -> None:
         """Request several shifts.
@@ -214,8 +218,8 @@ class ShiftEndpoints:
         own status.
         """
         site_key = get_site_key(request.principal)
-        requests = []
-        for index, shift in enumerate(request.parse_body(self._batch_decoder).shifts):
+        requests, batch = [], request.parse_body(self._batch_decoder)
+        for index, shift in enumerate(batch.shifts):
             try:
                 requests.append(self._encode_shift(shift))
             except InputError as error:
@@ -235,7 +239,8 @@ class ShiftEndpoints:
                 respond = functools.partial(request.respond, create_response)
                 self._services.sink_names.call_with_names(bytes(records), respond)
 
-        self._submit_requests(Sender(site_key, receive_responses), requests)
+        has_replacement = any(shift.replaces is not None for shift in batch.shifts)
+        self._submit_requests(Sender(site_key, receive_responses), requests, has_replacement)
 
     def get_shift(self, request: ApiRequest) -> None:
         """Read the current state of a shift."""
@@ -311,7 +316,11 @@ class ShiftEndpoints:
         self._submit_request(site_key, fields, request.respond)
 
     def _submit_request(
-        self, site_key: int, fields: RequestFields, respond: Callable[[LazyResponse], None]
+        self,
+        site_key: int,
+        fields: RequestFields,
+        respond: Callable[[LazyResponse], None],
+        is_replacement: bool = False,
     ) -> None:
         revocations = self._services.revocations.late_revocations.get_cursor(site_key)
 
@@ -328,14 +337,37 @@ class ShiftEndpoints:
             else:
                 respond(response)
 
-        self._submit_requests(Sender(site_key, receive_response), [fields])
+        self._submit_requests(Sender(site_key, receive_response), [fields], is_replacement)
 
-    def _submit_requests(self, sender: Sender, requests: list[RequestFields]) -> None:
+    def _submit_requests(
+        self, sender: Sender, requests: list[RequestFields], has_replacement: bool
+    ) -> None:
         kind, records = pack_requests(requests, first_tag=0)
+        follows_replacement = sender.site_key in self._replacing_counts_by_site
+        if has_replacement:
+            self._count_unanswered(sender, len(requests))
         self._services.dispatcher.submit_requests(
-            sender, records, time.monotonic(), REQUEST_SIZES[kind], is_ordered=True
+            sender,
+            records,
+            time.monotonic(),
+            REQUEST_SIZES[kind],
+            is_ordered=True,
+            follows_earlier=follows_replacement,
         )
         self._services.request_step()
+
+    def _count_unanswered(self, sender: Sender, request_count: int) -> None:
+        counts, site_key = self._replacing_counts_by_site, sender.site_key
+        receive_responses = sender.receive_responses
+
+        def count_responses(payload: bytes) -> None:
+            counts[site_key] -= len(payload) // RESPONSE_RECORD.size
+            if not counts[site_key]:
+                del counts[site_key]
+            receive_responses(payload)
+
+        counts[site_key] += request_count
+        sender.receive_responses = count_responses
 
     def _create_response(self, response: ShiftResponse) -> Response:
         shift = self._services.codec.decode_response(response)

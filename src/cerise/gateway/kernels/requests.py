@@ -211,9 +211,9 @@ def submit_segments(
 
 
 @compile_checked_subroutine
-def _mark_batch(state: State, first_sequence: int) -> None:
-    """Mark the requests that were admitted from `first_sequence` on, except the first."""
-    mask = int64(0)
+def _mark_batch(state: State, first_sequence: int, marks_first: bool) -> None:
+    """Mark the requests that were admitted from `first_sequence` on."""
+    mask = int64(CONTINUES_BATCH_MASK if marks_first else 0)
     for sequence in range(first_sequence, state.next_sequence):
         slot = sequence & SLOT_MASK
         if state.sequences[slot] == sequence:
@@ -229,6 +229,7 @@ def submit_records(
     record_word_count: int,
     now: float,
     is_ordered: bool,
+    follows_earlier: bool,
 ) -> None:
     """Submit records as one frame."""
     state = states[0]
@@ -236,4 +237,4 @@ def submit_records(
     first_sequence = state.next_sequence
     _submit_frame(states, sender_index, words, record_word_count, now)
     if is_ordered:
-        _mark_batch(state, first_sequence)
+        _mark_batch(state, first_sequence, follows_earlier)

@@ -1,4 +1,4 @@
-"""Open bug `pipelined_request_overtakes_replacement`.
+"""Case `pipelined_request_overtakes_replacement`.
 
 A leader keeps a request behind a replacement that waits for the disk only if the gateway has marked
 it. tests/reservations/simulation/test_cold_batches.py shows both orders.
@@ -8,7 +8,6 @@ import json
 from unittest import mock
 
 import numpy as np
-import pytest
 
 from cerise.gateway.http.application import create_application
 from cerise.gateway.http.rounds import RoundEndpoints
@@ -23,7 +22,6 @@ from tests.gateway.scripted_dispatcher import LEADER_SLOT, create_services
 from tests.gateway.test_http import create_body
 from tests.support.clusters import create_cluster, issue_test_token
 from tests.support.event_loop import run_in_loop, wait_until_true
-from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 
 async def list_forwarded_masks(cluster, path, *bodies):
@@ -48,7 +46,6 @@ async def list_forwarded_masks(cluster, path, *bodies):
     return np.frombuffer(payload, REQUEST_DTYPE)["route_mask"].tolist()
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="only a batch's items are marked")
 @run_in_loop
 async def test_request_that_is_pipelined_behind_a_replacement_is_marked_to_follow_it(tmp_path):
     cluster = create_cluster(tmp_path)
@@ -58,5 +55,11 @@ async def test_request_that_is_pipelined_behind_a_replacement_is_marked_to_follo
 
     masks = await list_forwarded_masks(cluster, "/v1/shifts", *bodies)
 
-    with check_required_behavior():
-        assert masks == batch_masks
+    assert masks == batch_masks
+
+
+@run_in_loop
+async def test_request_behind_no_replacement_is_not_marked(tmp_path):
+    bodies = create_body(), create_body(replaces=create_shift_id())
+
+    assert await list_forwarded_masks(create_cluster(tmp_path), "/v1/shifts", *bodies) == [0, 0]
