@@ -29,4 +29,4 @@ Sinks have no hints, and a region can have 4,096. So the client asks the destina
 750 is one gateway's part of 9,000 sites. The effect on the latency of shifts at the rated load is not measured.
 
 `test_shown_power_is_accepted_and_one_more_kilowatt_is_refused` compares the figures with real decisions, under shares, quotas, closures, caps and a weighted interface.
-Hints are exact only for the tightest allowances on a very busy line, and a rebuilding transit region still sends them, so an answer can then be too high.
+On a very busy line, hints are exact only for the tightest allowances, and [lower bounds](bugs/shifts/hints-omit-operator-share.md) for the others.

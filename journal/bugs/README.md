@@ -13,6 +13,9 @@ A rule was checked once, when a request arrived, although its inputs could chang
 - [A participant that is cut off beyond retention missed an ending](shifts/cut-off-participant-misses-ending.md)
 - [A failed call named the wrong cause](shifts/error-hides-its-cause.md)
 - [A finished shift was revoked](shifts/finished-shift-revoked.md)
+- [Hints omitted the operators' shares](shifts/hints-omit-operator-share.md)
+- [A transit region in its cold start attracted shifts](shifts/closed-transit-attracts-shifts.md)
+- [Other operators' refusals evicted a flexible request's votes](shifts/evicted-votes.md)
 - [Hints omitted a site's share](shifts/hints-omit-site-share.md)
 - [A replacement was accepted after its base had ended](shifts/replacement-of-ended-shift-accepted.md)
 - [A row's revision wrapped around](shifts/revision-wrap.md)
@@ -291,6 +294,7 @@ One connection or site could use an unbounded share of the loop, the memory or t
 - [A large listing pinned the gateway's memory](gateways/listing-pins-gateway-memory.md)
 - [One site's HTTP requests stalled the gateways](gateways/one-site-stalls-gateways.md)
 - [Pipelined batches overloaded an idle gateway](gateways/pipelined-batches-overload-idle-gateway.md)
+- [A pipelined request overtook a replacement](gateways/pipelined-request-overtakes-replacement.md)
 - [Pipelined shift requests missed the deadline](gateways/pipelined-requests-miss-deadline.md)
 - [A partial list of revocations looked complete](gateways/revocation-list-incomplete.md)
 - [Two slow readers blocked a gateway's model downloads](gateways/slow-readers-block-model-downloads.md)

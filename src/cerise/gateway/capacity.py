@@ -26,7 +26,13 @@ from cerise.protocol.capacity import (
     RoutePower,
 )
 from cerise.protocol.codes import INTERVAL_MS, MAX_POWER_KW, SITE_INDEX_BITS
-from cerise.protocol.hints import RUN_DTYPE, SEPARATOR_INDEX, SITE_RANGE_DTYPE
+from cerise.protocol.hints import (
+    OMITTED_SITE_KEY,
+    RUN_DTYPE,
+    SEPARATOR_INDEX,
+    SHARE_ROW,
+    SITE_RANGE_DTYPE,
+)
 from cerise.protocol.records import Records
 
 _Powers = NDArray[np.int64]
@@ -76,7 +82,9 @@ class CapacitySnapshot:
             keys = (ranges["site_key"].tolist() for _, ranges in hints)
             self._site_keys[destination] = set().union(*keys)
         site_key = principal.operator_index << SITE_INDEX_BITS | principal.site_index
-        is_limited = principal.role is TokenRole.SITE and site_key in self._site_keys[destination]
+        site_keys = self._site_keys[destination]
+        site_key = site_key if site_key in site_keys else OMITTED_SITE_KEY
+        is_limited = principal.role is TokenRole.SITE and site_key in site_keys
         return principal.operator_index, site_key if is_limited else None
 
     def list_route_powers(self, destination: int, account: Account) -> list[RoutePower]:
@@ -131,14 +139,23 @@ class CapacitySnapshot:
             if (hint := self._get_hint(counter)) is None:
                 return np.zeros_like(route_kw)
             runs, ranges = hint
-            free_kw, allowed_kw = (
-                self._read_row(counter, runs, x) for x in (0, 1 + operator_index)
+            free_kw, allowed_kw, share_kw = (
+                self._read_row(counter, runs, x) for x in (0, 1 + operator_index, SHARE_ROW)
             )
+            # Under a quota, which replaces the shares, the values are absolute.
+            is_shared = (allowed_kw < 0) | (allowed_kw == MAX_POWER_KW)
+            allowed_kw = np.where(allowed_kw < 0, share_kw + 1 + allowed_kw, allowed_kw)
             counter_kw = np.minimum(free_kw, allowed_kw)
+            # What the site's share leaves at least.
+            site_kw = np.full_like(route_kw, MAX_POWER_KW)
+            if site_key is not None and len(ranges) and ranges[-1]["site_key"] == OMITTED_SITE_KEY:
+                is_shared &= share_kw < MAX_POWER_KW
+                site_kw[is_shared] = share_kw[is_shared] - ranges[-1]["allowed_kw"]
             own_ranges = () if site_key is None else ranges[ranges["site_key"] == site_key].tolist()
-            for _, start, end, site_kw in own_ranges:
+            for _, start, end, range_kw in own_ranges:
                 start, end = (max(each - self.first_interval, 0) for each in (start, end))
-                counter_kw[start:end] = counter_kw[start:end].clip(max=site_kw)
+                site_kw[start:end] = range_kw
+            counter_kw = np.minimum(counter_kw, site_kw)
             route_kw = np.minimum(route_kw, counter_kw * FULL_WEIGHT // weight)
         return round_powers(route_kw.clip(min=0))
 

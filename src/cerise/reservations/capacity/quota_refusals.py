@@ -16,7 +16,8 @@ from typing import Any
 
 import numpy as np
 
-from cerise.config.topology import LAST_INTERFACE_COUNTER
+from cerise.config.topology import LAST_INTERFACE_COUNTER, MAX_OPERATOR_COUNT
+from cerise.config.version_rules import applies_version_7_rules
 from cerise.jit import compile_cold_subroutine, compile_subroutine
 from cerise.protocol.codes import SINK_COUNTER, TIMESTAMP_COUNTER_BITS, Reason
 from cerise.reservations.capacity.availability import (
@@ -33,7 +34,12 @@ from cerise.reservations.capacity.counters import (
 from cerise.reservations.capacity.ledger import clip_to_ring
 from cerise.reservations.table.layout import State
 from cerise.reservations.table.memory import Record, fill_slice, find_maximum, mix_word
-from cerise.reservations.table.shifts import count_hops, get_limiting_counter, get_sink
+from cerise.reservations.table.shifts import (
+    count_hops,
+    get_limiting_counter,
+    get_operator_index,
+    get_sink,
+)
 from cerise.reservations.table.source_times import convert_to_offset
 
 REASONS = (Reason.CAPACITY.value, Reason.QUOTA.value)
@@ -45,6 +51,9 @@ _LIFETIME_MS = 60_000
 _RECENT_MS = 250
 # A vote has the number of earlier starts above these bits, and that of later starts in them.
 _COUNT_BITS = 16
+_VERSION_6_BUCKET_COUNT = 512
+# From cluster version 7, these bits of a key are the operator's index.
+_OPERATOR_MASK = np.uint64(MAX_OPERATOR_COUNT - 1)
 
 
 @compile_cold_subroutine
@@ -118,10 +127,35 @@ def _find_bucket(state: State, shift: Record, subject: Any, reason: Any) -> tupl
     """Return the key of everything but the start that decides the vote, and the key's bucket."""
     key = mix_word(mix_word(shift.site_key, shift.min_power_kw), shift.replaced_id_low)
     key = mix_word(mix_word(key, shift.interval_count), subject)
+    is_version_7 = applies_version_7_rules(state.registers[0].entry_version)
     buckets = state.routing.quota_refusals
+    bucket_count = len(buckets) if is_version_7 else _VERSION_6_BUCKET_COUNT
     # The two reasons never share a bucket, where the votes on one request would evict each other.
-    bucket = buckets[(np.int64(key >> np.uint64(32)) + reason) % len(buckets)]
-    return mix_word(key, reason), bucket
+    bucket = buckets[(np.int64(key >> np.uint64(32)) + reason) % bucket_count]
+    key = mix_word(key, reason)
+    if is_version_7:
+        key = key & ~_OPERATOR_MASK | np.uint64(get_operator_index(shift))
+    return key, bucket
+
+
+@compile_subroutine
+def _choose_victim(state: State, bucket: Any, key: Any) -> Any:
+    """Return the index of an expired vote, or of the oldest of the operator that has the most.
+
+    The new vote with `key` counts too. So one operator's refusals never evict another's only vote.
+    """
+    is_fair = applies_version_7_rules(state.registers[0].entry_version)
+    victim_index, victim_count = 0, -1
+    for index, refusal in enumerate(bucket):
+        count: Any = np.int64(is_fair and (refusal.key ^ key) & _OPERATOR_MASK == 0)
+        for other in bucket:
+            count += is_fair and (refusal.key ^ other.key) & _OPERATOR_MASK == 0
+        if is_fair and _get_age_ms(state, refusal) >= _LIFETIME_MS:
+            return index
+        is_older = refusal.timestamp < bucket[victim_index].timestamp
+        if count > victim_count or (count == victim_count and is_older):
+            victim_index, victim_count = index, count
+    return victim_index
 
 
 @compile_subroutine
@@ -146,7 +180,7 @@ def _is_applicable(state: State, refusal: Record, key: Any, shift: Record) -> An
 
 @compile_cold_subroutine
 def record_refusal(state: State, shift: Record, reason: int, excluded_starts: Any) -> bool:
-    """Remember the vote of a PENDING shift's limiting line, in place of its bucket's oldest.
+    """Remember the vote of a PENDING shift's limiting line, in place of one in its bucket.
 
     Return False if the source already knew of just these starts when it chose one of them.
     """
@@ -154,7 +188,7 @@ def record_refusal(state: State, shift: Record, reason: int, excluded_starts: An
     start = np.int64(shift.start_interval) - (excluded_starts >> _COUNT_BITS)
     end = np.int64(shift.start_interval) + (excluded_starts & (1 << _COUNT_BITS) - 1) + 1
     earliest, latest = np.int64(shift.earliest_start_interval), shift.latest_start_interval
-    target, newest, range_count = bucket[0], bucket[0], 0
+    newest, range_count = bucket[0], 0
     for refusal in bucket:
         if _is_applicable(state, refusal, key, shift):
             known = max(refusal.start_interval, earliest), min(refusal.end_interval, latest + 1)
@@ -170,8 +204,7 @@ def record_refusal(state: State, shift: Record, reason: int, excluded_starts: An
             elif range_count == 0 or refusal.timestamp > newest.timestamp:
                 newest = refusal
             range_count += refusal.timestamp != 0
-        if refusal.timestamp < target.timestamp:
-            target = refusal
+    target = bucket[_choose_victim(state, bucket, key)]
     if range_count > 1 and _is_applicable(state, target, key, shift):
         # Retries would never end if they evicted their own votes. They proceed in the order of the
         # starts, so another line has excluded those between the last vote and this one.

@@ -2,6 +2,9 @@
 
 It is an array of ranges, sorted by site and interval. A site has a range only where its share
 allows less than both the free capacity and its operator's allowance.
+
+From cluster version 7, a hint that omits ranges ends with one for OMITTED_SITE_KEY, whose
+`allowed_kw` is the most that a site holds in an omitted interval. Only gateways read it.
 """
 
 from typing import Any
@@ -9,11 +12,13 @@ from typing import Any
 import numpy as np
 
 from cerise.config.sharing import UNLIMITED_PERCENT
-from cerise.config.version_rules import tracks_site_shares
+from cerise.config.version_rules import applies_version_7_rules, tracks_site_shares
 from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import MAX_POWER_KW
+from cerise.protocol.hints import OMITTED_SITE_KEY
 from cerise.protocol.records import Records
 from cerise.reservations.capacity.availability import (
+    Account,
     Credit,
     create_account,
     get_credit_kw,
@@ -53,7 +58,7 @@ def encode_site_ranges(state: State, direction: int, ranges: Records, peaks_kw: 
         large_kw = max(large_kw, (cell.booked_kw + cell.held_kw) // _MAX_LARGE_SITE_COUNT)
         if cell.limit_kw > 0:
             min_share_kw = min(min_share_kw, cell.limit_kw * percent // 100)
-    measured_count = 0
+    measured_count = omitted_kw = 0
     for entry in ledger.site_entries:
         if entry == UNUSED_ENTRY:
             break
@@ -64,24 +69,57 @@ def encode_site_ranges(state: State, direction: int, ranges: Records, peaks_kw: 
         peak_kw = peaks_kw[site_row] if site_row < len(peaks_kw) else find_maximum(site_kw)
         min_measured_kw = large_kw if measured_count > _MAX_MEASURED_COUNT else 1
         if peak_kw < min_measured_kw or min_share_kw - peak_kw >= ceiling_kw:
+            omitted_kw = max(omitted_kw, peak_kw)
             continue
         measured_count += _ROW_READ_COUNT
         operator_index = get_operator_index(Key(0, 0, site_key))
         site = create_account(state, direction, operator_index, site_row, Credit(0, 0, 0))
         operator = create_account(state, direction, operator_index, -1, Credit(0, 0, 0))
         for interval in range(start, end):
-            if site_kw[interval & RING_MASK] < min_measured_kw:
+            used_kw = site_kw[interval & RING_MASK]
+            if used_kw < min_measured_kw:
+                omitted_kw = max(omitted_kw, used_kw)
                 continue
             measured_count += 1
             free_kw, _, allowed_kw = measure_free_capacity(site, interval)
-            if allowed_kw < min(ceiling_kw, free_kw, measure_free_capacity(operator, interval)[2]):
+            if allowed_kw >= min(free_kw, measure_free_capacity(operator, interval)[2]):
+                continue
+            if allowed_kw < ceiling_kw:
                 count = _append_interval(ranges, count, site_key, interval, allowed_kw)
+            else:
+                omitted_kw = max(omitted_kw, used_kw)
             while count == len(ranges):
                 if ceiling_kw == 1:
-                    return count
+                    return _append_omission(state, ranges, count, MAX_POWER_KW + 0)
                 ceiling_kw = ceiling_kw * 15 // 16
+                omitted_kw = max(omitted_kw, _find_dropped_usage(site, ranges, ceiling_kw))
                 count = _retain_ranges(ranges, ceiling_kw)
-    return count
+    return _append_omission(state, ranges, count, omitted_kw)
+
+
+@compile_subroutine
+def _find_dropped_usage(account: Account, ranges: Records, ceiling_kw: int) -> Any:
+    """Return the most that a site holds in the ranges that `_retain_ranges` would drop."""
+    used_kw = 0
+    for site_range in ranges:
+        if site_range.allowed_kw >= ceiling_kw:
+            for interval in range(site_range.start_interval, site_range.end_interval):
+                share_kw = (
+                    account.cells[interval & RING_MASK].limit_kw * account.site_percent // 100
+                )
+                used_kw = max(used_kw, share_kw - site_range.allowed_kw)
+    return used_kw
+
+
+@compile_subroutine
+def _append_omission(state: State, ranges: Records, count: int, omitted_kw: Any) -> int:
+    """Return the new count. If `ranges` is full, the last one is replaced."""
+    if omitted_kw == 0 or not applies_version_7_rules(state.registers[0].entry_version):
+        return count
+    index = min(count, len(ranges) - 1)
+    ranges[index].site_key, ranges[index].allowed_kw = OMITTED_SITE_KEY, omitted_kw
+    ranges[index].start_interval = ranges[index].end_interval = 0
+    return index + 1
 
 
 @compile_subroutine

@@ -204,7 +204,7 @@ class RegionLeader:
             self._host.get_monotonic_seconds(),
         )
         registers.python_tick_seconds = math.inf
-        peers_due_seconds = self.peers.finish_tick(now)
+        peers_due_seconds = self.peers.finish_tick(now, registers.is_closed)
         if lost_mask := registers.lost_peer_mask:
             registers.lost_peer_mask = 0
             keys = _find_waiting_keys(self._machine, lost_mask)

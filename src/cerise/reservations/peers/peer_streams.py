@@ -35,7 +35,7 @@ from cerise.reservations.peers.frame import (
 )
 from cerise.reservations.peers.layout import NO_SLOT, PREFETCH_STAGE, Control
 from cerise.reservations.peers.validation import FrameError
-from cerise.reservations.state.hints import SitePeaks, encode_hints, group_counters
+from cerise.reservations.state.hints import CLOSED_HINT, SitePeaks, encode_hints, group_counters
 from cerise.reservations.state.state_machine import StateMachine
 from cerise.reservations.store.outbox_files import OutboxSegment
 from cerise.reservations.table.packing import Bytes
@@ -157,19 +157,22 @@ class PeerStreams:
         sending.send_new_messages(self.arrays, self._host.get_monotonic_seconds())
         self._flush_frames()
 
-    def finish_tick(self, now: float) -> float:
-        """Do what `timers.handle_tick` leaves to Python. Return when that is due again."""
+    def finish_tick(self, now: float, is_closed: bool = False) -> float:
+        """Do what `timers.handle_tick` leaves to Python. Return when that is due again.
+
+        `is_closed` is `LeaderRegisters.is_closed`.
+        """
         for peer in list(self._unverified_by_peer):
             self._verify_acknowledgement(peer)
         if has_spilled := self._machine.streams.has_spilled_backlog():
             for peer in self.channel_peers:
                 self._compare_spilled_hash(peer)
                 self._send_spilled_messages(peer, now)
-        self._send_due_hints(now)
+        self._send_due_hints(now, is_closed)
         self._flush_frames()
         return now if has_spilled or self._hint_groups else self._next_hint_seconds
 
-    def _send_due_hints(self, now: float) -> None:
+    def _send_due_hints(self, now: float, is_closed: bool) -> None:
         lines, operator_count = self._machine.lines, len(self._alliance.topology.operators)
         if not self._hint_groups and now >= self._next_hint_seconds:
             self._next_hint_seconds = now + _HINT_SECONDS
@@ -179,6 +182,8 @@ class PeerStreams:
             self._site_peaks.refresh_slice(lines.ledger)
             counters, peaks_kw = self._hint_groups.pop(0), self._site_peaks.peaks_kw
             hints = encode_hints(self._machine.arrays, counters, operator_count, peaks_kw)
+            if is_closed or self._machine.get_register("rebuilding_mask"):
+                hints = dict.fromkeys(hints, CLOSED_HINT)
             self._own_hints |= hints
             sending.send_hints(self.arrays, copy_to_array(join_hints(hints)), now)
 

@@ -23,6 +23,8 @@ _MAX_GROUP_COST = 320
 _HINT_COST = 10
 # Reading this many rows of site usage takes about a millisecond.
 _PEAK_SLICE_COUNT = 2048
+# What a region sends while it votes no to every shift.
+CLOSED_HINT = np.zeros(1, RUN_DTYPE).tobytes()
 _NO_PEAKS = np.empty(0, np.int32)
 
 

@@ -262,7 +262,7 @@ QUEUE_HEADER_DTYPE = np.dtype(
 QUOTA_REFUSAL_DTYPE = np.dtype(
     [("key", "<u8"), ("timestamp", "<i8"), ("start_interval", "<u4"), ("end_interval", "<u4")]
 )
-QUOTA_REFUSALS_SHAPE = (512, 8)
+QUOTA_REFUSALS_SHAPE = (4096, 8)
 
 BACKOFF_DTYPE = np.dtype([("level", "<i8"), ("collision_time_ms", "<i8")])
 STATUS_CHANGE_DTYPE = np.dtype([("id_low", "<u8"), ("site_key", "<u4"), ("status", "<u4")])

@@ -1,0 +1,169 @@
+"""A missing or truncated hint does not read as free capacity."""
+
+import numpy as np
+import pytest
+
+from cerise.config.sharing import SharingSettings
+from cerise.config.topology import MAX_OPERATOR_COUNT
+from cerise.gateway.capacity import CapacitySnapshot
+from cerise.protocol.capacity import HintTable, ReadCapacity
+from cerise.protocol.codes import HORIZON_INTERVAL_COUNT, SITE_INDEX_BITS, Reason, Status
+from cerise.protocol.control import SetQuota
+from cerise.protocol.hints import RUN_DTYPE, SHARE_ROW
+from cerise.reservations.state.hints import create_hints, encode_hints, is_valid_hint, load_hints
+from cerise.reservations.table.layout import RING_LENGTH, RING_MASK
+from tests.gateway.test_capacity_copy import create_site
+from tests.reservations.scripted import ScriptedGrid
+from tests.reservations.simulation.grid import SimulatedGrid
+from tests.reservations.simulation.test_cold_start import get_rejection_cause
+from tests.reservations.support import (
+    CENTRAL,
+    CENTRAL_TO_SOUTH,
+    CHAIN,
+    NORTH,
+    SOUTH,
+    change_fields,
+    create_alliance,
+    create_change,
+)
+from tests.reservations.test_hints import FAR
+from tests.reservations.test_schedules import commit_change, create_schedule
+from tests.reservations.test_sinks import NAME, book_sink, request_sink, send_offer
+
+WEST, EAST = 3, 4
+
+
+def test_hint_under_a_quarter_hour_schedule_does_not_exceed_the_operator_share():
+    """Case `capacity_wrong_under_schedule`."""
+    grid = ScriptedGrid(sharing=SharingSettings(operator_percent=50))
+    north, central, _ = grid.regions
+    limits_kw = [300_000 + 20_000 * (index % 5) for index in range(HORIZON_INTERVAL_COUNT // 3)]
+    commit_change(central, create_schedule(*limits_kw, length=3))
+    grid.exchange_messages()
+
+    grid.log_hints(north)
+
+    hints, position = north.machine.routing.hints, FAR & RING_MASK
+    free_kw, has_allowance, allowed_kw = (array[CENTRAL_TO_SOUTH] for array in hints[:3])
+    hinted_kw = int(free_kw[position])
+    if has_allowance[0]:
+        hinted_kw = min(hinted_kw, int(allowed_kw[0, position]))
+    assert hinted_kw > 0
+    response = grid.decide(north, grid.create_request(SOUTH, hinted_kw, FAR))
+    assert response[["status", "reason"]].item() == (Status.ACCEPTED, Reason.NONE)
+    assert grid.decide(north, grid.create_request(SOUTH, 1, FAR))["reason"] == Reason.QUOTA
+
+
+def test_shift_avoids_a_transit_region_in_its_cold_start():
+    """Case `restarting_transit_blocks_other_routes`."""
+    grid = SimulatedGrid(0, lines=(*CHAIN, (NORTH, WEST), (WEST, SOUTH), (CENTRAL, EAST)))
+
+    def request_shifts():
+        shifts = []
+        for _ in range(4):
+            shifts.append(grid.request_shift(NORTH, SOUTH, 1000))
+            grid.simulation.run_for(0.25)
+        return {shift.last_status for shift in shifts}
+
+    for node in (*grid.groups[CENTRAL].nodes, *grid.groups[EAST].nodes):
+        node.crash()
+    grid.simulation.run_for(1)
+    assert request_shifts() == {Status.ACCEPTED}
+    for node in grid.groups[CENTRAL].nodes:
+        node.start()
+    grid.simulation.run_for(2)
+    assert get_rejection_cause(grid) == "cold_start"
+
+    statuses = request_shifts()
+
+    assert statuses == {Status.ACCEPTED}
+
+
+@pytest.mark.parametrize("version", [6, 7])
+@pytest.mark.parametrize("step_length", [1, 3, 600])
+@pytest.mark.parametrize("max_used_kw", [0, 100, 9000, 140_000])
+@pytest.mark.parametrize("operator_count", [14, MAX_OPERATOR_COUNT])
+def test_no_hint_exceeds_the_bookable_power(operator_count, max_used_kw, step_length, version):
+    grid = ScriptedGrid(sharing=SharingSettings(operator_percent=50, beyond_hours=0))
+    central, generator = grid.regions[CENTRAL], np.random.default_rng(0)
+    central.commit(changes=[create_change(SetQuota, operator_index=1, quota_kw=290_000)])
+    machine = central.machine
+    machine.arrays.registers[0]["entry_version"] = version
+    ledger, first = machine.lines.ledger, machine.lines.current_interval + 1
+    owned_index = ledger.owned_indexes[CENTRAL_TO_SOUTH]
+    limits_kw = generator.integers(300_000, 400_000, RING_LENGTH).repeat(step_length)[:RING_LENGTH]
+    used_kw = ledger.operator_kw[owned_index, :operator_count]
+    used_kw[:] = generator.integers(0, min(max_used_kw, 9000) + 1, used_kw.shape)
+    used_kw[2:, ::2] //= 4
+    used_kw[0] = generator.integers(0, max_used_kw + 1, RING_LENGTH)
+    ledger.cells["limit_kw"][owned_index] = limits_kw
+    ledger.cells["booked_kw"][owned_index] = used_kw.sum(axis=0)
+    allowed_kw = limits_kw // 2 - used_kw
+    allowed_kw[1] = 290_000 - used_kw[1]
+    positions = np.arange(first, first + HORIZON_INTERVAL_COUNT) & RING_MASK
+    expected_kw = np.minimum(allowed_kw, limits_kw - used_kw.sum(axis=0)).clip(0)[:, positions]
+    hints = create_hints(CENTRAL_TO_SOUTH + 1)
+
+    encoded = encode_hints(machine.arrays, [CENTRAL_TO_SOUTH], operator_count)
+    load_hints(hints, encoded, version)
+
+    assert is_valid_hint(encoded[CENTRAL_TO_SOUTH])
+    free_kw, has_allowance, allowed_kw = (array[CENTRAL_TO_SOUTH] for array in hints[:3])
+    hinted_kw = np.minimum(free_kw, np.where(has_allowance[:, None], allowed_kw, free_kw))
+    errors_kw = expected_kw - hinted_kw[:operator_count, positions]
+    assert errors_kw.min() == 0
+    if version == 6:
+        # Release 0.5.0 reads neither of these.
+        runs = np.frombuffer(encoded[CENTRAL_TO_SOUTH], RUN_DTYPE)
+        assert runs["power_kw"].min() >= 0 and runs["index"].max() < SHARE_ROW * RING_LENGTH
+    elif max_used_kw <= 100:
+        assert np.delete(errors_kw, 1, axis=0).max() <= max_used_kw
+
+
+@pytest.mark.parametrize("step_length", [3, HORIZON_INTERVAL_COUNT])
+@pytest.mark.parametrize(("site_count", "interval_count"), [(5, 400), (600, 1), (3000, 200)])
+def test_no_site_is_shown_more_than_its_share_leaves(site_count, interval_count, step_length):
+    grid = ScriptedGrid(limit_kw=10**8, sharing=SharingSettings(site_percent=1, beyond_hours=0))
+    central, generator = grid.regions[CENTRAL], np.random.default_rng(0)
+    limits_kw = generator.integers(90, 99, HORIZON_INTERVAL_COUNT // step_length) * 10**6
+    commit_change(central, create_schedule(*limits_kw.tolist(), length=step_length))
+    powers_kw = generator.integers(1, 20_000, site_count).tolist()
+    for site_key, power_kw in enumerate(powers_kw):
+        fields = {"site_key": site_key, "interval_count": interval_count}
+        central.commit([grid.create_request(SOUTH, power_kw, FAR, **fields)])
+    grid.exchange_messages()
+    machine = central.machine
+    hints = encode_hints(machine.arrays, [CENTRAL_TO_SOUTH], 1)
+    table = HintTable(grid.time_ms, RING_LENGTH, [[], [], [(CENTRAL_TO_SOUTH,)]], hints)
+    snapshot = CapacitySnapshot(table, create_alliance().topology)
+    cells = machine.lines.ledger.cells[machine.lines.ledger.owned_indexes[CENTRAL_TO_SOUTH]]
+    shares_kw = cells["limit_kw"][np.arange(FAR, FAR + interval_count) & RING_MASK] // 100
+    call = ReadCapacity(destination=SOUTH, start_interval=FAR, interval_count=interval_count)
+
+    for site_index, power_kw in enumerate(powers_kw):
+        (route,) = snapshot.create_report(create_site(site_index), call).routes[SOUTH]
+
+        errors_kw = shares_kw - power_kw - route.powers_kw
+        # Rounding takes up to 10,000 kW.
+        assert errors_kw.min() >= 0 and errors_kw.max() < 30_000
+
+
+def retry_after_refusals(refusal_count):
+    """Return the reason of a retry, before which another operator gets `refusal_count` refusals."""
+    grid = ScriptedGrid()
+    north = grid.regions[NORTH]
+    send_offer(grid, 1000)
+    book_sink(grid, 1000, interval_count=6)
+    assert request_sink(grid, 1000, max_delay_intervals=9)["reason"] == Reason.CONTENDED
+    request = grid.create_request(SOUTH, 1, sink=NAME, max_delay_intervals=9)
+    for indexes in np.split(np.arange(refusal_count), max(refusal_count // 1000, 12)):
+        fields = {"id_low": 2**40 + indexes, "site_key": 1 << SITE_INDEX_BITS | indexes}
+        north.commit([change_fields(request.repeat(len(indexes)), **fields)])
+        grid.exchange_messages()
+    return Reason(request_sink(grid, 1000, max_delay_intervals=9)["reason"])
+
+
+@pytest.mark.parametrize("refusal_count", [12, 12_000, 120_000])
+def test_flexible_request_finds_a_later_start_of_a_sink_beside_other_refusals(refusal_count):
+    """Case `evicted_votes_starve_flexible_request`."""
+    assert retry_after_refusals(refusal_count) == Reason.NONE
