@@ -4,9 +4,6 @@ import asyncio
 import io
 import json
 import os
-import subprocess
-import sys
-from types import SimpleNamespace
 from unittest import mock
 
 import pyrage
@@ -15,32 +12,26 @@ from msgspec.structs import replace
 
 from cerise.client import Client
 from cerise.cluster.backup_archive import write_archive
-from cerise.cluster.recovery_plan import create_plan
 from cerise.config.alliance import RegionRecovery, Role
 from cerise.errors import AuthorizationError
 from cerise.reservations.node import recovery_service
-from cerise.reservations.node.log_copies import DiskReport, LogCopy, freeze_copy
+from cerise.reservations.node.log_copies import freeze_copy
 from cerise.runtime.admin import encode_status
 from cerise.runtime.context import NodeContext
-from tests.cluster.shifts import TWO_REGIONS, request_shift, request_shift_after_outage
+from tests.cluster.shifts import request_shift, request_shift_after_outage
 from tests.cluster.test_standby import NORTH_NODES, TOPOLOGY, revoke_token, wait_for_action
 from tests.dashboard.support import write_min_free_disk
 from tests.support.clusters import (
     create_cluster,
     format_topology,
     issue_test_token,
-    run_cerise_json,
     run_cluster,
-    wait_until,
 )
 from tests.support.event_loop import run_in_loop
 from tests.support.known_bugs import KnownBugError, check_required_behavior
 from tests.support.recovery import recover_region
 
 REPLICA = "north-replica-0"
-# Nodes with these hosts get their keys only when they join.
-EAST_HOSTS = """replica_hosts = ["127.0.0.31", "127.0.0.32", "127.0.0.33"]
-gateway_hosts = ["127.0.0.31"]"""
 
 
 def test_archive_takes_no_space_from_a_disk_that_is_below_its_reserve(tmp_path):
@@ -95,7 +86,6 @@ async def count_founder_restarts(path, has_adopted_epoch):
     return context.restart_process.call_count
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="an adopted epoch skips the restart")
 @run_in_loop
 async def test_founder_restarts_although_a_pre_vote_gave_it_the_epoch(tmp_path, monkeypatch):
     """Case `empty_founder_never_founds_group`. Only a restart founds the group."""
@@ -104,33 +94,7 @@ async def test_founder_restarts_although_a_pre_vote_gave_it_the_epoch(tmp_path, 
 
     restart_count = await count_founder_restarts(tmp_path / "second", has_adopted_epoch=True)
 
-    with check_required_behavior():
-        assert restart_count == 1
-
-
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="an export asks every region")
-def test_export_succeeds_before_an_added_region_has_joined(tmp_path):
-    """Case `unjoined_region_blocks_settlement`."""
-    with run_cluster(tmp_path / "grid", format_topology(TWO_REGIONS)) as cluster:
-        topology = format_topology([*TWO_REGIONS, "east"])
-        topology = topology.replace('name = "east"', f'name = "east"\n{EAST_HOSTS}')
-        (cluster.path / "topology.toml").write_text(topology)
-        run_cerise_json("member", "apply", "--cluster", cluster.path)
-        assert not any(
-            node.key_fingerprint for node in cluster.alliance.list_nodes(Role.REPLICA, 2)
-        )
-        arguments = ["shift", "export", "--summary", "--cluster", cluster.path, "--timeout", "2s"]
-
-        def run_export():
-            """Return None if a running region timed out."""
-            command = [sys.executable, "-m", "cerise", *arguments]
-            result = subprocess.run(command, capture_output=True, text=True)
-            return result if result.returncode == 0 or "east" in result.stderr else None
-
-        result = wait_until(run_export)
-
-    with check_required_behavior():
-        assert result.returncode == 0, result.stderr
+    assert restart_count == 1
 
 
 @pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a revoked token gets no manifest")
@@ -141,7 +105,7 @@ def test_promoted_standby_reports_a_revoked_token_despite_an_old_manifest(tmp_pa
         cluster.kill_node(*NORTH_NODES)
         for name in NORTH_NODES:
             cluster.get_node_directory(name).path.rename(tmp_path / name)
-        wait_for_action(cluster, "`cerise region recover north`")
+        wait_for_action(cluster, "`cerise region recover north")
         recover_region(cluster.path)
         assert not any(map(cluster.get_pid, NORTH_NODES))
         with Client(old_alliance, issue_test_token(cluster), timeout_seconds=30) as client:
@@ -159,24 +123,3 @@ def test_promoted_standby_reports_a_revoked_token_despite_an_old_manifest(tmp_pa
 
     with check_required_behavior():
         assert reason == "unauthorized"
-
-
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="only a leader shows a working group")
-def test_repeated_recovery_leaves_a_recovered_group_alone_between_two_leaders(tmp_path):
-    """Every replica runs in the recovery's epoch, with an intact log that it has committed in."""
-    recovery = RegionRecovery(0, 1, founder_id="founder")
-    alliance = replace(create_cluster(tmp_path).alliance, recoveries=(recovery,))
-    copy = LogCopy("raft", epoch=1, log_index=100, time_ms=1000)
-    status = {"epoch": 1, "term": 3, "leader": False, "has_leader": False, "needs_recovery": False}
-    access = SimpleNamespace(
-        alliance=alliance,
-        fetch_statuses=lambda nodes: {node: status for node in nodes if node.region_index == 0},
-        call_replica=lambda _node, _call, result_type: (
-            DiskReport([copy], []) if result_type is DiskReport else copy
-        ),
-    )
-
-    plan = create_plan(access, 0, None, discard_log=False)
-
-    with check_required_behavior():
-        assert plan.step != "recover"

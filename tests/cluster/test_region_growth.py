@@ -76,7 +76,7 @@ def test_leases_and_key_proofs_count_by_the_phase(
             await run_pending_steps()
             return context.has_lease
 
-    assert lease.has_majority(cluster.alliance, 0, names) == has_majority
+    assert cluster.alliance.has_majority(0, names) == has_majority
     assert asyncio.run(has_gateway_lease()) == has_majority
     assert (verify(cluster, [endorse(cluster, name) for name in names]) is not None) == is_proof
 

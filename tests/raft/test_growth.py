@@ -7,6 +7,7 @@ import pytest
 
 from cerise.raft.core import fencing
 from cerise.raft.core.growth import Growth
+from cerise.raft.core.resumption import has_lost_most_disks
 from cerise.raft.core.state import MemberState
 from cerise.raft.kernels import commitment
 from tests.raft.membership_scenarios import run_growth_scenario
@@ -242,6 +243,22 @@ def test_recovery_from_an_empty_log_waits_for_all_five_members(founder_slot):
 
     assert scenario.group.get_leader() is None
     finish_growth(scenario)
+
+
+@pytest.mark.parametrize("wiped_count", [2, 3])
+def test_wiped_member_of_a_grown_group_counts_the_lost_disks_among_five(wiped_count):
+    scenario = Scenario()
+    prepare_growth(scenario)
+    begin_growth(scenario.group)
+    finish_growth(scenario)
+    for node in scenario.nodes:
+        node.crash()
+    for node in scenario.nodes[:wiped_count]:
+        node.wipe_disk()
+        node.start()
+    scenario.run_for(3)
+
+    assert has_lost_most_disks(scenario.nodes[0].raft.state) == (wiped_count == 3)
 
 
 def test_only_a_restart_of_all_five_is_a_cold_start():

@@ -379,11 +379,12 @@ async def _preview_regions(
 ) -> dict[str, list[LineChangeResult] | BaseException]:
     """Return each region's previews, on a topology that none of their gateways has superseded."""
     while True:
-        topology = client.alliance.topology
-        names = [region.name for region in topology.regions]
-        previews = (_preview_acknowledgement(client, index, change) for index in range(len(names)))
+        alliance = client.alliance
+        indexes = alliance.list_joined_regions()
+        previews = (_preview_acknowledgement(client, index, change) for index in indexes)
         outcomes = await asyncio.gather(*previews, return_exceptions=True)
-        if client.alliance.topology == topology:
+        if client.alliance.has_same_regions(alliance):
+            names = [alliance.topology.regions[index].name for index in indexes]
             return dict(zip(names, outcomes, strict=True))
 
 

@@ -107,7 +107,7 @@ async def _run_scans(
 ) -> None:
     """Call `run_scan(client, region, direction)` for each scan, a few at a time in each region.
 
-    A gateway may send a manifest with further regions, so the plan is repeated afterwards.
+    A gateway may send a manifest in which further regions have joined, so the plan is repeated.
     """
     semaphores: dict[int, asyncio.Semaphore] = defaultdict(
         lambda: asyncio.Semaphore(_SCANS_PER_REGION)
@@ -119,8 +119,13 @@ async def _run_scans(
             await run_scan(client, region, scan.direction, scan.query)
             access.adopt_alliance(client.alliance)
 
+    def list_remaining_scans() -> list[_Scan]:
+        scans = plan_scans()
+        indexes = access.alliance.list_joined_regions({scan.region_index for scan in scans})
+        return [x for x in scans if x.region_index in indexes and x not in finished_scans]
+
     finished_scans: set[_Scan] = set()
-    while scans := [scan for scan in plan_scans() if scan not in finished_scans]:
+    while scans := list_remaining_scans():
         await asyncio.gather(*map(start_scan, scans))
         finished_scans.update(scans)
 

@@ -80,21 +80,21 @@ def _repeat_for_new_names(method: _Method[_Parameters, _Result]) -> _Method[_Par
 
 
 def _repeat_for_new_regions(method: _Method[_Parameters, _Result]) -> _Method[_Parameters, _Result]:
-    """Repeat the idempotent `method` if the client learned of another topology while it ran."""
+    """Repeat the idempotent `method` if the client learned of another topology or of a join."""
 
     @functools.wraps(method)
     async def call_method(
         client: "AsyncClient", /, *args: _Parameters.args, **kwargs: _Parameters.kwargs
     ) -> _Result:
         while True:
-            topology = client.alliance.topology
+            alliance = client.alliance
             try:
                 result = await method(client, *args, **kwargs)
             except UnavailableError:
-                if client.alliance.topology == topology:
+                if client.alliance.has_same_regions(alliance):
                     raise
             else:
-                if client.alliance.topology == topology:
+                if client.alliance.has_same_regions(alliance):
                     return result
 
     return call_method
@@ -634,8 +634,9 @@ class AsyncClient:
 
     def _select_regions(self, source: str | None) -> Sequence[int]:
         """Also ask their gateways for the manifest."""
-        indexes: Sequence[int] = range(len(self.alliance.topology.regions))
-        if source is not None:
+        if source is None:
+            indexes = self.alliance.list_joined_regions()
+        else:
             indexes = [self._tracker.codec.get_region_index(source)]
         for index in indexes:
             self._request_manifest(index)

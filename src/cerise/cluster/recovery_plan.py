@@ -1,5 +1,6 @@
 """Decides whether a region needs a recovery, and from which copy of its log. Nothing is changed."""
 
+import time
 from collections.abc import Mapping, Sequence
 from typing import Literal
 
@@ -15,6 +16,8 @@ from cerise.reservations.node.recovery_service import InspectDisk, InspectStandb
 
 # A standby serves soonest, unless a replica's log is this much newer.
 _MAX_STANDBY_LAG_MS = 60_000
+_ELECTION_TIMEOUT_SECONDS = 20.0
+_POLL_SECONDS = 0.1
 _FORK_PROBLEM = "it extends past the starting point of an earlier recovery"
 
 
@@ -76,10 +79,45 @@ def create_plan(
     if plan.step == "recover":
         # An election may have ended since the first statuses, and a founder's disk is then no
         # longer marked as one.
-        statuses = access.fetch_statuses(access.alliance.list_possible_leaders(region_index))
+        nodes = access.alliance.list_possible_leaders(region_index)
+        is_choice_made = source_name is not None or discard_log
+        statuses = _fetch_statuses_after_election(access, region_index, nodes, is_choice_made)
         if _has_working_leader(access.alliance, region_index, statuses):
             return RecoveryPlan("none")
     return plan
+
+
+def _fetch_statuses_after_election(
+    access: ReplicaAccess, region_index: int, nodes: Sequence[Node], is_choice_made: bool
+) -> dict[Node, NodeStatus]:
+    """Return the statuses of `nodes` once the region has a leader, or cannot elect one.
+
+    Only a leader knows whether the group works. If the election does not end, raise
+    UnavailableError, unless the administrator has chosen a copy.
+    """
+    alliance, deadline = access.alliance, time.monotonic() + _ELECTION_TIMEOUT_SECONDS
+    while True:
+        statuses = access.fetch_statuses(nodes)
+        names = [
+            node.name
+            for node in alliance.list_voters(region_index)
+            if (status := statuses.get(node, {})).get("disk_state") == "established"
+            and status["epoch"] >= alliance.get_region_epoch(region_index)
+            and not status["action"]
+        ]
+        has_leader = find_leader(alliance, region_index, statuses) is not None
+        is_overdue = time.monotonic() > deadline
+        if has_leader or not alliance.has_majority(region_index, names):
+            return statuses
+        if is_overdue and is_choice_made:
+            return statuses
+        if is_overdue:
+            raise UnavailableError(
+                f"nothing was changed, because {', '.join(names)} run with intact logs, although "
+                "no leader answers; check the connections between the replicas and to their "
+                "manifest ports, or pass --from or --discard-log to replace the group anyway"
+            )
+        time.sleep(_POLL_SECONDS)
 
 
 def _has_working_leader(
@@ -96,7 +134,9 @@ def _choose_copy(
     replicas = alliance.list_voters(region_index)
     standby = alliance.find_standby(region_index)
     _check_arguments(alliance, [*replicas, *filter(None, [standby])], source_name)
-    statuses = access.fetch_statuses(alliance.list_nodes(Role.REPLICA, includes_standby=True))
+    nodes = alliance.list_nodes(Role.REPLICA, includes_standby=True)
+    is_choice_made = source_name is not None or discard_log
+    statuses = _fetch_statuses_after_election(access, region_index, nodes, is_choice_made)
     if _has_working_leader(alliance, region_index, statuses):
         return RecoveryPlan("none")
     leader = find_leader(alliance, region_index, statuses)

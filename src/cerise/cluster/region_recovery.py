@@ -256,7 +256,13 @@ def _describe_obstacle(
         return "; ".join(["a leader", *sorted(actions)])
     status = statuses[leader]
     if status["awaited_regions"] and status["rejection_cause"] != "cold_start":
-        return f"the records of {', '.join(status['awaited_regions'])}"
+        names = status["awaited_regions"]
+        return f"the records of {', '.join(names)}" + "".join(
+            f"; {region.name} has not joined, so approve its replicas with `cerise member "
+            "approve`, and start them"
+            for index, region in enumerate(alliance.topology.regions)
+            if region.name in names and not alliance.has_joined(index)
+        )
     if not status["ready"] or status["rejection_cause"] not in ("", "overloaded"):
         return f"{leader.name}: {status.get('action') or status['rejection_cause'] or 'not ready'}"
     # A stopped gateway delays nothing.

@@ -26,7 +26,7 @@ from cerise.identity.authority import verify_manifest
 from cerise.identity.manifests import has_revoked_key
 from cerise.identity.tls import create_admin_context
 from cerise.runtime.gossip import omit_revocation
-from cerise.runtime.lease import LEASE_SECONDS, has_majority, list_lease_regions
+from cerise.runtime.lease import LEASE_SECONDS, list_lease_regions
 from cerise.runtime.lock import get_lock_holder
 
 # Covers a gateway's clock that runs slower than this machine's.
@@ -51,13 +51,6 @@ def _describe_leases(alliance: Alliance) -> object:
     indexes = filter(alliance.is_promoted, range(len(alliance.topology.regions)))
     epochs = {index: alliance.get_region_epoch(index) for index in indexes}
     return requires_gateway_lease(alliance.active_version), keys, alliance.growths, regions, epochs
-
-
-def _has_quorum(alliance: Alliance, region_index: int, names: Collection[str]) -> bool:
-    """Return whether `names` include most of the region's replicas, or its promoted standby."""
-    standby = alliance.find_standby(region_index) if alliance.is_promoted(region_index) else None
-    has_standby = standby is not None and standby.name in names
-    return has_standby or has_majority(alliance, region_index, names)
 
 
 def _is_standby_replica(node: Node) -> bool:
@@ -137,12 +130,10 @@ def confirm_revocation(
         return
 
     def check_regions(region_indexes: Collection[int], names: Collection[str]) -> None:
-        joined_names = {node.name for node in replicas}
         region_names = [
             alliance.topology.regions[index].name
             for index in sorted(region_indexes)
-            if has_majority(alliance, index, joined_names)
-            and not _has_quorum(alliance, index, names)
+            if alliance.has_joined(index) and not alliance.has_quorum(index, names)
         ]
         if region_names:
             raise UnavailableError(

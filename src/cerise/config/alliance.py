@@ -3,7 +3,7 @@
 import contextlib
 import functools
 import itertools
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from enum import StrEnum
 from pathlib import Path
 from typing import Annotated, Any
@@ -12,6 +12,7 @@ import msgspec
 
 from cerise.config.added_settings import merge_added_settings, separate_added_settings
 from cerise.config.cluster_version import FIRST_CLUSTER_VERSION
+from cerise.config.raft import STANDBY_SLOT
 from cerise.config.topology import MAX_OPERATOR_COUNT, Topology, find_name_index
 from cerise.errors import InputError, StorageError
 from cerise.paths import path_exists
@@ -194,6 +195,36 @@ class Alliance(msgspec.Struct, frozen=True):
         is_promoted = self.is_promoted(region_index)
         return self.list_nodes(Role.REPLICA, region_index, includes_standby=is_promoted)
 
+    def list_leader_slots(self, region_index: int) -> list[int]:
+        """Return the Raft slots of `list_possible_leaders`."""
+        slots = list(range(self.topology.regions[region_index].replica_count))
+        return [*slots, STANDBY_SLOT] if self.is_promoted(region_index) else slots
+
+    def list_site_gateways(self, region_index: int) -> list[Node]:
+        """Return a region's gateways, and last its standby's if the standby is promoted."""
+        is_promoted = self.is_promoted(region_index)
+        return self.list_nodes(Role.GATEWAY, region_index, includes_standby=is_promoted)
+
+    def has_joined(self, region_index: int) -> bool:
+        """Return False while most of a region's replicas lack a key, so that it has never led."""
+        replicas = self.list_voter_sets(region_index)[0]
+        return 2 * sum(not node.key_fingerprint for node in replicas) <= len(replicas)
+
+    def list_joined_regions(self, region_indexes: Collection[int] | None = None) -> list[int]:
+        """Return those of `region_indexes`, by default of all regions, that can have shifts.
+
+        If none has joined, return them all: only a reply shows that this manifest is not outdated.
+        """
+        indexes = range(len(self.topology.regions)) if region_indexes is None else region_indexes
+        return list(filter(self.has_joined, indexes)) or list(indexes)
+
+    def has_same_regions(self, other: "Alliance") -> bool:
+        """Return whether a call to every region of `other` needs no repetition for this one."""
+        return other is self or (
+            other.topology == self.topology
+            and other.list_joined_regions() == self.list_joined_regions()
+        )
+
     def get_location(self, node: Node) -> int:
         """Return the index of the region in which the machine of `node` stands."""
         index = self.topology.regions[node.region_index].standby_region_index
@@ -233,6 +264,22 @@ class Alliance(msgspec.Struct, frozen=True):
     def list_voters(self, region_index: int) -> list[Node]:
         """Return a region's replicas, without those that a growth has yet to admit."""
         return self.list_voter_sets(region_index)[-1]
+
+    def has_majority(self, region_index: int, names: Collection[str]) -> bool:
+        """Return whether `names` include most of each of `list_voter_sets`."""
+        return all(
+            2 * sum(node.name in names for node in replicas) > len(replicas)
+            for replicas in self.list_voter_sets(region_index)
+        )
+
+    def has_quorum(self, region_index: int, names: Collection[str]) -> bool:
+        """Like `has_majority`, but a promoted standby suffices.
+
+        The manifest does not show a handback, so `names` must omit a standby that is no sole voter.
+        """
+        leaders = self.list_possible_leaders(region_index)
+        has_standby = any(node.is_standby and node.name in names for node in leaders)
+        return has_standby or self.has_majority(region_index, names)
 
     def get_successor(self, move: Move) -> Node:
         return next(node for node in self.learners if node.name == move.successor_name)

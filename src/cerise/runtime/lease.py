@@ -7,7 +7,7 @@ lease of each gateway that it cannot reach. journal/gateway-leases.md has the ar
 import asyncio
 import contextlib
 import math
-from collections.abc import Awaitable, Callable, Collection, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 
 from cerise.config.alliance import Alliance, Node, Role
 from cerise.config.version_rules import requires_gateway_lease
@@ -25,21 +25,18 @@ _MAX_RETRY_SECONDS = 1.0
 PullRevocations = Callable[[Node], Awaitable[Update]]
 
 
-def has_majority(alliance: Alliance, region_index: int, names: Collection[str]) -> bool:
-    """Return whether `names` include most of the region's replicas, and in a growth of the old."""
-    return all(
-        2 * sum(node.name in names for node in replicas) > len(replicas)
-        for replicas in alliance.list_voter_sets(region_index)
-    )
-
-
 def list_lease_regions(alliance: Alliance, region_index: int) -> list[int]:
     """Return the regions of which each can renew the leases of the gateways of `region_index`.
 
     A promoted standby serves without its region's replicas, and every region has each revocation.
     """
     standby_index = alliance.topology.regions[region_index].standby_region_index
-    return [region_index] if standby_index is None else [region_index, standby_index]
+    if standby_index is None:
+        return [region_index]
+    # The replicas of the region in which the standby stands may be lost too.
+    if alliance.is_promoted(region_index) and alliance.is_promoted(standby_index):
+        return alliance.list_joined_regions()
+    return [region_index, standby_index]
 
 
 class _Puller:
@@ -139,10 +136,10 @@ class ReplicaLease:
                     context.lease_expiry_seconds, retry_seconds = -math.inf, _RETRY_SECONDS
                     self._source_names.clear()
                 elif not context.has_lease:
-                    peers = [
-                        *context.alliance.list_nodes(Role.GATEWAY, context.node.region_index),
-                        *context.alliance.list_nodes(Role.REPLICA),
-                    ]
+                    alliance = context.alliance
+                    peers = alliance.list_site_gateways(context.node.region_index)
+                    for index in alliance.list_joined_regions():
+                        peers += alliance.list_possible_leaders(index)
                     excluded_names = {context.node.name, *self._source_names}
                     self._puller.start_pulls(
                         group, (peer for peer in peers if peer.name not in excluded_names)
@@ -160,11 +157,13 @@ class ReplicaLease:
         context = self._context
         if context.has_lease or self._is_learner():
             return
+        if peer.is_standby and peer.role is Role.REPLICA and not reply.is_sole_voter:
+            return
         # The other nodes of this region may have been restored together with this one.
         if reply.has_lease or peer.region_index != context.node.region_index:
             self._source_names.add(peer.name)
-            if peer.role is Role.GATEWAY or has_majority(
-                context.alliance, peer.region_index, self._source_names
+            if peer.role is Role.GATEWAY or context.alliance.has_quorum(
+                peer.region_index, self._source_names
             ):
                 context.lease_expiry_seconds = math.inf
                 context.logger.info("lease_acquired")

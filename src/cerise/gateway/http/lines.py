@@ -4,7 +4,6 @@ from typing import Annotated, TypeVar
 
 import msgspec
 
-from cerise.config.alliance import Role
 from cerise.config.units import parse_time_seconds
 from cerise.errors import InputError
 from cerise.gateway.http.endpoints import ApiRequest, Endpoint
@@ -90,7 +89,7 @@ class LineEndpoints:
         alliance = self._services.context.alliance
         regions = [
             RegionEntry(
-                region.name, list(map(format_gateway_url, alliance.list_nodes(Role.GATEWAY, index)))
+                region.name, list(map(format_gateway_url, alliance.list_site_gateways(index)))
             )
             for index, region in enumerate(alliance.topology.regions)
         ]

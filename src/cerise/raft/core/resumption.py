@@ -30,7 +30,11 @@ def has_lost_most_disks(state: MemberState) -> bool:
     """Whether the disks in contact show that no election can succeed without a recovery."""
     lost_count = len(_list_incarnation_ids(state, DiskState.UNVERIFIED))
     is_recovery_under_way = bool(_list_incarnation_ids(state, DiskState.FORCED))
-    return 2 * lost_count >= state.member_count and not is_recovery_under_way
+    member_count = state.member_count
+    if state.hard_state.disk_state is DiskState.UNVERIFIED:
+        # This log may lack the entries of a growth.
+        member_count = max(member_count, state.target_member_count)
+    return 2 * lost_count >= member_count and not is_recovery_under_way
 
 
 def awaits_absent_member(state: MemberState) -> bool:

@@ -90,6 +90,7 @@ def describe_member(
         "has_leader": status.leader_slot is not None,
         "member_count": member.state.member_count,
         "epoch": status.epoch,
+        "disk_state": status.disk_state,
         "clock": status.clock_state,
         "clock_error_seconds": status.clock_error_seconds,
         "action": action and action.format(recovery_command=recovery_command),

@@ -94,14 +94,19 @@ def freeze_copy(directory: NodeDirectory, name: str | None) -> FrozenCopy:
     return FrozenCopy(founder_id, _read_copy(path, verify_contents=False))
 
 
+def is_founder_disk(directory: NodeDirectory, recovery: RegionRecovery) -> bool:
+    """Return whether `directory` has the frozen copy that `enter_epoch` has yet to consume."""
+    return bool(recovery.founder_id) and path_exists(_get_founder_path(directory, recovery))
+
+
 def enter_epoch(directory: NodeDirectory, recovery: RegionRecovery) -> None:
     """Move a stopped replica's disk to the epoch of `recovery`, unless it is there already.
 
     An older log is set aside. After a crash at any point, another call completes the move.
     """
     current = MemberDirectory(directory.raft_directory)
-    founder = MemberDirectory(directory.data_directory / f"{FOUNDER_PREFIX}{recovery.founder_id}")
-    is_founder = bool(recovery.founder_id) and path_exists(founder.path)
+    founder = MemberDirectory(_get_founder_path(directory, recovery))
+    is_founder = is_founder_disk(directory, recovery)
     if not is_founder and _has_reached_epoch(current, recovery.epoch):
         return
     try:
@@ -134,6 +139,10 @@ def enter_epoch(directory: NodeDirectory, recovery: RegionRecovery) -> None:
         is_founder=is_founder,
         previous_log=previous_path and str(previous_path),
     )
+
+
+def _get_founder_path(directory: NodeDirectory, recovery: RegionRecovery) -> Path:
+    return directory.data_directory / f"{FOUNDER_PREFIX}{recovery.founder_id}"
 
 
 def _list_copy_paths(directory: NodeDirectory) -> list[Path]:

@@ -189,7 +189,7 @@ class PathComparison:
         replica, peers, groups = self._replica, self._replica.peers, {}
         silence_time = self._host.get_monotonic_seconds() - 2 * self._get_tolerance_seconds()
         for peer in peers.channel_peers:
-            for slot in range(replica.alliance.topology.regions[peer].replica_count):
+            for slot in replica.alliance.list_leader_slots(peer):
                 if slot != peers.get_leader_slot(peer):
                     groups[peer, slot] = peer
                 elif peers.get_contact_seconds(peer) < silence_time:

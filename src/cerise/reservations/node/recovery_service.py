@@ -13,6 +13,7 @@ from cerise.raft.core.follower import ForkedLogError
 from cerise.raft.core.messages import DiskState
 from cerise.raft.storage.directory import MemberDirectory
 from cerise.reservations.node import log_copies
+from cerise.reservations.node.log_copies import is_founder_disk
 from cerise.reservations.node.replica import Replica
 from cerise.reservations.node.standby_log import describe_standby_log, find_commit_index
 from cerise.runtime.context import NodeContext
@@ -132,11 +133,13 @@ class RecoveryService:
 
     def _follow_recovery(self, alliance: Alliance) -> None:
         context, raft = self._context, self._replica.raft
-        if not self._is_replaced(alliance):
+        if not (recoveries := alliance.list_recoveries(context.node.region_index)):
             return
-        recovery = alliance.list_recoveries(context.node.region_index)[-1]
+        recovery = recoveries[-1]
+        # An empty log adopts the epoch from any message, but only a start founds the group.
+        if not (self._is_replaced(alliance) or is_founder_disk(context.directory, recovery)):
+            return
         if not (context.node.is_standby and recovery.is_promotion):
-            # A replica with an empty log may adopt the epoch from a message meanwhile.
             context.logger.warning("group_replaced", epoch=raft.epoch)
             asyncio.get_running_loop().call_later(_RESTART_DELAY_SECONDS, context.restart_process)
         elif recovery.founder_id == self._founder_id:

@@ -1,0 +1,80 @@
+"""Exports and listings between the `member apply` that adds a region and that region's join."""
+
+import shutil
+
+from cerise.client import Client
+from cerise.cluster.joining import create_request, install_approval
+from cerise.cluster.local import LocalCluster
+from cerise.cluster.membership import approve_requests
+from cerise.cluster.publishing import publish_directory
+from cerise.config.alliance import read_manifest
+from cerise.config.layout import ClusterDirectory
+from cerise.protocol.shifts import create_shift_id
+from tests.cluster.shifts import TWO_REGIONS, create_client, request_shift
+from tests.support.clusters import (
+    format_topology,
+    issue_test_token,
+    run_cerise_json,
+    run_cluster,
+    wait_until,
+)
+
+# Nodes with these hosts get their keys only when they join.
+EAST_HOSTS = """replica_hosts = ["127.0.0.31", "127.0.0.32", "127.0.0.33"]
+gateway_hosts = ["127.0.0.31"]"""
+TOPOLOGY = format_topology([*TWO_REGIONS, "east"]).replace(
+    'name = "east"', f'name = "east"\n{EAST_HOSTS}'
+)
+# Each command, the key of its list, and that list's length.
+LISTINGS = [
+    ("shift export --summary", "rows", 1),
+    ("shift export", "rows", 1),
+    ("shift export --line south-east", "rows", 0),
+    ("sink export --start now", "rows", 0),
+    ("shift list", "shifts", 1),
+    ("line list", "lines", 3),
+    ("sink list", "sinks", 0),
+    ("events", "events", 1),
+    ("line acknowledge --site 0 --reason test", "unavailable_regions", 0),
+]
+
+
+def join_and_start(grid, machines, names):
+    directories = list(map(machines.get_node_directory, names))
+    requests = [
+        create_request(directory, read_manifest(grid.path), name, None)
+        for directory, name in zip(directories, names, strict=True)
+    ]
+    approve_requests(ClusterDirectory(grid.path), requests, allow_replacement=False)
+    for directory in directories:
+        install_approval(directory, read_manifest(grid.path), "test")
+    publish_directory(grid.path)
+    shutil.copy(grid.path / "alliance.json", machines.path)
+    machines.start()
+
+
+def test_calls_to_all_regions_omit_a_region_only_until_it_has_joined(tmp_path):
+    """Case `unjoined_region_blocks_settlement`."""
+    with run_cluster(tmp_path / "grid", format_topology(TWO_REGIONS)) as grid:
+        with create_client(grid.path) as client:
+            assert request_shift(client).status == "accepted"
+        (grid.path / "topology.toml").write_text(TOPOLOGY)
+        run_cerise_json("member", "apply", "--cluster", grid.path)
+        old_alliance, token = grid.alliance, issue_test_token(grid)
+        names = [node.name for node in old_alliance.nodes if not node.key_fingerprint]
+        assert len(names) == 4
+
+        for command, key, expected_count in LISTINGS:
+            result = run_cerise_json(*command.split(), "--cluster", grid.path, "--timeout", "30s")
+            assert len(result[key]) == expected_count, command
+        with Client(old_alliance, token, timeout_seconds=30) as client:
+            assert client.get_shift(create_shift_id()).reason == "not_found"
+        options = "--from", "east", "--cluster", grid.path, "--timeout", "1s"
+        run_cerise_json("shift", "export", *options, exit_code=4)
+
+        with LocalCluster(tmp_path / "machines") as machines:
+            join_and_start(grid, machines, names)
+            with create_client(grid.path) as client:
+                wait_until(lambda: request_shift(client, "east", "south").status == "accepted")
+            with Client(old_alliance, token, timeout_seconds=30) as client:
+                assert {shift.source for shift in client.list_shifts().shifts} == {"east", "north"}
