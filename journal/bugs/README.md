@@ -110,6 +110,7 @@ Most said `applied`, or gave a count, from what one region or one call had seen.
 - [With 127 lines and 32 operators, an idle region kept changing its leader](limits/many-lines-stall-leader.md)
 - [The sink of an operator that had left took and billed shifts](limits/departed-owner-sink-stays-bookable.md)
 - [A withdrawal blocked another sender's document with the same mRID](limits/withdrawal-blocks-other-border.md)
+- [An archive with one mRID from two senders superseded itself](limits/archive-supersedes-itself.md)
 
 ## Exports and event feeds
 

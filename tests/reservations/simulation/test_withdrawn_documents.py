@@ -156,3 +156,16 @@ def test_withdrawal_blocks_only_its_sender_and_loaded_revisions_block_all(tmp_pa
     assert load_archive("B", 2).status == "applied"
     assert "superseded by revision 2" in str(load_archive("B", 1))
     assert "superseded by revision 2" in str(load_revision(grid, 1))
+
+
+def test_archive_that_would_supersede_itself_is_refused_before_any_change(tmp_path):
+    tag, path = "sender_MarketParticipant.mRID", tmp_path / "limits"
+    documents = [
+        format_document(f"<{tag}>{sender}</{tag}>", format_hour(), revision=revision)
+        for sender, revision in (("A", 5), ("B", 1))
+    ]
+    path.write_bytes(create_archive(*documents))
+    options = {"on_excess": "cap", "preview": False, "reason": "", "actor": ""}
+
+    with pytest.raises(InputError, match=r"sender A.*sender B.*another mRID"):
+        read_schedules(path, parse_topology(TOPOLOGY_TEXT), **options)

@@ -127,6 +127,19 @@ def _check_times(row: FileRow) -> None:
         )
 
 
+def _check_senders(revisions: dict[str, int], subject: str) -> None:
+    """A direction stores one revision for each mRID, so no schedule may supersede itself."""
+    keys_by_document: dict[str, str] = {}
+    for key, revision in revisions.items():
+        other = keys_by_document.setdefault(remove_sender(key), key)
+        if revisions[other] != revision:
+            raise InputError(
+                f"the limits of {subject} come from revision {revisions[other]} of {other!r} and "
+                f"revision {revision} of {key!r}, but a direction stores one revision for each "
+                "mRID; give one sender's document another mRID"
+            )
+
+
 def _create_schedule(rows: list[FileRow], topology: Topology) -> ScheduleChange:
     """Join the rows of one direction that have the same limit and no gap between them."""
     steps: list[list[int]] = []
@@ -169,6 +182,7 @@ def _create_schedule(rows: list[FileRow], topology: Topology) -> ScheduleChange:
             f"the limits of {subject} come from {len(revisions)} documents; load at most "
             f"{MAX_SCHEDULE_DOCUMENT_COUNT} at once"
         )
+    _check_senders(revisions, subject)
     key, revision = revisions.popitem() if revisions else ("", 0)
     if (document := remove_sender(key)) != key:
         revisions[key] = revision
