@@ -24,6 +24,9 @@ from cerise.runtime import lease
 from cerise.runtime.context import NodeContext
 from cerise.runtime.gossip import Update
 from tests.identity.test_leases import run_pending_steps
+from tests.reservations.peers.support import Endpoint
+from tests.reservations.peers.test_sending import submit_requests
+from tests.reservations.scripted import ScriptedGrid
 from tests.reservations.support import CENTRAL, NORTH, SOUTH
 from tests.support.clusters import create_cluster, format_topology
 
@@ -100,6 +103,22 @@ def has_lease(cluster, name, alliance, running, is_sole_voter=True):
 
     with mock.patch.object(lease, "_RETRY_SECONDS", 0):
         return asyncio.run(run_lease())
+
+
+@pytest.mark.parametrize("state", QUORUM_SLOTS)
+def test_messages_for_a_silent_peer_reach_its_leader(five_replica_cluster, state):
+    """Case `two_promoted_standbys_never_connect`."""
+    grid = ScriptedGrid()
+    alliance, _ = apply_states(five_replica_cluster, "plain", "plain", central_state=state)
+    leader = Endpoint(grid.regions[NORTH].machine, alliance)
+    submit_requests(grid)
+
+    for now in (0.1, 1.0, 2.0):
+        leader.run_tick(now)
+
+    slots = {slot for slot, start, end in leader.take_ranges() if start < end}
+    assert QUORUM_SLOTS[state][-1] in slots
+    assert slots <= {*range(alliance.topology.regions[CENTRAL].replica_count), *QUORUM_SLOTS[state]}
 
 
 @pytest.mark.parametrize("state", QUORUM_SLOTS)

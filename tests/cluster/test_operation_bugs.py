@@ -1,4 +1,4 @@
-"""Open bugs of backups, statuses, recoveries, added regions and promoted standbys."""
+"""Fixed bugs of backups, statuses, recoveries and promoted standbys."""
 
 import asyncio
 import io
@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from cerise.client import Client
+from cerise.client.key_trust import KeyTrust
 from cerise.cluster.backup_archive import write_archive
 from cerise.config.alliance import RegionRecovery, Role
 from cerise.errors import AuthorizationError
@@ -28,7 +29,6 @@ from tests.support.clusters import (
     run_cluster,
 )
 from tests.support.event_loop import run_in_loop
-from tests.support.known_bugs import KnownBugError, check_required_behavior
 from tests.support.recovery import recover_region
 
 REPLICA = "north-replica-0"
@@ -97,7 +97,6 @@ async def test_founder_restarts_although_a_pre_vote_gave_it_the_epoch(tmp_path, 
     assert restart_count == 1
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a revoked token gets no manifest")
 def test_promoted_standby_reports_a_revoked_token_despite_an_old_manifest(tmp_path, monkeypatch):
     with run_cluster(tmp_path / "grid", TOPOLOGY) as cluster:
         old_alliance = cluster.alliance
@@ -115,11 +114,10 @@ def test_promoted_standby_reports_a_revoked_token_despite_an_old_manifest(tmp_pa
         # As in a new process, which has seen no proof of the gateway's key.
         monkeypatch.setattr("cerise.client.manifest._tls_contexts", {})
 
-        with Client(old_alliance, revoked_token, timeout_seconds=3) as client:
-            try:
-                reason = request_shift(client).reason
-            except AuthorizationError:
-                reason = "unauthorized"
-
-    with check_required_behavior():
-        assert reason == "unauthorized"
+        with Client(old_alliance, revoked_token, timeout_seconds=30) as client:
+            with pytest.raises(AuthorizationError, match="revoked"):
+                request_shift(client)
+            # The next call does not await the process's next search.
+            monkeypatch.setattr(KeyTrust, "start_search", lambda _self: False)
+            with pytest.raises(AuthorizationError, match="revoked"):
+                client.list_shifts("north")

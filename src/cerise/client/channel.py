@@ -80,6 +80,8 @@ class RegionChannel:
         self._signal = ChangeSignal()
         self._is_closed = self._is_manifest_check = False
         self._search_task: asyncio.Task[None] | None = None
+        # Why the latest search got no manifest, if the gateways that it reached refused the token.
+        self._search_refusal: AuthorizationError | None = None
         # The first attempt to connect, without a working link, since the last WELCOME.
         self._outage_time = math.inf
         self._next_tag = self._call_number = 0
@@ -245,7 +247,7 @@ class RegionChannel:
             for shift in self._tracker.codec.decode_responses(payload):
                 self._handle_revocation(shift)
         elif kind == SiteFrame.WELCOME:
-            self._outage_time = math.inf
+            self._outage_time, self._search_refusal = math.inf, None
             welcome = msgspec.json.decode(payload, type=wire.Welcome)
             if welcome.manifest_revision > self._tracker.alliance.revision:
                 self._request_manifest(link)
@@ -360,11 +362,26 @@ class RegionChannel:
 
     def _ask_other_gateways(self, excluded_name: str) -> None:
         """Get a proof and the latest manifest elsewhere."""
-        is_searching = self._search_task is not None and not self._search_task.done()
-        if not is_searching and self._tracker.key_trust.start_search():
-            self._search_task = asyncio.create_task(
-                fetch_manifest(self._tracker, self._token, _SEARCH_ATTEMPT_SECONDS, excluded_name)
-            )
+        if self._search_task is not None and not self._search_task.done():
+            return
+        if self._tracker.key_trust.start_search():
+            self._search_task = asyncio.create_task(self._search_manifest(excluded_name))
+        else:
+            self._loop.call_soon(self._report_search_refusal)
+
+    async def _search_manifest(self, excluded_name: str) -> None:
+        self._search_refusal = await fetch_manifest(
+            self._tracker, self._token, _SEARCH_ATTEMPT_SECONDS, excluded_name
+        )
+        self._report_search_refusal()
+
+    def _report_search_refusal(self) -> None:
+        """Without the manifest, this region's gateways may never get the token to refuse it."""
+        if self._search_refusal is not None:
+            # The next attempt again begins with them.
+            self._outage_time = math.inf
+            self._pool.handle_refusal(self._search_refusal, time.monotonic())
+            self._signal.notify_waiters()
 
     async def _wait_for_replies(self, link: Link) -> None:
         await self._signal.wait_until(
@@ -391,29 +408,40 @@ def _create_timeout_error(link: Link, timeout_seconds: float) -> UnavailableErro
 
 
 def _order_gateways(tracker: ManifestTracker, excluded_name: str | None) -> list[Node]:
-    gateways = list(tracker.alliance.list_nodes(Role.GATEWAY))
+    gateways = tracker.alliance.list_nodes(Role.GATEWAY, includes_standby=True)
     random.shuffle(gateways)
     # If the excluded gateway's region is down, its other gateways cannot prove their keys either.
     regions = {gateway.region_index for gateway in gateways if gateway.name == excluded_name}
-    gateways.sort(key=lambda gateway: gateway.region_index in regions)
+    gateways.sort(key=lambda gateway: (gateway.region_index in regions, gateway.is_standby))
     return [gateway for gateway in gateways if gateway.name != excluded_name]
 
 
 async def _ask_gateway(
-    gateway: Node, tracker: ManifestTracker, token: str, timeout_seconds: float
+    gateway: Node,
+    tracker: ManifestTracker,
+    token: str,
+    timeout_seconds: float,
+    handle_error: Callable[[CeriseError], None] = lambda _error: None,
 ) -> bool:
     channel = RegionChannel([gateway], tracker, token, lambda _shift: None)
     with contextlib.closing(channel):
-        return await channel._check_manifest(timeout_seconds)
+        if not (has_replied := await channel._check_manifest(timeout_seconds)):
+            handle_error(channel._pool.error)
+        return has_replied
 
 
 async def fetch_manifest(
     tracker: ManifestTracker, token: str, attempt_seconds: float, excluded_name: str | None = None
-) -> None:
-    """Ask the gateways of all regions for a newer manifest, in random order, until one replies."""
+) -> AuthorizationError | None:
+    """Ask the gateways of all regions for a newer manifest, in random order, until one replies.
+
+    If none does, return a gateway's refusal of `token`, if there was one.
+    """
+    errors: list[CeriseError] = []
     for gateway in _order_gateways(tracker, excluded_name):
-        if await _ask_gateway(gateway, tracker, token, attempt_seconds):
-            return
+        if await _ask_gateway(gateway, tracker, token, attempt_seconds, errors.append):
+            return None
+    return next((error for error in errors if isinstance(error, AuthorizationError)), None)
 
 
 async def refresh_manifest(tracker: ManifestTracker, token: str, timeout_seconds: float) -> bool:
@@ -428,7 +456,7 @@ async def refresh_manifest(tracker: ManifestTracker, token: str, timeout_seconds
             async with asyncio.timeout(timeout_seconds):
                 while gateways or tasks:
                     if gateways:
-                        attempt = _ask_gateway(gateways.pop(), tracker, token, timeout_seconds)
+                        attempt = _ask_gateway(gateways.pop(0), tracker, token, timeout_seconds)
                         tasks.add(asyncio.create_task(attempt))
                     finished, tasks = await asyncio.wait(
                         tasks, timeout=_STAGGER_SECONDS, return_when=asyncio.FIRST_COMPLETED

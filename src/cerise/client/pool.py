@@ -187,6 +187,14 @@ class GatewayPool:
             self.close()
         self._report_change(link, now)
 
+    def handle_refusal(self, error: AuthorizationError, now: float) -> None:
+        """Stop unless a link is open, because the gateways of other regions refuse the token."""
+        if self.is_running and not self.select_link():
+            self.error = error
+            self.close()
+            # Only an open link has requests, so any other one reports the change.
+            self._report_change(Link(self._gateways[0], now), now)
+
     def _start_hold_down(self, link: Link, now: float) -> None:
         link.hold_down_end_time = now + _REPLACE_SECONDS * self._random.uniform(0.1, 1.0)
 

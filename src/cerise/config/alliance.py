@@ -254,16 +254,22 @@ class Alliance(msgspec.Struct, frozen=True):
 
     def list_voter_sets(self, region_index: int) -> list[list[Node]]:
         """Return the sets of a region's replicas in each of which a quorum has a majority."""
-        replicas = self.list_nodes(Role.REPLICA, region_index)
+        voters = self.list_nodes(Role.REPLICA, region_index)[: self.count_voters(region_index)]
         growth = self.find_growth(region_index)
-        if growth is None or growth.phase is GrowthPhase.FINISHED:
-            return [replicas]
-        old_replicas = replicas[: growth.old_replica_count]
-        return [old_replicas] if growth.phase is GrowthPhase.LEARNING else [old_replicas, replicas]
+        if growth is not None and growth.phase is GrowthPhase.JOINT:
+            return [voters[: growth.old_replica_count], voters]
+        return [voters]
 
     def list_voters(self, region_index: int) -> list[Node]:
         """Return a region's replicas, without those that a growth has yet to admit."""
         return self.list_voter_sets(region_index)[-1]
+
+    def count_voters(self, region_index: int) -> int:
+        """Return how many of a region's replicas vote, which a growth's learners do not."""
+        growth = self.find_growth(region_index)
+        if growth is not None and growth.phase is GrowthPhase.LEARNING:
+            return growth.old_replica_count
+        return self.topology.regions[region_index].replica_count
 
     def has_majority(self, region_index: int, names: Collection[str]) -> bool:
         """Return whether `names` include most of each of `list_voter_sets`."""

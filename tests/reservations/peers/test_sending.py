@@ -3,7 +3,8 @@
 import pytest
 
 from cerise.native.buffers import copy_to_array
-from cerise.native.stages import NEEDS_PYTHON, OK
+from cerise.native.stages import NEEDS_PYTHON, NO_DATA, OK
+from cerise.reservations.apply.chunks import receive_chunk
 from cerise.reservations.destinations import get_peer_destination
 from cerise.reservations.peers.chunks import take_chunk
 from cerise.reservations.peers.frame import HEADER_SIZE, MESSAGE_SIZE, get_header
@@ -198,6 +199,35 @@ def test_acknowledgement_counts_only_once_its_hash_has_been_read(grid, monkeypat
 
     assert leader.peers.is_acknowledged(CENTRAL, 1) != bool(hash_error)
     assert leader.peers.detect_rollback() == bool(hash_error)
+
+
+@pytest.mark.parametrize("hash_error", [0, 1])
+def test_next_leader_compares_the_hash_that_its_predecessor_was_reading(
+    grid, monkeypatch, hash_error
+):
+    submit_requests(grid, 2)
+    spill_outbox(grid, monkeypatch)
+    north_streams, leader = grid.regions[NORTH].machine.streams, create_leader(grid)
+    (segment,) = north_streams.spill_outboxes()[CENTRAL]
+    content, segment.content = segment.content, None
+    frame = create_frame(received_sequence=2, received_hash=content[1].item(1) ^ hash_error)
+
+    def apply_chunk(endpoint):
+        arrays, state = endpoint.peers.arrays, grid.regions[NORTH].machine.arrays
+        assert take_chunk(arrays, CENTRAL, 1, 1, True) == 0
+        assert receive_chunk(state, CENTRAL, arrays.chunk[0], NO_DATA) == 0
+        north_streams.spill_outboxes()
+
+    leader.receive(frame)
+    apply_chunk(leader)
+    leader.peers.end_term()
+    segment.content = content
+    successor = create_leader(grid)
+    successor.receive(frame)
+    apply_chunk(successor)
+
+    assert successor.peers.detect_rollback() == bool(hash_error)
+    assert north_streams.get_positions(CENTRAL)[0] == (0 if hash_error else 2)
 
 
 @pytest.mark.parametrize(

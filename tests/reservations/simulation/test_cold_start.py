@@ -19,6 +19,7 @@ from cerise.raft.core.clock import MAX_TIME_ERROR_MS
 from cerise.reservations.node.control_service import get_status
 from cerise.reservations.node.metrics import describe_replica
 from cerise.reservations.peers.frame import HEADER_DTYPE, HEADER_SIZE
+from cerise.reservations.state import streams
 from tests.reservations.exports import read_export
 from tests.reservations.simulation.grid import START_INTERVAL, SimulatedGrid
 from tests.reservations.simulation.nodes import SimulatedHost
@@ -362,6 +363,36 @@ def test_peer_that_has_lost_messages_confirms_nothing_although_its_position_is_r
         causes.add(get_rejection_cause(grid))
 
     assert causes == {"cold_start", "rolled_back"}
+
+
+def test_rollback_is_found_although_the_leader_fails_while_it_reads_its_outbox(monkeypatch):
+    monkeypatch.setattr(streams, "MAX_RING_BACKLOG_COUNT", 0)
+    grid = SimulatedGrid(0, lines=CHAIN[:1])
+    grid.simulation.run_for(1)
+    disks = copy_disks(grid)
+    # Without north's receipt in the lost log, only the hash shows the rollback.
+    names = grid.groups[NORTH].node_names, grid.groups[CENTRAL].node_names
+    grid.simulation.network.partition(*names, one_way=True)
+    call_leader(grid, create_change(SetLimit, 1, limit_kw=100_000))
+    grid.simulation.run_for(0.1)
+    cut_off_central(grid, NORTH)
+    roll_back_central(grid, disks)
+    for _ in range(5):
+        call_leader(grid, create_new_change(grid.get_time_ms(), SetLimit, 1, limit_kw=400_000))
+    grid.simulation.run_for(6)
+    # The restart leaves the messages only in files.
+    restart_regions(grid, CENTRAL)
+    leader = grid.groups[CENTRAL].get_leader()
+    read_queues = []
+    leader.application.host.run_job = lambda queue, *_: read_queues.append(queue)
+
+    grid.simulation.network.heal()
+    grid.simulation.run_for(1)
+    assert "rows" in read_queues and get_rejection_cause(grid) == "cold_start"
+    leader.crash()
+    grid.simulation.run_for(2)
+
+    assert get_rejection_cause(grid) == "rolled_back"
 
 
 @pytest.mark.parametrize("lines", [CHAIN[:1], CHAIN, STAR])

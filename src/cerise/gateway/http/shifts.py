@@ -10,7 +10,6 @@ from typing import Annotated
 
 import msgspec
 
-from cerise.config.alliance import Role
 from cerise.errors import InputError
 from cerise.gateway.authorization import get_site_key
 from cerise.gateway.http.endpoints import ApiRequest, Endpoint
@@ -301,11 +300,12 @@ class ShiftEndpoints:
 
     def _check_source(self, region_index: int) -> None:
         if region_index != self._services.region_index:
-            gateway = self._services.context.alliance.list_nodes(Role.GATEWAY, region_index)[0]
+            first, *others = self._services.context.alliance.list_site_gateways(region_index)
+            gateways = [first, *(gateway for gateway in others if gateway.is_standby)]
             raise HttpError(
                 421,
                 f"this gateway serves source={self._services.region_name}; send the request to "
-                f"{format_gateway_url(gateway)}",
+                f"{' or '.join(map(format_gateway_url, gateways))}",
             )
 
     def _submit_reference(self, request: ApiRequest, kind: Kind) -> None:

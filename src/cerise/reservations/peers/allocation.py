@@ -105,7 +105,7 @@ def reset_term(peers: Peers) -> None:
     peers.inboxes["reading_seconds"] = -math.inf
 
 
-def reset_channel(peers: Peers, peer: int, replica_count: int, now: float) -> None:
+def reset_channel(peers: Peers, peer: int, now: float) -> None:
     """Start the channel to `peer` from the replicated state of its streams."""
     outboxes, region = peers.state.outboxes, peers.state.registers["region"].item()
     acknowledged_sequence, next_sequence, received_sequence = outboxes.streams.item(peer)[:3]
@@ -113,7 +113,6 @@ def reset_channel(peers: Peers, peer: int, replica_count: int, now: float) -> No
     channel = Channel(
         peer_epoch=outboxes.epochs.item(peer),
         own_epoch=outboxes.epochs.item(region),
-        replica_count=replica_count,
         start_seconds=now,
         acknowledged_sequence=acknowledged_sequence,
         progress_seconds=now,

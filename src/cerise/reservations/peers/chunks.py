@@ -59,6 +59,10 @@ def take_chunk(peers: Peers, peer: int, max_cost: int, max_count: int, include_e
         # A frame that this one has overtaken may have had a higher one.
         chunk.applied_sequence = max(header.applied_sequence, channel.applied_sequence)
     channel.proposed_applied_sequence = channel.applied_sequence
+    if 0 < header.received_sequence <= channel.unverified_sequence:
+        # The log would drop the acknowledged messages, whose hash the next leader must compare.
+        stream = peers.state.outboxes.streams[peer]
+        chunk.received_sequence = min(header.received_sequence, stream.acknowledged_sequence)
     chunk.first_sequence, chunk.running_hash = channel.proposed_sequence, 0
     if count > 0:
         chunk.running_hash = read_messages(peers, peer, channel.proposed_sequence, count)

@@ -102,7 +102,9 @@ class Channel(Registers):
 
     peer_epoch: int
     own_epoch: int
+    # The peer's voters, and a bit for the slot of each replica that may lead it.
     replica_count: int
+    slot_mask: int
     start_seconds: float
     # The end of this region's messages that the peer has committed, and when that last advanced.
     acknowledged_sequence: int
@@ -126,6 +128,8 @@ class Channel(Registers):
     spare_end_seconds: float
     # Whether the peer's running hash has contradicted this log.
     has_other_hash: bool
+    # The acknowledgement whose hash Python has yet to compare with a file, or 0.
+    unverified_sequence: int
     # When a new leader of the peer last replaced a known one.
     election_seconds: float
     round_trip_seconds: float

@@ -7,14 +7,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from cerise.config.alliance import Alliance, GrowthPhase
+from cerise.config.alliance import Alliance
 from cerise.config.cluster_version import (
     FIRST_CLUSTER_VERSION,
     MAX_CLUSTER_VERSION,
     MIN_CLUSTER_VERSION,
 )
 from cerise.config.failover import derive_failover_timers
-from cerise.config.raft import STANDBY_SLOT
 from cerise.native.buffers import copy_to_array
 from cerise.native.frames import take_frames
 from cerise.native.reference import create_reference, update_reference
@@ -114,7 +113,7 @@ class PeerStreams:
         control.failover_timeout_seconds = _FAILOVER_TIMEOUT_FACTOR * control.timeout_seconds
         for peer in range(control.region_count):
             self._arrays.inboxes["min_epoch"][peer] = alliance.get_region_epoch(peer)
-            self._arrays.channels["replica_count"][peer] = self._count_voters(peer)
+            self._update_members(peer)
         if control.is_leading:
             self._open_channels()
 
@@ -210,11 +209,8 @@ class PeerStreams:
             self._broadcast_frame(NO_DATA)
 
     def _broadcast_frame(self, frame: Bytes) -> None:
-        for peer, region in enumerate(self._alliance.topology.regions):
-            # A promoted standby may need a reading before it can send its first stream frame.
-            is_promoted = self._alliance.is_promoted(peer)
-            slot_count = STANDBY_SLOT + 1 if is_promoted else region.replica_count
-            for slot in range(slot_count) if peer != self._machine.region else ():
+        for peer in range(len(self._alliance.topology.regions)):
+            for slot in self._alliance.list_leader_slots(peer) * (peer != self._machine.region):
                 sending.send_frame(self.arrays, get_peer_destination(peer, slot), frame)
         self._flush_frames()
 
@@ -288,11 +284,10 @@ class PeerStreams:
         }
         return {peer: time for peer, time in complete_seconds_by_peer.items() if time < seconds}
 
-    def _count_voters(self, peer: int) -> int:
-        growth = self._alliance.find_growth(peer)
-        if growth is not None and growth.phase is GrowthPhase.LEARNING:
-            return growth.old_replica_count
-        return self._alliance.topology.regions[peer].replica_count
+    def _update_members(self, peer: int) -> None:
+        channels, alliance = self._arrays.channels, self._alliance
+        channels["replica_count"][peer] = alliance.count_voters(peer)
+        channels["slot_mask"][peer] = sum(1 << slot for slot in alliance.list_leader_slots(peer))
 
     def _open_channels(self) -> None:
         """Have a channel to each region that both the log and the manifest know, for its epochs."""
@@ -302,7 +297,8 @@ class PeerStreams:
             epochs = self._arrays.channels[["peer_epoch", "own_epoch"]].item(peer)
             is_open = peer in self.channel_peers and epochs == streams.get_epochs(peer)
             if peer != self._machine.region and not is_open:
-                reset_channel(self._arrays, peer, self._count_voters(peer), now)
+                reset_channel(self._arrays, peer, now)
+                self._update_members(peer)
                 self._unverified_by_peer.pop(peer, None)
                 self.control.channel_mask |= 1 << peer
                 self.channel_peers = sorted({*self.channel_peers, peer})
@@ -321,12 +317,15 @@ class PeerStreams:
 
     def _verify_acknowledgement(self, peer: int) -> None:
         end, running_hash, segment = self._unverified_by_peer[peer]
+        channel = self._arrays.channels[peer]
+        channel["unverified_sequence"] = end
         if segment.content is not None:
             hashes = segment.content[1].view(np.uint64)
             if hashes.item(end - 1 - segment.first_sequence) == running_hash:
                 del self._unverified_by_peer[peer]
+                channel["unverified_sequence"] = 0
             else:
-                self._arrays.channels["has_other_hash"][peer] = True
+                channel["has_other_hash"] = True
 
     def _send_spilled_messages(self, peer: int, now: float) -> None:
         streams, slot = self._machine.streams, self.get_leader_slot(peer)

@@ -8,6 +8,7 @@ from cerise.config.topology import MAX_REGION_COUNT
 from cerise.config.version_rules import protects_outcomes
 from cerise.jit import compile_loop_kernel, compile_subroutine
 from cerise.protocol.codes import NO_REGION
+from cerise.reservations.destinations import MAX_SLOT_COUNT
 from cerise.reservations.peers.channels import (
     count_backlog,
     get_echoed_seconds,
@@ -85,8 +86,10 @@ def _send_due_frames(peers: Peers, peer: int, now: float) -> None:
     idle_seconds = now - channel.send_seconds
     is_silent = now - inbox.last_contact_seconds >= peers.control.peer_silence_seconds
     overdue_sequence = _sample_outbox(peers, peer, now)
-    # A promoted standby leads from a slot above the members'.
-    for slot in range(max(channel.replica_count, inbox.leader_slot + 1)):
+    for slot in range(MAX_SLOT_COUNT):
+        # An old manifest may lack the leader's slot.
+        if slot != inbox.leader_slot and channel.slot_mask >> slot & 1 == 0:
+            continue
         if is_silent or (slot == inbox.leader_slot and idle_seconds >= HEARTBEAT_SECONDS / 4):
             send_to_replica(peers, peer, slot, idle_seconds >= HEARTBEAT_SECONDS, now)
         elif slot != inbox.leader_slot and count_backlog(peers, peer) <= _MAX_COPIED_BACKLOG_COUNT:
