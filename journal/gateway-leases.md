@@ -64,3 +64,4 @@ and so may a replica that catches up from it. Rule 3's last check excludes that 
 
 - a gateway of its region that has a lease
 - most replicas of another region, or of its own if their replies count
+- another region's promoted standby, [while that serves alone](bugs/identity/promoted-peer-grants-no-lease.md)

@@ -1,0 +1,36 @@
+# One derivation of a region's members
+
+## Problem
+A region can be growing, moving a replica, led by its promoted standby, or listed before it has joined. Streams, leases, exports and recoveries each worked out its members from the topology,
+and each overlooked one of those states. Independent testers (models) found seven hangs of that kind, mostly with two regions in unusual states at once.
+
+## Rule
+Callers ask `Alliance` one of four questions.
+
+| Question | Method | Callers |
+| --- | --- | --- |
+| Who may lead? | `list_possible_leaders`, `list_leader_slots` | Links, stream frames, clock readings, the comparison of paths, a replica's lease, recoveries |
+| Do these nodes speak for the region? | `has_majority`, and `has_quorum`, for which a promoted standby suffices | A replica's lease, `token revoke`, recoveries |
+| Can it have shifts? | `has_joined`, `list_joined_regions` | Listings, exports, lookups without a source, `line acknowledge`, `token revoke` |
+| Where do sites connect? | `list_site_gateways` | `GET /v1/regions`, status 421, a replica's lease |
+
+A key proof still counts by itself, since during a growth it accepts either majority.
+
+## Options
+Only the chosen ones were built.
+
+| Question | Option | Assessment |
+| --- | --- | --- |
+| A gateway's lease, if its own region and its standby's are both promoted | From the standbys | `token revoke` counts most members even while the standby serves alone, so the standby could lack a confirmed entry. It needs a new rule on both sides |
+| | From most replicas of any region | Chosen. Every region has every confirmed entry, so the [argument](gateway-leases.md) is unchanged |
+| A region that has not joined | Ask it, and ignore its failure | Every listing would wait for its timeout |
+| | Omit it, and repeat the call if a reply's manifest shows its join | Chosen |
+| | Also omit it from cold starts and rebuilds | The manifest on an old disk may predate the join, and a rebuild's peers are replicated state. Both name their command instead |
+
+## What remains
+- A region that has joined but never started looks like one that is down, since its keys suffice to run. Calls to all regions then exit with 4 and name its gateway.
+- If every region is led by its standby, no gateway has a lease. Each standby's `action` asks for its replicas.
+- A line change needs half of all listed peers. With two regions that run and two that have not joined, it stays `pending`.
+
+## Checks
+`tests/cluster/test_membership_states.py` runs the streams, both leases, a revocation and a recovery's plan with only a quorum of each region, in six states.
