@@ -140,6 +140,7 @@ A transit region served a period whose terminations it had not received, or a cu
 - [A sink's owner read the terms of a competitor's job](exports/sink-owner-reads-job-terms.md)
 - [A sink's owner read the power of a replacement in a competitor's sink](exports/sink-owner-reads-replacement.md)
 - [With quarter-hour prices, `sink export` never completed](exports/sink-export-fails-with-prices.md)
+- [A region that had not joined made every export and listing fail](exports/unjoined-region-blocks-settlement.md)
 
 ## Recovering a region
 
@@ -203,6 +204,11 @@ Nearly all have one cause: the lost log alone had an answer, a limit or a time, 
 - [Two replaced groups that hear each other kept refusing and accepting (open after a false declaration)](recovery/replaced-groups-grant-each-other-leases.md)
 - [A rollback beside a lost region overloaded a line](recovery/rollback-beside-loss-overloads-line.md)
 - [A transit line's event feed silently lacked a revocation](recovery/transit-feed-misses-revocation.md)
+- [Two promoted standbys never exchanged a frame](recovery/two-promoted-standbys-never-connect.md)
+- [A recovery from empty disks hung if its founder was the last to get the revision](recovery/empty-founder-never-founds-group.md)
+- [`region recover` replaced a working group that was between two leaders](recovery/recovery-between-two-leaders.md)
+- [Two wiped replicas of five asked for a recovery](recovery/wiped-member-counts-three.md)
+- [A rolled-back region stayed in its cold start if its leader failed while reading its outbox](recovery/leader-change-hides-rollback.md)
 
 ## Clocks
 
@@ -673,6 +679,8 @@ A node or command trusted its own stored copy before it had heard from the other
 - [A node started with a corrupt manifest](identity/unverified-manifest.md)
 - [`token inspect` accepted a fleet's token for a revoked site](identity/inspect-accepts-revoked-fleet-site.md)
 - [With many revoked tokens, each `token revoke` stalled all regions](identity/long-revocation-list-stalls-regions.md)
+- [With two regions, one led by its standby, a restart of the other stopped both](identity/promoted-peer-grants-no-lease.md)
+- [At a promoted standby, a revoked token was reported as `no_gateway`](client/standby-hides-revoked-token.md)
 
 ## Backups, membership and upgrades
 

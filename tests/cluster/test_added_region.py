@@ -1,6 +1,10 @@
 """Exports and listings between the `member apply` that adds a region and that region's join."""
 
 import shutil
+import subprocess
+import sys
+
+import pytest
 
 from cerise.client import Client
 from cerise.cluster.joining import create_request, install_approval
@@ -18,6 +22,7 @@ from tests.support.clusters import (
     run_cluster,
     wait_until,
 )
+from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 # Nodes with these hosts get their keys only when they join.
 EAST_HOSTS = """replica_hosts = ["127.0.0.31", "127.0.0.32", "127.0.0.33"]
@@ -78,3 +83,23 @@ def test_calls_to_all_regions_omit_a_region_only_until_it_has_joined(tmp_path):
                 wait_until(lambda: request_shift(client, "east", "south").status == "accepted")
             with Client(old_alliance, token, timeout_seconds=30) as client:
                 assert {shift.source for shift in client.list_shifts().shifts} == {"east", "north"}
+
+
+@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="a region with keys may have run")
+def test_export_succeeds_before_the_first_start_of_a_region_that_has_joined(tmp_path):
+    with run_cluster(tmp_path / "grid", format_topology(TWO_REGIONS)) as grid:
+        (grid.path / "topology.toml").write_text(format_topology([*TWO_REGIONS, "east"]))
+        run_cerise_json("member", "apply", "--cluster", grid.path)
+        assert grid.alliance.has_joined(2)
+        arguments = ["shift", "export", "--summary", "--cluster", grid.path, "--timeout", "2s"]
+
+        def run_export():
+            """Return None if a running region timed out."""
+            command = [sys.executable, "-m", "cerise", *arguments]
+            result = subprocess.run(command, capture_output=True, text=True)
+            return result if result.returncode == 0 or "east" in result.stderr else None
+
+        result = wait_until(run_export)
+
+    with check_required_behavior():
+        assert result.returncode == 0, result.stderr
