@@ -30,11 +30,25 @@ requester without a callback leaves its shifts to any program, the cache of rece
 | How long is it kept? | A directory for each minute and lifetime, from 70 minutes to 12 days in powers of two, so that a lookup needs only the ID | Directories by end time, which the acceptance of a replacement does not state for the old shift |
 | What is a program? | The main module or script name, and the top-level module that creates the client | The script's path, or its arguments: a deployment or restart changes them. The callback's module: a polling client has none |
 
+## What is a program?
+
 Two scripts named `main.py` then counted as one program, so a monitor could free the lines of a load that had outlived its requester. Nothing tells them from two releases of one script,
 so the safe reading won: a script is now known by its absolute path, without resolving links. After a deployment to another path, revocations of the earlier shifts keep their lines, with a warning.
-A tester then showed `python -m main` twice (`same_module_name_frees_running_shift`), so a module outside a package has its path too. Two packages of one name remain one program: their paths change with every virtual environment.
-Python resolves a linked working directory (`working_directory_link_changes_program`), so a relative script is taken from `PWD`. A service manager may set none.
+A tester then showed `python -m main` twice (`same_module_name_frees_running_shift`), so a module outside a package has its path too. Two packages of one name remained one program.
+Python resolves a linked working directory (`working_directory_link_changes_program`), so a relative script is taken from `PWD`. A service manager may set none, which a tester showed next (`linked_module_changes_program`).
 A registry that also matches a script by its content was only considered: two programs can have the same two-line `main.py`.
+
+Each of these rules decided that some difference between two processes does not matter. That cannot be known: `manage.py loads` and `manage.py monitor` were one program too. So all were [deleted](bugs/client/programs-share-a-name.md).
+
+| Option | Result |
+| --- | --- |
+| Only an explicit name (considered) | Safe, but no existing program would acknowledge after a restart |
+| The callback's file and name (considered) | Two instances with different settings share it, and a polling client has none |
+| The command line and the directory (considered) | Containers and service templates often differ only in their environment |
+| **An identical start, or else an explicit `program_name`** | A difference always separates. The only list, of variables that each start sets anew, fails safely if it is incomplete |
+
+A program that is deployed to another directory, or restarted with another argument or variable, now needs the name. Without it, its earlier shifts keep their lines, with a warning that names the parameter.
+Two identical starts that choose their role from a file or a database are still one program, since nothing outside them differs.
 
 ## Cost
 
@@ -48,5 +62,5 @@ CPU time on a loaded machine, three runs each, with up to 118,000 entries in a m
 | Curtailing 60,000 shifts after a restart, one run | 57 s | 4 s, or 19 s while three other clusters shared its four cores |
 | Disk at 1,800 requests a second that end within two hours, calculated | 11 GB | 0.24 GB |
 
-A refused request keeps its entry on disk as long as an accepted one. Without a writable directory, a client keeps its other entries in memory.
+[Tiers of files](bugs/client/request-log-disk-overhead.md) have since changed these costs. A refused request keeps its entry on disk as long as an accepted one. Without a writable directory, a client keeps its other entries in memory.
 A program without a persistent home directory, or one that stops loads booked by other programs, must pass `acknowledges_foreign_shifts=True`.

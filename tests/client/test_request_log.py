@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import inspect
 import multiprocessing
 import os
 import shutil
@@ -18,11 +19,11 @@ from msgspec.structs import replace
 
 from cerise.client import AsyncClient, Client, ShiftRequest, create_shift_id
 from cerise.client.request_log import Claim, RequestLog
+from cerise.errors import InputError
 from cerise.protocol.codes import INTERVAL_SECONDS, Kind
 from cerise.protocol.shifts import Shift, format_shift_id, parse_shift_id
 from tests.support.clusters import create_cluster, issue_test_token
 from tests.support.event_loop import run_in_loop, wait_until_true
-from tests.support.known_bugs import KnownBugError, check_required_behavior
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*multi-threaded.*:DeprecationWarning")
 START = datetime.now(UTC) + timedelta(hours=1)
@@ -57,7 +58,9 @@ class Site:
 
     def create_client(self, program="scheduler", machine="first", kind=AsyncClient, **options):
         self._monkeypatch.setenv("XDG_STATE_HOME", str(self._state_path / machine))
-        self._monkeypatch.setattr("cerise.client.request_log._get_program_name", lambda: program)
+        self._monkeypatch.setattr(
+            "cerise.client.request_log.get_default_program_name", lambda: program
+        )
         options.setdefault("on_revocation", lambda shift: self.stopped_ids.append(shift.id))
         return kind(*self.credentials, **options)
 
@@ -204,12 +207,15 @@ async def test_forked_worker_that_makes_no_call_does_not_keep_a_closed_client_op
         worker.join()
 
 
-NAME_PROGRAM = "from cerise.client import request_log; print(request_log._get_program_name())"
+NAME_PROGRAM = (
+    "from cerise.client.program_identity import get_default_program_name as get_name\n"
+    "print(get_name())"
+)
 
 
-def read_program_name(*arguments, directory):
+def read_program_name(*arguments, directory, source=None, **variables):
     return subprocess.check_output(
-        [sys.executable, *arguments], cwd=directory, env=os.environ | {"PWD": str(directory)}
+        [sys.executable, *arguments], cwd=directory, input=source, env=os.environ | variables
     )
 
 
@@ -228,17 +234,7 @@ def test_programs_with_a_common_main_module_have_different_names(tmp_path, form)
 
 
 @pytest.mark.parametrize(
-    "arguments",
-    [
-        ["main.py"],
-        ["-m", "main"],
-        pytest.param(
-            ["-m", "app.main"],
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="A package is known by its name alone"
-            ),
-        ),
-    ],
+    "arguments", [["main.py"], ["-m", "main"], ["-m", "app.main"], ["-c", "import app.main"]]
 )
 def test_scripts_with_one_name_in_different_directories_are_different_programs(tmp_path, arguments):
     names = set()
@@ -251,18 +247,46 @@ def test_scripts_with_one_name_in_different_directories_are_different_programs(t
     assert len(names) == 2
 
 
-def test_script_keeps_its_name_behind_a_link_and_in_any_working_directory(tmp_path):
-    names, link = set(), tmp_path / "current"
-    for release in ("first", "second"):
-        (tmp_path / release).mkdir()
-        (tmp_path / release / "main.py").write_text(f"import os; os.chdir('/'); {NAME_PROGRAM}")
-        link.unlink(missing_ok=True)
-        link.symlink_to(release)
-        names.add(read_program_name("current/main.py", directory=tmp_path))
-        names.add(read_program_name("../current/main.py", directory=tmp_path / release))
-        names.add(read_program_name("main.py", directory=link))
+def test_only_an_identical_start_is_the_same_program(tmp_path):
+    (script := tmp_path / "main.py").write_text(f"{NAME_PROGRAM}\nimport os; os.chdir('/')")
+    (tmp_path / "other").mkdir()
+    expected = read_program_name(script, "run", directory=tmp_path)
+    session = {"INVOCATION_ID": "7", "SYSTEMD_EXEC_PID": "8", "SSH_TTY": "9", "OLDPWD": "/"}
 
-    assert len(names) == 1
+    assert read_program_name(script, "run", directory=tmp_path, **session) == expected
+    names = [
+        expected,
+        read_program_name(script, "monitor", directory=tmp_path),
+        read_program_name(script, "run", directory=tmp_path / "other"),
+        read_program_name(script, "run", directory=tmp_path, ROLE="monitor"),
+        *(read_program_name("-c", f"{NAME_PROGRAM} # {x}", directory=tmp_path) for x in "ab"),
+        *(read_program_name("-", directory=tmp_path, source=NAME_PROGRAM.encode()) for _ in "ab"),
+    ]
+    assert len(set(names)) == len(names)
+
+
+@pytest.mark.parametrize("kind", [AsyncClient, Client])
+@pytest.mark.parametrize(
+    ("program", "program_name", "is_acknowledged"),
+    [("release-2", "loads", True), ("release-1", "monitor", False), ("release-1", None, False)],
+)
+@run_in_loop
+async def test_program_name_replaces_the_invocation(
+    site, kind, program, program_name, is_acknowledged
+):
+    request = create_request()
+    requester = site.create_client("release-1", kind=kind, program_name="loads")
+    for call in (lambda: requester.request_shift(request), requester.close):
+        if inspect.isawaitable(result := call()):
+            await result
+
+    async with site.create_client(program, program_name=program_name) as second:
+        assert await site.revoke_shift(second, request.id) == is_acknowledged
+
+
+def test_empty_program_name_is_refused(site):
+    with pytest.raises(InputError, match="program_name is empty"):
+        site.create_client(program_name="")
 
 
 @pytest.mark.parametrize("is_responsible", [False, True])
@@ -362,7 +386,7 @@ def test_entries_are_by_site_and_outlast_their_window_only(credentials, monkeypa
 @pytest.fixture
 def create_log(credentials, monkeypatch, tmp_path):
     def create_log(program="scheduler"):
-        monkeypatch.setattr("cerise.client.request_log._get_program_name", lambda: program)
+        monkeypatch.setattr("cerise.client.request_log.get_default_program_name", lambda: program)
         return RequestLog(credentials[0], True)
 
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
@@ -456,20 +480,39 @@ def test_idle_requester_keeps_its_shift_after_the_lock_file_is_deleted(create_lo
     assert listener.resolve_claim(7, shift_id, True) is Claim.OPEN_CLIENT
 
 
-@pytest.mark.xfail(strict=True, raises=KnownBugError, reason="The log has 64 shards at any rate")
 def test_entries_share_files_at_a_low_request_rate(create_log):
     log, (id_high, _, *fields) = create_log(), create_fields()
     log.record_requests(7, [(id_high, id_low, *fields) for id_low in range(64)])
 
-    with check_required_behavior():
-        assert len(list(log.directory.glob("*/*"))) <= 4
+    assert len(list(log.directory.glob("*/*"))) <= 4
+
+
+def test_growing_log_takes_few_blocks_and_finds_every_entry(create_log):
+    log, (id_high, _, *fields) = create_log(), create_fields()
+    for id_low in range(3000):
+        log.record_requests(7, [(id_high, id_low, *fields)])
+        if id_low % 20 == 0:
+            assert len(list(log.directory.glob("*/*"))) <= 1 + id_low / 25
+    log.release_lock()
+
+    restarted = create_log()
+    claims = {restarted.resolve_claim(7, format_shift_id(id_high, x), True) for x in range(3000)}
+    assert claims == {Claim.OWN}
+
+
+def test_rare_requests_for_a_distant_window_share_directories(create_log):
+    log, (id_high, id_low, *fields) = create_log(), create_fields(end_hours=40)
+    for minute in range(600):
+        log.record_requests(7, [(id_high - (60_000 * minute << 16), id_low, *fields)])
+
+    assert len(list(log.directory.glob("*/*"))) <= 10
 
 
 SPAWNING_PROGRAM = """
 import multiprocessing, sys
-from cerise.client import request_log
+from cerise.client.program_identity import get_default_program_name
 def get_name():
-    return request_log._get_program_name()
+    return get_default_program_name()
 def main():
     with multiprocessing.get_context(sys.argv[1]).Pool(1) as pool:
         print(get_name(), pool.apply(get_name), sep="\\n")
@@ -483,7 +526,9 @@ def test_spawned_worker_of_a_package_has_its_program_name(tmp_path, start_method
     (package / "__main__.py").write_text("from .service import main; main()")
 
     output = read_program_name("-m", "site_tools.agent", start_method, directory=tmp_path)
-    assert output.splitlines() == [b"site_tools.agent.__main__ site_tools"] * 2
+    parent_name, worker_name = output.splitlines()
+    assert parent_name == worker_name
+    assert parent_name.endswith(b" site_tools")
 
 
 def test_lookup_reads_a_small_part_of_a_burst(credentials, monkeypatch, tmp_path):

@@ -133,6 +133,7 @@ class AsyncClient:
     The client acknowledges the revocation, which frees the capacity, when the callback returns.
     It leaves that to another program that requested the shift. `acknowledges_foreign_shifts` states
     that the callback stops every load of the site, except those of open clients with a callback.
+    Runs with one `program_name` are one program. Without it, they must be started identically.
     A revocation for which `revocation_filter` returns False is left to the site's other clients.
     `on_token_refused` is called when revocations stop because the gateways refuse the token.
     Only the site daemon sets `is_site_daemon`, without which its shifts are not acknowledged,
@@ -154,6 +155,7 @@ class AsyncClient:
         on_manifest: Callable[[bytes], object] | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
         acknowledges_foreign_shifts: bool = False,
+        program_name: str | None = None,
         is_site_daemon: bool = False,
         on_shift_change: Callable[[ShiftChange], None] | None = None,
         get_time_seconds: Callable[[], float] | None = None,
@@ -179,7 +181,8 @@ class AsyncClient:
         )
         # A site daemon's shifts have its mark, so no client waits for its lock.
         has_callback = on_revocation is not None and not is_site_daemon
-        self.share_request_log(RequestLog(self.alliance, has_callback, acknowledges_foreign_shifts))
+        log = RequestLog(self.alliance, has_callback, acknowledges_foreign_shifts, program_name)
+        self.share_request_log(log)
         self._owns_request_log = True
         # For a caller in this package that returns shifts later than it gets them.
         self.endings = self._revocations.endings

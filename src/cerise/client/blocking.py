@@ -205,12 +205,14 @@ class Client:
         on_revocation: Callable[[Shift], None] | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
         acknowledges_foreign_shifts: bool = False,
+        program_name: str | None = None,
     ) -> None:
         self._arguments = alliance, token
         self._options: dict[str, Any] = {
             "on_revocation": on_revocation and functools.partial(_run_callback, on_revocation),
             "timeout_seconds": timeout_seconds,
             "acknowledges_foreign_shifts": acknowledges_foreign_shifts,
+            "program_name": program_name,
         }
         self._request_log: RequestLog | None = None
         # A forked child keeps its parent's entry, whose finalizers would disturb shared sockets.
@@ -265,6 +267,7 @@ class Client:
                         client.alliance,
                         self._ownership_file is not None,
                         self._options["acknowledges_foreign_shifts"],
+                        self._options["program_name"],
                     )
                 client.share_request_log(self._request_log)
                 if parent_thread := next(reversed(self._threads_by_process.values()), None):

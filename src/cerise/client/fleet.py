@@ -43,6 +43,7 @@ class AsyncFleetClient:
         on_token_refused: Callable[[int], object] = lambda _: None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
         acknowledges_foreign_shifts: bool = False,
+        program_name: str | None = None,
     ) -> None:
         self._token = token.strip()
         principal = read_unverified_principal(self._token)
@@ -59,7 +60,10 @@ class AsyncFleetClient:
         self._timeout_seconds = timeout_seconds
         self._acknowledges_foreign_shifts = acknowledges_foreign_shifts
         self._request_log = RequestLog(
-            self._tracker.alliance, on_revocation is not None, acknowledges_foreign_shifts
+            self._tracker.alliance,
+            on_revocation is not None,
+            acknowledges_foreign_shifts,
+            program_name,
         )
         self._clients: dict[int, AsyncClient] = {}
 

@@ -1,8 +1,10 @@
 """Records on this machine which program requested each shift, since only that one stops its load.
 
 A request appends an entry to a file that its ID selects, in a directory that is deleted after its
-window. For each of its sites, a client with a revocation callback locks its own byte in the range
-that each lock file has for its program and that site. The kernel releases it at the exit.
+window. As a directory fills, its new entries go to tiers with more files.
+
+For each of its sites, a client with a revocation callback locks its own byte in the range that
+each lock file has for its program and that site. The kernel releases it at the exit.
 A lost entry only leaves a revocation unacknowledged, so no file is synchronized.
 """
 
@@ -15,15 +17,16 @@ import os
 import secrets
 import shutil
 import struct
-import sys
 import time
 import weakref
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from pathlib import Path
 
 from cerise.client.ownership import OwnershipFile
+from cerise.client.program_identity import get_default_program_name
 from cerise.config.alliance import Alliance
+from cerise.errors import InputError
 from cerise.protocol.codes import INTERVAL_SECONDS
 from cerise.protocol.shifts import DAEMON_ID_MARK, RequestFields, parse_shift_id
 from cerise.runtime.lock import FLOCK_RECORD
@@ -39,14 +42,18 @@ _STOPPED = _REQUESTER.pack(0, 0)
 _DISCLAIMED = 1
 # The halves of the ID, and the site key.
 _KEY = struct.Struct("<QQI")
-# A directory has the IDs of one period of 2**16 ms that have the same lifetime.
+_ENTRY_SIZE = 16
+# An ID's time in periods of 2**16 ms.
 _PERIOD_SHIFT = 32
 _PERIOD_SECONDS = 2**16 / 1000
 # In periods: from 70 minutes to 12 days, which exceeds the admission window plus the horizon.
 _LIFETIMES = tuple(64 << exponent for exponent in range(9))
 _CLOCK_MARGIN_SECONDS = 600
-# At 1,800 requests a second, a lookup reads 29 kB.
-_SHARD_COUNT = 64
+# For each lifetime. A directory has the IDs of consecutive periods.
+_DIRECTORY_COUNT = 64
+# By the number of files in a tier, the size at which each is full. The last tier has no limit.
+_MAX_SIZE_BY_SHARD_COUNT = {1: 4096, 8: 4096, 64: 65_536, 512: 65_536}
+_SHARD_COUNTS = (*_MAX_SIZE_BY_SHARD_COUNT, 4096)
 _MAX_DELETION_COUNT = 16
 # Network file systems share only a file's locks, and only the directory's last as long as entries.
 _LOCK_NAMES = ("lock", ".")
@@ -76,46 +83,6 @@ def _get_state_directory() -> Path:
         return Path(os.devnull)
 
 
-def _get_script_name() -> str:
-    """`multiprocessing` spawns the child of `python -m package` without the main module's name.
-
-    Symbolic links stay unresolved, so that a link to the current release keeps a program's name.
-    """
-    script = getattr(sys.modules.get("__main__"), "__file__", None) or "".join(sys.argv[:1])
-    try:
-        path = Path(os.path.normpath(Path(script).absolute()))
-    except FileNotFoundError:
-        # The working directory was deleted.
-        return script
-    # Python resolves the links in the working directory, and a shell's PWD does not.
-    with contextlib.suppress(OSError, KeyError):
-        typed_path = Path(os.path.normpath(Path(os.environ["PWD"], *sys.argv[:1])))
-        if typed_path.is_absolute() and typed_path.samefile(path):
-            path = typed_path
-    if path.name == "__main__.py":
-        paths = [path.relative_to(root) for root in sys.path if root and path.is_relative_to(root)]
-        if package_parts := min((each.parent.parts for each in paths), key=len, default=()):
-            return ".".join((*package_parts, "__main__"))
-        path = path.parent
-    return str(path)
-
-
-def _get_program_name() -> str:
-    """Return the main module's path or, in a package, its name, and the client's creator.
-
-    That is a top-level module, which distinguishes the programs of one launcher.
-    """
-    module_spec = getattr(sys.modules.get("__main__"), "__spec__", None)
-    main_name = module_spec.name if module_spec and module_spec.parent else _get_script_name()
-    frame = sys._getframe()
-    while (creator := frame.f_globals.get("__name__", "").partition(".")[0]) == "cerise":
-        if frame.f_back is None:
-            break
-        frame = frame.f_back
-    # That is the main module's name in a process that `multiprocessing` has spawned.
-    return f"{main_name} {creator.replace('__mp_main__', '__main__')}"
-
-
 def _compute_digest(site_key: int, id_high: int, id_low: int) -> bytes:
     return hashlib.blake2s(_KEY.pack(id_high, id_low, site_key), digest_size=8).digest()
 
@@ -126,18 +93,27 @@ def _compute_lock_offset(site_key: int, program_number: int) -> int:
     return (int.from_bytes(digest) >> 1) * _CLIENT_NUMBER_COUNT
 
 
+def _compute_expiry_period(id_high: int, lifetime: int) -> int:
+    period = id_high >> _PERIOD_SHIFT
+    return period - period % (lifetime // _DIRECTORY_COUNT) + lifetime
+
+
 def _select_lifetime(request: RequestFields) -> int:
     """Return the shortest lifetime that outlasts the latest window of `request`."""
     id_high, _, _, start_interval, interval_count, _, _, options = request
     end_interval = start_interval + interval_count + (options[0] if options else 0)
-    period_count = (end_interval * INTERVAL_SECONDS + _CLOCK_MARGIN_SECONDS) / _PERIOD_SECONDS
-    period_count -= id_high >> _PERIOD_SHIFT
-    return next((each for each in _LIFETIMES if each >= period_count), _LIFETIMES[-1])
+    end_period = (end_interval * INTERVAL_SECONDS + _CLOCK_MARGIN_SECONDS) / _PERIOD_SECONDS
+    lifetimes = (x for x in _LIFETIMES if _compute_expiry_period(id_high, x) >= end_period)
+    return next(lifetimes, _LIFETIMES[-1])
 
 
-def _format_file_name(id_high: int, lifetime: int, digest: bytes) -> str:
-    """The name starts with the period in which the file expires."""
-    return f"{(id_high >> _PERIOD_SHIFT) + lifetime}-{lifetime}/{digest[0] % _SHARD_COUNT}"
+def _format_directory_name(id_high: int, lifetime: int) -> str:
+    """The name starts with the period in which the directory expires."""
+    return f"{_compute_expiry_period(id_high, lifetime)}-{lifetime}"
+
+
+def _format_file_name(directory_name: str, shard_count: int, digest: bytes) -> str:
+    return f"{directory_name}/{shard_count}-{int.from_bytes(digest) % shard_count}"
 
 
 def _has_expired(name: str) -> bool:
@@ -149,10 +125,17 @@ class RequestLog:
     """The requests of one client, which its forked processes or a fleet's sites share."""
 
     def __init__(
-        self, alliance: Alliance, has_callback: bool, acknowledges_foreign_shifts: bool = False
+        self,
+        alliance: Alliance,
+        has_callback: bool,
+        acknowledges_foreign_shifts: bool = False,
+        program_name: str | None = None,
     ) -> None:
+        if program_name == "":
+            raise InputError("program_name is empty; pass a name that no other program has")
         self.directory = _get_state_directory() / "cerise" / "requests" / alliance.cluster_id
-        digest = hashlib.blake2s(os.fsencode(_get_program_name()), digest_size=4).digest()
+        name = program_name or get_default_program_name()
+        digest = hashlib.blake2s(os.fsencode(name), digest_size=4).digest()
         self._program_number = int.from_bytes(digest) | _PROGRAM_BIT
         self._client_number = secrets.randbelow(_CLIENT_NUMBER_COUNT)
         self._requester = _REQUESTER.pack(self._program_number, self._client_number)
@@ -164,29 +147,29 @@ class RequestLog:
         self._cleanup_seconds = 0.0
         self._has_warned = False
         self._keeps_unwritten = has_callback and not acknowledges_foreign_shifts
-        # The digests that could not be written, by file name.
+        # The digests that could not be written, by directory name.
         self._unwritten: dict[str, set[bytes]] = {}
 
     def record_requests(
         self, site_key: int, requests: Iterable[RequestFields]
     ) -> dict[int, tuple[str, bytes]]:
         """Call this before sending. Return the entries that it adds to memory, by request index."""
-        entries_by_file: defaultdict[str, dict[int, bytes]] = defaultdict(dict)
+        entries_by_directory: defaultdict[str, dict[int, bytes]] = defaultdict(dict)
         for index, request in enumerate(requests):
             id_high, id_low = request[:2]
             # Only a version 7 UUID has a time, and a site daemon's mark already names its program.
             if id_high >> 12 & 0xF == 7 and id_low >> 16 & 0xFFFF_FFFF != _DAEMON_MARK:
                 digest = _compute_digest(site_key, id_high, id_low)
-                name = _format_file_name(id_high, _select_lifetime(request), digest)
-                entries_by_file[name][index] = digest
-        if not entries_by_file:
+                name = _format_directory_name(id_high, _select_lifetime(request))
+                entries_by_directory[name][index] = digest
+        if not entries_by_directory:
             return {}
         if time.monotonic() >= self._cleanup_seconds:
             self._delete_expired_entries()
         unwritten_entries: dict[int, tuple[str, bytes]] = {}
         # Without the lock, an entry would read as that of a client that has ended.
         is_locked = self.acquire_lock(site_key)
-        for name, digests in entries_by_file.items():
+        for name, digests in entries_by_directory.items():
             is_written = is_locked and self._append_entries(name, self._requester, digests.values())
             if not is_written and self._keeps_unwritten:
                 known = self._unwritten.setdefault(name, set())
@@ -206,16 +189,14 @@ class RequestLog:
         """Return whose shift it is, and record whether this client stops or disclaims it."""
         id_high, id_low = parse_shift_id(shift_id)
         digest = _compute_digest(site_key, id_high, id_low)
-        names = [_format_file_name(id_high, lifetime, digest) for lifetime in _LIFETIMES]
+        names = [_format_directory_name(id_high, lifetime) for lifetime in _LIFETIMES]
         if any(digest in self._unwritten.get(name, ()) for name in names):
             return Claim.OWN
         for name in names:
             try:
                 requesters = self._read_requesters(name, digest)
                 claim = self._find_claim(site_key, requesters)
-            except OSError as error:
-                if isinstance(error, PermissionError) and self._belongs_to_other_user(name):
-                    continue
+            except OSError:
                 return Claim.UNREADABLE
             if requesters:
                 if has_stopped:
@@ -303,18 +284,34 @@ class RequestLog:
             return not isinstance(error, FileNotFoundError)
         return bool(FLOCK_RECORD.unpack(record)[0] != fcntl.F_UNLCK)
 
-    def _read_requesters(self, name: str, digest: bytes) -> set[bytes]:
+    def _read_requesters(self, directory_name: str, digest: bytes) -> set[bytes]:
         requesters: set[bytes] = set()
         try:
-            with open(f"{self.directory}/{name}", "rb", buffering=0) as file:  # noqa: PTH123
-                content = file.read()
+            os.stat(f"{self.directory}/{directory_name}")  # noqa: PTH116
         except (FileNotFoundError, NotADirectoryError):
             return requesters
-        offset = content.find(digest, _REQUESTER.size)
-        while offset >= 0:
-            requesters.add(content[offset - _REQUESTER.size : offset])
-            offset = content.find(digest, offset + len(digest))
+        except PermissionError:
+            # `_read_file` decides whether that is an error.
+            pass
+        for shard_count in _SHARD_COUNTS:
+            content = self._read_file(_format_file_name(directory_name, shard_count, digest))
+            offset = content.find(digest, _REQUESTER.size)
+            while offset >= 0:
+                requesters.add(content[offset - _REQUESTER.size : offset])
+                offset = content.find(digest, offset + len(digest))
         return requesters
+
+    def _read_file(self, name: str) -> bytes:
+        """A missing file, or one of another user, has no entries."""
+        try:
+            with open(f"{self.directory}/{name}", "rb", buffering=0) as file:  # noqa: PTH123
+                return file.read()
+        except (FileNotFoundError, NotADirectoryError):
+            return b""
+        except PermissionError:
+            if self._belongs_to_other_user(name):
+                return b""
+            raise
 
     def _open_file(self, name: str, flags: int) -> int:
         path = f"{self.directory}/{name}"
@@ -327,15 +324,34 @@ class RequestLog:
         self._has_opened_file = True
         return descriptor
 
-    def _append_entries(self, name: str, requester: bytes, digests: Iterable[bytes]) -> bool:
-        entries = requester + requester.join(digests)
-        try:
-            descriptor = self._open_file(name, os.O_WRONLY | os.O_APPEND)
+    def _select_shard_count(self, directory_name: str, digests: Collection[bytes]) -> int:
+        """Return the first tier with room for `digests`. Its files fill evenly, so one is read."""
+        for shard_count, max_size in _MAX_SIZE_BY_SHARD_COUNT.items():
+            name = _format_file_name(directory_name, shard_count, next(iter(digests)))
             try:
-                if os.write(descriptor, entries) < len(entries):
-                    raise OSError("the disk is full")
-            finally:
-                os.close(descriptor)
+                size = os.stat(f"{self.directory}/{name}").st_size  # noqa: PTH116
+            except FileNotFoundError:
+                size = 0
+            if size + _ENTRY_SIZE * len(digests) / shard_count <= max_size:
+                return shard_count
+        return _SHARD_COUNTS[-1]
+
+    def _append_entries(
+        self, directory_name: str, requester: bytes, digests: Collection[bytes]
+    ) -> bool:
+        try:
+            shard_count = self._select_shard_count(directory_name, digests)
+            entries_by_file: defaultdict[str, bytearray] = defaultdict(bytearray)
+            for digest in digests:
+                name = _format_file_name(directory_name, shard_count, digest)
+                entries_by_file[name] += requester + digest
+            for name, entries in entries_by_file.items():
+                descriptor = self._open_file(name, os.O_WRONLY | os.O_APPEND)
+                try:
+                    if os.write(descriptor, entries) < len(entries):
+                        raise OSError("the disk is full")
+                finally:
+                    os.close(descriptor)
         except OSError as error:
             self._warn_unwritable(error)
             return False
