@@ -85,6 +85,26 @@ async def test_waiting_site_gets_each_model_and_reports_its_state(
 
 
 @run_in_loop
+async def test_unchanged_model_is_downloaded_once(
+    idle_cluster: LocalCluster, tmp_path: Path
+) -> None:
+    path, data = tmp_path / "model", create_model_data(1)
+    async with serve_models(idle_cluster) as server:
+        await server.publish_model(certify_model(idle_cluster, 98, data), data)
+        first = create_follower(idle_cluster, path)
+        await first.poll_operator()
+        await server.publish_model(certify_model(idle_cluster, 99, data), data)
+        await first.poll_operator()
+        restarted = create_follower(idle_cluster, path)
+        assert restarted.guard.highest_version == 99
+        await server.publish_model(certify_model(idle_cluster, 100, data), data)
+        await restarted.poll_operator()
+
+    assert (select_version(first), first.downloaded_bytes) == (99, len(data))
+    assert (select_version(restarted), restarted.downloaded_bytes) == (100, 0)
+
+
+@run_in_loop
 async def test_old_disk_and_clock_set_back(idle_cluster: LocalCluster, tmp_path: Path) -> None:
     path, old_path = tmp_path / "model", tmp_path / "old"
     async with serve_models(idle_cluster) as server:

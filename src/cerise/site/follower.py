@@ -160,7 +160,8 @@ class ModelFollower:
     async def _install_model(self, certificate: Certificate) -> None:
         statement = certificates.verify_model_certificate(certificate, self._view.roster)
         self.guard.check_version(statement.round_number)
-        data = await self._download_file(statement.inference_file)
+        file = statement.inference_file
+        data = self._view.model_files.get(file.digest) or await self._download_file(file)
         model = self._view.verify_model(statement, data)
         if self._model_path is not None:
             header = b"%b%d\n" % (_MODEL_FILE_PREFIX, MODEL_FILE_VERSION)

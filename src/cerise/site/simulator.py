@@ -113,7 +113,7 @@ class SiteSimulator:
     ) -> None:
         if not 1 <= site_count <= MAX_SITE_COUNT:
             raise InputError(f"site_count={site_count} is out of range; use 1 to {MAX_SITE_COUNT}")
-        self._view = AllianceView(load_alliance(cluster_directory))
+        self._view = AllianceView(load_alliance(cluster_directory), keeps_model_file=False)
         alliance = self._view.alliance
         self._identities = list(issue_identities(cluster_directory, alliance, range(site_count)))
         # Adding the site's number within its operator gives every operator each kind of site.

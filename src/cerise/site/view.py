@@ -19,16 +19,24 @@ class AllianceView:
     """What the sites of one process share: the manifest, TLS state and decoded models.
 
     `on_manifest` gets the bytes of each higher revision that an operator or a gateway serves.
+    Without `keeps_model_file`, every site downloads every model, as a load generator must.
     """
 
     def __init__(
-        self, alliance: Alliance, on_manifest: Callable[[bytes], object] = lambda _: None
+        self,
+        alliance: Alliance,
+        on_manifest: Callable[[bytes], object] = lambda _: None,
+        *,
+        keeps_model_file: bool = True,
     ) -> None:
         self.alliance = alliance
         self.roster = create_roster(alliance)
         self.tls_context = create_site_context(alliance)
         # One download per operator at a time keeps a turn of the event loop short.
         self.download_locks: dict[int, asyncio.Lock] = defaultdict(asyncio.Lock)
+        # The last verified inference file, by its digest.
+        self.model_files: dict[bytes, bytes] = {}
+        self._keeps_model_file = keeps_model_file
         self._on_manifest = on_manifest
         self._destinations: dict[str, list[str]] = {}
         self._policies: WeakValueDictionary[bytes, Policy] = WeakValueDictionary()
@@ -52,9 +60,7 @@ class AllianceView:
             ]
         return self._destinations[source]
 
-    def verify_model(
-        self, statement: certificates.ModelStatement, data: bytes | memoryview
-    ) -> Model:
+    def verify_model(self, statement: certificates.ModelStatement, data: bytes) -> Model:
         """Check `data` against a certified `statement`. Equal files are decoded once."""
         file = statement.inference_file
         file.verify_content(data)
@@ -63,4 +69,6 @@ class AllianceView:
             policy = self._policies[file.digest] = load_policy(
                 data, self.alliance.topology.privacy.unit
             )
+        if self._keeps_model_file:
+            self.model_files = {file.digest: data}
         return Model(statement.round_number, policy)

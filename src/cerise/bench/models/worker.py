@@ -43,7 +43,7 @@ class Progress(msgspec.Struct, frozen=True):
 
 async def _run_sites(assignment: Assignment) -> None:
     directory = Path(assignment.cluster_directory)
-    view = AllianceView(load_alliance(directory))
+    view = AllianceView(load_alliance(directory), keeps_model_file=False)
     numbers = range(assignment.first_number, assignment.end_number)
     installations: list[list[tuple[int, float]]] = [[] for _ in numbers]
 
